@@ -1,0 +1,1 @@
+//! Fields, the batched matrix kernel, Shamir sharing and error correction.

@@ -1,0 +1,14 @@
+//! Parties, keys, hashing, encoding and the disk interface that every Tidewater crate shares.
+
+pub mod codec;
+mod digest;
+mod disk;
+mod keys;
+mod party;
+mod roster;
+
+pub use digest::Digest;
+pub use disk::{Disk, DiskError, MemoryDisk};
+pub use keys::{PublicKey, Secrets, Signature, fresh_entropy};
+pub use party::{Committee, MAX_PARTIES, MIN_PARTIES, Party, PartySet};
+pub use roster::{Card, Identity, Roster, RosterError};

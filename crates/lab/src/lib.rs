@@ -1,0 +1,1 @@
+//! The lab: whole consortia of real processes under injected faults.

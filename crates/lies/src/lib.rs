@@ -1,0 +1,1 @@
+//! Misbehaviour for the lab and the simulator, wrapped around an honest party.

@@ -1,0 +1,1 @@
+//! Asynchronous Byzantine ordering with a threshold coin.

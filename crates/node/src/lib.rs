@@ -1,0 +1,1 @@
+//! A running party and its HTTP API.

@@ -1,0 +1,1 @@
+//! The array language: compiler, cleartext evaluator and share machine.

@@ -1,0 +1,1 @@
+//! Verifiable dealing, dispersal, robust opening and degree reduction.

@@ -1,0 +1,1 @@
+//! Books, catalogues and results as CSV and JSON.
