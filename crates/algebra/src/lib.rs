@@ -1,1 +1,30 @@
 //! Fields, the batched matrix kernel, Shamir sharing and error correction.
+
+#[cfg(target_endian = "big")]
+compile_error!("field elements are stored and sent as they lie in little-endian memory");
+
+mod encoding;
+mod extension;
+mod f127;
+mod f61;
+mod field;
+mod fingerprint;
+mod interpolation;
+mod matrix;
+mod prg;
+mod reed_solomon;
+mod shamir;
+pub mod vector;
+
+pub use encoding::{as_bytes, from_bytes, into_bytes};
+pub use extension::{Extension, Quadratic};
+pub use f61::F61;
+pub use f127::F127;
+pub use field::{Field, FieldKind};
+pub use fingerprint::fingerprints;
+pub use interpolation::{lagrange, lagrange_at};
+pub use matrix::Matrix;
+pub use prg::Prg;
+pub use reed_solomon::locate_errors;
+pub use shamir::{extract, point, reconstruct, share};
+pub use vector::{batch_inverse, dot};

@@ -1,0 +1,28 @@
+//! Vectors as bytes: little-endian words with nothing between them.
+
+use crate::{Field, vector};
+use bytes::Bytes;
+
+/// The encoding of `values`, without a copy.
+pub fn as_bytes<F: Field>(values: &[F]) -> &[u8] {
+    bytemuck::cast_slice(values)
+}
+
+/// The encoding of `values`, without a copy.
+pub fn into_bytes<F: Field>(values: Vec<F>) -> Bytes {
+    struct Owner<F>(Vec<F>);
+    impl<F: Field> AsRef<[u8]> for Owner<F> {
+        fn as_ref(&self) -> &[u8] {
+            as_bytes(&self.0)
+        }
+    }
+    Bytes::from_owner(Owner(values))
+}
+
+/// Decodes a vector, unless the length is ragged. Words past the modulus are reduced.
+pub fn from_bytes<F: Field>(bytes: &[u8]) -> Option<Vec<F>> {
+    bytes.len().is_multiple_of(F::BYTES).then(|| {
+        let words = bytes.chunks_exact(F::BYTES).map(bytemuck::pod_read_unaligned);
+        words.map(vector::canonical).collect()
+    })
+}
