@@ -1,1 +1,52 @@
 //! Books, catalogues and results as CSV and JSON.
+//!
+//! A file as a bank really saves it gives the same figures as a clean one. A file that could mean
+//! two things is refused with its name, line and cause, and no refusal quotes an amount. Numbers
+//! are scaled integers from the first digit read to the last one written.
+//!
+//! A program's declarations name the columns. An array `limit[cell]` is read from a table with the
+//! columns `cell` and `limit`, and an output `cells.net[cell]` is written to the table `cells`.
+
+mod book;
+mod column;
+mod decimal;
+mod job;
+mod result;
+mod sheet;
+mod source;
+
+pub use book::{Book, Totals, read_book};
+pub use column::MAX_LABEL_BYTES;
+pub use decimal::{DecimalMark, format_decimal};
+pub use job::{MAX_ENTRIES, read_catalogue, read_job};
+pub use result::{Table, tabulate, to_json, write_tables};
+pub use source::{Error, MAX_FILE_BYTES, Source};
+
+use std::borrow::Cow;
+use tidewater_program::{Declarations, Job};
+
+/// The labels along a program's axes.
+struct Labels<'a> {
+    job: &'a Job,
+    declared: &'a Declarations,
+    banks: &'a [String],
+}
+
+impl<'a> Labels<'a> {
+    /// The length of an axis that has numbers for labels.
+    fn fixed_len(&self, axis: &str) -> Option<usize> {
+        self.declared.axes.iter().find(|declared| declared.name == axis)?.len
+    }
+
+    /// The labels of any other axis. Only `bank` and `peer` are not in the job.
+    fn listed(&self, axis: &str) -> &'a [String] {
+        self.job.axes.get(axis).map_or(self.banks, Vec::as_slice)
+    }
+
+    fn of(&self, axis: &str) -> Cow<'a, [String]> {
+        match self.fixed_len(axis) {
+            Some(len) => (0..len).map(|position| position.to_string()).collect(),
+            None => self.listed(axis).into(),
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Exact decimals, as scaled integers.
+
+use serde::{Deserialize, Serialize};
+use std::{fmt, str::FromStr};
+
+/// What separates a number's whole part from its decimals. The other sign may group thousands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DecimalMark {
+    /// `1,234.50`
+    Point,
+    /// `1.234,50`
+    Comma,
+}
+
+impl DecimalMark {
+    pub(crate) fn other(self) -> Self {
+        if self == Self::Point { Self::Comma } else { Self::Point }
+    }
+
+    fn sign(self) -> char {
+        if self == Self::Point { '.' } else { ',' }
+    }
+
+    /// The mark that `text` must be using, if it is a number under only one of them.
+    pub(crate) fn shown_by(text: &str) -> Option<Self> {
+        match [Self::Point, Self::Comma].map(|mark| Digits::split(text, mark).is_some()) {
+            [true, false] => Some(Self::Point),
+            [false, true] => Some(Self::Comma),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for DecimalMark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(if *self == Self::Point { "point" } else { "comma" })
+    }
+}
+
+impl FromStr for DecimalMark {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "point" => Ok(Self::Point),
+            "comma" => Ok(Self::Comma),
+            _ => Err("the decimal mark is `point` or `comma`"),
+        }
+    }
+}
+
+/// Why a field is no exact number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Flaw {
+    Blank,
+    Malformed,
+    Exponent,
+    TooPrecise,
+    TooLarge,
+}
+
+/// A well-formed number, taken apart.
+struct Digits<'a> {
+    negative: bool,
+    /// May still hold the separators of thousands.
+    whole: &'a str,
+    fraction: &'a str,
+}
+
+impl<'a> Digits<'a> {
+    fn split(text: &'a str, mark: DecimalMark) -> Option<Self> {
+        let (negative, text) = strip_sign(text);
+        let (whole, fraction) = match text.split_once(mark.sign()) {
+            Some((_, "")) => return None,
+            Some(parts) => parts,
+            None if text.is_empty() => return None,
+            None => (text, ""),
+        };
+        let valid = all_digits(fraction) && (all_digits(whole) || is_grouped(whole, mark));
+        valid.then_some(Self { negative, whole, fraction })
+    }
+}
+
+fn all_digits(text: &str) -> bool {
+    text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// Ledgers write a negative as -5, 5- or (5).
+fn strip_sign(text: &str) -> (bool, &str) {
+    const MINUS: [char; 2] = ['-', '\u{2212}'];
+    let negative = (text.strip_prefix(MINUS))
+        .or_else(|| text.strip_suffix(MINUS))
+        .or_else(|| text.strip_prefix('(')?.strip_suffix(')'));
+    match negative {
+        Some(rest) => (true, rest.trim()),
+        None => (false, text.strip_prefix('+').unwrap_or(text)),
+    }
+}
+
+/// Whether one separator groups the digits in threes, or in the Indian way (12,34,567).
+fn is_grouped(whole: &str, mark: DecimalMark) -> bool {
+    let separator = whole.chars().find(|c| !c.is_ascii_digit());
+    let Some(separator) = separator
+        .filter(|c| *c == mark.other().sign() || " '\u{2019}\u{a0}\u{2009}\u{202f}".contains(*c))
+    else {
+        return false;
+    };
+    let mut groups = whole.split(separator);
+    let (Some(first), Some(last)) = (groups.next(), groups.next_back()) else { return false };
+    let width = if groups.clone().next().is_some_and(|group| group.len() == 2) { 2 } else { 3 };
+    whole.split(separator).all(all_digits)
+        && (1..=width).contains(&first.len())
+        && !first.starts_with('0')
+        && groups.all(|group| group.len() == width)
+        && last.len() == 3
+}
+
+/// Reads trimmed text as a count of 10^-`scale`.
+pub(crate) fn parse(text: &str, mark: DecimalMark, scale: u32) -> Result<i128, Flaw> {
+    let Digits { negative, whole, fraction } =
+        Digits::split(text, mark).ok_or_else(|| diagnose(text))?;
+    let (kept, excess) = fraction.split_at(fraction.len().min(scale as usize));
+    // 12.00 is a whole number, but 12.000 may be twelve thousand.
+    if !excess.is_empty() && (fraction.len() > 2 || excess.bytes().any(|digit| digit != b'0')) {
+        return Err(Flaw::TooPrecise);
+    }
+    let padding = std::iter::repeat_n(b'0', scale as usize - kept.len());
+    let mut digits = whole.bytes().filter(u8::is_ascii_digit).chain(kept.bytes()).chain(padding);
+    let size = digits
+        .try_fold(0u128, |sum, digit| sum.checked_mul(10)?.checked_add((digit - b'0').into()))
+        .and_then(|size| i128::try_from(size).ok())
+        .ok_or(Flaw::TooLarge)?;
+    Ok(if negative { -size } else { size })
+}
+
+fn diagnose(text: &str) -> Flaw {
+    let numeric = |part: &str| {
+        !part.is_empty() && part.chars().all(|c| c.is_ascii_digit() || "+-.,".contains(c))
+    };
+    match text.split_once(['e', 'E']) {
+        _ if text.is_empty() => Flaw::Blank,
+        Some((mantissa, exponent)) if numeric(mantissa) && numeric(exponent) => Flaw::Exponent,
+        _ => Flaw::Malformed,
+    }
+}
+
+/// Writes a count of 10^-`scale` with exactly `scale` decimal places.
+pub fn format_decimal(value: i128, scale: u32) -> String {
+    let (sign, places) = (if value < 0 { "-" } else { "" }, scale as usize);
+    let mut text = format!("{sign}{:01$}", value.unsigned_abs(), places + 1);
+    if places > 0 {
+        text.insert(text.len() - places, '.');
+    }
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{DecimalMark::*, *};
+
+    #[test]
+    fn ledger_spellings_are_exact() {
+        for (text, mark, cents) in [
+            ("0", Point, 0),
+            ("+.5", Point, 50),
+            ("90000000000000.01", Point, 9_000_000_000_000_001),
+            ("-1,234,567.8", Point, -123_456_780),
+            ("12,34,567.80", Point, 123_456_780),
+            ("(1.234,56)", Comma, -123_456),
+            ("1\u{a0}234,5-", Comma, -123_450),
+            ("\u{2212}1'234.05", Point, -123_405),
+        ] {
+            assert_eq!(parse(text, mark, 2), Ok(cents), "{text}");
+        }
+        assert_eq!(parse("12.00", Point, 0), Ok(12));
+    }
+
+    #[test]
+    fn doubtful_spellings_are_refused() {
+        let malformed = "- () --1 (-1) -1- 1. 1,23 0,123 1234,567 1,234'567 1.2.3 NaN $5 5%";
+        for text in malformed.split(' ') {
+            assert_eq!(parse(text, Point, 2), Err(Flaw::Malformed), "{text}");
+        }
+        assert_eq!(parse("1.23E+11", Point, 2), Err(Flaw::Exponent));
+        assert_eq!(parse("1.230", Point, 2), Err(Flaw::TooPrecise));
+        assert_eq!(parse("1.5", Point, 0), Err(Flaw::TooPrecise));
+        assert_eq!(parse(&"9".repeat(37), Point, 2), Err(Flaw::TooLarge));
+    }
+
+    #[test]
+    fn what_is_written_reads_back() {
+        for value in [0, 1, -1, 99, -100, 12_345, i128::MAX, -i128::MAX] {
+            for scale in [0, 2, 4] {
+                assert_eq!(parse(&format_decimal(value, scale), Point, scale), Ok(value));
+            }
+        }
+        assert_eq!(format_decimal(-5, 2), "-0.05");
+    }
+}

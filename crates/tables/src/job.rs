@@ -1,0 +1,147 @@
+//! Reads a program's public data: the labels of its axes, its maps and its parameters.
+
+use crate::{
+    Error, Labels, Source,
+    column::{Keys, Numbers, new_label},
+    sheet::{Rows, Sheet, Text, find},
+};
+use foldhash::HashSet;
+use std::slice;
+use tidewater_program::{
+    ArrayDeclaration, Declarations, Job, MapDeclaration, declarations,
+    library::{self, Disclosure},
+};
+
+/// The most entries in one axis, map or parameter, and so the most cells in a catalogue.
+pub const MAX_ENTRIES: usize = 1 << 22;
+
+/// Reads a catalogue, with the columns `cell,group,limit`, into the clearing job.
+pub fn read_catalogue(catalogue: &Source, disclosure: Disclosure) -> Result<Job, Error> {
+    let texts = [Text::decode(catalogue)?];
+    find(&texts, &["cell", "group", "limit"])?;
+    let program = library::clearing(disclosure, vec![], vec![], vec![], vec![]).source;
+    read(program, &[], &texts, Sign::NotNegative)
+}
+
+/// Reads a program's public data from tables, each found by its columns in the first file that has
+/// them. `banks` are the members' names, which label the axes `bank` and `peer`.
+///
+/// An axis takes its labels, in order of first appearance, from the first map or parameter over it.
+pub fn read_job(program: &str, banks: &[String], tables: &[Source]) -> Result<Job, Error> {
+    let texts = tables.iter().map(Text::decode).collect::<Result<Vec<_>, _>>()?;
+    read(program.into(), banks, &texts, Sign::Any)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Sign {
+    Any,
+    NotNegative,
+}
+
+fn read(source: String, banks: &[String], texts: &[Text], sign: Sign) -> Result<Job, Error> {
+    let refuse = |line, cause| Error { file: "the program".into(), line, cause };
+    let declared =
+        declarations(&source).map_err(|error| refuse(Some(error.line.into()), error.cause))?;
+    let mut job = Job { source, ..Job::default() };
+    for axis in &declared.axes {
+        if axis.len.is_none() {
+            job.axes.insert(axis.name.clone(), read_axis(&axis.name, &declared, texts)?);
+        }
+    }
+    for map in &declared.maps {
+        let values = read_map(map, &Labels { job: &job, declared: &declared, banks }, texts)?;
+        job.maps.insert(map.name.clone(), values);
+    }
+    for param in &declared.params {
+        let labels = Labels { job: &job, declared: &declared, banks };
+        let values = read_param(param, &labels, texts, sign)?;
+        job.params.insert(param.name.clone(), values);
+    }
+    Ok(job)
+}
+
+/// The columns of an array: one for each axis, then its values.
+pub(crate) fn columns(array: &ArrayDeclaration) -> Vec<&str> {
+    array.axes.iter().chain([&array.name]).map(String::as_str).collect()
+}
+
+fn read_axis(axis: &str, declared: &Declarations, texts: &[Text]) -> Result<Vec<String>, Error> {
+    // Asking for a whole header keeps a title that merely mentions the axis from passing for one.
+    let ends = |map: &'_ MapDeclaration| [map.from.clone(), map.to.clone()];
+    let maps: Vec<_> = declared.maps.iter().map(ends).collect();
+    let as_columns = |end: usize| {
+        let maps = maps.iter().filter(move |map| map[end] == axis);
+        maps.map(|map| map.iter().map(String::as_str).collect::<Vec<_>>())
+    };
+    let params = declared.params.iter().filter(|param| param.axes.iter().any(|own| own == axis));
+    let mut headers = as_columns(0).chain(params.map(columns)).chain(as_columns(1));
+    let header = headers.next().unwrap_or_else(|| vec![axis]);
+    let column = header.iter().position(|name| *name == axis).unwrap_or(0);
+
+    let sheet = find(texts, &header)?;
+    let (mut rows, mut seen, mut labels) = (sheet.rows(), HashSet::default(), Vec::new());
+    while rows.advance()? {
+        let label = new_label(&rows, column, axis)?;
+        if seen.contains(label) {
+            continue;
+        }
+        if labels.len() == MAX_ENTRIES {
+            return Err(rows.error(format!("this {axis} is past the limit of {MAX_ENTRIES}")));
+        }
+        seen.insert(label.to_owned());
+        labels.push(label.to_owned());
+    }
+    if labels.is_empty() {
+        return Err(sheet.text.source.error(format!("has no rows; list at least one {axis}")));
+    }
+    Ok(labels)
+}
+
+fn read_map(map: &MapDeclaration, labels: &Labels, texts: &[Text]) -> Result<Vec<u32>, Error> {
+    let sheet = find(texts, &[&map.from, &map.to])?;
+    let keys = Keys::new(slice::from_ref(&map.from), labels, &sheet, 0)?;
+    let targets = Keys::new(slice::from_ref(&map.to), labels, &sheet, 1)?;
+    read_each_once(&sheet, &keys, &map.to, |rows| Ok(targets.read(rows)? as u32))
+}
+
+fn read_param(
+    param: &ArrayDeclaration,
+    labels: &Labels,
+    texts: &[Text],
+    sign: Sign,
+) -> Result<Vec<i128>, Error> {
+    let sheet = find(texts, &columns(param))?;
+    let keys = Keys::new(&param.axes, labels, &sheet, 0)?;
+    let numbers = Numbers::new(&sheet, param.axes.len(), &param.name, param.scale);
+    read_each_once(&sheet, &keys, &param.name, |rows| match numbers.read(rows)? {
+        ..0 if sign == Sign::NotNegative => {
+            Err(rows.error(format!("the {} is negative; give its size", param.name)))
+        }
+        value => Ok(value),
+    })
+}
+
+/// Public data has no default, so each position needs exactly one row.
+fn read_each_once<T>(
+    sheet: &Sheet,
+    keys: &Keys,
+    name: &str,
+    value: impl Fn(&Rows) -> Result<T, Error>,
+) -> Result<Vec<T>, Error> {
+    let mut found: Vec<_> = (0..keys.len()).map(|_| None).collect();
+    let mut rows = sheet.rows();
+    while rows.advance()? {
+        let position = keys.read(&rows)?;
+        if let Some((_, first)) = found[position].replace((value(&rows)?, rows.offset)) {
+            let (place, first) = (keys.describe(position), sheet.text.line(first));
+            let cause = format!("line {first} already gives the {name}{place}; keep one row");
+            return Err(rows.error(cause));
+        }
+    }
+    let absent = |position| format!("no row gives the {name}{}", keys.describe(position));
+    let entries = found.into_iter().enumerate().map(|(position, entry)| match entry {
+        Some((value, _)) => Ok(value),
+        None => Err(sheet.text.source.error(absent(position))),
+    });
+    entries.collect()
+}
