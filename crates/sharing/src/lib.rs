@@ -1,1 +1,38 @@
 //! Verifiable dealing, dispersal, robust opening and degree reduction.
+//!
+//! These are pure building blocks, with no disk, clock, network or randomness of their own. What
+//! comes from a peer may have any length or content. What the caller itself supplies must fit, and
+//! a mismatch there panics.
+
+pub mod blob;
+mod curve;
+pub mod dealing;
+pub mod decode;
+pub mod opening;
+pub mod reduction;
+
+use std::ops::Range;
+use tidewater_algebra::{Field, point};
+use tidewater_base::Party;
+
+/// The fewest Diffie-Hellman exchanges that are worth another thread.
+const EXCHANGES_PER_TASK: usize = 8;
+
+/// The fewest rows of this size for which one pass over each is worth another thread.
+fn rows_per_task(row_bytes: usize) -> usize {
+    (256usize << 10).div_ceil(row_bytes.max(1))
+}
+
+/// Cuts `0..len` into pieces of at most `step`.
+fn ranges(len: usize, step: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..len).step_by(step).map(move |start| start..len.min(start + step))
+}
+
+fn points<F: Field>(parties: &[Party]) -> Vec<F> {
+    parties.iter().copied().map(point).collect()
+}
+
+/// Unlike `vec!`, this leaves fresh pages untouched for the threads that fill them.
+fn zeros<F: Field>(len: usize) -> Vec<F> {
+    bytemuck::zeroed_vec(len)
+}

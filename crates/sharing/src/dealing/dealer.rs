@@ -1,0 +1,212 @@
+//! The dealer's side of a dealing.
+
+use super::header::{Header, LinearCheck, Section, Shape, delta_digest};
+use super::key::Key;
+use crate::curve::{self, Proof};
+use bytes::Bytes;
+use curve25519_dalek::{RistrettoPoint, constants::RISTRETTO_BASEPOINT_POINT};
+use rayon::prelude::*;
+use std::{collections::BTreeMap, ops::Range};
+use tidewater_algebra::{Field, Prg, as_bytes, into_bytes, lagrange, point};
+use tidewater_base::{Committee, Digest, Party, PartySet, Roster};
+use zeroize::Zeroizing;
+
+/// Gives the secrets of each section in turn, from that section's challenge.
+pub type Source<'a, F> = &'a mut dyn FnMut([u8; 32]) -> Vec<F>;
+
+/// All that a dealer sends.
+#[derive(Clone)]
+pub struct Dealing {
+    /// The commitment, for the log.
+    pub header: Header,
+    /// The delta of each unseeded party.
+    pub deltas: BTreeMap<Party, Bytes>,
+}
+
+/// Deals `secrets`, which is `None` exactly if the shape is random. Equal arguments give equal
+/// dealings.
+///
+/// `seed` must be secret, and must differ whenever the secrets do, or pads would be used twice.
+pub fn deal<F: Field>(
+    roster: &Roster,
+    shape: &Shape,
+    seeded: PartySet,
+    seed: [u8; 32],
+    mut secrets: Option<Source<'_, F>>,
+) -> Dealing {
+    let mut dealer = Dealer::new(roster, shape, seeded, seed);
+    for _ in &shape.sections {
+        let polynomials = dealer.polynomials(secrets.as_mut().map(|next| next(dealer.challenge())));
+        dealer.share(&polynomials);
+        dealer.commit(&polynomials);
+    }
+    dealer.finish()
+}
+
+/// Computes one party's delta again, from the arguments of [`deal`] and its header. It is empty
+/// for a seeded party or a stranger.
+pub fn redeal<F: Field>(
+    roster: &Roster,
+    shape: &Shape,
+    header: &Header,
+    seed: [u8; 32],
+    mut secrets: Option<Source<'_, F>>,
+    party: Party,
+) -> Bytes {
+    if party >= roster.committee().n || header.seeded.contains(party) {
+        return Bytes::new();
+    }
+    let mut dealer =
+        Dealer::serving(roster, shape, header.seeded, seed, [party].into_iter().collect());
+    for section in &header.sections {
+        let polynomials = dealer.polynomials(secrets.as_mut().map(|next| next(dealer.challenge())));
+        dealer.share(&polynomials);
+        dealer.header.sections.push(section.clone());
+    }
+    dealer.finish().deltas.remove(&party).unwrap_or_default()
+}
+
+/// One section's polynomials, blinding ones last, as their values at t+1 points.
+pub struct Polynomials<F> {
+    /// The values at each seeded party's point.
+    pub seeded: BTreeMap<Party, Vec<F>>,
+    /// The values at zero, unless the secrets are random.
+    pub secrets: Option<Vec<F>>,
+}
+
+impl<F> Polynomials<F> {
+    /// The values in the order of the basis.
+    fn rows(&self) -> Vec<&[F]> {
+        self.seeded.values().chain(&self.secrets).map(Vec::as_slice).collect()
+    }
+}
+
+/// The steps of [`deal`]. For each section call [`Dealer::polynomials`], [`Dealer::share`] and
+/// [`Dealer::commit`].
+pub struct Dealer<'a, F> {
+    committee: Committee,
+    shape: &'a Shape,
+    /// Holds the sections committed so far.
+    header: Header,
+    keys: BTreeMap<Party, Key>,
+    /// Gives the blinding polynomials' values at zero.
+    blinding_seed: Zeroizing<[u8; 32]>,
+    deltas: BTreeMap<Party, Vec<F>>,
+}
+
+impl<'a, F: Field> Dealer<'a, F> {
+    /// Starts a dealing. Panics unless the field and the seeded set fit `shape`.
+    pub fn new(roster: &Roster, shape: &'a Shape, seeded: PartySet, seed: [u8; 32]) -> Self {
+        Self::serving(roster, shape, seeded, seed, roster.committee().all() - seeded)
+    }
+
+    fn serving(
+        roster: &Roster,
+        shape: &'a Shape,
+        seeded: PartySet,
+        seed: [u8; 32],
+        receivers: PartySet,
+    ) -> Self {
+        let committee = roster.committee();
+        assert_eq!(shape.field, F::KIND, "the shape is of another field");
+        assert!(seeded.is_subset(committee.all()) && seeded.len() == shape.seeded_count(committee));
+        let binding = shape.binding(roster, seeded);
+        let secret = curve::hash_to_scalar("tidewater 1 dealing key", &(seed, binding));
+        let ephemeral = RistrettoPoint::mul_base(&secret);
+        let proof = Proof::new(binding, &secret, &[[RISTRETTO_BASEPOINT_POINT, ephemeral]]);
+        let parties: Vec<_> = (seeded | receivers).iter().collect();
+        let key = |party| (party, Key::derive(binding, party, roster.exchange_key(party) * secret));
+        let len = shape.blinded_len(committee);
+        Self {
+            committee,
+            shape,
+            header: Header {
+                seeded,
+                ephemeral: curve::compress(ephemeral),
+                proof,
+                sections: vec![],
+            },
+            keys: parties
+                .into_par_iter()
+                .with_min_len(crate::EXCHANGES_PER_TASK)
+                .map(key)
+                .collect(),
+            blinding_seed: Digest::of("tidewater 1 dealing blinding", &(seed, binding)).0.into(),
+            deltas: receivers.iter().map(|party| (party, crate::zeros(len))).collect(),
+        }
+    }
+
+    /// The challenge that the current section's secrets may depend on.
+    pub fn challenge(&self) -> [u8; 32] {
+        self.header.challenges(self.shape)[self.header.sections.len()]
+    }
+
+    /// The current section's polynomials: they pass through the seeded parties' pads and the
+    /// secrets. Panics unless `secrets` fits the shape.
+    pub fn polynomials(&self, mut secrets: Option<Vec<F>>) -> Polynomials<F> {
+        let (span, len) = (self.span(), self.shape.sections[self.header.sections.len()]);
+        assert_eq!(secrets.as_ref().map(Vec::len), (!self.shape.random).then_some(len));
+        if let Some(secrets) = &mut secrets {
+            let mut blinding = Prg::at::<F>(*self.blinding_seed, span.start);
+            secrets.extend(blinding.vector::<F>(span.len() - len));
+        }
+        let seeded: Vec<_> = self.header.seeded.iter().collect();
+        let seeded = seeded
+            .into_par_iter()
+            .with_min_len(self.rows_per_task())
+            .map(|party| (party, self.keys[&party].pad::<F>(span.start).vector(span.len())))
+            .collect();
+        Polynomials { seeded, secrets }
+    }
+
+    /// Computes the current section of every delta.
+    pub fn share(&mut self, polynomials: &Polynomials<F>) {
+        let (span, rows_per_task) = (self.span(), self.rows_per_task());
+        let (parties, mut sections): (Vec<_>, Vec<_>) =
+            self.deltas.iter_mut().map(|(&party, delta)| (party, &mut delta[span.clone()])).unzip();
+        let points: Vec<F> = parties.iter().copied().map(point).collect();
+        lagrange(&self.shape.basis(self.header.seeded), &points)
+            .apply_into(&polynomials.rows(), &mut sections);
+        sections
+            .into_par_iter()
+            .zip(parties)
+            .with_min_len(rows_per_task)
+            .for_each(|(section, party)| self.keys[&party].pad::<F>(span.start).sub_from(section));
+    }
+
+    /// The current section of an unseeded party's delta.
+    pub fn delta_mut(&mut self, party: Party) -> Option<&mut [F]> {
+        let span = self.span();
+        self.deltas.get_mut(&party).map(|delta| &mut delta[span])
+    }
+
+    /// Commits to the current section of the deltas, adds the check polynomials that follow from
+    /// `polynomials`, and moves to the next section.
+    pub fn commit(&mut self, polynomials: &Polynomials<F>) {
+        let sections: Vec<_> = self.deltas.values().map(|delta| &delta[self.span()]).collect();
+        let deltas: Vec<_> = sections
+            .into_par_iter()
+            .with_min_len(self.rows_per_task())
+            .map(|section| delta_digest(as_bytes(section)))
+            .collect();
+        let check =
+            LinearCheck::new(self.challenge(), &deltas, self.shape.repetitions(self.committee));
+        let rows = polynomials.rows().into_par_iter().with_min_len(self.rows_per_task());
+        let checks = into_bytes(rows.flat_map_iter(|row| check.apply(row)).collect());
+        self.header.sections.push(Section { deltas, checks });
+    }
+
+    /// The dealing, once every section is committed.
+    pub fn finish(self) -> Dealing {
+        let deltas = self.deltas.into_iter().map(|(party, delta)| (party, into_bytes(delta)));
+        Dealing { header: self.header, deltas: deltas.collect() }
+    }
+
+    fn span(&self) -> Range<usize> {
+        self.shape.spans(self.committee).swap_remove(self.header.sections.len())
+    }
+
+    fn rows_per_task(&self) -> usize {
+        crate::rows_per_task(self.span().len() * F::BYTES)
+    }
+}

@@ -1,0 +1,105 @@
+//! Pairwise masks that cancel in the sum of the members' answers.
+
+use super::Stage;
+use crate::curve;
+use curve25519_dalek::{RistrettoPoint, Scalar, constants::RISTRETTO_BASEPOINT_POINT};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use tidewater_algebra::{Field, Prg};
+use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
+
+/// The bytes of an answer that take all their masks together, while they are in the cache.
+const STRIPE: usize = 32 << 10;
+
+/// A member's Diffie-Hellman secret for one slice. An audit reveals it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SliceSecret([u8; 32]);
+
+impl SliceSecret {
+    /// The secret for `seed`, which must be secret and serve one slice only.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(seed)
+    }
+
+    /// The key that other members use.
+    pub fn public(&self) -> PublicKey {
+        curve::compress(RistrettoPoint::mul_base(&self.scalar()))
+    }
+
+    fn scalar(&self) -> Scalar {
+        curve::hash_to_scalar("tidewater 1 slice key", &self.0)
+    }
+}
+
+impl fmt::Debug for SliceSecret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("SliceSecret(..)")
+    }
+}
+
+/// One request of a king to one set of members.
+#[derive(Clone, Copy)]
+pub struct Round<'a> {
+    /// Names the slice.
+    pub slice: Digest,
+    /// Which reduction this is.
+    pub stage: Stage,
+    /// Exactly 2t+1 parties.
+    pub members: PartySet,
+    /// Each member's key for the slice. One that is no point counts as the base point.
+    pub keys: &'a dyn Fn(Party) -> PublicKey,
+    /// For [`Stage::Check`], the digest of the product that the log ordered.
+    pub product: Option<Digest>,
+}
+
+impl Round<'_> {
+    /// Whether `me` can answer this round.
+    pub fn is_valid(&self, committee: Committee, me: Party) -> bool {
+        self.members.is_subset(committee.all())
+            && self.members.len() == 2 * committee.t() + 1
+            && self.members.contains(me)
+            && (self.stage == Stage::Product || self.product.is_some())
+    }
+
+    /// Adds the masks of `me`, for which the round is valid, to `values`.
+    pub(super) fn mask<F: Field>(&self, me: Party, secret: &SliceSecret, values: &mut [F]) {
+        let members: Vec<_> =
+            self.members.iter().map(|party| (party, (self.keys)(party))).collect();
+        let product = self.product.filter(|_| self.stage == Stage::Check);
+        let round = Digest::of("tidewater 1 round", &(self.slice, self.stage, product, &members));
+        let position = self.members.iter().take_while(|&party| party != me).count();
+        let secret = secret.scalar();
+        let edges: Vec<_> = neighbours(members.len(), position)
+            .into_par_iter()
+            .with_min_len(crate::EXCHANGES_PER_TASK)
+            .map(|neighbour| {
+                let (other, key) = members[neighbour];
+                let shared = curve::decompress(key).unwrap_or(RISTRETTO_BASEPOINT_POINT) * secret;
+                (me < other, edge_key(round, me, other, shared))
+            })
+            .collect();
+        let stripe = STRIPE / F::BYTES;
+        values.par_chunks_mut(stripe).enumerate().for_each(|(index, values)| {
+            for &(adds, key) in &edges {
+                let mut stream = Prg::at::<F>(key, index * stripe);
+                if adds { stream.add_to(values) } else { stream.sub_from(values) }
+            }
+        });
+    }
+}
+
+/// The neighbours of `position` in a Harary graph on 2t+1 vertices. They are the nearest on a ring,
+/// t+1 or t+2 in all, so the graph stays connected without any t vertices.
+fn neighbours(vertices: usize, position: usize) -> Vec<usize> {
+    let reach = (vertices / 2 + 1).div_ceil(2);
+    let either_way = |step| [(position + step) % vertices, (position + vertices - step) % vertices];
+    (1..=reach).flat_map(either_way).collect()
+}
+
+/// Without the two identities, a member that copies another's key would make two masks cancel at
+/// their common neighbour.
+fn edge_key(round: Digest, me: Party, other: Party, shared: RistrettoPoint) -> [u8; 32] {
+    let edge = (round, me.min(other), me.max(other), curve::compress(shared));
+    Digest::of("tidewater 1 edge key", &edge).0
+}
