@@ -1,0 +1,71 @@
+//! The names and shapes that a program declares: what a file reader needs to know.
+
+/// A program's declarations, each list in the order of the source.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Declarations {
+    /// The declared axes. The built-in `bank` and `peer`, with one position per bank, are left out.
+    pub axes: Vec<AxisDeclaration>,
+    /// The public maps from one axis to another.
+    pub maps: Vec<MapDeclaration>,
+    /// The public parameters.
+    pub params: Vec<ArrayDeclaration>,
+    /// What each bank submits. Its figures are these arrays, flat and in this order.
+    pub inputs: Vec<InputDeclaration>,
+    /// What the program reveals.
+    pub outputs: Vec<OutputDeclaration>,
+}
+
+/// A named axis.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AxisDeclaration {
+    /// Its name.
+    pub name: String,
+    /// Its length if the source fixes one. It then has no labels, and positions count from 0.
+    pub len: Option<usize>,
+}
+
+/// A public map from the positions of one axis to those of another.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MapDeclaration {
+    /// Its name.
+    pub name: String,
+    /// The source axis.
+    pub from: String,
+    /// The target axis.
+    pub to: String,
+}
+
+/// An array of exact decimals.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ArrayDeclaration {
+    /// Its name.
+    pub name: String,
+    /// Its axes, outermost first. A single number has none.
+    pub axes: Vec<String>,
+    /// The number of decimal places.
+    pub scale: u32,
+}
+
+/// An array that each bank submits. All bounds are multiplied by ten to the scale.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InputDeclaration {
+    /// One bank's array, so without the `bank` axis.
+    pub array: ArrayDeclaration,
+    /// The least value of an entry.
+    pub min: i128,
+    /// The greatest value of an entry.
+    pub max: i128,
+    /// The bound on the sum of the entries' absolute values, if there is one.
+    pub gross: Option<i128>,
+}
+
+/// An array that the program reveals.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutputDeclaration {
+    /// Its name and shape.
+    pub array: ArrayDeclaration,
+    /// Whether each bank learns only its own row.
+    pub private: bool,
+    /// Whether a `when` condition may suppress entries.
+    pub conditional: bool,
+}

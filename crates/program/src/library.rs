@@ -1,0 +1,78 @@
+//! The programs that ship with Tidewater.
+
+use crate::Job;
+use serde::{Deserialize, Serialize};
+use std::{fmt, str::FromStr};
+
+/// The bound on a book's gross in the clearing job, in cents.
+pub const GROSS_BOUND: i128 = 9_000_000_000_000_000;
+
+/// The example programs, by name.
+pub const EXAMPLES: [(&str, &str); 3] = [
+    ("auction", include_str!("../programs/auction.tw")),
+    ("salaries", include_str!("../programs/salaries.tw")),
+    ("netting", include_str!("../programs/netting.tw")),
+];
+
+/// How much the clearing job reveals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Disclosure {
+    /// Only the alerts.
+    Alerts,
+    /// Also the totals of groups that enough banks hold.
+    #[default]
+    Groups,
+    /// Every total, of cells and of groups.
+    Cells,
+}
+
+impl Disclosure {
+    /// Every level, from the least revealing.
+    pub const ALL: [Self; 3] = [Self::Alerts, Self::Groups, Self::Cells];
+}
+
+impl fmt::Display for Disclosure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Alerts => "alerts",
+            Self::Groups => "groups",
+            Self::Cells => "cells",
+        })
+    }
+}
+
+impl FromStr for Disclosure {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        (Self::ALL.into_iter().find(|level| level.to_string() == text))
+            .ok_or_else(|| format!("`{text}` is no disclosure level: use alerts, groups or cells"))
+    }
+}
+
+/// The clearing job over a catalogue: each cell's group, and its limit in cents.
+pub fn clearing(
+    disclosure: Disclosure,
+    cells: Vec<String>,
+    groups: Vec<String>,
+    group_of: Vec<u32>,
+    limits: Vec<i128>,
+) -> Job {
+    let outputs = match disclosure {
+        Disclosure::Alerts => include_str!("../programs/clearing-alerts.tw"),
+        Disclosure::Groups => include_str!("../programs/clearing-groups.tw"),
+        Disclosure::Cells => include_str!("../programs/clearing-cells.tw"),
+    };
+    Job {
+        source: format!("{}\n{outputs}", include_str!("../programs/clearing.tw")),
+        axes: [("cell".into(), cells), ("group".into(), groups)].into(),
+        maps: [("group_of".into(), group_of)].into(),
+        params: [("limit".into(), limits)].into(),
+    }
+}
+
+/// The yardstick circuit: `multiplications`, rounded up to a multiple of `layers`, in 2^61−1.
+pub fn yardstick(banks: usize, multiplications: u64, layers: u64) -> Job {
+    todo!("{banks} {multiplications} {layers}")
+}
