@@ -1,1 +1,20 @@
 //! A party's data folder.
+//!
+//! ```text
+//! owner             the format version, the consortium and the member
+//! lock              held by the process that has the folder open
+//! <disk>/index      a redb database: every key, the small values, and where the others lie
+//! <disk>/<n>.pack   the large and the secret values of one commit
+//! ```
+
+mod disk;
+mod error;
+mod files;
+mod folder;
+mod index;
+mod packs;
+mod pages;
+
+pub use disk::{SECRET_PREFIX, StoreDisk};
+pub use error::StoreError;
+pub use folder::Store;

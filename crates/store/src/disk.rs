@@ -1,0 +1,170 @@
+//! The [`Disk`] of a real node.
+
+use crate::error::{At, Result, StoreError};
+use crate::files;
+use crate::index::{self, Index, Place};
+use crate::packs::Packs;
+use bytes::Bytes;
+use std::fs::File;
+use std::ops::Bound;
+use std::path::Path;
+use std::sync::Arc;
+use tidewater_base::{Disk, DiskError};
+
+/// Values under this prefix never enter the index, whose freed pages keep their old contents. Once
+/// removed, they are in no file of the folder.
+pub const SECRET_PREFIX: &str = "session/";
+
+/// Larger values go to packs.
+const MAX_INLINE: usize = 32 << 10;
+
+/// One independently committed map in a [`Store`](crate::Store). Its first failure is final: after
+/// a failed sync, nobody knows what the files hold until they are opened again.
+pub struct StoreDisk {
+    state: std::result::Result<Files, DiskError>,
+    _store_lock: Arc<File>,
+}
+
+struct Files {
+    index: Index,
+    packs: Packs,
+    _lock: File,
+}
+
+impl StoreDisk {
+    pub(crate) fn open(folder: &Path, store_lock: Arc<File>) -> Self {
+        Self { state: Files::open(folder).map_err(to_disk_error), _store_lock: store_lock }
+    }
+
+    /// Runs `operation`, unless the disk has failed. Any failure gives the default result.
+    fn attempt<T: Default>(&mut self, operation: impl FnOnce(&mut Files) -> Result<T>) -> T {
+        let Ok(files) = &mut self.state else { return T::default() };
+        operation(files).unwrap_or_else(|error| {
+            self.state = Err(to_disk_error(error));
+            T::default()
+        })
+    }
+}
+
+fn to_disk_error(error: StoreError) -> DiskError {
+    DiskError(error.to_string())
+}
+
+impl Disk for StoreDisk {
+    fn get(&mut self, key: &str) -> Option<Bytes> {
+        self.attempt(|files| files.get(key))
+    }
+
+    fn keys(&mut self, prefix: &str) -> Vec<String> {
+        self.attempt(|files| Ok(files.keys(prefix)))
+    }
+
+    fn put(&mut self, key: &str, value: Bytes) {
+        self.attempt(|files| files.put(key, value));
+    }
+
+    fn remove(&mut self, key: &str) {
+        if let Ok(files) = &mut self.state {
+            files.remove(key);
+        }
+    }
+
+    fn commit(&mut self) -> std::result::Result<(), DiskError> {
+        self.attempt(Files::commit);
+        self.state.as_ref().map(drop).map_err(DiskError::clone)
+    }
+}
+
+impl Files {
+    fn open(folder: &Path) -> Result<Self> {
+        files::make_folder(folder)?;
+        let lock = files::lock(folder)?;
+        // Packs without an index are the remains of a disk, which must not pass for a new one.
+        if !folder.join(index::FILE).try_exists().at(folder)? && Packs::list(folder)?.is_empty() {
+            Index::create(folder)?;
+        }
+        let index = Index::open(folder)?;
+        let live = index.places().values().filter_map(|place| match place {
+            Place::Packed(extent) => Some(*extent),
+            Place::Inline(_) => None,
+        });
+        Ok(Self { packs: Packs::open(folder, live)?, index, _lock: lock })
+    }
+
+    fn get(&self, key: &str) -> Result<Option<Bytes>> {
+        match self.index.places().get(key) {
+            Some(Place::Inline(_)) => self.index.read(key),
+            Some(Place::Packed(extent)) => self.packs.read(key, *extent).map(Some),
+            None => Ok(None),
+        }
+    }
+
+    fn keys(&self, prefix: &str) -> Vec<String> {
+        let from = self.index.places().range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+        from.map(|(key, _)| key).take_while(|key| key.starts_with(prefix)).cloned().collect()
+    }
+
+    fn put(&mut self, key: &str, value: Bytes) -> Result<()> {
+        self.remove(key);
+        if value.len() > MAX_INLINE || key.starts_with(SECRET_PREFIX) {
+            self.index.insert(key, Place::Packed(self.packs.write(key, &value)?), None);
+        } else {
+            self.index.insert(key, Place::Inline(value.len()), Some(value));
+        }
+        Ok(())
+    }
+
+    fn remove(&mut self, key: &str) {
+        if let Some(Place::Packed(extent)) = self.index.remove(key) {
+            self.packs.release(extent);
+        }
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        if !self.index.is_dirty() {
+            return Ok(());
+        }
+        self.packs.sync()?;
+        self.index.commit()?;
+        self.packs.erase_released()?;
+        self.index.shrink()
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use crate::Store;
+    use tidewater_base::{Digest, Disk};
+
+    /// The error of a commit whose pack is `device`, which must be final and must change nothing.
+    fn failure_on(device: &str) -> String {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(&folder, Digest::default(), 0).unwrap();
+        let mut disk = store.disk("engine");
+        disk.put("session/old", "kept".into());
+        disk.commit().unwrap();
+
+        disk.state.as_mut().unwrap().packs.redirect(device);
+        disk.remove("session/old");
+        disk.put("small", "lost".into());
+        disk.put("session/new", "lost".into());
+        let message = disk.commit().unwrap_err().0;
+        assert_eq!(disk.commit().unwrap_err().0, message);
+
+        let mut disk = store.disk("engine");
+        assert_eq!(disk.keys(""), ["session/old"]);
+        assert_eq!(disk.get("session/old").unwrap(), "kept");
+        message
+    }
+
+    #[test]
+    fn a_full_disk_is_final_and_says_what_to_do() {
+        assert!(failure_on("/dev/full").contains("Free some space"));
+    }
+
+    #[test]
+    fn a_failed_sync_is_final_and_says_what_to_do() {
+        // This device takes writes, but cannot sync.
+        assert!(failure_on("/dev/null").contains("Check the path and the disk"));
+    }
+}

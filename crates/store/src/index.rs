@@ -1,0 +1,184 @@
+//! The database whose commit is the disk's commit.
+
+use crate::error::{At, Result, StoreError};
+use crate::files;
+use crate::packs::Extent;
+use crate::pages::CheckedFile;
+use bytes::Bytes;
+use redb::{CompactionMode, Database, ReadableDatabase, ReadableTable, TableDefinition};
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+/// The index's name in a disk's folder.
+pub const FILE: &str = "index";
+
+const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
+/// The pack, offset and length of each value that lies outside the index.
+const EXTENTS: TableDefinition<&str, (u64, u64, u64)> = TableDefinition::new("extents");
+
+/// The operating system caches the file too, so this need only hold the upper levels of the trees.
+const CACHE_BYTES: usize = 1 << 20;
+/// Unused space in the file that is never worth a compaction.
+const SLACK_BYTES: u64 = 8 << 20;
+
+/// Where a key's value lies.
+#[derive(Clone, Copy)]
+pub enum Place {
+    /// In the index, with this length.
+    Inline(usize),
+    Packed(Extent),
+}
+
+impl Place {
+    /// Roughly the bytes that `key` takes in the index.
+    fn weight(self, key: &str) -> u64 {
+        key.len() as u64 + 32 + if let Self::Inline(len) = self { len as u64 } else { 0 }
+    }
+}
+
+/// An ordered map from keys to places, with the inline values. The keys are all kept in memory.
+pub struct Index {
+    path: PathBuf,
+    database: Database,
+    places: BTreeMap<String, Place>,
+    /// The keys changed since the last commit, each with its value if that is inline.
+    changes: BTreeMap<String, Option<Bytes>>,
+    weight: u64,
+    /// The greatest weight since the last compaction.
+    peak_weight: u64,
+}
+
+impl Index {
+    /// Creates an empty index in `folder`.
+    pub fn create(folder: &Path) -> Result<()> {
+        files::create_whole(folder, FILE, |file| {
+            attempt(|| {
+                let database = open_database(file)?;
+                let transaction = database.begin_write()?;
+                transaction.open_table(VALUES)?;
+                transaction.open_table(EXTENTS)?;
+                transaction.commit()?;
+                Ok(database.close()?)
+            })
+        })
+    }
+
+    /// Opens the index in `folder`, and verifies all of it.
+    pub fn open(folder: &Path) -> Result<Self> {
+        let path = folder.join(FILE);
+        let file = files::private().open(&path).at(&path)?;
+        // redb would take an empty file for a new database.
+        if file.metadata().at(&path)?.len() == 0 {
+            return Err(StoreError::Damaged(path));
+        }
+        let database = attempt(|| open_database(file)).at(&path)?;
+        let places = attempt(|| read_places(&database)).at(&path)?;
+        let weight = places.iter().map(|(key, place)| place.weight(key)).sum();
+        let peak_weight = fs::metadata(&path).at(&path)?.len();
+        Ok(Self { path, database, places, changes: BTreeMap::new(), weight, peak_weight })
+    }
+
+    pub fn places(&self) -> &BTreeMap<String, Place> {
+        &self.places
+    }
+
+    /// The value of a key whose place is inline.
+    pub fn read(&self, key: &str) -> Result<Option<Bytes>> {
+        if let Some(value) = self.changes.get(key) {
+            return Ok(value.clone());
+        }
+        let read = || {
+            let values = self.database.begin_read()?.open_table(VALUES)?;
+            Ok(values.get(key)?.map(|value| Bytes::copy_from_slice(value.value())))
+        };
+        attempt(read).at(&self.path)
+    }
+
+    /// Adds a key that is absent, with its value if its place is inline.
+    pub fn insert(&mut self, key: &str, place: Place, value: Option<Bytes>) {
+        self.weight += place.weight(key);
+        self.places.insert(key.into(), place);
+        self.changes.insert(key.into(), value);
+    }
+
+    pub fn remove(&mut self, key: &str) -> Option<Place> {
+        let place = self.places.remove(key)?;
+        self.weight -= place.weight(key);
+        self.changes.insert(key.into(), None);
+        Some(place)
+    }
+
+    pub fn is_dirty(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
+    pub fn commit(&mut self) -> Result<()> {
+        attempt(|| self.write_changes()).at(&self.path)?;
+        self.changes.clear();
+        Ok(())
+    }
+
+    /// Gives back the file's unused space, once most of its contents have gone. Demanding that the
+    /// contents have halved too keeps a file that cannot shrink from being compacted again and again.
+    pub fn shrink(&mut self) -> Result<()> {
+        self.peak_weight = self.peak_weight.max(self.weight);
+        if self.weight < self.peak_weight / 2
+            && fs::metadata(&self.path).at(&self.path)?.len() > 4 * self.weight + SLACK_BYTES
+        {
+            self.peak_weight = self.weight;
+            attempt(|| Ok(self.database.compact(CompactionMode::Balanced)?)).at(&self.path)?;
+        }
+        Ok(())
+    }
+
+    fn write_changes(&self) -> std::result::Result<(), redb::Error> {
+        let transaction = self.database.begin_write()?;
+        let mut values = transaction.open_table(VALUES)?;
+        let mut extents = transaction.open_table(EXTENTS)?;
+        for (key, value) in &self.changes {
+            match value {
+                Some(value) => values.insert(key.as_str(), &value[..])?,
+                None => values.remove(key.as_str())?,
+            };
+            match self.places.get(key) {
+                Some(Place::Packed(at)) => {
+                    extents.insert(key.as_str(), (at.pack, at.offset, at.len))?
+                }
+                _ => extents.remove(key.as_str())?,
+            };
+        }
+        drop((values, extents));
+        Ok(transaction.commit()?)
+    }
+}
+
+fn open_database(file: File) -> std::result::Result<Database, redb::Error> {
+    let mut builder = Database::builder();
+    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+    Ok(builder.create_with_backend(CheckedFile::new(file))?)
+}
+
+fn read_places(database: &Database) -> std::result::Result<BTreeMap<String, Place>, redb::Error> {
+    let transaction = database.begin_read()?;
+    let mut places = BTreeMap::new();
+    for entry in transaction.open_table(VALUES)?.iter()? {
+        let (key, value) = entry?;
+        places.insert(key.value().into(), Place::Inline(value.value().len()));
+    }
+    for entry in transaction.open_table(EXTENTS)?.iter()? {
+        let (key, extent) = entry?;
+        let (pack, offset, len) = extent.value();
+        places.insert(key.value().into(), Place::Packed(Extent { pack, offset, len }));
+    }
+    Ok(places)
+}
+
+/// Runs database operations. A failure that is not the operating system's means a damaged file.
+fn attempt<T>(operations: impl FnOnce() -> std::result::Result<T, redb::Error>) -> io::Result<T> {
+    operations().map_err(|error| match error {
+        redb::Error::Io(error) => error,
+        _ => ErrorKind::InvalidData.into(),
+    })
+}

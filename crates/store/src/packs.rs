@@ -1,0 +1,169 @@
+//! The files that hold large and secret values.
+//!
+//! All such values of one commit share a file, so the commit syncs one file however many there are.
+//! Each starts on a block boundary, so it can be erased alone. Its checksum follows it, rather than
+//! lying in the index, where it would outlive the value and let a guess at it be tested.
+
+use crate::error::{At, Result, StoreError};
+use crate::files::{self, checksum};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{Read, Seek, SeekFrom};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+const BLOCK: u64 = 4096;
+const CHECKSUM_LEN: u64 = 8;
+
+/// Where a value lies.
+#[derive(Clone, Copy)]
+pub struct Extent {
+    pub pack: u64,
+    pub offset: u64,
+    pub len: u64,
+}
+
+impl Extent {
+    /// The whole blocks that the value and its checksum take.
+    fn span(self) -> Range<u64> {
+        self.offset..(self.offset + self.len + CHECKSUM_LEN).next_multiple_of(BLOCK)
+    }
+}
+
+/// The packs of one disk.
+pub struct Packs {
+    folder: PathBuf,
+    /// The number of values in each pack, including those released since the last commit.
+    counts: BTreeMap<u64, usize>,
+    /// The number of the pack that the next commit will add.
+    next: u64,
+    /// That pack and the offset of its next value, once it has any.
+    open: Option<(File, u64)>,
+    /// What to erase after the next commit, by pack.
+    released: BTreeMap<u64, Vec<Range<u64>>>,
+}
+
+impl Packs {
+    /// Opens the packs in `folder`, and erases all but the `live` values. That finishes the
+    /// removals, and undoes the writes, that a crash interrupted.
+    pub fn open(folder: &Path, live: impl Iterator<Item = Extent>) -> Result<Self> {
+        let mut spans: BTreeMap<u64, Vec<Range<u64>>> = BTreeMap::new();
+        live.for_each(|extent| spans.entry(extent.pack).or_default().push(extent.span()));
+        let packs = Self {
+            folder: folder.into(),
+            counts: spans.iter().map(|(&pack, spans)| (pack, spans.len())).collect(),
+            next: spans.last_key_value().map_or(0, |(pack, _)| pack + 1),
+            open: None,
+            released: BTreeMap::new(),
+        };
+        for (&pack, spans) in &mut spans {
+            packs.erase_around(pack, spans)?;
+        }
+        for orphan in Self::list(folder)?.into_iter().filter(|pack| !spans.contains_key(pack)) {
+            packs.delete(orphan)?;
+        }
+        Ok(packs)
+    }
+
+    /// The numbers of the packs in `folder`.
+    pub fn list(folder: &Path) -> Result<Vec<u64>> {
+        let mut packs = Vec::new();
+        for entry in fs::read_dir(folder).at(folder)? {
+            let name = entry.at(folder)?.file_name();
+            let number = name.to_str().and_then(|name| name.strip_suffix(".pack"));
+            packs.extend(number.and_then(|number| number.parse::<u64>().ok()));
+        }
+        Ok(packs)
+    }
+
+    /// Writes a value at once, so that a large commit is never held in memory.
+    pub fn write(&mut self, key: &str, value: &[u8]) -> Result<Extent> {
+        let path = self.path(self.next);
+        let (file, offset) = match self.open.take() {
+            Some(open) => open,
+            None => (files::private().create_new(true).open(&path).at(&path)?, 0),
+        };
+        let extent = Extent { pack: self.next, offset, len: value.len() as u64 };
+        file.write_all_at(value, offset).at(&path)?;
+        file.write_all_at(&checksum(key.as_bytes(), value), offset + extent.len).at(&path)?;
+        self.open = Some((file, extent.span().end));
+        *self.counts.entry(extent.pack).or_default() += 1;
+        Ok(extent)
+    }
+
+    pub fn read(&self, key: &str, extent: Extent) -> Result<Bytes> {
+        let path = self.path(extent.pack);
+        let mut file = File::open(&path).at(&path)?;
+        file.seek(SeekFrom::Start(extent.offset)).at(&path)?;
+        // Reading into spare capacity saves zeroing the buffer first.
+        let mut bytes = Vec::with_capacity((extent.len + CHECKSUM_LEN) as usize);
+        file.take(extent.len + CHECKSUM_LEN).read_to_end(&mut bytes).at(&path)?;
+        match bytes.split_at_checked(extent.len as usize) {
+            Some((value, sum)) if sum == checksum(key.as_bytes(), value) => {
+                Ok(Bytes::from(bytes).slice(..extent.len as usize))
+            }
+            _ => Err(StoreError::Damaged(path)),
+        }
+    }
+
+    /// Marks a value for [`Packs::erase_released`].
+    pub fn release(&mut self, extent: Extent) {
+        self.released.entry(extent.pack).or_default().push(extent.span());
+    }
+
+    /// Makes what was written durable. This must precede the index's commit.
+    pub fn sync(&mut self) -> Result<()> {
+        let Some((file, _)) = self.open.take() else { return Ok(()) };
+        file.sync_data().at(&self.path(self.next))?;
+        self.next += 1;
+        files::sync_folder(&self.folder)
+    }
+
+    /// Erases the released values. This must follow the index's commit. It needs no sync, because
+    /// opening repeats it.
+    pub fn erase_released(&mut self) -> Result<()> {
+        for (pack, spans) in std::mem::take(&mut self.released) {
+            let left = self.counts.remove(&pack).unwrap_or(0) - spans.len();
+            if left == 0 {
+                self.delete(pack)?;
+            } else {
+                self.counts.insert(pack, left);
+                self.erase(pack, spans)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn erase_around(&self, pack: u64, live: &mut [Range<u64>]) -> Result<()> {
+        let path = self.path(pack);
+        let end = fs::metadata(&path).at(&path)?.len().next_multiple_of(BLOCK);
+        live.sort_by_key(|span| span.start);
+        let starts = [0].into_iter().chain(live.iter().map(|span| span.end));
+        let ends = live.iter().map(|span| span.start).chain([end]);
+        self.erase(pack, starts.zip(ends).map(|(start, end)| start..end))
+    }
+
+    fn erase(&self, pack: u64, spans: impl IntoIterator<Item = Range<u64>>) -> Result<()> {
+        let path = self.path(pack);
+        let file = files::private().open(&path).at(&path)?;
+        let mut spans = spans.into_iter().filter(|span| !span.is_empty());
+        spans.try_for_each(|span| files::erase(&file, span)).at(&path)
+    }
+
+    fn delete(&self, pack: u64) -> Result<()> {
+        let path = self.path(pack);
+        fs::remove_file(&path).at(&path)
+    }
+
+    fn path(&self, pack: u64) -> PathBuf {
+        self.folder.join(format!("{pack}.pack"))
+    }
+
+    /// Sends the next writes to a device that fails.
+    #[cfg(test)]
+    pub fn redirect(&mut self, device: &str) {
+        self.open = Some((files::private().open(device).unwrap(), 0));
+    }
+}

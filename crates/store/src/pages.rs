@@ -1,0 +1,71 @@
+//! The file beneath the index.
+//!
+//! redb verifies its pages when it opens, and trusts them afterwards: a page damaged later could
+//! yield a wrong value or a panic. So this remembers a checksum of each page that passes through.
+
+use crate::files::checksum;
+use redb::{BackendError, StorageBackend};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+const PAGE: u64 = 4096;
+
+/// A file that refuses to return a page which has changed behind its back.
+#[derive(Debug)]
+pub struct CheckedFile {
+    file: File,
+    sums: Mutex<BTreeMap<u64, [u8; 8]>>,
+}
+
+impl CheckedFile {
+    pub fn new(file: File) -> Self {
+        Self { file, sums: Mutex::default() }
+    }
+
+    fn sums(&self) -> MutexGuard<'_, BTreeMap<u64, [u8; 8]>> {
+        self.sums.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// The number and checksum of each whole page in `bytes`, which lie at `offset`.
+fn whole_pages(offset: u64, bytes: &[u8]) -> impl Iterator<Item = (u64, [u8; 8])> {
+    let aligned = bytes.get((offset.next_multiple_of(PAGE) - offset) as usize..).unwrap_or(&[]);
+    let sums = aligned.chunks_exact(PAGE as usize).map(|page| checksum(&[], page));
+    (offset.div_ceil(PAGE)..).zip(sums)
+}
+
+impl StorageBackend for CheckedFile {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        self.file.read_exact_at(out, offset)?;
+        let mut sums = self.sums();
+        if whole_pages(offset, out).any(|(page, sum)| *sums.entry(page).or_insert(sum) != sum) {
+            return Err(io::Error::from(ErrorKind::InvalidData).into());
+        }
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        let mut sums = self.sums();
+        for page in offset / PAGE..(offset + data.len() as u64).div_ceil(PAGE) {
+            sums.remove(&page);
+        }
+        sums.extend(whole_pages(offset, data));
+        Ok(self.file.write_all_at(data, offset)?)
+    }
+
+    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        self.sums().split_off(&(len / PAGE));
+        Ok(self.file.set_len(len)?)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        Ok(self.file.sync_data()?)
+    }
+}

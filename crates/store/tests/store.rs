@@ -1,0 +1,269 @@
+//! The store as a node sees it, including crashes and damage.
+
+use bytes::Bytes;
+use rand::{Rng, RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use tempfile::tempdir;
+use tidewater_base::{Digest, Disk, MemoryDisk};
+use tidewater_store::{Store, StoreDisk, StoreError};
+
+fn open(folder: impl AsRef<Path>) -> StoreDisk {
+    Store::open(folder, Digest::default(), 0).unwrap().disk("engine")
+}
+
+fn noise(seed: u64, len: usize) -> Bytes {
+    let mut bytes = vec![0; len];
+    ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut bytes);
+    bytes.into()
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+fn space(folder: &Path) -> u64 {
+    files(folder).iter().map(|path| path.metadata().unwrap().blocks() * 512).sum()
+}
+
+fn holds(folder: &Path, needle: &[u8]) -> bool {
+    let holds = |path| fs::read(path).unwrap().windows(needle.len()).any(|at| at == needle);
+    files(folder).into_iter().any(holds)
+}
+
+/// Copies the files as they are now, which is what a killed process would leave.
+fn copy(from: &Path, to: &Path) {
+    for path in files(from) {
+        let target = to.join(path.strip_prefix(from).unwrap());
+        fs::create_dir_all(target.parent().unwrap()).unwrap();
+        fs::copy(path, target).unwrap();
+    }
+}
+
+fn flip(path: &Path, offset: u64) {
+    let file = fs::OpenOptions::new().read(true).write(true).open(path).unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 0x55], offset).unwrap();
+}
+
+fn contents(disk: &mut dyn Disk) -> Vec<(Option<Bytes>, String)> {
+    disk.keys("").into_iter().map(|key| (disk.get(&key), key)).collect()
+}
+
+#[test]
+fn it_agrees_with_the_memory_disk_through_crashes() {
+    let mut folder = tempdir().unwrap();
+    let (mut disk, mut model) = (open(&folder), MemoryDisk::default());
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for step in 0..3000 {
+        let prefix = ["a/", "a/1", "b/", "session/"][rng.random_range(0..4)];
+        let key = format!("{prefix}{}", rng.random_range(0..12));
+        match rng.random_range(0..100) {
+            0..45 => {
+                let value = noise(step, [0, 9, 4088, 4089, 32768, 32769][rng.random_range(0..6)]);
+                disk.put(&key, value.clone());
+                model.put(&key, value);
+            }
+            45..60 => {
+                disk.remove(&key);
+                model.remove(&key);
+            }
+            60..80 => assert_eq!(disk.get(&key), model.get(&key)),
+            80..90 => assert_eq!(disk.keys(prefix), model.keys(prefix)),
+            90..99 => disk.commit().and(model.commit()).unwrap(),
+            _ => {
+                let remains = tempdir().unwrap();
+                copy(folder.path(), remains.path());
+                (disk, folder) = (open(&remains), remains);
+                model.crash();
+                assert_eq!(contents(&mut disk), contents(&mut model));
+            }
+        }
+    }
+    disk.commit().unwrap();
+}
+
+#[test]
+fn disks_commit_independently() {
+    let folder = tempdir().unwrap();
+    let store = Store::open(&folder, Digest::default(), 0).unwrap();
+    let (mut log, mut engine) = (store.disk("log"), store.disk("engine"));
+    log.put("key", "log".into());
+    engine.put("key", "engine".into());
+    log.commit().unwrap();
+    drop((log, engine));
+    assert_eq!(store.disk("log").get("key").unwrap(), "log");
+    assert_eq!(store.disk("engine").get("key"), None);
+}
+
+#[test]
+fn an_empty_commit_touches_nothing() {
+    let folder = tempdir().unwrap();
+    let mut disk = open(&folder);
+    let read = || files(folder.path()).iter().map(|at| fs::read(at).unwrap()).collect::<Vec<_>>();
+    let before = read();
+    disk.remove("absent");
+    disk.commit().unwrap();
+    assert!(before == read());
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn removal_frees_space() {
+    for len in [30_000, 300_000] {
+        let folder = tempdir().unwrap();
+        let mut disk = open(&folder);
+        (0..30_000_000 / len).for_each(|at| disk.put(&format!("bulk/{at}"), noise(0, len)));
+        disk.put("kept", noise(1, len));
+        disk.commit().unwrap();
+        assert!(space(folder.path()) > 30_000_000);
+        disk.remove_prefix("bulk/");
+        disk.commit().unwrap();
+        assert!(space(folder.path()) < 2_000_000, "{}", space(folder.path()));
+        assert_eq!(disk.get("kept"), Some(noise(1, len)));
+    }
+}
+
+#[test]
+fn removed_replaced_and_uncommitted_secrets_are_in_no_file() {
+    let folder = tempdir().unwrap();
+    let secrets: Vec<Bytes> = (0..4).map(|seed| noise(seed, 24)).collect();
+    let held = || secrets.iter().map(|secret| holds(folder.path(), secret)).collect::<Vec<_>>();
+    let mut disk = open(&folder);
+    (0..3).for_each(|at| disk.put(&format!("session/{at}"), secrets[at].clone()));
+    disk.commit().unwrap();
+    disk.remove("session/0");
+    disk.put("session/2", "other".into());
+    disk.commit().unwrap();
+    disk.put("session/3", secrets[3].clone());
+    assert_eq!(held(), [false, true, false, true]);
+    drop(disk);
+    open(&folder).commit().unwrap();
+    assert_eq!(held(), [false, true, false, false]);
+}
+
+#[test]
+fn opening_finishes_an_interrupted_removal() {
+    let folder = tempdir().unwrap();
+    let mut disk = open(&folder);
+    (0..5).for_each(|at| disk.put(&format!("session/{at}"), noise(at, 24)));
+    disk.commit().unwrap();
+    let pack = folder.path().join("engine/0.pack");
+    let whole = fs::read(&pack).unwrap();
+    [0, 2, 4].iter().for_each(|at| disk.remove(&format!("session/{at}")));
+    disk.commit().unwrap();
+    drop(disk);
+    fs::write(&pack, whole).unwrap();
+    assert_eq!(open(&folder).get("session/3"), Some(noise(3, 24)));
+    assert!((0..5).all(|at| holds(folder.path(), &noise(at, 24)) == (at % 2 == 1)));
+}
+
+#[test]
+fn only_the_owner_can_read_the_folder() {
+    let parent = tempdir().unwrap();
+    let folder = parent.path().join("data");
+    fs::create_dir(&folder).unwrap();
+    let mut disk = open(&folder);
+    disk.put("session/1", "secret".into());
+    disk.commit().unwrap();
+    for path in files(&folder).into_iter().chain([folder.join("engine"), folder]) {
+        assert_eq!(path.metadata().unwrap().mode() & 0o077, 0, "{path:?}");
+    }
+}
+
+#[test]
+fn a_folder_has_one_user_at_a_time() {
+    let folder = tempdir().unwrap();
+    let open = || Store::open(&folder, Digest::default(), 0);
+    let store = open().unwrap();
+    let disk = store.disk("log");
+    assert!(store.disk("log").commit().unwrap_err().0.contains("in use"));
+    drop(store);
+    assert!(matches!(open(), Err(StoreError::InUse(_))));
+    drop(disk);
+    assert!(open().is_ok());
+}
+
+#[test]
+fn a_foreign_or_newer_folder_is_refused() {
+    let folder = tempdir().unwrap();
+    drop(open(&folder));
+    let refusal = |roster, me| Store::open(&folder, Digest([roster; 32]), me).err().unwrap();
+    assert!(matches!(refusal(1, 0), StoreError::OtherConsortium(_)));
+    assert!(matches!(refusal(0, 3), StoreError::OtherMember { owner: 0, me: 3, .. }));
+    let owner = folder.path().join("owner");
+    fs::write(&owner, "format 2\n").unwrap();
+    assert!(matches!(refusal(0, 0), StoreError::NewerFormat(_, 2)));
+    fs::write(&owner, [0xff]).unwrap();
+    assert!(matches!(refusal(0, 0), StoreError::Damaged(_)));
+    fs::remove_file(&owner).unwrap();
+    assert!(matches!(refusal(0, 0), StoreError::Damaged(_)));
+}
+
+#[test]
+fn a_damaged_or_missing_file_fails_every_later_commit() {
+    let harms: [fn(&Path); 4] = [
+        |path| flip(path, 3),
+        |path| fs::write(path, []).unwrap(),
+        |path| fs::write(path, &fs::read(path).unwrap()[..5000]).unwrap(),
+        |path| fs::remove_file(path).unwrap(),
+    ];
+    for (name, harm) in ["0.pack", "index"].iter().flat_map(|name| harms.map(|harm| (name, harm))) {
+        let folder = tempdir().unwrap();
+        let mut disk = open(&folder);
+        disk.put("bulk", noise(0, 50_000));
+        disk.commit().unwrap();
+        drop(disk);
+        harm(&folder.path().join("engine").join(name));
+        let mut disk = open(&folder);
+        assert_eq!(disk.get("bulk"), None);
+        for _ in 0..2 {
+            let message = disk.commit().unwrap_err().0;
+            assert!(message.contains(&format!("{name} is missing or damaged")), "{message}");
+        }
+    }
+}
+
+#[test]
+fn a_damaged_index_never_panics_or_gives_a_wrong_value() {
+    let original = tempdir().unwrap();
+    let mut disk = open(&original);
+    (0..100).for_each(|at| disk.put(&format!("small/{at}"), noise(at, 300)));
+    disk.commit().unwrap();
+    let expected = contents(&mut disk);
+    drop(disk);
+    let index = fs::read(original.path().join("engine/index")).unwrap();
+    let used =
+        |at: &usize| index[*at] != 0 && (at % 4096 < 8 || at.is_multiple_of(499) || *at < 320);
+    let mut refusals = 0;
+    for offset in (0..index.len()).filter(used) {
+        let folder = tempdir().unwrap();
+        copy(original.path(), folder.path());
+        flip(&folder.path().join("engine/index"), offset as u64);
+        let mut disk = open(&folder);
+        let found = contents(&mut disk);
+        match disk.commit() {
+            Ok(()) => assert!(found == expected, "byte {offset}"),
+            Err(_) => refusals += 1,
+        }
+    }
+    assert!(refusals > 50, "{refusals}");
+}
+
+#[test]
+fn damage_to_an_open_index_is_noticed() {
+    let folder = tempdir().unwrap();
+    let mut disk = open(&folder);
+    (0..400).for_each(|at| disk.put(&at.to_string(), noise(at, 10_000)));
+    disk.commit().unwrap();
+    let index = folder.path().join("engine/index");
+    (4096..index.metadata().unwrap().len()).step_by(4096).for_each(|page| flip(&index, page + 5));
+    for at in 0..400 {
+        assert!(disk.get(&at.to_string()).is_none_or(|value| value == noise(at, 10_000)));
+    }
+    assert!(disk.commit().unwrap_err().0.contains("index is missing or damaged"));
+}
