@@ -1,6 +1,8 @@
 //! Vectors as bytes: little-endian words with nothing between them.
 
-use crate::{Field, vector};
+use crate::Field;
+use crate::kernel::Task;
+use crate::vector::CHUNK;
 use bytes::Bytes;
 
 /// The encoding of `values`, without a copy.
@@ -21,8 +23,14 @@ pub fn into_bytes<F: Field>(values: Vec<F>) -> Bytes {
 
 /// Decodes a vector, unless the length is ragged. Words past the modulus are reduced.
 pub fn from_bytes<F: Field>(bytes: &[u8]) -> Option<Vec<F>> {
-    bytes.len().is_multiple_of(F::BYTES).then(|| {
-        let words = bytes.chunks_exact(F::BYTES).map(bytemuck::pod_read_unaligned);
-        words.map(vector::canonical).collect()
-    })
+    if !bytes.len().is_multiple_of(F::BYTES) {
+        return None;
+    }
+    let mut values = Vec::with_capacity(bytes.len() / F::BYTES);
+    for chunk in bytes.chunks(CHUNK * F::BYTES) {
+        let start = values.len();
+        values.extend(chunk.chunks_exact(F::BYTES).map(bytemuck::pod_read_unaligned::<F>));
+        F::run(Task::Reduce(&mut values[start..]));
+    }
+    Some(values)
 }

@@ -13,6 +13,12 @@ const P: u128 = (1 << 127) - 1;
 pub struct F127(pub(crate) u128);
 
 impl F127 {
+    /// The lower and the upper 64 bits, widened so that they can be multiplied.
+    #[inline]
+    pub(crate) fn halves(self) -> (u128, u128) {
+        (u128::from(self.0 as u64), self.0 >> 64)
+    }
+
     /// The residue of a value below twice the modulus, without a branch.
     #[inline]
     fn from_below_2p(value: u128) -> Self {
@@ -58,11 +64,10 @@ impl Mul for F127 {
     type Output = Self;
     #[inline]
     fn mul(self, other: Self) -> Self {
-        let halves = |value: u128| (u128::from(value as u64), value >> 64);
-        let ((a0, a1), (b0, b1)) = (halves(self.0), halves(other.0));
+        let ((a0, a1), (b0, b1)) = (self.halves(), other.halves());
         // The upper halves have 63 bits, so the middle terms and a carry fit together.
-        let (low, carry) = halves(a0 * b0);
-        let (middle, carry) = halves((a0 * b1).wrapping_add(a1 * b0).wrapping_add(carry));
+        let (low, carry) = Self(a0 * b0).halves();
+        let (middle, carry) = Self((a0 * b1).wrapping_add(a1 * b0).wrapping_add(carry)).halves();
         let (low, high) = (low | middle << 64, (a1 * b1).wrapping_add(carry));
         Self::from_below_2p((low & P).wrapping_add(high << 1 | low >> 127))
     }

@@ -1,6 +1,7 @@
 //! What the two Mersenne prime fields have in common.
 
 use crate::Extension;
+use crate::kernel::Kernel;
 use serde::{Deserialize, Serialize};
 use std::fmt::Debug;
 use std::iter::Sum;
@@ -50,6 +51,7 @@ pub trait Field:
     + MulAssign
     + Sum
     + bytemuck::Pod
+    + Kernel
 {
     /// The additive identity.
     const ZERO: Self;
@@ -95,10 +97,15 @@ pub trait Field:
 
     /// `self` to the power `exponent`. The time taken depends on the exponent.
     fn pow(self, exponent: u128) -> Self {
-        (0..u128::BITS - exponent.leading_zeros()).rev().fold(Self::ONE, |power, bit| {
-            let square = power * power;
-            if exponent >> bit & 1 == 1 { square * self } else { square }
-        })
+        // From the low bit up, so that the squarings need not wait for the multiplications.
+        let (mut result, mut power) = (Self::ONE, self);
+        for bit in 0..u128::BITS - exponent.leading_zeros() {
+            if exponent >> bit & 1 == 1 {
+                result *= power;
+            }
+            power *= power;
+        }
+        result
     }
 
     /// The inverse, unless `self` is zero.

@@ -10,6 +10,7 @@ mod f61;
 mod field;
 mod fingerprint;
 mod interpolation;
+mod kernel;
 mod matrix;
 mod prg;
 mod reed_solomon;

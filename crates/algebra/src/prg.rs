@@ -1,13 +1,15 @@
 //! Pseudorandom field elements from a key.
 
-use crate::{Extension, Field, vector};
+use crate::kernel::Task;
+use crate::vector::{self, CHUNK};
+use crate::{Extension, Field};
 use ctr::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
-
-/// Elements drawn at a time, so that they are used while still in the first-level cache.
-const CHUNK: usize = 512;
 
 /// The AES-256-CTR key stream, read as field elements. The output depends only on the position,
 /// however the reads are split.
+///
+/// Each element is a word of the stream, reduced. That is within 1/p of uniform, and rejecting
+/// nothing is what lets a reader start anywhere.
 pub struct Prg(ctr::Ctr64LE<aes::Aes256>);
 
 impl Prg {
@@ -32,13 +34,13 @@ impl Prg {
     pub fn fill<F: Field>(&mut self, target: &mut [F]) {
         for chunk in target.chunks_mut(CHUNK) {
             self.bytes(bytemuck::cast_slice_mut(chunk));
-            chunk.iter_mut().for_each(|word| *word = vector::canonical(*word));
+            F::run(Task::Reduce(chunk));
         }
     }
 
     /// The next `len` elements.
     pub fn vector<F: Field>(&mut self, len: usize) -> Vec<F> {
-        let mut values = vec![F::ZERO; len];
+        let mut values = bytemuck::zeroed_vec(len);
         self.fill(&mut values);
         values
     }

@@ -39,7 +39,7 @@ pub fn extract<F: Field>(dealt: &[&[F]], t: usize) -> Vec<F> {
     let mut inverses: Vec<F> = (0..dealt.len()).map(point).collect();
     assert!(batch_inverse(&mut inverses), "no party's point is zero");
     let cauchy = Matrix::from_fn(kept.len(), t, |row, col| inverses[row + col]);
-    let mut output = vec![F::ZERO; kept.len() * len];
+    let mut output = bytemuck::zeroed_vec(kept.len() * len);
     let mut rows: Vec<&mut [F]> = output.chunks_mut(len).collect();
     cauchy.apply_into(mixed, &mut rows);
     rows.iter_mut().zip(kept).for_each(|(row, kept)| vector::add(row, kept));

@@ -1,68 +1,94 @@
 //! Operations on whole vectors. They work in place, and panic if the lengths differ.
 
 use crate::Field;
+use crate::kernel::Task;
 
-/// The residue of a word that may lie past the modulus.
-#[inline]
-pub(crate) fn canonical<F: Field>(word: F) -> F {
-    F::from_u128(word.to_u128())
-}
+/// Elements that stay in the first-level cache between the passes of an operation.
+pub(crate) const CHUNK: usize = 512;
 
-fn combine<F: Field>(target: &mut [F], other: &[F], operation: impl Fn(F, F) -> F) {
-    assert_eq!(target.len(), other.len(), "vectors differ in length");
-    target.iter_mut().zip(other).for_each(|(a, &b)| *a = operation(*a, b));
+#[track_caller]
+fn same_length<F>(a: &[F], b: &[F]) {
+    assert_eq!(a.len(), b.len(), "vectors differ in length");
 }
 
 /// `target[i] += other[i]`.
 pub fn add<F: Field>(target: &mut [F], other: &[F]) {
-    combine(target, other, |a, b| a + b);
+    same_length(target, other);
+    F::run(Task::Add(target, other));
 }
 
 /// `target[i] -= other[i]`.
 pub fn sub<F: Field>(target: &mut [F], other: &[F]) {
-    combine(target, other, |a, b| a - b);
+    same_length(target, other);
+    F::run(Task::Sub(target, other));
 }
 
 /// `target[i] *= other[i]`.
 pub fn mul<F: Field>(target: &mut [F], other: &[F]) {
-    combine(target, other, |a, b| a * b);
+    same_length(target, other);
+    F::run(Task::Mul(target, other));
 }
 
 /// `target[i] *= factor`.
 pub fn scale<F: Field>(target: &mut [F], factor: F) {
-    target.iter_mut().for_each(|a| *a *= factor);
+    F::run(Task::Scale(target, factor));
 }
 
 /// `target[i] += other[i] * factor`.
 pub fn add_scaled<F: Field>(target: &mut [F], other: &[F], factor: F) {
-    combine(target, other, |a, b| a + b * factor);
+    same_length(target, other);
+    F::run(Task::AddScaled(target, other, factor));
 }
 
 /// `target[i] += left[i] * right[i]`.
 pub fn mul_add<F: Field>(target: &mut [F], left: &[F], right: &[F]) {
-    assert!(target.len() == left.len() && left.len() == right.len(), "vectors differ in length");
-    target.iter_mut().zip(left).zip(right).for_each(|((sum, &a), &b)| *sum += a * b);
+    same_length(target, left);
+    same_length(target, right);
+    F::run(Task::MulAdd(target, left, right));
 }
 
 /// The sum of `left[i] * right[i]`.
 pub fn dot<F: Field>(left: &[F], right: &[F]) -> F {
-    assert_eq!(left.len(), right.len(), "vectors differ in length");
-    left.iter().zip(right).map(|(&a, &b)| a * b).sum()
+    same_length(left, right);
+    let mut result = F::ZERO;
+    F::run(Task::Dot(&mut result, left, right));
+    result
 }
 
-/// Inverts every value. If one is zero, changes nothing and returns false.
-pub fn batch_inverse<F: Field>(values: &mut [F]) -> bool {
-    let mut product = F::ONE;
-    let before: Vec<F> = values
-        .iter()
-        .map(|&value| {
-            let next = product * value;
-            std::mem::replace(&mut product, next)
-        })
-        .collect();
-    let Some(mut inverse) = product.inverse() else { return false };
-    for (value, &before) in values.iter_mut().zip(&before).rev() {
-        (*value, inverse) = (inverse * before, inverse * *value);
+/// Replaces each value by its [`Field::sqrt`], or by zero if it has none. Returns whether all had.
+pub fn sqrt<F: Field>(values: &mut [F]) -> bool {
+    let mut all_squares = true;
+    for chunk in values.chunks_mut(CHUNK) {
+        let original = chunk.to_vec();
+        (0..F::BITS - 2).for_each(|_| F::run(Task::Square(chunk)));
+        for (root, value) in chunk.iter_mut().zip(original) {
+            if *root * *root != value {
+                (*root, all_squares) = (F::ZERO, false);
+            }
+        }
     }
+    all_squares
+}
+
+/// Inverts every value, with one inversion in all. If one is zero, changes nothing and returns false.
+pub fn batch_inverse<F: Field>(values: &mut [F]) -> bool {
+    if let [] | [_] = values {
+        return values
+            .iter_mut()
+            .all(|only| only.inverse().map(|inverse| *only = inverse).is_some());
+    }
+    // Pairing the halves, unlike a running product, keeps the multiplications independent.
+    let half = values.len() / 2;
+    let (first, rest) = values.split_at_mut(half);
+    let mut products = rest.to_vec();
+    mul(&mut products[..half], first);
+    if !batch_inverse(&mut products) {
+        return false;
+    }
+    let (second, unpaired) = rest.split_at_mut(half);
+    first.swap_with_slice(second);
+    mul(first, &products[..half]);
+    mul(second, &products[..half]);
+    unpaired.copy_from_slice(&products[half..]);
     true
 }

@@ -1,0 +1,87 @@
+//! A small matrix times long rows.
+
+use super::Lanes;
+use crate::Matrix;
+
+/// Steps along the rows that are split into limbs together, then used for every output.
+const STEPS: usize = 4;
+/// How far ahead to prefetch. The processor cannot follow a hundred rows on its own.
+const AHEAD_BYTES: usize = 512;
+
+/// Overwrites `outputs`. The matrix has at least one row and one column.
+#[inline(always)]
+pub fn multiply<L: Lanes>(outputs: &mut [&mut [L::F]], matrix: &Matrix<L::F>, inputs: &[&[L::F]]) {
+    let (cols, len) = (inputs.len(), inputs[0].len());
+    let coefficients: Vec<_> =
+        matrix.entries().iter().map(|&entry| L::coefficient(entry)).collect();
+    let mut limbs = vec![L::load(inputs[0]).right(); cols * STEPS.min(len.div_ceil(L::WIDTH))];
+    for start in (0..len).step_by(STEPS * L::WIDTH) {
+        let steps = STEPS.min((len - start).div_ceil(L::WIDTH));
+        for (col, input) in inputs.iter().enumerate() {
+            for step in 0..steps {
+                let at = start + step * L::WIDTH;
+                L::prefetch(input, at + AHEAD_BYTES / size_of::<L::F>());
+                limbs[step * cols + col] = L::load(&input[at..]).right();
+            }
+        }
+        let block = Block::<L> { coefficients: &coefficients, limbs: &limbs, cols, start, steps };
+        let mut row = 0;
+        while row < outputs.len() {
+            row += match L::SUMS.min(outputs.len() - row) {
+                4.. => block.fill::<4>(outputs, row),
+                2.. => block.fill::<2>(outputs, row),
+                _ => block.fill::<1>(outputs, row),
+            };
+        }
+    }
+}
+
+/// A few steps of all the inputs, ready to be multiplied.
+struct Block<'a, L: Lanes> {
+    coefficients: &'a [L::Coefficient],
+    /// One run of `cols` factors for each step.
+    limbs: &'a [L::Right],
+    cols: usize,
+    start: usize,
+    steps: usize,
+}
+
+impl<L: Lanes> Block<'_, L> {
+    /// Computes this block of `ROWS` outputs from `first` on, and returns their number.
+    #[inline(always)]
+    fn fill<const ROWS: usize>(&self, outputs: &mut [&mut [L::F]], first: usize) -> usize {
+        let outputs = &mut outputs[first..][..ROWS];
+        for step in 0..self.steps {
+            let at = self.start + step * L::WIDTH;
+            let mut from = 0;
+            while from < self.cols {
+                let terms = L::TERMS.min(self.cols - from);
+                let limbs = &self.limbs[step * self.cols + from..][..terms];
+                let sums = self.sums::<ROWS>(first * self.cols + from, limbs);
+                for row in 0..ROWS {
+                    L::prefetch(outputs[row], at + AHEAD_BYTES / size_of::<L::F>());
+                    let (slots, sum) = (&mut outputs[row][at..], L::finish(sums[row]));
+                    if from == 0 { sum } else { sum.add(L::load(slots)) }.store(slots);
+                }
+                from += terms;
+            }
+        }
+        ROWS
+    }
+
+    /// Multiplies `limbs` by the coefficients from `corner` on, and by those of the next rows.
+    #[inline(always)]
+    fn sums<const ROWS: usize>(&self, corner: usize, limbs: &[L::Right]) -> [L::Sum; ROWS] {
+        let mut rows = [self.coefficients; ROWS];
+        for (index, row) in rows.iter_mut().enumerate() {
+            *row = &row[corner + index * self.cols..][..limbs.len()];
+        }
+        let mut sums = [L::empty_sum(); ROWS];
+        for (col, &factor) in limbs.iter().enumerate() {
+            for row in 0..ROWS {
+                sums[row] = L::accumulate(sums[row], L::broadcast(&rows[row][col]), factor);
+            }
+        }
+        sums
+    }
+}
