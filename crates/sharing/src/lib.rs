@@ -10,6 +10,8 @@ pub mod dealing;
 pub mod decode;
 pub mod opening;
 pub mod reduction;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use tidewater_algebra::{Field, point};

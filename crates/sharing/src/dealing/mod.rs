@@ -15,6 +15,8 @@
 mod dealer;
 mod header;
 mod key;
+#[cfg(test)]
+mod privacy;
 
 pub use dealer::{Dealer, Dealing, Polynomials, Source, deal, redeal};
 pub use header::{Header, Shape};

@@ -34,8 +34,7 @@ pub fn answer<F: Field>(
         }
     };
     let points: Vec<F> = round.members.iter().map(point).collect();
-    let position = round.members.iter().take_while(|&party| party != me).count();
-    vector::scale(&mut values, lagrange(&points, &[F::ZERO]).row(0)[position]);
+    vector::scale(&mut values, lagrange(&points, &[F::ZERO]).row(0)[round.position(me)]);
     round.mask(me, secret, &mut values);
     values
 }

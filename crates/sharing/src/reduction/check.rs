@@ -224,3 +224,30 @@ fn lift<F: Field>(coefficients: &[F]) -> Vec<F::Check> {
     };
     (0..len).map(element).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_algebra::F61;
+
+    #[test]
+    fn challenges_fill_the_check_field_and_bind_what_came_before() {
+        let [slice, product, other] = [1, 2, 3].map(|byte| Digest([byte; 32]));
+        let rhos =
+            [(slice, product), (other, product), (slice, other)].map(|(s, p)| rho::<F61>(s, p));
+        let xs = [(slice, product, 0), (other, product, 0), (slice, other, 0), (slice, product, 1)]
+            .map(|(slice, product, posted)| x(slice, product, &[F61::from_u64(posted)]));
+        let all = [&rhos[..], &xs].concat();
+        for (index, challenge) in all.iter().enumerate() {
+            assert_ne!(challenge.coefficient(1), F61::ZERO);
+            assert!(!all[..index].contains(challenge));
+        }
+    }
+
+    #[test]
+    fn the_point_is_never_a_node() {
+        let mut draws = (0..).map(|value| Extension::from_base(F61::from_u64(value)));
+        let x = first_off_nodes::<F61>(64, || draws.next().unwrap());
+        assert_eq!(x.coefficient(0).to_u128(), 65);
+    }
+}

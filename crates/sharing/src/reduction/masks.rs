@@ -62,21 +62,22 @@ impl Round<'_> {
             && (self.stage == Stage::Product || self.product.is_some())
     }
 
+    /// The number of members before `me`.
+    pub(super) fn position(&self, me: Party) -> usize {
+        self.members.iter().take_while(|&party| party < me).count()
+    }
+
     /// Adds the masks of `me`, for which the round is valid, to `values`.
     pub(super) fn mask<F: Field>(&self, me: Party, secret: &SliceSecret, values: &mut [F]) {
         let members: Vec<_> =
             self.members.iter().map(|party| (party, (self.keys)(party))).collect();
-        let product = self.product.filter(|_| self.stage == Stage::Check);
-        let round = Digest::of("tidewater 1 round", &(self.slice, self.stage, product, &members));
-        let position = self.members.iter().take_while(|&party| party != me).count();
-        let secret = secret.scalar();
-        let edges: Vec<_> = neighbours(members.len(), position)
+        let (round, secret) = (self.digest(&members), secret.scalar());
+        let edges: Vec<_> = neighbours(members.len(), self.position(me))
             .into_par_iter()
             .with_min_len(crate::EXCHANGES_PER_TASK)
             .map(|neighbour| {
                 let (other, key) = members[neighbour];
-                let shared = curve::decompress(key).unwrap_or(RISTRETTO_BASEPOINT_POINT) * secret;
-                (me < other, edge_key(round, me, other, shared))
+                (me < other, edge_key(round, me, other, exchange(&secret, key)))
             })
             .collect();
         let stripe = STRIPE / F::BYTES;
@@ -87,6 +88,17 @@ impl Round<'_> {
             }
         });
     }
+
+    /// Binds the masks to this request, so that answers to different ones cannot be combined.
+    fn digest(&self, members: &[(Party, PublicKey)]) -> Digest {
+        let product = self.product.filter(|_| self.stage == Stage::Check);
+        Digest::of("tidewater 1 round", &(self.slice, self.stage, product, members))
+    }
+}
+
+/// A key that is no point must not stop an honest member, so it counts as one whose secret is 1.
+fn exchange(secret: &Scalar, key: PublicKey) -> PublicKey {
+    curve::compress(curve::decompress(key).unwrap_or(RISTRETTO_BASEPOINT_POINT) * secret)
 }
 
 /// The neighbours of `position` in a Harary graph on 2t+1 vertices. They are the nearest on a ring,
@@ -99,7 +111,10 @@ fn neighbours(vertices: usize, position: usize) -> Vec<usize> {
 
 /// Without the two identities, a member that copies another's key would make two masks cancel at
 /// their common neighbour.
-fn edge_key(round: Digest, me: Party, other: Party, shared: RistrettoPoint) -> [u8; 32] {
-    let edge = (round, me.min(other), me.max(other), curve::compress(shared));
+fn edge_key(round: Digest, me: Party, other: Party, shared: PublicKey) -> [u8; 32] {
+    let edge = (round, me.min(other), me.max(other), shared);
     Digest::of("tidewater 1 edge key", &edge).0
 }
+
+#[cfg(test)]
+mod tests;

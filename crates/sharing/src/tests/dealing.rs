@@ -1,0 +1,240 @@
+use super::{choose, committees, in_both_fields, open, random, random_bytes, seed};
+use crate::dealing::{Dealer, Dealing, Header, Key, Reveal, Shape, Source, deal, redeal};
+use bytes::Bytes;
+use tidewater_algebra::{F61, Field, FieldKind};
+use tidewater_base::{Committee, Digest, Identity, MAX_PARTIES, Party, PartySet, codec};
+
+in_both_fields!(
+    every_party_gets_consistent_shares,
+    exactly_the_cheated_parties_can_prove_it,
+    a_delta_can_be_made_again,
+    changed_headers_and_deltas_are_refused,
+);
+
+struct Setting {
+    members: Vec<Identity>,
+    committee: Committee,
+    shape: Shape,
+    seeded: PartySet,
+}
+
+impl Setting {
+    fn new<F: Field>(committee: Committee, sections: &[usize], random: bool) -> Self {
+        let context = Digest(seed("context"));
+        let shape =
+            Shape { context, dealer: 1, field: F::KIND, sections: sections.to_vec(), random };
+        let seeded = choose("seeded", committee.all(), shape.seeded_count(committee));
+        Self { members: Identity::for_tests(committee.n, 1), committee, shape, seeded }
+    }
+
+    /// Calls `run` with secrets that depend on each challenge, as a proof's do.
+    fn with_secrets<F: Field, T>(&self, run: impl FnOnce(Option<Source<'_, F>>) -> T) -> T {
+        let mut lens = self.shape.sections.iter();
+        let mut next = |challenge| random(challenge, *lens.next().unwrap());
+        run(if self.shape.random { None } else { Some(&mut next) })
+    }
+
+    fn deal<F: Field>(&self) -> Dealing {
+        let roster = &self.members[0].roster;
+        self.with_secrets::<F, _>(|secrets| {
+            deal(roster, &self.shape, self.seeded, seed(1), secrets)
+        })
+    }
+
+    /// Gives `victims` a wrong share in one section, under a header that is valid otherwise.
+    fn cheat<F: Field>(&self, victims: PartySet, section: usize) -> Dealing {
+        let mut dealer =
+            Dealer::<F>::new(&self.members[0].roster, &self.shape, self.seeded, seed(1));
+        for (index, &len) in self.shape.sections.iter().enumerate() {
+            let victims = if index == section { victims } else { PartySet::default() };
+            let mut polynomials = dealer.polynomials((!self.shape.random).then(|| random(0, len)));
+            for victim in (victims & self.seeded).iter() {
+                polynomials.seeded.get_mut(&victim).unwrap()[len / 2] += F::ONE;
+            }
+            dealer.share(&polynomials);
+            for victim in (victims - self.seeded).iter() {
+                dealer.delta_mut(victim).unwrap()[len / 2] += F::ONE;
+            }
+            dealer.commit(&polynomials);
+        }
+        dealer.finish()
+    }
+
+    fn key(&self, header: &Header, party: Party) -> Key {
+        Key::own(&self.members[party], &self.shape, header)
+    }
+
+    fn check<F: Field>(&self, dealing: &Dealing, key: &Key, party: Party) -> Option<Vec<F>> {
+        let delta = delta(dealing, party);
+        assert!(dealing.header.matches(&self.shape, self.committee, party, &delta));
+        key.check(self.committee, &self.shape, &dealing.header, &delta)
+    }
+
+    fn revealed(&self, header: &Header, party: Party, reveal: &Reveal) -> Option<Key> {
+        Key::from_reveal(&self.members[0].roster, &self.shape, header, party, reveal)
+    }
+}
+
+fn delta(dealing: &Dealing, party: Party) -> Bytes {
+    dealing.deltas.get(&party).cloned().unwrap_or_default()
+}
+
+fn every_party_gets_consistent_shares<F: Field>() {
+    let shapes = [(&[1500][..], true), (&[70, 0, 3], false), (&[0], false), (&[], true)];
+    for (committee, (sections, is_random)) in committees().flat_map(|c| shapes.map(|s| (c, s))) {
+        let setting = Setting::new::<F>(committee, sections, is_random);
+        let (dealing, shape) = (setting.deal::<F>(), &setting.shape);
+        assert!(dealing.header.is_well_formed(&setting.members[0].roster, shape));
+        assert_eq!(dealing.deltas.len(), committee.n - setting.seeded.len());
+        let shares_of = |party| {
+            let key = setting.key(&dealing.header, party);
+            let shares = setting.check::<F>(&dealing, &key, party).unwrap();
+            assert_eq!(key.shares::<F>(committee, shape, &delta(&dealing, party)), shares);
+            shares
+        };
+        let secrets = open(committee, &(0..committee.n).map(shares_of).collect::<Vec<_>>());
+        assert_eq!(secrets.len(), sections.iter().sum());
+        let challenges = dealing.header.challenges(shape);
+        assert_eq!(challenges.len(), sections.len() + 1);
+        let chosen = challenges.iter().zip(sections).flat_map(|(&c, &len)| random::<F>(c, len));
+        assert!(is_random || chosen.eq(secrets));
+    }
+}
+
+fn exactly_the_cheated_parties_can_prove_it<F: Field>() {
+    for (committee, is_random) in committees().flat_map(|c| [(c, false), (c, true)]) {
+        let setting = Setting::new::<F>(committee, &[40, 0, 9], is_random);
+        let victims = choose(0, setting.seeded, 1) | choose(0, committee.all() - setting.seeded, 2);
+        for section in 0..3 {
+            let dealing = setting.cheat::<F>(victims, section);
+            for party in (victims | choose(section, committee.all(), 7)).iter() {
+                let reveal = Reveal::new(&setting.members[party], &setting.shape, &dealing.header);
+                let revealed = setting.revealed(&dealing.header, party, &reveal).unwrap();
+                let own = setting.check::<F>(&dealing, &setting.key(&dealing.header, party), party);
+                assert_eq!(own.is_none(), victims.contains(party));
+                assert_eq!(setting.check(&dealing, &revealed, party), own);
+            }
+        }
+    }
+}
+
+fn a_delta_can_be_made_again<F: Field>() {
+    for (committee, is_random) in committees().flat_map(|c| [(c, false), (c, true)]) {
+        let setting = Setting::new::<F>(committee, &[33, 0, 5], is_random);
+        let (dealing, shape) = (setting.deal::<F>(), &setting.shape);
+        assert_eq!(setting.deal::<F>().header, dealing.header);
+        for party in choose(0, committee.all(), 6).iter() {
+            let again = setting.with_secrets::<F, _>(|secrets| {
+                redeal(&setting.members[0].roster, shape, &dealing.header, seed(1), secrets, party)
+            });
+            assert_eq!(again, delta(&dealing, party));
+            let (key, repaired) = (setting.key(&dealing.header, party), random::<F>(party, 38));
+            let delta = key.delta_for(committee, shape, &repaired);
+            assert_eq!(key.shares::<F>(committee, shape, &delta), repaired);
+        }
+    }
+}
+
+fn changed_headers_and_deltas_are_refused<F: Field>() {
+    let committee = Committee { n: 4 };
+    let setting = Setting::new::<F>(committee, &[2, 1], false);
+    let (dealing, shape) = (setting.deal::<F>(), &setting.shape);
+    let accepts = |header: &Header, party, delta: &[u8]| {
+        // No short cut: every call must survive any input.
+        header.is_well_formed(&setting.members[0].roster, shape)
+            & header.matches(shape, committee, party, delta)
+            & setting.key(header, party).check::<F>(committee, shape, header, delta).is_some()
+    };
+    let encoded = codec::encode(&dealing.header);
+    for (index, flip) in (0..encoded.len()).flat_map(|index| [(index, 1), (index, 0x30)]) {
+        let mut changed = encoded.clone();
+        changed[index] ^= flip;
+        if let Some(header) = codec::decode::<Header>(&changed) {
+            assert!(!(0..4).all(|party| accepts(&header, party, &delta(&dealing, party))));
+        }
+    }
+    for party in 0..4 {
+        assert!(accepts(&dealing.header, party, &delta(&dealing, party)));
+        for len in [1, 8, shape.delta_len(committee), shape.delta_len(committee) + 16] {
+            assert!(!accepts(&dealing.header, party, &random_bytes(0, len)));
+        }
+        assert_eq!(accepts(&dealing.header, party, &[]), setting.seeded.contains(party));
+    }
+    assert!(!dealing.header.matches(shape, committee, usize::MAX, &[]));
+}
+
+#[test]
+fn a_copied_ephemeral_key_is_refused_and_never_revealed() {
+    let setting = Setting::new::<F61>(Committee { n: 7 }, &[10], true);
+    let (header, member) = (setting.deal::<F61>().header, &setting.members[3]);
+    let secret = codec::encode(&Reveal::new(member, &setting.shape, &header));
+    let other_dealer = Shape { dealer: 2, ..setting.shape.clone() };
+    let other_context = Shape { context: Digest(seed("other")), ..setting.shape.clone() };
+    for shape in [other_dealer, other_context] {
+        assert!(!header.is_well_formed(&member.roster, &shape));
+        // The Diffie-Hellman value comes first, after its length.
+        assert_ne!(codec::encode(&Reveal::new(member, &shape, &header))[..33], secret[..33]);
+    }
+    assert!(!header.is_well_formed(&Identity::for_tests(7, 2)[0].roster, &setting.shape));
+}
+
+#[test]
+fn a_false_reveal_gives_no_key() {
+    let setting = Setting::new::<F61>(Committee { n: 4 }, &[10], true);
+    let header = setting.deal::<F61>().header;
+    let [own, other] = [2, 3].map(|p| Reveal::new(&setting.members[p], &setting.shape, &header));
+    assert!(setting.revealed(&header, 2, &own).is_some());
+    assert!(
+        [3, 4, usize::MAX].iter().all(|&party| setting.revealed(&header, party, &own).is_none())
+    );
+    let encoded = codec::encode(&own);
+    let mut forgeries = vec![[&codec::encode(&other)[..33], &encoded[33..]].concat()];
+    for index in 1..encoded.len() {
+        forgeries.push(encoded.clone());
+        forgeries[index][index] ^= 2;
+    }
+    for forgery in forgeries {
+        assert!(setting.revealed(&header, 2, &codec::decode(&forgery).unwrap()).is_none());
+    }
+}
+
+#[test]
+fn the_check_outlasts_a_choice_among_all_sets_of_parties() {
+    for (n, field) in (4..=MAX_PARTIES).flat_map(|n| [(n, FieldKind::F61), (n, FieldKind::F127)]) {
+        let shape =
+            Shape { context: Digest::default(), dealer: 0, field, sections: vec![], random: true };
+        let miss = 2.0 / (2f64.powi(field.bits() as i32) - 1.0);
+        let error = miss.powi(shape.repetitions(Committee { n }) as i32) * 2f64.powi(n as i32);
+        assert!(error < 2f64.powi(-100));
+    }
+}
+
+/// Cheating a seeded party with the same deltas changes only the check polynomials. They decide who
+/// passes, so the next challenge must depend on them.
+#[test]
+fn a_challenge_fixes_who_passes_the_sections_before_it() {
+    let setting = Setting::new::<F61>(Committee { n: 7 }, &[5, 5], true);
+    let challenges = |shift: u64| {
+        let roster = &setting.members[0].roster;
+        let mut dealer = Dealer::<F61>::new(roster, &setting.shape, setting.seeded, seed(1));
+        let mut polynomials = dealer.polynomials(None);
+        let before = dealer.challenge();
+        dealer.share(&polynomials);
+        polynomials.seeded.values_mut().next().unwrap()[0] += F61::from_u64(shift);
+        dealer.commit(&polynomials);
+        (before, dealer.challenge())
+    };
+    let (honest, cheating) = (challenges(0), challenges(1));
+    assert!(honest.0 == cheating.0 && honest.1 != cheating.1);
+}
+
+#[test]
+fn another_seeded_set_gives_other_pads() {
+    let mut setting = Setting::new::<F61>(Committee { n: 7 }, &[5], false);
+    let mut pad = |seeded: [Party; 2]| {
+        setting.seeded = seeded.into_iter().collect();
+        let key = setting.key(&setting.deal::<F61>().header, 0);
+        key.shares::<F61>(setting.committee, &setting.shape, &[])
+    };
+    assert_ne!(pad([1, 2]), pad([1, 3]));
+}
