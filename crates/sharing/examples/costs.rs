@@ -8,6 +8,10 @@ use tidewater_sharing::dealing::{Key, Shape, Source, deal, redeal};
 use tidewater_sharing::opening::{Hop, Opening};
 use tidewater_sharing::reduction::{self, Check, Kind, Layout, Round, SliceSecret, Stage};
 
+/// The node's allocator. With the system's, page faults take as long as the arithmetic.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const COMMITTEE: Committee = Committee { n: 100 };
 const SEED: [u8; 32] = [1; 32];
 

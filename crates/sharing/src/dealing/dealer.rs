@@ -1,15 +1,18 @@
 //! The dealer's side of a dealing.
 
 use super::header::{Header, LinearCheck, Section, Shape, delta_digest};
-use super::key::Key;
+use super::{Key, Polynomials};
 use crate::curve::{self, Proof};
 use bytes::Bytes;
 use curve25519_dalek::{RistrettoPoint, constants::RISTRETTO_BASEPOINT_POINT};
 use rayon::prelude::*;
 use std::{collections::BTreeMap, ops::Range};
-use tidewater_algebra::{Field, Prg, as_bytes, into_bytes, lagrange, point};
+use tidewater_algebra::{Field, Prg, as_bytes, into_bytes, lagrange};
 use tidewater_base::{Committee, Digest, Party, PartySet, Roster};
 use zeroize::Zeroizing;
+
+/// The columns that are drawn, evaluated and padded together, while they are in the cache.
+const STRIPE: usize = 2048;
 
 /// Gives the secrets of each section in turn, from that section's challenge.
 pub type Source<'a, F> = &'a mut dyn FnMut([u8; 32]) -> Vec<F>;
@@ -64,21 +67,6 @@ pub fn redeal<F: Field>(
         dealer.header.sections.push(section.clone());
     }
     dealer.finish().deltas.remove(&party).unwrap_or_default()
-}
-
-/// One section's polynomials, blinding ones last, as their values at t+1 points.
-pub struct Polynomials<F> {
-    /// The values at each seeded party's point.
-    pub seeded: BTreeMap<Party, Vec<F>>,
-    /// The values at zero, unless the secrets are random.
-    pub secrets: Option<Vec<F>>,
-}
-
-impl<F> Polynomials<F> {
-    /// The values in the order of the basis.
-    fn rows(&self) -> Vec<&[F]> {
-        self.seeded.values().chain(&self.secrets).map(Vec::as_slice).collect()
-    }
 }
 
 /// The steps of [`deal`]. For each section call [`Dealer::polynomials`], [`Dealer::share`] and
@@ -150,28 +138,30 @@ impl<'a, F: Field> Dealer<'a, F> {
             let mut blinding = Prg::at::<F>(*self.blinding_seed, span.start);
             secrets.extend(blinding.vector::<F>(span.len() - len));
         }
-        let seeded: Vec<_> = self.header.seeded.iter().collect();
-        let seeded = seeded
-            .into_par_iter()
-            .with_min_len(self.rows_per_task())
-            .map(|party| (party, self.keys[&party].pad::<F>(span.start).vector(span.len())))
-            .collect();
-        Polynomials { seeded, secrets }
+        let seeded = self.header.seeded.iter().map(|party| (party, self.keys[&party].clone()));
+        Polynomials::new(seeded, secrets, span)
     }
 
     /// Computes the current section of every delta.
     pub fn share(&mut self, polynomials: &Polynomials<F>) {
-        let (span, rows_per_task) = (self.span(), self.rows_per_task());
-        let (parties, mut sections): (Vec<_>, Vec<_>) =
-            self.deltas.iter_mut().map(|(&party, delta)| (party, &mut delta[span.clone()])).unzip();
-        let points: Vec<F> = parties.iter().copied().map(point).collect();
-        lagrange(&self.shape.basis(self.header.seeded), &points)
-            .apply_into(&polynomials.rows(), &mut sections);
-        sections
-            .into_par_iter()
-            .zip(parties)
-            .with_min_len(rows_per_task)
-            .for_each(|(section, party)| self.keys[&party].pad::<F>(span.start).sub_from(section));
+        let span = self.span();
+        let parties: Vec<_> = self.deltas.keys().copied().collect();
+        let matrix = lagrange(&self.shape.basis(self.header.seeded), &crate::points(&parties));
+        let mut pieces: Vec<_> =
+            self.deltas.values_mut().map(|delta| delta[span.clone()].chunks_mut(STRIPE)).collect();
+        let stripes: Vec<(_, Vec<_>)> = crate::ranges(span.len(), STRIPE)
+            .map(|stripe| (stripe, pieces.iter_mut().filter_map(Iterator::next).collect()))
+            .collect();
+        let scratch = || vec![Vec::new(); matrix.cols()];
+        stripes.into_par_iter().for_each_init(scratch, |scratch, (stripe, mut deltas)| {
+            let rows = polynomials.rows().iter().zip(scratch);
+            let rows: Vec<_> =
+                rows.map(|(row, scratch)| row.read(stripe.clone(), scratch)).collect();
+            matrix.apply_into(&rows, &mut deltas);
+            for (delta, party) in deltas.into_iter().zip(&parties) {
+                self.keys[party].pad::<F>(span.start + stripe.start).sub_from(delta);
+            }
+        });
     }
 
     /// The current section of an unseeded party's delta.
@@ -191,8 +181,11 @@ impl<'a, F: Field> Dealer<'a, F> {
             .collect();
         let check =
             LinearCheck::new(self.challenge(), &deltas, self.shape.repetitions(self.committee));
-        let rows = polynomials.rows().into_par_iter().with_min_len(self.rows_per_task());
-        let checks = into_bytes(rows.flat_map_iter(|row| check.apply(row)).collect());
+        let checks: Vec<_> = (polynomials.rows().par_iter())
+            .with_min_len(self.rows_per_task())
+            .map_init(Vec::new, |scratch, row| check.apply(row.read(0..self.span().len(), scratch)))
+            .collect();
+        let checks = into_bytes(checks.concat());
         self.header.sections.push(Section { deltas, checks });
     }
 

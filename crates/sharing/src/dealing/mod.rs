@@ -15,9 +15,11 @@
 mod dealer;
 mod header;
 mod key;
+mod polynomials;
 #[cfg(test)]
 mod privacy;
 
-pub use dealer::{Dealer, Dealing, Polynomials, Source, deal, redeal};
+pub use dealer::{Dealer, Dealing, Source, deal, redeal};
 pub use header::{Header, Shape};
 pub use key::{Key, Reveal};
+pub use polynomials::Polynomials;

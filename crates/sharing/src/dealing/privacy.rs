@@ -14,8 +14,8 @@ in_both_fields!(a_coalition_learns_nothing, a_missing_blinding_polynomial_is_cau
 
 const SECTIONS: [usize; 2] = [2, 1];
 
-/// Changes a section's polynomials.
-type Bug<F> = fn(&mut Polynomials<F>);
+/// Changes a section's polynomials, given the seeded set.
+type Bug<F> = fn(&mut Polynomials<F>, PartySet);
 
 struct Experiment {
     members: Vec<Identity>,
@@ -52,11 +52,13 @@ impl Experiment {
         let mut guesses = Vec::new();
         for len in SECTIONS {
             let mut polynomials = dealer.polynomials((!shape.random).then(|| random("fixed", len)));
-            bug(&mut polynomials);
+            bug(&mut polynomials, self.seeded);
             dealer.share(&polynomials);
             dealer.commit(&polynomials);
-            let rows = polynomials.seeded.values().chain(&polynomials.secrets);
-            guesses.push(to_zero.apply(&rows.map(|row| &row[..len]).collect::<Vec<_>>()).remove(0));
+            let rows = polynomials.rows().iter().map(|row| row.read(0..len, &mut vec![]).to_vec());
+            let rows: Vec<_> = rows.collect();
+            guesses
+                .push(to_zero.apply(&rows.iter().map(Vec::as_slice).collect::<Vec<_>>()).remove(0));
         }
         let dealing = dealer.finish();
         let header = &dealing.header;
@@ -89,16 +91,19 @@ impl Experiment {
 
 fn a_coalition_learns_nothing<F: Field>() {
     for experiment in experiments::<F>() {
-        assert!(has_full_rank(|sample| experiment.view::<F>(sample, |_| ())));
+        assert!(has_full_rank(|sample| experiment.view::<F>(sample, |_, _| ())));
     }
 }
 
 fn a_missing_blinding_polynomial_is_caught<F: Field>() {
-    // Only the last one is missing, and with chosen secrets only its value at zero. Such a dealing
-    // still passes at every party.
-    let bug: Bug<F> = |polynomials| match &mut polynomials.secrets {
-        Some(secrets) => *secrets.last_mut().unwrap() = F::ZERO,
-        None => polynomials.seeded.values_mut().for_each(|row| *row.last_mut().unwrap() = F::ZERO),
+    // Only the last one is missing, and with chosen secrets only its value at zero, so that the
+    // dealing still passes at every party.
+    let bug: Bug<F> = |polynomials, seeded| {
+        let remove = |values: &mut [F]| *values.last_mut().unwrap() = F::ZERO;
+        match polynomials.secrets_mut() {
+            Some(secrets) => remove(secrets),
+            None => seeded.iter().for_each(|party| remove(polynomials.seeded_mut(party).unwrap())),
+        }
     };
     for experiment in experiments::<F>() {
         assert!(!has_full_rank(|sample| experiment.view(sample, bug)));

@@ -6,7 +6,7 @@ use std::ops::Range;
 use tidewater_algebra::{Field, batch_inverse, lagrange, point, vector};
 use tidewater_base::{Committee, Party};
 
-const ROOTS_PER_TASK: usize = 1024;
+const ROOTS_PER_TASK: usize = 8192;
 
 /// The answer of member `me`, from its shares of the slice's `randoms`. It is empty unless
 /// [`Round::is_valid`].
@@ -45,8 +45,7 @@ pub fn answer<F: Field>(
 /// fails its check.
 pub fn publish<F: Field>(layout: &Layout, stage: Stage, mut sum: Vec<F>) -> Vec<F> {
     if layout.kind == Kind::Bit && stage == Stage::Product {
-        let squares = sum.par_iter_mut().with_min_len(ROOTS_PER_TASK);
-        squares.for_each(|square| *square = square.sqrt().unwrap_or(F::ZERO));
+        sum.par_chunks_mut(ROOTS_PER_TASK).for_each(|squares| _ = vector::sqrt(squares));
     }
     sum
 }

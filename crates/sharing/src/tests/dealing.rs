@@ -49,7 +49,7 @@ impl Setting {
             let victims = if index == section { victims } else { PartySet::default() };
             let mut polynomials = dealer.polynomials((!self.shape.random).then(|| random(0, len)));
             for victim in (victims & self.seeded).iter() {
-                polynomials.seeded.get_mut(&victim).unwrap()[len / 2] += F::ONE;
+                polynomials.seeded_mut(victim).unwrap()[len / 2] += F::ONE;
             }
             dealer.share(&polynomials);
             for victim in (victims - self.seeded).iter() {
@@ -80,7 +80,7 @@ fn delta(dealing: &Dealing, party: Party) -> Bytes {
 }
 
 fn every_party_gets_consistent_shares<F: Field>() {
-    let shapes = [(&[1500][..], true), (&[70, 0, 3], false), (&[0], false), (&[], true)];
+    let shapes = [(&[2100][..], true), (&[3, 0, 2100], false), (&[0], false), (&[], true)];
     for (committee, (sections, is_random)) in committees().flat_map(|c| shapes.map(|s| (c, s))) {
         let setting = Setting::new::<F>(committee, sections, is_random);
         let (dealing, shape) = (setting.deal::<F>(), &setting.shape);
@@ -220,7 +220,8 @@ fn a_challenge_fixes_who_passes_the_sections_before_it() {
         let mut polynomials = dealer.polynomials(None);
         let before = dealer.challenge();
         dealer.share(&polynomials);
-        polynomials.seeded.values_mut().next().unwrap()[0] += F61::from_u64(shift);
+        polynomials.seeded_mut(setting.seeded.iter().next().unwrap()).unwrap()[0] +=
+            F61::from_u64(shift);
         dealer.commit(&polynomials);
         (before, dealer.challenge())
     };
