@@ -1,0 +1,137 @@
+//! The traffic of a night, one kind at a time. Each prints its times and returns the bytes delivered.
+
+use crate::{
+    Settings,
+    cluster::{Arrival, Cluster, Node},
+};
+use std::{
+    collections::BTreeMap,
+    iter,
+    sync::atomic::{AtomicU64, Ordering},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+use tidewater_net::Lane;
+
+const MEGABYTE: usize = 1_000_000;
+
+fn next(node: &Node) -> Arrival {
+    node.arrivals.lock().unwrap().recv_timeout(Duration::from_secs(30)).expect("a message")
+}
+
+fn print_quantiles(what: &str, mut times: Vec<Duration>) {
+    times.sort();
+    let at = |share: f64| times[((times.len() - 1) as f64 * share) as usize].as_millis();
+    let (median, high, higher, most) = (at(0.5), at(0.99), at(0.999), at(1.0));
+    println!("{what}: median {median} ms, 99% {high}, 99.9% {higher}, most {most}");
+}
+
+/// Nothing but keep-alives.
+pub fn idle(_: &Cluster, settings: &Settings) -> usize {
+    sleep(Duration::from_secs_f64(settings["seconds"]));
+    0
+}
+
+/// 500 bytes from everyone to everyone, every 0.3 s.
+pub fn log(cluster: &Cluster, settings: &Settings) -> usize {
+    let (start, period) = (Instant::now(), Duration::from_millis(300));
+    let rounds = (settings["seconds"] / period.as_secs_f64()) as usize;
+    let lateness = cluster.each(|node| {
+        sleep(period * node.me as u32 / cluster.nodes.len() as u32);
+        for _ in 0..rounds {
+            let time = start.elapsed().as_micros() as u64;
+            cluster.peers(node).for_each(|peer| cluster.send(node, peer, Lane::Log, time, 500));
+            sleep(period);
+        }
+        let late = |arrival: Arrival| {
+            let delay = cluster.nodes[arrival.from].delay;
+            arrival.at - (start + Duration::from_micros(arrival.tag) + delay)
+        };
+        (0..rounds * cluster.peers(node).count()).map(|_| late(next(node))).collect::<Vec<_>>()
+    });
+    let lateness = lateness.concat();
+    let count = lateness.len();
+    let late = lateness.iter().filter(|late| late.as_millis() > 100).count();
+    println!("{late} of {count} messages were over 100 ms late");
+    print_quantiles("lateness", lateness);
+    500 * count
+}
+
+/// Rounds in which each node sends a few peers much and the others little, and waits for all.
+pub fn prompt(cluster: &Cluster, settings: &Settings) -> usize {
+    let (start, last) = (Instant::now(), AtomicU64::new(u64::MAX));
+    let results = cluster.each(|node| {
+        let (mut counts, mut bytes, mut round) = (BTreeMap::new(), 0, 0);
+        while round <= last.load(Ordering::SeqCst) {
+            // Nobody is more than one round ahead of this node.
+            if start.elapsed().as_secs_f64() > settings["seconds"] {
+                last.fetch_min(round + 1, Ordering::SeqCst);
+            }
+            for (rank, peer) in cluster.peers(node).enumerate() {
+                let kb = if rank < settings["large"] as usize { settings["kb"] } else { 0.1 };
+                cluster.send(node, peer, Lane::Prompt, round, (kb * 1e3) as usize);
+            }
+            while counts.get(&round) != Some(&cluster.peers(node).count()) {
+                let arrival = next(node);
+                *counts.entry(arrival.tag).or_insert(0) += 1;
+                bytes += arrival.len;
+            }
+            round += 1;
+        }
+        (round, bytes)
+    });
+    let (rounds, seconds) = (results[0].0, start.elapsed().as_secs_f64());
+    println!("{rounds} rounds, {:.3} s each", seconds / rounds as f64);
+    results.iter().map(|(_, bytes)| bytes).sum()
+}
+
+/// Megabytes from everyone to everyone, all at once.
+pub fn bulk(cluster: &Cluster, settings: &Settings) -> usize {
+    let (start, megabytes) = (Instant::now(), settings["mb"] as usize);
+    let each = megabytes * (cluster.nodes.len() - 1);
+    let times = cluster.each(|node| {
+        for peer in cluster.peers(node).flat_map(|peer| iter::repeat_n(peer, megabytes)) {
+            cluster.send(node, peer, Lane::Bulk, 0, MEGABYTE);
+        }
+        (0..each).for_each(|_| _ = next(node));
+        start.elapsed()
+    });
+    println!("{:.1} MB/s a node", each as f64 / start.elapsed().as_secs_f64());
+    print_quantiles("all received", times);
+    each * MEGABYTE * cluster.nodes.len()
+}
+
+/// The first node keeps all its links busy, which shows how they share its uplink. The first third
+/// of the time is not counted in their rates.
+pub fn share(cluster: &Cluster, settings: &Settings) -> usize {
+    let (start, length) = (Instant::now(), Duration::from_secs_f64(settings["seconds"]));
+    let (source, receivers) = cluster.nodes.split_first().unwrap();
+    let mut sent_early = 0;
+    while start.elapsed() < length {
+        if start.elapsed() < length / 3 {
+            sent_early = source.network.bytes_sent();
+        }
+        for peer in cluster.peers(source) {
+            while source.network.backlog(peer) < 2 * MEGABYTE {
+                cluster.send(source, peer, Lane::Bulk, 0, 50_000);
+            }
+        }
+        sleep(Duration::from_millis(5));
+    }
+    let mut total = 0;
+    let mbit_s = |node: &Node| {
+        let arrivals: Vec<_> = node.arrivals.lock().unwrap().try_iter().collect();
+        total += arrivals.iter().map(|arrival| arrival.len).sum::<usize>();
+        let counted = arrivals.iter().filter(|arrival| arrival.at > start + length / 3);
+        counted.map(|arrival| arrival.len as f64).sum::<f64>() * 12e-6 / length.as_secs_f64()
+    };
+    let rates: Vec<_> = receivers.iter().map(mbit_s).collect();
+    let (sum, squares): (f64, f64) = (rates.iter().sum(), rates.iter().map(|r| r * r).sum());
+    println!(
+        "{sum:.1} Mbit/s, Jain's index {:.2}: {rates:.1?}",
+        sum * sum / squares / rates.len() as f64
+    );
+    let offered = (source.network.bytes_sent() - sent_early) as f64 * 12e-6 / length.as_secs_f64();
+    println!("{offered:.1} Mbit/s offered");
+    total
+}

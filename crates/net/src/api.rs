@@ -1,0 +1,130 @@
+//! What callers pass in and get back.
+
+use crate::{Impairment, Permit};
+use bytes::Bytes;
+use std::{io, net::SocketAddr, time::Duration};
+use tidewater_base::Party;
+
+/// The longest message, head and body together.
+pub const MAX_MESSAGE: usize = (1 << 20) + 4096;
+
+/// A class of traffic. An earlier lane goes before a later one, across all peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// The log's blocks. Sent with parity, so that a lost packet costs no round trip.
+    Log,
+    /// Data that a round of computation waits for. Sent with parity too.
+    Prompt,
+    /// Data for which only throughput counts.
+    Bulk,
+}
+
+impl Lane {
+    /// Every lane, most urgent first.
+    pub const ALL: [Self; 3] = [Self::Log, Self::Prompt, Self::Bulk];
+}
+
+/// How a node joins the network.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The address of the node's one UDP socket.
+    pub listen: SocketAddr,
+    /// Each party's `host:port`, in roster order. Names are resolved on every dial.
+    pub addresses: Vec<String>,
+    /// The most that this node sends to all its peers together, in Mbit/s.
+    pub mbit_s: u32,
+    /// The largest IP packet that every path carries, at least 1,280. `None` discovers it.
+    pub mtu: Option<u16>,
+    /// Imitates a bad network, for tests.
+    pub impairment: Option<Impairment>,
+}
+
+/// Why the network did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// A setting is out of range.
+    #[error("{0}")]
+    Config(&'static str),
+    /// The socket could not be opened.
+    #[error("cannot listen on UDP {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    /// The system refused a thread or a file descriptor.
+    #[error("cannot start the network: {0}")]
+    System(#[from] io::Error),
+}
+
+/// What the network tells its owner.
+#[derive(Debug)]
+pub enum Event {
+    /// A fresh link carries messages. Whatever was under way on an earlier one may be lost.
+    Up(Party),
+    /// The link broke. `Up` and `Down` alternate for each peer.
+    Down(Party),
+    /// A whole message. Messages may overtake each other.
+    Message {
+        /// The authenticated sender.
+        from: Party,
+        /// The lane that the sender chose.
+        lane: Lane,
+        /// The head and the body, joined.
+        bytes: Bytes,
+        /// Drop this once the message is handled.
+        permit: Permit,
+    },
+}
+
+/// The state of the link to one party.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct PeerStatus {
+    /// Whether messages flow. A node has no link to itself.
+    pub up: bool,
+    /// The smoothed round trip, while the link is up.
+    pub rtt: Option<Duration>,
+    /// Why the link broke or the last dial failed. Cleared when the link comes up.
+    pub last_error: Option<LinkError>,
+    /// How far the peer's clock was ahead of ours when the link came up, give or take `rtt / 2`.
+    pub clock_skew_ms: Option<i64>,
+    /// QUIC packets sent on the current link.
+    pub packets_sent: u64,
+    /// Those of them that parity did not repair in time.
+    pub packets_lost: u64,
+    /// The rate that congestion control allows on the current link, in Mbit/s.
+    pub mbit_s: f64,
+}
+
+/// Why there is no link to a party.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LinkError {
+    /// Its address is malformed or its host name is unknown.
+    #[error("its address does not resolve: {0}")]
+    Unresolved(String),
+    /// Nothing answers.
+    #[error("it does not answer: the node is down, or UDP is blocked on the way")]
+    Unreachable,
+    /// Another node answers at its address.
+    #[error("the node at its address does not hold its link key")]
+    WrongKey,
+    /// It belongs to another consortium, or speaks another version of the protocol.
+    #[error("the node at its address has another roster or protocol version")]
+    WrongRoster,
+    /// It did not take what we sent, and the queue for it reached its cap.
+    #[error("it fell too far behind, so the link was reset")]
+    Overflow,
+    /// Any other end of a connection.
+    #[error("the link closed: {0}")]
+    Closed(String),
+}
+
+/// The socket's buffer sizes in bytes, as the kernel reports them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SocketBuffers {
+    /// Capped by `net.core.rmem_max` on Linux.
+    pub receive: usize,
+    /// Capped by `net.core.wmem_max` on Linux.
+    pub send: usize,
+}
+
+impl SocketBuffers {
+    /// A smaller receive buffer drops packets when many peers send at once.
+    pub const RECOMMENDED: usize = 4 << 20;
+}

@@ -1,0 +1,187 @@
+//! The network's thread: it reads the socket, serves the connections and sends, in a loop.
+
+use crate::{
+    Config, LinkError,
+    link::Wire,
+    network::{Command, SOCKET, Shared},
+    pacer::bytes_per_second,
+    parity::{Code, Frame},
+    peers::{Peers, Sink},
+    scheduler::Scheduler,
+    socket::{Inbox, Route, Socket},
+};
+use bytes::BytesMut;
+use mio::{Events, Poll};
+use quinn_proto::DatagramEvent;
+use std::{
+    mem,
+    ops::ControlFlow,
+    sync::{Arc, atomic::Ordering},
+    thread,
+    time::{Duration, Instant},
+};
+use tidewater_base::Identity;
+
+/// How often peers are dialled and their figures refreshed.
+const TICK: Duration = Duration::from_millis(250);
+/// Receiving gives way to sending after this many system calls.
+const MAX_RECEIVES: usize = 4;
+/// How long farewells may wait in the imitated network.
+const LINGER: Duration = Duration::from_secs(1);
+
+pub(crate) struct Driver {
+    peers: Peers,
+    wire: Wire,
+    scheduler: Scheduler,
+    shared: Arc<Shared>,
+    next_tick: Instant,
+}
+
+impl Driver {
+    pub fn new(
+        identity: &Identity,
+        config: &Config,
+        socket: Socket,
+        shared: Arc<Shared>,
+        sink: Sink,
+    ) -> Self {
+        Self {
+            peers: Peers::new(identity, config, shared.clone(), sink),
+            wire: Wire { socket, code: Code::new(), scratch: Vec::new() },
+            scheduler: Scheduler::new(bytes_per_second(config.mbit_s), Instant::now()),
+            shared,
+            next_tick: Instant::now(),
+        }
+    }
+
+    pub fn run(mut self, mut poll: Poll) {
+        let (mut events, mut inbox) = (Events::with_capacity(4), Inbox::new());
+        let mut readable = true;
+        loop {
+            self.wire.socket.advance(Instant::now());
+            for _ in 0..MAX_RECEIVES {
+                readable = readable && self.receive(&mut inbox);
+            }
+            let now = Instant::now();
+            self.wire.socket.advance(now);
+            if self.obey(now).is_break() {
+                return self.close(now);
+            }
+            let wake = if readable { self.turn(now).min(now) } else { self.turn(now) };
+            // The only error is an interruption, after which the loop simply looks again.
+            let _ = poll.poll(&mut events, Some(wake.saturating_duration_since(Instant::now())));
+            readable |= events.is_empty() || events.iter().any(|event| event.token() == SOCKET);
+        }
+    }
+
+    /// Takes one batch from the socket, and says whether there may be more.
+    fn receive(&mut self, inbox: &mut Inbox) -> bool {
+        let more = self.wire.socket.receive(inbox);
+        let (now, mut packets) = (Instant::now(), Vec::new());
+        for (route, datagrams) in inbox.bursts() {
+            let chosen = self.peers.by_address.get(&route.remote);
+            let mut link = chosen.and_then(|&id| self.peers.links[id].as_mut());
+            let mut keep = |packet: &[u8]| packets.push(BytesMut::from(packet));
+            for datagram in datagrams {
+                match (Frame::parse(datagram), &mut link) {
+                    (None, _) => keep(datagram),
+                    (Some((frame, shard)), None) => {
+                        frame.packet(shard).into_iter().for_each(&mut keep)
+                    }
+                    (Some((frame, shard)), Some(link)) => {
+                        link.repairs.take(&mut self.wire.code, frame, shard, &mut keep);
+                    }
+                }
+            }
+            let touched = packets
+                .drain(..)
+                .fold(None, |last, packet| self.route(now, route, packet).or(last));
+            // Reading at once finds the bytes still in the cache.
+            if let Some(id) = touched {
+                self.attend(now, id);
+            }
+        }
+        more
+    }
+
+    /// Hands a packet to QUIC, and says which connection took it.
+    fn route(&mut self, now: Instant, route: Route, packet: BytesMut) -> Option<usize> {
+        let buffer = &mut self.wire.scratch;
+        buffer.clear();
+        let endpoint = &mut self.peers.endpoint;
+        let reply = match endpoint.handle(now, route.remote, route.local, None, packet, buffer)? {
+            DatagramEvent::ConnectionEvent(handle, event) => {
+                let link = self.peers.links[handle.0].as_mut()?;
+                link.connection.handle_event(event);
+                (link.heard, link.stirred) = (now, true);
+                return Some(handle.0);
+            }
+            DatagramEvent::NewConnection(call) => self.peers.accept(now, call, buffer)?,
+            DatagramEvent::Response(reply) => reply,
+        };
+        self.wire.socket.push((&reply).into(), &[], &buffer[..reply.size]);
+        None
+    }
+
+    fn attend(&mut self, now: Instant, id: usize) {
+        if let Some(link) = &mut self.peers.links[id] {
+            (link.stirred, link.has_chores) = (false, true);
+            self.peers.attend(now, id, &mut self.wire);
+        }
+    }
+
+    fn obey(&mut self, now: Instant) -> ControlFlow<()> {
+        let commands = mem::take(&mut *self.shared.commands.lock());
+        for command in commands {
+            match command {
+                Command::Send(party, lane, message) => {
+                    let Some((id, link)) = self.peers.link(party) else { continue };
+                    if self.shared.peers[party].queued.is_full() {
+                        self.peers.end(now, id, LinkError::Overflow, &mut self.wire);
+                    } else if let Some(outgoing) = &mut link.outgoing {
+                        outgoing.push(lane, message);
+                    }
+                }
+                Command::Resolved(party, found) => self.peers.dial(now, party, found),
+                Command::Close => return ControlFlow::Break(()),
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// Serves timers and sends, and says when there is more to do.
+    fn turn(&mut self, now: Instant) -> Instant {
+        if self.next_tick <= now {
+            self.next_tick = now + TICK;
+            self.peers.tick(now, &mut self.wire);
+        }
+        for id in 0..self.peers.links.len() {
+            let Some(link) = &mut self.peers.links[id] else { continue };
+            if link.timeout.is_some_and(|timeout| timeout <= now) {
+                link.connection.handle_timeout(now);
+                (link.timeout, link.stirred) = (link.connection.poll_timeout(), true);
+            }
+            if link.stirred || link.held_back {
+                self.attend(now, id);
+            }
+        }
+        let sending = self.scheduler.run(now, &mut self.peers.links, &mut self.wire);
+        self.wire.socket.flush();
+        self.shared.bytes_sent.store(self.wire.socket.bytes_sent, Ordering::Relaxed);
+        let timeouts = self.peers.links.iter().flatten().filter_map(|link| link.timeout);
+        timeouts
+            .chain(sending)
+            .chain(self.wire.socket.deadline())
+            .fold(self.next_tick, Instant::min)
+    }
+
+    fn close(mut self, now: Instant) {
+        for id in 0..self.peers.links.len() {
+            self.peers.end(now, id, LinkError::Closed("the node stopped".into()), &mut self.wire);
+        }
+        while let Some(due) = self.wire.socket.deadline().filter(|&due| due < now + LINGER) {
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+            self.wire.socket.advance(Instant::now());
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! One QUIC connection, from its handshake on, with the queues and parity that belong to it.
+
+use crate::{
+    Lane, LinkError,
+    congestion::Congestion,
+    incoming::{Incoming, Violation},
+    outgoing::Outgoing,
+    pacer::Pacer,
+    parity::{self, Code},
+    settings::Layout,
+    socket::{MAX_BATCH, Route, Socket},
+};
+use parking_lot::Mutex;
+use quinn_proto::{Connection, ConnectionError, Event, StreamEvent, TransportErrorCode};
+use rustls::AlertDescription;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tidewater_base::Party;
+
+/// A burst is what the link's rate allows in this time, and one system call at most.
+const BURST_TIME: f64 = 0.005;
+/// The most that QUIC's header, tag and stream frame take of a packet.
+const QUIC_OVERHEAD: usize = 40;
+/// On a slow link a block ends after this long, so that its repair still beats a round trip.
+const MAX_BLOCK_AGE: Duration = Duration::from_millis(250);
+
+/// What links share in order to send.
+pub(crate) struct Wire {
+    pub socket: Socket,
+    pub code: Code,
+    /// Where QUIC builds packets.
+    pub scratch: Vec<u8>,
+}
+
+pub(crate) struct Link {
+    pub connection: Connection,
+    /// Whom we dialled, or else who the handshake proved to be calling.
+    pub party: Option<Party>,
+    pub began: Instant,
+    pub heard: Instant,
+    /// Both ends have chosen this connection and greeted each other.
+    pub up: bool,
+    /// QUIC may have events for us.
+    pub stirred: bool,
+    /// The peer's allowance is holding messages back.
+    pub held_back: bool,
+    /// QUIC may have packets of its own to send: acknowledgements, repairs or the handshake.
+    pub has_chores: bool,
+    pub timeout: Option<Instant>,
+    pub pacer: Pacer,
+    pub incoming: Incoming,
+    /// Present once this end has chosen the connection.
+    pub outgoing: Option<Outgoing>,
+    pub repairs: parity::Receiver,
+    parity: parity::Sender,
+    block_began: Instant,
+    /// QUIC had more than the last burst could take, so new data would only pile up in it.
+    behind: bool,
+    congestion: Arc<Mutex<Congestion>>,
+}
+
+impl Link {
+    pub fn new(connection: Connection, party: Option<Party>, layout: Layout, now: Instant) -> Self {
+        Self {
+            congestion: Congestion::of(&connection),
+            connection,
+            party,
+            began: now,
+            heard: now,
+            up: false,
+            stirred: true,
+            held_back: false,
+            has_chores: true,
+            timeout: None,
+            pacer: Pacer::new(now),
+            incoming: Incoming::new(layout),
+            outgoing: None,
+            repairs: parity::Receiver::new(),
+            parity: parity::Sender::new(rand::random()),
+            block_began: now,
+            behind: false,
+        }
+    }
+
+    /// Bytes a second.
+    pub fn rate(&self) -> f64 {
+        self.congestion.lock().rate
+    }
+
+    /// Takes QUIC's events, and says whether the handshake has just finished.
+    pub fn poll(&mut self) -> Result<bool, LinkError> {
+        let mut connected = false;
+        while let Some(event) = self.connection.poll() {
+            match (event, &mut self.outgoing) {
+                (Event::Connected, _) => connected = true,
+                (Event::ConnectionLost { reason }, _) => return Err(reason.into()),
+                (Event::Stream(StreamEvent::Opened { .. }), _) => self.incoming.notify(None),
+                (Event::Stream(StreamEvent::Readable { id }), _) => self.incoming.notify(Some(id)),
+                (Event::Stream(StreamEvent::Writable { id }), Some(outgoing)) => {
+                    outgoing.unblock(id);
+                }
+                _ => {}
+            }
+        }
+        Ok(connected)
+    }
+
+    /// Whether there is something to send in a lane, or with `None`, a chore.
+    pub fn wants(&self, lane: Option<Lane>) -> bool {
+        match lane {
+            Some(lane) => self.outgoing.as_ref().is_some_and(|outgoing| outgoing.is_ready(lane)),
+            None => self.has_chores,
+        }
+    }
+
+    /// Sends one burst, and returns its size on the wire.
+    pub fn send(&mut self, now: Instant, lane: Option<Lane>, wire: &mut Wire) -> usize {
+        let (rate, mtu) = (self.rate(), usize::from(self.connection.current_mtu()));
+        let packets = ((rate * BURST_TIME) as usize).min(MAX_BATCH) / (mtu + parity::HEADER);
+        let packets = packets.max(2);
+        if let (Some(lane), Some(outgoing)) = (lane, &mut self.outgoing)
+            && (lane == Lane::Log || !self.behind)
+        {
+            outgoing.feed(&mut self.connection, lane, packets * (mtu - QUIC_OVERHEAD));
+        }
+        let before = wire.socket.wire_bytes();
+        let urgent = self.parity.is_open() || matches!(lane, Some(Lane::Log | Lane::Prompt));
+        // The greeting and the farewell are worth a repeat. A reply to an unproven address is not.
+        let may_repeat = self.connection.side().is_client() || !self.connection.is_handshaking();
+        self.transmit(now, packets + 2, urgent || (!self.up && may_repeat), wire);
+        let more = self.behind || Lane::ALL.into_iter().any(|lane| self.wants(Some(lane)));
+        let goes_on = self.wants(Some(Lane::Prompt)) && now - self.block_began < MAX_BLOCK_AGE;
+        if lane == Some(Lane::Log) || !goes_on {
+            self.close_block(wire);
+        }
+        wire.socket.flush();
+        let bytes = (wire.socket.wire_bytes() - before) as usize;
+        self.pacer.pay(now, bytes, rate);
+        if lane.is_some() || self.behind {
+            self.congestion.lock().sent(now, bytes, more);
+        }
+        self.has_chores = self.behind;
+        self.timeout = self.connection.poll_timeout();
+        bytes
+    }
+
+    /// Moves up to `limit` packets from QUIC to the socket.
+    fn transmit(&mut self, now: Instant, mut limit: usize, protect: bool, wire: &mut Wire) {
+        if !self.parity.is_open() {
+            self.block_began = now;
+            self.parity.set_loss(self.repairs.loss());
+        }
+        let mtu = usize::from(self.connection.current_mtu());
+        while limit > 0 {
+            wire.scratch.clear();
+            let Some(transmit) = self.connection.poll_transmit(now, limit, &mut wire.scratch)
+            else {
+                break;
+            };
+            let mut emit =
+                |head: &[u8], body: &[u8]| wire.socket.push((&transmit).into(), head, body);
+            let segment = transmit.segment_size.unwrap_or(transmit.size);
+            for packet in wire.scratch[..transmit.size].chunks(segment) {
+                if packet.len() > mtu {
+                    self.parity.wrap(packet, &mut emit);
+                } else if !protect {
+                    emit(&[], packet);
+                } else {
+                    self.parity.protect(&mut wire.code, packet, &mut emit);
+                    if !self.up {
+                        // The peer may keep no blocks for us yet, but it understands repeats.
+                        self.parity.close(&mut wire.code, &mut emit);
+                    }
+                }
+                limit = limit.saturating_sub(1);
+            }
+        }
+        self.behind = limit == 0;
+    }
+
+    fn close_block(&mut self, wire: &mut Wire) {
+        let (remote, local) = (self.connection.remote_address(), self.connection.local_ip());
+        let mut emit =
+            |head: &[u8], body: &[u8]| wire.socket.push(Route { remote, local }, head, body);
+        self.parity.close(&mut wire.code, &mut emit);
+    }
+
+    /// Tells the peer why the link ends.
+    pub fn close(&mut self, now: Instant, reason: &str, wire: &mut Wire) {
+        self.close_block(wire);
+        self.up = false;
+        self.connection.close(now, 0u32.into(), reason.as_bytes().to_vec().into());
+        self.send(now, None, wire);
+    }
+}
+
+impl From<Violation> for LinkError {
+    fn from(violation: Violation) -> Self {
+        Self::Closed(violation.0.to_owned())
+    }
+}
+
+impl From<ConnectionError> for LinkError {
+    fn from(error: ConnectionError) -> Self {
+        let alert = |description: AlertDescription| TransportErrorCode::crypto(description.into());
+        match error {
+            ConnectionError::TimedOut => Self::Unreachable,
+            ConnectionError::TransportError(ours)
+                if ours.code == alert(AlertDescription::AccessDenied) =>
+            {
+                Self::WrongKey
+            }
+            ConnectionError::ConnectionClosed(theirs)
+                if theirs.error_code == alert(AlertDescription::NoApplicationProtocol) =>
+            {
+                Self::WrongRoster
+            }
+            // The peer wrote part of this text, and an operator's terminal will show it.
+            other => Self::Closed(
+                other.to_string().chars().filter(|c| !c.is_control()).take(200).collect(),
+            ),
+        }
+    }
+}

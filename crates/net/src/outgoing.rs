@@ -1,0 +1,142 @@
+//! The messages waiting for one peer.
+//!
+//! They are handed to QUIC one burst at a time, just before it is sent, so an urgent message never
+//! finds bulk data ahead of it. On a stream, a message is its length in four bytes and then itself.
+
+use crate::{Lane, Permit, settings::Layout};
+use bytes::Bytes;
+use quinn_proto::{Connection, Dir, StreamId};
+use std::collections::VecDeque;
+
+/// A body up to this long is copied, as QUIC's send buffer is slow with many small pieces.
+const COPIED_BODY: usize = 1024;
+/// A lane moves to its next stream after this much, which spreads data over all their windows.
+const STINT: usize = 256 << 10;
+
+/// What is still to be written of a message.
+pub(crate) struct Message {
+    pieces: [Bytes; 2],
+    _queued: Permit,
+}
+
+impl Message {
+    pub fn new(head: &[u8], body: Bytes, queued: Permit) -> Self {
+        let prefix = ((head.len() + body.len()) as u32).to_le_bytes();
+        let pieces = if body.len() <= COPIED_BODY {
+            [[&prefix, head, &body].concat().into(), Bytes::new()]
+        } else {
+            [[&prefix, head].concat().into(), body]
+        };
+        Self { pieces, _queued: queued }
+    }
+}
+
+struct Stream {
+    id: StreamId,
+    message: Option<Message>,
+    /// The peer's window is full.
+    blocked: bool,
+}
+
+impl Stream {
+    /// Writes up to `room` bytes of the current message, and says how many.
+    fn write(&mut self, connection: &mut Connection, room: usize) -> usize {
+        let Some(message) = &mut self.message else { return 0 };
+        let mut parts = message.pieces.clone();
+        parts[0].truncate(room);
+        parts[1].truncate(room - parts[0].len());
+        let offered = parts[0].len() + parts[1].len();
+        let outcome = connection.send_stream(self.id).write_chunks(&mut parts);
+        let written = outcome.map_or(0, |written| written.bytes);
+        // QUIC promises to report room only after it has refused a write outright.
+        self.blocked = written == 0 && offered > 0;
+        let first = written.min(message.pieces[0].len());
+        bytes::Buf::advance(&mut message.pieces[0], first);
+        bytes::Buf::advance(&mut message.pieces[1], written - first);
+        self.message.take_if(|message| message.pieces.iter().all(Bytes::is_empty));
+        written
+    }
+}
+
+struct Queue {
+    waiting: VecDeque<Message>,
+    streams: Vec<Stream>,
+    current: usize,
+    stint: usize,
+    /// Whether [`Self::next_stream`] has an answer. The scheduler asks very often.
+    ready: bool,
+}
+
+impl Queue {
+    fn next_stream(&self) -> Option<usize> {
+        (self.current..self.streams.len()).chain(0..self.current).find(|&index| {
+            let stream = &self.streams[index];
+            !stream.blocked && (stream.message.is_some() || !self.waiting.is_empty())
+        })
+    }
+
+    fn refresh(&mut self) {
+        self.ready = self.next_stream().is_some();
+    }
+}
+
+pub(crate) struct Outgoing {
+    lanes: [Queue; 3],
+}
+
+impl Outgoing {
+    /// Opens the streams and writes the greeting. Fails if the peer allows too few streams.
+    pub fn open(connection: &mut Connection, layout: Layout, greeting: &[u8]) -> Option<Self> {
+        let first = connection.streams().open(Dir::Uni)?;
+        connection.send_stream(first).write(greeting).ok()?;
+        let [log, prompt, bulk] = Lane::ALL.map(|lane| {
+            let open = |_| {
+                let id = connection.streams().open(Dir::Uni)?;
+                connection.send_stream(id).set_priority(-(lane as i32)).ok()?;
+                Some(Stream { id, message: None, blocked: false })
+            };
+            let streams = layout.streams(lane).map(open).collect::<Option<_>>()?;
+            Some(Queue { waiting: VecDeque::new(), streams, current: 0, stint: 0, ready: false })
+        });
+        Some(Self { lanes: [log?, prompt?, bulk?] })
+    }
+
+    pub fn push(&mut self, lane: Lane, message: Message) {
+        let queue = &mut self.lanes[lane as usize];
+        queue.waiting.push_back(message);
+        queue.refresh();
+    }
+
+    pub fn unblock(&mut self, id: StreamId) {
+        for queue in &mut self.lanes {
+            if let Some(stream) = queue.streams.iter_mut().find(|stream| stream.id == id) {
+                stream.blocked = false;
+                queue.refresh();
+            }
+        }
+    }
+
+    /// Whether the lane has data that the peer has room for.
+    pub fn is_ready(&self, lane: Lane) -> bool {
+        self.lanes[lane as usize].ready
+    }
+
+    /// Hands up to `room` bytes of a lane to QUIC.
+    pub fn feed(&mut self, connection: &mut Connection, lane: Lane, mut room: usize) {
+        let queue = &mut self.lanes[lane as usize];
+        while let Some(index) = queue.next_stream().filter(|_| room > 0) {
+            let stream = &mut queue.streams[index];
+            if stream.message.is_none() {
+                stream.message = queue.waiting.pop_front();
+            }
+            let written = stream.write(connection, room);
+            room -= written;
+            queue.stint += written;
+            queue.current = index;
+            if stream.message.is_none() && queue.stint >= STINT {
+                (queue.current, queue.stint) = ((index + 1) % queue.streams.len(), 0);
+            }
+        }
+        queue.refresh();
+    }
+}

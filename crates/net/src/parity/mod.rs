@@ -1,0 +1,88 @@
+//! Forward error correction beneath QUIC.
+//!
+//! A run of urgent QUIC packets forms a block, which is followed by Reed-Solomon parity. The
+//! receiver rebuilds the lost packets and hands them to QUIC as if they had come late. A lone packet
+//! is simply repeated. What parity cannot repair QUIC sends again, so there is no second fallback.
+//!
+//! Frames are not authenticated, but the packets in them are. A forged frame can at worst spoil a
+//! repair or raise the share of parity to its cap.
+
+mod code;
+mod receiver;
+mod sender;
+
+pub(crate) use code::Code;
+pub(crate) use receiver::Receiver;
+pub(crate) use sender::Sender;
+
+/// What a frame adds to a packet: the fields of [`Frame`], and the packet's length.
+pub(crate) const HEADER: usize = FIELDS + 2;
+const FIELDS: usize = 10;
+
+/// quinn takes a packet that comes more than 128 late for a duplicate, so a longer block could be
+/// rebuilt but not used.
+const MAX_SOURCES: usize = 120;
+/// With jumbo packets a block ends here instead.
+const MAX_BLOCK_BYTES: usize = 1 << 20;
+
+/// Loss is reported in units of this, and up to [`MAX_LOSS`] units.
+const LOSS_UNIT: f64 = 0.0025;
+/// Heavier loss is congestion, which more parity would only worsen.
+const MAX_LOSS: u8 = 32;
+
+/// A packet of a block, or parity for it.
+///
+/// A frame is these fields and then a shard. A source's shard is its packet after a two-byte length,
+/// and counts as padded with zeros to the length of the block's parity shards.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Frame {
+    /// The loss that the frame's sender sees in the other direction. It comes first and is below 64,
+    /// which no QUIC packet's first byte is.
+    loss: u8,
+    /// The serial number of the block's first frame.
+    block: u32,
+    /// Sources come first, then parity.
+    index: u16,
+    /// Zero in a source frame, as the block's end is not yet known. One in a repeated packet.
+    sources: u16,
+    parities: u8,
+}
+
+impl Frame {
+    /// Splits a frame into its fields and its shard. `None` means a plain QUIC packet, or junk.
+    pub fn parse(datagram: &[u8]) -> Option<(Self, &[u8])> {
+        let (&[loss, b0, b1, b2, b3, i0, i1, s0, s1, parities], shard) =
+            datagram.split_first_chunk::<FIELDS>()?;
+        let frame = Self {
+            loss,
+            block: u32::from_le_bytes([b0, b1, b2, b3]),
+            index: u16::from_le_bytes([i0, i1]),
+            sources: u16::from_le_bytes([s0, s1]),
+            parities,
+        };
+        (loss <= MAX_LOSS).then_some((frame, shard))
+    }
+
+    /// The QUIC packet that the frame holds, unless it is parity.
+    pub fn packet(self, shard: &[u8]) -> Option<&[u8]> {
+        if self.sources <= 1 { packet_of(shard) } else { None }
+    }
+
+    fn fields(self) -> [u8; FIELDS] {
+        let [b0, b1, b2, b3] = self.block.to_le_bytes();
+        let ([i0, i1], [s0, s1]) = (self.index.to_le_bytes(), self.sources.to_le_bytes());
+        [self.loss, b0, b1, b2, b3, i0, i1, s0, s1, self.parities]
+    }
+
+    fn header(self, packet: &[u8]) -> [u8; HEADER] {
+        let mut header = [0; HEADER];
+        header[..FIELDS].copy_from_slice(&self.fields());
+        header[FIELDS..].copy_from_slice(&(packet.len() as u16).to_le_bytes());
+        header
+    }
+}
+
+fn packet_of(shard: &[u8]) -> Option<&[u8]> {
+    let (len, rest) = shard.split_first_chunk()?;
+    rest.get(..u16::from_le_bytes(*len).into())
+}

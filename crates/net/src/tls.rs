@@ -1,0 +1,181 @@
+//! Mutual TLS 1.3 with raw public keys (RFC 7250), checked against the roster's link keys.
+//!
+//! The roster's fingerprint is the application protocol's name, so the handshake binds it.
+
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use rustls::{
+    CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme,
+    client::{
+        AlwaysResolvesClientRawPublicKeys, Resumption,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    },
+    crypto::{CryptoProvider, ring, verify_tls13_signature_with_raw_key},
+    pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
+    server::{
+        AlwaysResolvesServerRawPublicKeys,
+        danger::{ClientCertVerified, ClientCertVerifier},
+    },
+    sign::CertifiedKey,
+    version::TLS13,
+};
+use std::sync::Arc;
+use tidewater_base::{Identity, Party, PartySet, Roster};
+use zeroize::Zeroizing;
+
+/// The DER that precedes an Ed25519 key in SubjectPublicKeyInfo and in PKCS #8 (RFC 8410).
+const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+const PRIVATE_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+pub(crate) struct Tls {
+    roster: Arc<Roster>,
+    me: Party,
+    provider: Arc<CryptoProvider>,
+    key: Arc<CertifiedKey>,
+}
+
+impl Tls {
+    pub fn new(identity: &Identity) -> Self {
+        // It lacks a post-quantum key exchange, which the dealings' own encryption lacks too.
+        #[allow(deprecated)]
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![ring::kx_group::X25519],
+            ..ring::default_provider()
+        });
+        let link_key = identity.secrets.link_key();
+        let private = Zeroizing::new([PRIVATE_PREFIX, link_key.as_bytes()].concat());
+        let signer = ring::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(&private[..]))
+            .expect("any 32 bytes are an Ed25519 key");
+        let public = [PUBLIC_PREFIX, link_key.verifying_key().as_bytes()].concat();
+        let key = Arc::new(CertifiedKey::new(vec![public.into()], signer));
+        Self { roster: identity.roster.clone(), me: identity.me, provider, key }
+    }
+
+    /// Accepts any other member.
+    pub fn server(&self) -> Arc<QuicServerConfig> {
+        let mut others = self.roster.committee().all();
+        others.remove(self.me);
+        let mut config = rustls::ServerConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&TLS13])
+            .expect("the provider has TLS 1.3")
+            .with_client_cert_verifier(self.verifier(others))
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.key.clone())));
+        config.alpn_protocols = vec![self.protocol()];
+        config.send_tls13_tickets = 0;
+        Arc::new(config.try_into().expect("the provider has QUIC's initial cipher"))
+    }
+
+    /// Accepts only `party`.
+    pub fn client(&self, party: Party) -> Arc<QuicClientConfig> {
+        let key = Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.key.clone()));
+        let mut config = rustls::ClientConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&TLS13])
+            .expect("the provider has TLS 1.3")
+            .dangerous()
+            .with_custom_certificate_verifier(self.verifier([party].into_iter().collect()))
+            .with_client_cert_resolver(key);
+        config.alpn_protocols = vec![self.protocol()];
+        config.resumption = Resumption::disabled();
+        config.enable_sni = false;
+        Arc::new(config.try_into().expect("the provider has QUIC's initial cipher"))
+    }
+
+    /// The member at the other end of a finished handshake.
+    pub fn peer(&self, session: &dyn quinn_proto::crypto::Session) -> Option<Party> {
+        let keys = session.peer_identity()?.downcast::<Vec<CertificateDer<'static>>>().ok()?;
+        owner(&self.roster, keys.first()?)
+    }
+
+    fn protocol(&self) -> Vec<u8> {
+        [b"tidewater 1 ", &self.roster.id().0[..]].concat()
+    }
+
+    fn verifier(&self, allowed: PartySet) -> Arc<Verifier> {
+        Arc::new(Verifier { roster: self.roster.clone(), allowed, provider: self.provider.clone() })
+    }
+}
+
+fn owner(roster: &Roster, key: &[u8]) -> Option<Party> {
+    let key = key.strip_prefix(PUBLIC_PREFIX)?;
+    roster.cards().iter().position(|card| card.link_key.0 == key)
+}
+
+#[derive(Debug)]
+struct Verifier {
+    roster: Arc<Roster>,
+    allowed: PartySet,
+    provider: Arc<CryptoProvider>,
+}
+
+impl Verifier {
+    fn check_key(&self, key: &[u8]) -> Result<(), Error> {
+        match owner(&self.roster, key) {
+            Some(party) if self.allowed.contains(party) => Ok(()),
+            _ => Err(CertificateError::ApplicationVerificationFailure.into()),
+        }
+    }
+}
+
+/// The methods that rustls asks of both kinds of verifier.
+macro_rules! signature_checks {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(rustls::PeerIncompatible::Tls13RequiredForQuic.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let algorithms = &self.provider.signature_verification_algorithms;
+            verify_tls13_signature_with_raw_key(message, &key[..].into(), signature, algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.check_key(key).map(|()| ServerCertVerified::assertion())
+    }
+
+    signature_checks!();
+}
+
+impl ClientCertVerifier for Verifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.check_key(key).map(|()| ClientCertVerified::assertion())
+    }
+
+    signature_checks!();
+}

@@ -1,0 +1,130 @@
+//! Nodes on the loopback interface, and ways to wait for them.
+
+use bytes::Bytes;
+use std::{
+    net::UdpSocket,
+    sync::{
+        atomic::{AtomicU8, Ordering},
+        mpsc::{Receiver, channel},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+use tidewater_base::{Identity, Party};
+use tidewater_net::{Conditions, Config, Event, Impairment, Lane, Network, Permit};
+
+pub const PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Node {
+    pub network: Network,
+    pub events: Receiver<Event>,
+    pub impairment: Impairment,
+}
+
+impl Node {
+    pub fn send(&self, to: Party, lane: Lane, bytes: Bytes) {
+        self.network.send(to, lane, Bytes::new(), bytes);
+    }
+
+    pub fn event(&self) -> Event {
+        self.events.recv_timeout(PATIENCE).expect("an event")
+    }
+
+    /// The next event, which must be a message.
+    pub fn message(&self) -> (Party, Lane, Bytes, Permit) {
+        match self.event() {
+            Event::Message { from, lane, bytes, permit } => (from, lane, bytes, permit),
+            other => panic!("expected a message, not {other:?}"),
+        }
+    }
+
+    pub fn expect_up(&self, party: Party) {
+        let event = self.event();
+        assert!(matches!(event, Event::Up(up) if up == party), "{event:?}");
+    }
+
+    pub fn expect_down(&self, party: Party) {
+        let event = self.event();
+        assert!(matches!(event, Event::Down(down) if down == party), "{event:?}");
+    }
+
+    pub fn close(&self) {
+        tokio::runtime::Builder::new_current_thread()
+            .build()
+            .unwrap()
+            .block_on(self.network.close());
+    }
+}
+
+pub struct Cluster {
+    pub identities: Vec<Identity>,
+    pub addresses: Vec<String>,
+    pub mtu: Option<u16>,
+}
+
+impl Cluster {
+    /// Four members. Each cluster has its own loopback address, so that a port which a stopped node
+    /// has left cannot be taken by another test.
+    pub fn new() -> Self {
+        static CLUSTERS: AtomicU8 = AtomicU8::new(1);
+        let [a, b, ..] = std::process::id().to_le_bytes();
+        Self::at(&format!("127.{}.{a}.{}", b | 1, CLUSTERS.fetch_add(1, Ordering::Relaxed)))
+    }
+
+    pub fn at(host: &str) -> Self {
+        let sockets: Vec<_> = (0..4).map(|_| UdpSocket::bind((host, 0)).unwrap()).collect();
+        let addresses = sockets.iter().map(|udp| udp.local_addr().unwrap().to_string()).collect();
+        Self { identities: Identity::for_tests(4, 1), addresses, mtu: Some(1500) }
+    }
+
+    pub fn config(&self, party: Party) -> Config {
+        Config {
+            listen: self.addresses[party].parse().unwrap(),
+            addresses: self.addresses.clone(),
+            mbit_s: 1000,
+            mtu: self.mtu,
+            impairment: None,
+        }
+    }
+
+    pub fn start(&self, party: Party, conditions: Conditions) -> Node {
+        start(self.identities[party].clone(), self.config(party), conditions)
+    }
+
+    /// Parties 0 and 1, linked.
+    pub fn pair(&self, conditions: Conditions) -> (Node, Node) {
+        let (a, b) = (self.start(0, conditions), self.start(1, conditions));
+        a.expect_up(1);
+        b.expect_up(0);
+        (a, b)
+    }
+}
+
+pub fn start(identity: Identity, config: Config, conditions: Conditions) -> Node {
+    let (sender, events) = channel();
+    let impairment = Impairment::new(conditions);
+    let config = Config { impairment: Some(impairment.clone()), ..config };
+    let network = Network::start(identity, config, move |event| drop(sender.send(event))).unwrap();
+    Node { network, events, impairment }
+}
+
+pub fn wan(delay_ms: u64, loss_percent: f64) -> Conditions {
+    Conditions { delay: Duration::from_millis(delay_ms), loss_percent, ..Conditions::default() }
+}
+
+pub fn cut_off() -> Conditions {
+    Conditions { cut_off: true, ..Conditions::default() }
+}
+
+/// Bytes that differ with their position and with `len`.
+pub fn pattern(len: usize) -> Bytes {
+    (0..len).map(|i| ((i + len).wrapping_mul(0x9e37_79b1) >> 13) as u8).collect()
+}
+
+pub fn eventually(what: &str, holds: impl Fn() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < PATIENCE, "never saw: {what}");
+        thread::sleep(Duration::from_millis(10));
+    }
+}

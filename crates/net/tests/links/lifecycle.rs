@@ -1,0 +1,137 @@
+//! Links come up, break, return, and explain why they do not.
+
+use crate::cluster::{Cluster, cut_off, eventually, pattern, start, wan};
+use std::{
+    thread::sleep,
+    time::{Duration, Instant},
+};
+use tidewater_base::Identity;
+use tidewater_net::{Conditions, Config, Event, Lane, LinkError, Network, StartError};
+
+#[test]
+fn simultaneous_dials_give_each_pair_one_link() {
+    let cluster = Cluster::new();
+    let nodes: Vec<_> = (0..4).map(|i| cluster.start(i, wan(10 + 40 * i as u64, 1.0))).collect();
+    sleep(Duration::from_secs(2));
+    for (me, node) in nodes.iter().enumerate() {
+        let mut ups: Vec<_> = (0..3).map(|_| format!("{:?}", node.event())).collect();
+        ups.sort();
+        let others = (0..4).filter(|&other| other != me);
+        assert_eq!(ups, others.map(|other| format!("Up({other})")).collect::<Vec<_>>());
+        assert!(node.events.try_recv().is_err());
+    }
+    let status = &nodes[0].network.peers()[1];
+    assert!(status.rtt.unwrap() >= Duration::from_millis(60) && status.last_error.is_none());
+    assert!(status.clock_skew_ms.unwrap().abs() < 1500, "{status:?}");
+}
+
+#[test]
+fn a_crashed_peer_is_back_before_its_silence_is_noticed() {
+    for (crashing, surviving) in [(0, 1), (1, 0)] {
+        let cluster = Cluster::new();
+        let nodes = <[_; 2]>::from(cluster.pair(wan(20, 0.0)));
+        nodes[crashing].impairment.set(cut_off());
+        nodes[crashing].close();
+        sleep(Duration::from_millis(100));
+        let restart = Instant::now();
+        let reborn = cluster.start(crashing, wan(20, 0.0));
+        reborn.expect_up(surviving);
+        nodes[surviving].expect_down(crashing);
+        nodes[surviving].expect_up(crashing);
+        assert!(restart.elapsed() < Duration::from_millis(1400), "{:?}", restart.elapsed());
+        nodes[surviving].send(crashing, Lane::Log, pattern(9));
+        assert_eq!(reborn.message().2, pattern(9));
+    }
+}
+
+#[test]
+fn a_stopping_node_says_so_and_frees_its_port() {
+    let cluster = Cluster::new();
+    let (a, b) = cluster.pair(wan(20, 0.0));
+    b.close();
+    a.expect_down(1);
+    let error = a.network.peers()[1].last_error.clone().unwrap();
+    assert!(error.to_string().contains("the node stopped"), "{error}");
+    cluster.start(1, wan(20, 0.0)).expect_up(0);
+}
+
+#[test]
+fn a_short_outage_loses_nothing_and_a_long_one_breaks_the_link() {
+    let (a, b) = Cluster::new().pair(wan(100, 0.0));
+    b.impairment.set(cut_off());
+    a.send(1, Lane::Prompt, pattern(300_000));
+    sleep(Duration::from_secs(3));
+    b.impairment.set(wan(100, 0.0));
+    assert_eq!(b.message().2, pattern(300_000));
+    sleep(Duration::from_secs(1));
+    assert!(a.events.try_recv().is_err());
+    assert!(a.network.peers()[1].mbit_s > 500.0, "an outage is no congestion");
+
+    b.impairment.set(cut_off());
+    let cut = Instant::now();
+    a.expect_down(1);
+    b.expect_down(0);
+    assert!(cut.elapsed() < Duration::from_secs(8), "{:?}", cut.elapsed());
+    assert_eq!(a.network.peers()[1].last_error, Some(LinkError::Unreachable));
+    b.impairment.set(wan(100, 0.0));
+    a.expect_up(1);
+    b.expect_up(0);
+}
+
+#[test]
+fn each_reason_for_a_missing_link_is_named() {
+    let cluster = Cluster::new();
+    let clean = Conditions::default();
+    // Party 3 sits at party 1's address and cannot find party 0. A stranger sits at party 2's.
+    let lost = Config { addresses: vec!["nowhere".into(); 4], ..cluster.config(1) };
+    let misplaced = start(cluster.identities[3].clone(), lost, clean);
+    let stranger = start(Identity::for_tests(4, 2).remove(2), cluster.config(2), clean);
+    let node = cluster.start(0, clean);
+    let expected = [LinkError::WrongKey, LinkError::WrongRoster, LinkError::Unreachable].map(Some);
+    eventually("the three errors", || {
+        node.network.peers()[1..].iter().map(|peer| &peer.last_error).eq(&expected)
+    });
+    assert!(matches!(misplaced.network.peers()[0].last_error, Some(LinkError::Unresolved(_))));
+    for node in [node, misplaced, stranger] {
+        assert!(node.events.try_recv().is_err());
+    }
+}
+
+#[test]
+fn one_resolvable_name_is_enough_for_a_link() {
+    let cluster = Cluster::at("127.0.0.1");
+    let mut configs = [0, 1]
+        .map(|party| Config { addresses: vec!["nowhere".into(); 4], ..cluster.config(party) });
+    configs[1].addresses[0] = cluster.addresses[0].replace("127.0.0.1", "localhost");
+    let [a, b] = [0, 1].map(|party| {
+        start(cluster.identities[party].clone(), configs[party].clone(), Conditions::default())
+    });
+    a.expect_up(1);
+    b.expect_up(0);
+}
+
+#[test]
+fn a_peer_that_takes_nothing_is_reset_at_the_cap() {
+    let (a, b) = Cluster::new().pair(Conditions::default());
+    let megabyte = pattern(1 << 20);
+    (0..800).for_each(|_| a.send(1, Lane::Bulk, megabyte.clone()));
+    a.expect_down(1);
+    a.expect_up(1);
+    assert_eq!(a.network.backlog(1), 0);
+    while !matches!(b.event(), Event::Up(0)) {}
+}
+
+#[test]
+fn bad_settings_are_refused() {
+    let cluster = Cluster::new();
+    let refusal = |config| Network::start(cluster.identities[0].clone(), config, drop).err();
+    for config in [
+        Config { mtu: Some(576), ..cluster.config(0) },
+        Config { mbit_s: 0, ..cluster.config(0) },
+        Config { addresses: Vec::new(), ..cluster.config(0) },
+    ] {
+        assert!(matches!(refusal(config), Some(StartError::Config(_))));
+    }
+    let _holder = cluster.start(0, Conditions::default());
+    assert!(matches!(refusal(cluster.config(0)), Some(StartError::Listen(..))));
+}

@@ -1,0 +1,5 @@
+//! Whole nodes talking over the loopback interface.
+
+mod cluster;
+mod delivery;
+mod lifecycle;
