@@ -12,6 +12,8 @@ use tidewater_program::{Job, Outcome, Output, declarations};
 pub struct Table {
     /// The file's name without `.csv`, such as `cells`.
     pub name: String,
+    /// Whether it holds a private output, so that banks see it differently.
+    pub private: bool,
     header: Vec<String>,
     /// How many leading columns hold text.
     labels: usize,
@@ -26,6 +28,7 @@ pub fn tabulate(job: &Job, outcome: &Outcome, banks: &[String]) -> Vec<Table> {
     let statuses = banks.iter().zip(&outcome.statuses);
     let mut tables = vec![Table {
         name: "contributors".into(),
+        private: false,
         header: vec!["bank".into(), "status".into()],
         labels: 2,
         fields: statuses.flat_map(|(bank, s)| [Some(bank.clone()), Some(s.to_string())]).collect(),
@@ -72,7 +75,8 @@ impl Table {
             let text = |output: &&Output| Some(format_decimal(value(output)?, output.scale));
             fields.extend(columns.iter().map(text));
         }
-        Self { name, header, labels: axes.len(), fields }
+        let private = columns.iter().any(|output| output.private);
+        Self { name, private, header, labels: axes.len(), fields }
     }
 
     /// The names of the columns.

@@ -1,6 +1,6 @@
 //! Finds the table in a file as a spreadsheet or ledger saved it, and walks its rows.
 
-use crate::{Error, Source};
+use crate::{Error, Source, source::line_at};
 use csv::{ReaderBuilder, StringRecord};
 use std::borrow::Cow;
 
@@ -18,14 +18,7 @@ pub(crate) struct Text<'a> {
 
 impl<'a> Text<'a> {
     pub fn decode(source: &'a Source) -> Result<Self, Error> {
-        source.check_size()?;
-        let (content, _, damaged) = encoding_rs::UTF_8.decode(&source.bytes);
-        let text = Self { source, content };
-        if damaged {
-            let offset = text.content.find(char::REPLACEMENT_CHARACTER).unwrap_or(0);
-            return Err(text.error(offset, "this is not UTF-8 text; save the file as CSV UTF-8"));
-        }
-        Ok(text)
+        Ok(Self { source, content: source.text()? })
     }
 
     /// The table whose header has all of `columns`, if there is one.
@@ -73,12 +66,8 @@ impl<'a> Text<'a> {
         Ok(Sheet { text: self, body: header.end, separator, places, named, width: names.len() })
     }
 
-    /// The line that holds the first text at or after a byte offset. Only errors pay for it.
     pub fn line(&self, offset: usize) -> u64 {
-        let rest = self.content[offset..].trim_start_matches(['\n', '\r']);
-        let before = &self.content[..self.content.len() - rest.len()];
-        let breaks = before.matches(['\n', '\r']).count() - before.matches("\r\n").count();
-        breaks as u64 + 1
+        line_at(&self.content, offset)
     }
 
     pub fn error(&self, offset: usize, cause: impl Into<String>) -> Error {

@@ -2,7 +2,7 @@
 
 use crate::DecimalMark;
 use serde::Serialize;
-use std::{fmt, fs::File, io::Read, path::Path};
+use std::{borrow::Cow, fmt, fs::File, io::Read, path::Path};
 
 /// The largest file that is read.
 pub const MAX_FILE_BYTES: usize = 256 << 20;
@@ -36,7 +36,19 @@ impl Source {
         Ok(source)
     }
 
-    pub(crate) fn check_size(&self) -> Result<(), Error> {
+    /// The content as text, without any byte-order mark.
+    pub fn text(&self) -> Result<Cow<'_, str>, Error> {
+        self.check_size()?;
+        let (text, _, damaged) = encoding_rs::UTF_8.decode(&self.bytes);
+        if damaged {
+            let offset = text.find(char::REPLACEMENT_CHARACTER).unwrap_or(0);
+            let error = self.error("this is not UTF-8 text; save the file as UTF-8");
+            return Err(Error { line: Some(line_at(&text, offset)), ..error });
+        }
+        Ok(text)
+    }
+
+    fn check_size(&self) -> Result<(), Error> {
         if self.bytes.len() > MAX_FILE_BYTES {
             return Err(self.error(format!("is over the limit of {} MiB", MAX_FILE_BYTES >> 20)));
         }
@@ -46,6 +58,13 @@ impl Source {
     pub(crate) fn error(&self, cause: impl Into<String>) -> Error {
         Error { file: self.name.clone(), line: None, cause: cause.into() }
     }
+}
+
+/// The line that holds the first text at or after a byte offset. Only errors pay for counting.
+pub(crate) fn line_at(text: &str, offset: usize) -> u64 {
+    let rest = text[offset..].trim_start_matches(['\n', '\r']);
+    let before = &text[..text.len() - rest.len()];
+    (before.matches(['\n', '\r']).count() - before.matches("\r\n").count()) as u64 + 1
 }
 
 /// Why a file was refused. It never quotes an amount.
