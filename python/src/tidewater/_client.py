@@ -1,0 +1,199 @@
+"""The client of a node's HTTP API."""
+
+from __future__ import annotations
+
+import http.client
+import json
+import math
+import os
+import time
+import tomllib
+from collections.abc import Callable, Mapping
+from datetime import datetime
+from pathlib import Path
+from typing import Any, Literal, Self
+from urllib.parse import quote, urlencode, urlsplit
+
+from ._errors import InvalidError, RefusedError, TidewaterError, UnavailableError
+from ._files import Data, DecimalMark, load
+from ._values import Result, Submission, Totals, read_table, read_totals
+
+_ANSWER_S = 120.0
+_POLL_S = 10.0
+_RETRY_S = 0.2
+
+
+class Client:
+    """A bank's own node. Every request is safe to repeat.
+
+    A `timeout` is in seconds, and `None` waits for ever. Passing it raises `TimeoutError`.
+    """
+
+    def __init__(self, url: str, token: str) -> None:
+        """`url` is like `http://127.0.0.1:7401`, and `token` is the text of the node's file."""
+        self._url = urlsplit(url)
+        if self._url.scheme not in ("http", "https") or not self._url.netloc:
+            raise InvalidError(f"{url!r} is no address like http://127.0.0.1:7401")
+        self._token = token.strip()
+
+    @classmethod
+    def from_folder(cls, folder: str | os.PathLike[str]) -> Self:
+        """The node that runs on this host from a bank's folder."""
+        path = Path(folder)
+        address = tomllib.loads((path / "node.toml").read_text()).get("api", "127.0.0.1:7401")
+        if address.endswith(":0"):
+            if not (path / "endpoint").exists():
+                raise UnavailableError(f"the node of {path} has never run; start it")
+            address = (path / "endpoint").read_text().strip()
+        host, port = address.rsplit(":", 1)
+        host = {"0.0.0.0": "127.0.0.1", "[::]": "[::1]"}.get(host, host)
+        return cls(f"http://{host}:{port}", (path / "token").read_text())
+
+    def status(self) -> dict[str, Any]:
+        """The node's view of the consortium."""
+        return self._request("GET", "/v1/status")
+
+    def approve(
+        self,
+        session: str,
+        catalogue: Data,
+        *,
+        disclose: Literal["alerts", "groups", "cells"] = "groups",
+        cutoff: datetime | None = None,
+        decimal: DecimalMark | None = None,
+    ) -> str:
+        """Approves a clearing session, and returns what it reveals and costs, in words.
+
+        Without a `cutoff`, inputs close when a quorum has called `cut_off`.
+        """
+        if cutoff is not None and cutoff.utcoffset() is None:
+            raise InvalidError("the cut-off has no time zone; give it one, such as datetime.UTC")
+        clearing = {"catalogue": load(catalogue, decimal).as_json(), "disclose": disclose}
+        request = {
+            "name": session,
+            "program": {"clearing": clearing},
+            "cutoff_unix_s": None if cutoff is None else int(cutoff.timestamp()),
+        }
+        return str(self._request("POST", "/v1/sessions", request)["explanation"])
+
+    def check(
+        self, session: str, book: Data, *more: Data, decimal: DecimalMark | None = None
+    ) -> tuple[Totals, ...]:
+        """Checks a book for an approved session, and returns its totals. Nothing is shared."""
+        path = f"{_session(session)}/check"
+        return read_totals(self._send_book(path, (book, *more), decimal, {}))
+
+    def submit(
+        self,
+        session: str,
+        book: Data,
+        *more: Data,
+        decimal: DecimalMark | None = None,
+        key: str | None = None,
+        timeout: float | None = None,
+    ) -> Submission:
+        """Submits or corrects a book, and waits for its receipt.
+
+        A program with inputs over different axes takes one table for each. A repeated `key` names
+        the earlier submission, so a retried job never undoes a later correction.
+        """
+        path = f"{_session(session)}/submissions"
+        headers = {} if key is None else {"Idempotency-Key": key}
+        saved = self._send_book(path, (book, *more), decimal, headers)
+        version = saved["version"]
+        answer = self._wait(f"{path}/{version}?", lambda a: a["state"] != "dealing", timeout)
+        if answer["state"] != "accepted":
+            fate = "missed the cut-off" if answer["state"] == "late" else "was replaced"
+            raise RefusedError(answer["state"], f"version {version} for {session!r} {fate}")
+        return Submission(version, read_totals(saved["book"]), answer["receipt"])
+
+    def cut_off(self, session: str) -> None:
+        """Gives this bank's word that a session's manual cut-off has come."""
+        self._request("POST", f"{_session(session)}/cutoff")
+
+    def result(self, session: str, *, timeout: float | None = None) -> Result:
+        """Waits for a session's result, and returns it."""
+        self._wait(f"{_session(session)}?until=delivered&", lambda a: "delivered" in a, timeout)
+        path = f"/v1/results/{quote(session, safe='')}"
+        tables = self._request("GET", f"{path}/tables")
+        certificate = self._request("GET", f"{path}/certificate")
+        return Result(session, {name: read_table(t) for name, t in tables.items()}, certificate)
+
+    def _send_book(
+        self,
+        path: str,
+        tables: tuple[Data, ...],
+        decimal: DecimalMark | None,
+        headers: Mapping[str, str],
+    ) -> dict[str, Any]:
+        files = [load(table, decimal) for table in tables]
+        if len(files) > 1:
+            return self._request("POST", path, {"files": [f.as_json() for f in files]}, headers)
+        (file,) = files
+        query = {"file": file.name} | ({"decimal": file.decimal} if file.decimal else {})
+        return self._request("POST", f"{path}?{urlencode(query)}", file.content, headers)
+
+    def _wait(
+        self, path: str, done: Callable[[dict[str, Any]], bool], timeout: float | None
+    ) -> dict[str, Any]:
+        """Repeats a long poll, also across a restart of the node."""
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        while True:
+            left = max(deadline - time.monotonic(), 0)
+            try:
+                answer = self._request("GET", f"{path}wait_s={min(left, _POLL_S):.3f}")
+            except UnavailableError:
+                if not left:
+                    raise
+                time.sleep(_RETRY_S)
+                continue
+            if done(answer):
+                return answer
+            if not left:
+                raise TimeoutError(f"still waiting after {timeout} s; status() says why")
+
+    def _request(
+        self,
+        method: str,
+        path: str,
+        body: bytes | Mapping[str, object] | None = None,
+        extra: Mapping[str, str] | None = None,
+    ) -> dict[str, Any]:
+        headers = {"Authorization": f"Bearer {self._token}", **(extra or {})}
+        if isinstance(body, bytes):
+            headers["Content-Type"] = "text/csv"
+        elif body is not None:
+            headers["Content-Type"], body = "application/json", json.dumps(body).encode()
+        # Unlike urllib, this sends books and the token through no proxy and after no redirect.
+        secure = self._url.scheme == "https"
+        connect = http.client.HTTPSConnection if secure else http.client.HTTPConnection
+        connection = connect(self._url.netloc, timeout=_ANSWER_S)
+        try:
+            connection.request(method, self._url.path.rstrip("/") + path, body, headers)
+            response = connection.getresponse()
+            return _read(response.status, response.read())
+        except TidewaterError:
+            raise
+        except (OSError, http.client.HTTPException) as error:
+            raise UnavailableError(
+                f"no answer from the node at {self._url.geturl()}: {error}; check that it runs"
+            ) from error
+        finally:
+            connection.close()
+
+
+def _session(name: str) -> str:
+    return f"/v1/sessions/{quote(name, safe='')}"
+
+
+def _read(status: int, content: bytes) -> dict[str, Any]:
+    try:
+        answer = dict(json.loads(content or "{}") or {})
+        if 200 <= status < 300:
+            return answer
+        code, message = answer["code"], answer["message"]
+    except (ValueError, TypeError, KeyError):
+        raise TidewaterError(f"the answer, HTTP {status}, is not a Tidewater node's") from None
+    if code in ("invalid", "too-large"):
+        raise InvalidError(message)
+    raise UnavailableError(message) if code == "unavailable" else RefusedError(code, message)

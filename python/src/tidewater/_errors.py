@@ -1,0 +1,24 @@
+"""Why a request failed."""
+
+
+class TidewaterError(Exception):
+    """A failure whose message says what to do. It never quotes an amount."""
+
+
+class InvalidError(TidewaterError, ValueError):
+    """A book, a catalogue or an argument is malformed or past a limit."""
+
+
+class RefusedError(TidewaterError):
+    """The request is well formed, but the node refused it.
+
+    `code` is `unauthorized`, `not-found`, `conflict`, `closed`, `replaced` or `late`.
+    """
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+class UnavailableError(TidewaterError, ConnectionError):
+    """The node is not running or not ready. The request is safe to send again."""

@@ -1,0 +1,39 @@
+"""A real consortium of four nodes on loopback. The `tidewater` binary must be on PATH."""
+
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+
+def tidewater(folder: Path, *arguments: str | Path) -> str:
+    command = ["tidewater", "--folder", str(folder), *map(str, arguments)]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+@pytest.fixture(scope="session")
+def folders(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Path]]:
+    root = tmp_path_factory.mktemp("consortium")
+    folders = [root / name for name in ("alder", "birch", "cedar", "dogwood")]
+    with ExitStack() as reserved:
+        for folder in folders:
+            port = reserved.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            port.bind(("127.0.0.1", 0))
+            address = f"127.0.0.1:{port.getsockname()[1]}"
+            sockets = ("--address", address, "--listen", address, "--api", "127.0.0.1:0")
+            tidewater(folder, "init", "--name", folder.name, *sockets)
+    roster, cards = root / "roster.json", [folder / "card.json" for folder in folders]
+    tidewater(root, "roster", "new", "--name", "test", "--out", roster, *cards)
+    fingerprint = tidewater(root, "roster", "fingerprint", roster)
+    with ExitStack() as running:
+        for folder in folders:
+            tidewater(folder, "join", roster, "--fingerprint", fingerprint)
+            node = subprocess.Popen(["tidewater", "--folder", folder, "node"])
+            running.enter_context(node)
+            running.callback(node.terminate)
+        for folder in folders:
+            tidewater(folder, "status", "--wait", "--timeout", "60")
+        yield folders

@@ -1,0 +1,110 @@
+import json
+import socket
+from datetime import datetime
+from decimal import Decimal
+from pathlib import Path
+
+import pandas
+import pytest
+from conftest import tidewater
+
+from tidewater import Client, InvalidError, RefusedError, UnavailableError
+
+CATALOGUE = pandas.DataFrame(
+    {"cell": ["007", "b", "c"], "group": ["g", "g", "h"], "limit": ["100.00", "0", "5"]}
+)
+
+
+@pytest.fixture(scope="module")
+def node(folders: list[Path]) -> Client:
+    """A node that has approved the session `draft`, which never opens."""
+    client = Client.from_folder(folders[0])
+    client.approve("draft", CATALOGUE)
+    return client
+
+
+def book(*amounts: object) -> pandas.DataFrame:
+    return pandas.DataFrame({"cell": ["b"] * len(amounts), "amount": list(amounts)})
+
+
+def test_a_night_is_exact_to_the_cent(folders: list[Path], tmp_path: Path) -> None:
+    banks = [Client.from_folder(folder) for folder in folders]
+    for bank in banks:
+        assert "sum_squares" in bank.approve("night", CATALOGUE, disclose="cells")
+    saved = tmp_path / "book.csv"
+    saved.write_text("\ufeffAmount;Cell\r\n1.000,10;007\r\n(0,10);007\r\n", encoding="utf-8")
+    banks[0].submit("night", saved, timeout=60)
+    banks[1].submit("night", book(1), key="draft", timeout=60)
+    # A float holds 80000000000000.01 only as ...0.015625.
+    corrected = banks[1].submit("night", book(Decimal("80000000000000.01")), timeout=60)
+    assert banks[1].submit("night", book(1), key="draft", timeout=60).version < corrected.version
+    banks[2].submit("night", book("0.10", "0.20").set_index("cell"), timeout=60)
+    with pytest.raises(TimeoutError):
+        banks[0].result("night", timeout=0.1)
+    for bank in banks:
+        bank.cut_off("night")
+
+    result = banks[3].result("night", timeout=120)
+    assert [row["status"] for row in result["contributors"].rows] == ["counted"] * 3 + ["absent"]
+    cells = result["cells"].to_pandas().set_index("cell")
+    assert cells["net"].to_dict() == {"007": 1000, "b": Decimal("80000000000000.31"), "c": 0}
+    assert cells["alert"].tolist() == [1, 1, 0]
+    assert cells.loc["b", "sum_squares"] == Decimal("6400000000000001600000000000.0901")
+    for proof in (corrected.receipt, result.certificate):
+        (tmp_path / "proof.json").write_text(json.dumps(proof))
+        assert tidewater(folders[0], "verify", tmp_path / "proof.json").startswith("Valid")
+    with pytest.raises(RefusedError) as late:
+        banks[3].submit("night", book(1), timeout=60)
+    assert late.value.code == "closed"
+
+
+def test_every_exact_type_adds_up(node: Client) -> None:
+    (totals,) = node.check("draft", book(Decimal("1.2500"), Decimal("1E+3"), -7, "1,000.01"))
+    assert (totals.rows, totals.entries, totals.net) == (4, 1, Decimal("1994.26"))
+    assert "1994" not in repr(totals)
+    assert node.check("draft", book())[0].rows == 0
+
+
+@pytest.mark.parametrize(
+    ("amounts", "cause"),
+    [
+        ((1.0, 2.5), "'amount' holds float"),
+        ((Decimal(1), 2.5), "'amount' holds float"),
+        ((Decimal(1), None), "line 3: the amount is blank"),
+        ((Decimal("0.001"),), "line 2: the amount has more than 2 decimal places"),
+        ((Decimal("1.5E+500"),), "line 2: the amount has an exponent"),
+        ((True,), "line 2: the amount is not a number"),
+    ],
+)
+def test_an_inexact_amount_is_refused(
+    node: Client, amounts: tuple[object, ...], cause: str
+) -> None:
+    with pytest.raises(InvalidError, match=cause):
+        node.check("draft", book(*amounts))
+
+
+def test_an_ambiguous_file_needs_its_decimal_mark(node: Client, tmp_path: Path) -> None:
+    path = tmp_path / "my book.csv"
+    path.write_text("cell;amount\nb;1.234\n")
+    with pytest.raises(InvalidError, match=r"my book\.csv, line 2: the amount is ambiguous"):
+        node.check("draft", path)
+    assert node.check("draft", path, decimal="comma")[0].net == 1234
+
+
+def test_a_cutoff_needs_its_time_zone(node: Client) -> None:
+    with pytest.raises(InvalidError, match="time zone"):
+        node.approve("naive", CATALOGUE, cutoff=datetime(2100, 1, 1))
+
+
+def test_a_wrong_token_is_refused(folders: list[Path]) -> None:
+    url = "http://" + (folders[0] / "endpoint").read_text().strip()
+    with pytest.raises(RefusedError) as refusal:
+        Client(url, "x" * 40).status()
+    assert refusal.value.code == "unauthorized"
+
+
+def test_a_stopped_node_is_unavailable() -> None:
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        with pytest.raises(UnavailableError, match="check that it runs"):
+            Client(f"http://127.0.0.1:{closed.getsockname()[1]}", "x").result("night", timeout=0.3)
