@@ -10,11 +10,13 @@ use crate::{Field, Prg, dot};
 pub fn fingerprints<F: Field>(seed: [u8; 32], count: usize, values: &[F]) -> Vec<F> {
     let width = values.len().clamp(1, 1024);
     let mut prg = Prg::new(seed);
-    let form = |_| {
-        let column_weights = prg.vector(width);
-        let rows = values.chunks(width).map(|row| dot(row, &column_weights[..row.len()]));
-        let rows: Vec<F> = rows.collect();
-        dot(&rows, &prg.vector(rows.len()))
-    };
-    (0..count).map(form).collect()
+    let column_weights: Vec<Vec<F>> = (0..count).map(|_| prg.vector(width)).collect();
+    // All the forms take a row in turn, so that the values are read from memory only once.
+    let mut row_sums = vec![Vec::new(); count];
+    for row in values.chunks(width) {
+        for (sums, weights) in row_sums.iter_mut().zip(&column_weights) {
+            sums.push(dot(row, &weights[..row.len()]));
+        }
+    }
+    row_sums.iter().map(|sums| dot(sums, &prg.vector(sums.len()))).collect()
 }

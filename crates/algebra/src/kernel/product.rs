@@ -3,7 +3,7 @@
 use super::Lanes;
 use crate::Matrix;
 
-/// Steps along the rows that are split into limbs together, then used for every output.
+/// Steps along the rows that are gathered into one buffer, then used for every output.
 const STEPS: usize = 4;
 /// How far ahead to prefetch. The processor cannot follow a hundred rows on its own.
 const AHEAD_BYTES: usize = 512;
@@ -14,17 +14,18 @@ pub fn multiply<L: Lanes>(outputs: &mut [&mut [L::F]], matrix: &Matrix<L::F>, in
     let (cols, len) = (inputs.len(), inputs[0].len());
     let coefficients: Vec<_> =
         matrix.entries().iter().map(|&entry| L::coefficient(entry)).collect();
-    let mut limbs = vec![L::load(inputs[0]).right(); cols * STEPS.min(len.div_ceil(L::WIDTH))];
+    let mut factors = vec![L::load(inputs[0]); cols * STEPS.min(len.div_ceil(L::WIDTH))];
     for start in (0..len).step_by(STEPS * L::WIDTH) {
         let steps = STEPS.min((len - start).div_ceil(L::WIDTH));
         for (col, input) in inputs.iter().enumerate() {
             for step in 0..steps {
                 let at = start + step * L::WIDTH;
                 L::prefetch(input, at + AHEAD_BYTES / size_of::<L::F>());
-                limbs[step * cols + col] = L::load(&input[at..]).right();
+                factors[step * cols + col] = L::load(&input[at..]);
             }
         }
-        let block = Block::<L> { coefficients: &coefficients, limbs: &limbs, cols, start, steps };
+        let block =
+            Block::<L> { coefficients: &coefficients, factors: &factors, cols, start, steps };
         let mut row = 0;
         while row < outputs.len() {
             row += match L::SUMS.min(outputs.len() - row) {
@@ -40,7 +41,7 @@ pub fn multiply<L: Lanes>(outputs: &mut [&mut [L::F]], matrix: &Matrix<L::F>, in
 struct Block<'a, L: Lanes> {
     coefficients: &'a [L::Coefficient],
     /// One run of `cols` factors for each step.
-    limbs: &'a [L::Right],
+    factors: &'a [L],
     cols: usize,
     start: usize,
     steps: usize,
@@ -56,8 +57,8 @@ impl<L: Lanes> Block<'_, L> {
             let mut from = 0;
             while from < self.cols {
                 let terms = L::TERMS.min(self.cols - from);
-                let limbs = &self.limbs[step * self.cols + from..][..terms];
-                let sums = self.sums::<ROWS>(first * self.cols + from, limbs);
+                let factors = &self.factors[step * self.cols + from..][..terms];
+                let sums = self.sums::<ROWS>(first * self.cols + from, factors);
                 for row in 0..ROWS {
                     L::prefetch(outputs[row], at + AHEAD_BYTES / size_of::<L::F>());
                     let (slots, sum) = (&mut outputs[row][at..], L::finish(sums[row]));
@@ -69,15 +70,16 @@ impl<L: Lanes> Block<'_, L> {
         ROWS
     }
 
-    /// Multiplies `limbs` by the coefficients from `corner` on, and by those of the next rows.
+    /// Multiplies `factors` by the coefficients from `corner` on, and by those of the next rows.
     #[inline(always)]
-    fn sums<const ROWS: usize>(&self, corner: usize, limbs: &[L::Right]) -> [L::Sum; ROWS] {
+    fn sums<const ROWS: usize>(&self, corner: usize, factors: &[L]) -> [L::Sum; ROWS] {
         let mut rows = [self.coefficients; ROWS];
         for (index, row) in rows.iter_mut().enumerate() {
-            *row = &row[corner + index * self.cols..][..limbs.len()];
+            *row = &row[corner + index * self.cols..][..factors.len()];
         }
         let mut sums = [L::empty_sum(); ROWS];
-        for (col, &factor) in limbs.iter().enumerate() {
+        for (col, lanes) in factors.iter().enumerate() {
+            let factor = lanes.right();
             for row in 0..ROWS {
                 sums[row] = L::accumulate(sums[row], L::broadcast(&rows[row][col]), factor);
             }
