@@ -1,0 +1,118 @@
+//! What goes into and comes out of a [`Log`](crate::Log).
+
+use bytes::Bytes;
+use std::time::Duration;
+use tidewater_base::{Party, PartySet};
+
+/// The longest vote. A longer one is a bug in the caller.
+pub const MAX_VOTE: usize = 64 << 10;
+/// The longest message between two logs.
+pub const MAX_MESSAGE: usize = 1 << 20;
+
+/// Settings, which must be the same at every party.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// A snapshot is due after this many rounds.
+    pub snapshot_rounds: u64,
+    /// A snapshot is due after this many bytes of votes.
+    pub snapshot_bytes: u64,
+    /// A snapshot travels in chunks of this many bytes.
+    pub chunk_bytes: usize,
+    /// A block up to this size is sent twice, so that a lost packet does not hold up its round.
+    pub repeat_bytes: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            snapshot_rounds: 128,
+            snapshot_bytes: 16 << 20,
+            chunk_bytes: 256 << 10,
+            repeat_bytes: 16 << 10,
+        }
+    }
+}
+
+impl Config {
+    /// Small values, so that a short simulation meets snapshots and pruning.
+    pub fn tiny() -> Self {
+        Self {
+            snapshot_rounds: 16,
+            snapshot_bytes: 256 << 10,
+            chunk_bytes: 4 << 10,
+            repeat_bytes: 0,
+        }
+    }
+}
+
+/// Something that happened to a party.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// A message from another party's log.
+    Message {
+        /// The party at the other end of the authenticated link.
+        from: Party,
+        /// Untrusted bytes.
+        bytes: Bytes,
+    },
+    /// A link came up, so earlier messages on it may have been lost.
+    LinkUp(Party),
+    /// A vote to order. It is ordered at least once, if this incarnation lives.
+    Vote(Bytes),
+    /// The answer to a commit that asked for a snapshot.
+    Snapshot {
+        /// That commit's index.
+        index: u64,
+        /// The application's state after it, the same at every honest party.
+        state: Bytes,
+    },
+}
+
+/// What a turn asks of the driver, once the disk has committed.
+#[derive(Debug, Default)]
+pub struct Effects {
+    /// Messages, each with its recipients. These never include the sender.
+    pub sends: Vec<(PartySet, Bytes)>,
+    /// Events for the application, in order.
+    pub events: Vec<Event>,
+    /// When to take another turn even without input, on the clock of `now`.
+    pub wake: Option<Duration>,
+}
+
+/// What the application learns.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The next votes in the order.
+    Commit {
+        /// Counts commits from 1, without gaps.
+        index: u64,
+        /// The votes, each with its true author.
+        votes: Vec<(Party, Bytes)>,
+        /// Whether to answer with an [`Input::Snapshot`] of the state after this commit.
+        snapshot: bool,
+    },
+    /// Replaces the application's state. The next commit is `index + 1`.
+    Restore {
+        /// The last commit that the state reflects.
+        index: u64,
+        /// What an honest party gave as its snapshot.
+        state: Bytes,
+    },
+    /// This party is no longer behind what it had seen before it started. It comes once.
+    CaughtUp,
+}
+
+/// A view for operators.
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    /// Whether this party holds its share of the coin key.
+    pub founded: bool,
+    /// The parties that founding, catching up or the current round still waits for.
+    pub waiting_for: PartySet,
+    /// The round of this party's newest block.
+    pub round: u64,
+    /// The newest round seen from each party.
+    pub rounds: Vec<u64>,
+    /// The parties seen with two blocks in one round. A restored party can do that innocently.
+    pub forkers: PartySet,
+}

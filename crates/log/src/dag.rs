@@ -1,0 +1,246 @@
+//! The blocks that a party holds. Above the floor, each comes with its whole history.
+
+use crate::block::{Block, Body, Hinted, MAX_LAG, parents_digest};
+use bytes::Bytes;
+use std::collections::{BTreeMap, VecDeque};
+use tidewater_base::{Committee, Digest, Party, PartySet};
+
+/// Where a block lies in this party's DAG. It means nothing to another party.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub round: u64,
+    /// Counts the round's blocks in order of arrival.
+    pub index: usize,
+}
+
+pub struct Node {
+    pub digest: Digest,
+    /// Its hints name exactly the parents that were not the first to arrive in their slot.
+    pub stored: Hinted,
+}
+
+impl Node {
+    pub fn body(&self) -> &Body {
+        &self.stored.block.body
+    }
+}
+
+#[derive(Default)]
+struct Round {
+    nodes: Vec<Node>,
+    by_digest: BTreeMap<Digest, usize>,
+    first: Vec<Option<usize>>,
+    authors: PartySet,
+    forkers: PartySet,
+}
+
+/// The digests of the first blocks just below the floor, at which blocks above it may point.
+pub type Stumps = BTreeMap<(u64, Party), Digest>;
+
+/// Why a block cannot join the DAG yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Gap {
+    /// A parent in this round, by this author, is missing.
+    Parent(u64, Party),
+    /// The block needs better hints.
+    Hints,
+}
+
+pub struct Dag {
+    committee: Committee,
+    floor: u64,
+    rounds: VecDeque<Round>,
+    stumps: Stumps,
+    newest: Vec<Option<Place>>,
+}
+
+impl Dag {
+    pub fn new(committee: Committee, floor: u64, stumps: Stumps) -> Self {
+        Self { committee, floor, rounds: VecDeque::new(), stumps, newest: vec![None; committee.n] }
+    }
+
+    pub fn committee(&self) -> Committee {
+        self.committee
+    }
+
+    /// The oldest round kept.
+    pub fn floor(&self) -> u64 {
+        self.floor
+    }
+
+    /// The newest round with a block, or the one below the floor.
+    pub fn top(&self) -> u64 {
+        self.floor + self.rounds.len() as u64 - 1
+    }
+
+    pub fn stumps(&self) -> &Stumps {
+        &self.stumps
+    }
+
+    fn round(&self, round: u64) -> Option<&Round> {
+        self.rounds.get(usize::try_from(round.checked_sub(self.floor)?).ok()?)
+    }
+
+    pub fn nodes(&self, round: u64) -> &[Node] {
+        self.round(round).map_or(&[], |round| &round.nodes)
+    }
+
+    pub fn node(&self, place: Place) -> &Node {
+        &self.nodes(place.round)[place.index]
+    }
+
+    pub fn authors(&self, round: u64) -> PartySet {
+        self.round(round).map(|round| round.authors).unwrap_or_default()
+    }
+
+    /// The authors with several blocks in a round.
+    pub fn forkers(&self, round: u64) -> PartySet {
+        self.round(round).map(|round| round.forkers).unwrap_or_default()
+    }
+
+    /// The first block to arrive in a slot.
+    pub fn first(&self, round: u64, author: Party) -> Option<Place> {
+        self.round(round)?.first[author].map(|index| Place { round, index })
+    }
+
+    pub fn find(&self, round: u64, digest: &Digest) -> Option<Place> {
+        self.round(round)?.by_digest.get(digest).map(|&index| Place { round, index })
+    }
+
+    /// Whether there is no need to fetch this block.
+    pub fn covers(&self, round: u64, digest: &Digest) -> bool {
+        round < self.floor || self.find(round, digest).is_some()
+    }
+
+    /// The first block to arrive in the author's newest round.
+    pub fn newest(&self, author: Party) -> Option<Place> {
+        self.newest[author].filter(|place| place.round >= self.floor)
+    }
+
+    pub fn newest_round(&self, author: Party) -> u64 {
+        self.newest[author].map_or(0, |place| place.round)
+    }
+
+    fn first_digest(&self, round: u64, author: Party) -> Option<Digest> {
+        match self.first(round, author) {
+            Some(place) => Some(self.node(place).digest),
+            None => self.stumps.get(&(round, author)).copied(),
+        }
+    }
+
+    /// A block's parents above the floor, each with its author, in author order.
+    pub fn parents(&self, place: Place) -> impl Iterator<Item = (Party, Place)> {
+        let Hinted { block, hints } = &self.node(place).stored;
+        block.body.parent_slots().filter_map(move |(round, author)| {
+            let parent = match hints.get(&author) {
+                Some(digest) => self.find(round, digest),
+                None => self.first(round, author),
+            };
+            Some((author, parent?))
+        })
+    }
+
+    /// The roots and their history from round `first` on, oldest first.
+    pub fn history(&self, roots: impl IntoIterator<Item = Place>, first: u64) -> Vec<Place> {
+        let first = first.max(self.floor);
+        let mut reached: Vec<Vec<bool>> =
+            (first..=self.top()).map(|round| vec![false; self.nodes(round).len()]).collect();
+        let mut is_new = |place: &Place| {
+            place.round >= first
+                && !std::mem::replace(
+                    &mut reached[(place.round - first) as usize][place.index],
+                    true,
+                )
+        };
+        let mut found: Vec<Place> = roots.into_iter().filter(&mut is_new).collect();
+        let mut next = 0;
+        while let Some(&place) = found.get(next) {
+            found.extend(self.parents(place).map(|(_, parent)| parent).filter(&mut is_new));
+            next += 1;
+        }
+        found.sort_unstable();
+        found
+    }
+
+    /// Checks that all parents of a well-formed block are here, and returns the hints to keep.
+    pub fn resolve(&self, hinted: &Hinted) -> Result<BTreeMap<Party, Digest>, Gap> {
+        let (mut digests, mut kept) = (Vec::with_capacity(self.committee.n), BTreeMap::new());
+        for (round, author) in hinted.block.body.parent_slots() {
+            let first = self.first_digest(round, author);
+            let gap = if round < self.floor { Gap::Hints } else { Gap::Parent(round, author) };
+            let digest = hinted.hints.get(&author).copied().or(first).ok_or(gap)?;
+            if Some(digest) != first {
+                if !self.covers(round, &digest) {
+                    return Err(gap);
+                }
+                kept.insert(author, digest);
+            }
+            digests.push(digest);
+        }
+        if parents_digest(&digests) == hinted.block.body.parents {
+            Ok(kept)
+        } else {
+            Err(Gap::Hints)
+        }
+    }
+
+    /// Adds a new block at or above the floor, with the hints that [`Self::resolve`] returned.
+    pub fn insert(&mut self, digest: Digest, stored: Hinted) -> Place {
+        let Body { author, round, .. } = stored.block.body;
+        if round > self.top() {
+            self.rounds
+                .push_back(Round { first: vec![None; self.committee.n], ..Round::default() });
+        }
+        let entry = &mut self.rounds[(round - self.floor) as usize];
+        let place = Place { round, index: entry.nodes.len() };
+        entry.nodes.push(Node { digest, stored });
+        entry.by_digest.insert(digest, place.index);
+        entry.first[author].get_or_insert(place.index);
+        if !entry.authors.insert(author) {
+            entry.forkers.insert(author);
+        }
+        if round > self.newest_round(author) {
+            self.newest[author] = Some(place);
+        }
+        place
+    }
+
+    /// A block with hints for its parents in known forks, by `suspects`, or below `their_floor`.
+    pub fn export(&self, place: Place, suspects: PartySet, their_floor: u64) -> Hinted {
+        let Hinted { block, hints } = &self.node(place).stored;
+        let doubtful = block.body.parent_slots().filter(|&(round, author)| {
+            round < their_floor || (suspects | self.forkers(round)).contains(author)
+        });
+        let firsts = doubtful
+            .filter_map(|(round, author)| Some((author, self.first_digest(round, author)?)));
+        Hinted { block: Block::clone(block), hints: firsts.chain(hints.clone()).collect() }
+    }
+
+    /// The lags and parents digest of a new block that points at the newest blocks of `authors`.
+    pub fn references(&self, round: u64, authors: PartySet) -> (Bytes, Digest) {
+        let (mut lags, mut digests) = (vec![0; self.committee.n], Vec::new());
+        for author in authors.iter() {
+            let mut earlier = (round.saturating_sub(MAX_LAG)..round).rev();
+            if let Some(parent) = earlier.find_map(|earlier| self.first(earlier, author)) {
+                lags[author] = (round - parent.round) as u8;
+                digests.push(self.node(parent).digest);
+            }
+        }
+        (lags.into(), parents_digest(&digests))
+    }
+
+    /// Drops the rounds below a higher floor.
+    pub fn prune(&mut self, floor: u64) {
+        let oldest_stump = floor.saturating_sub(MAX_LAG);
+        for round in self.floor..floor {
+            let Some(dropped) = self.rounds.pop_front() else { break };
+            if round >= oldest_stump {
+                for (author, index) in dropped.first.iter().enumerate() {
+                    self.stumps.extend(index.map(|i| ((round, author), dropped.nodes[i].digest)));
+                }
+            }
+        }
+        self.stumps = self.stumps.split_off(&(oldest_stump, 0));
+        self.floor = floor;
+    }
+}

@@ -1,0 +1,230 @@
+//! Blocks that came before their history, and the requests for that history.
+//!
+//! A party asks the peer that showed it a block, since an honest peer has the whole history. The
+//! answer comes oldest first, so it needs no buffer however long the history is.
+
+use crate::MAX_MESSAGE;
+use crate::block::Hinted;
+use crate::dag::{Dag, Gap};
+use crate::quota::Alarm;
+use crate::wire::{Message, Outbox};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tidewater_base::{Digest, Party, PartySet, codec};
+
+/// The blocks kept for each peer while their history is missing.
+pub(crate) const MAX_ORPHANS: usize = 8;
+/// How long a parent may be merely in flight, and the time between turning to different peers.
+const PATIENCE: Duration = Duration::from_millis(100);
+/// With this many fingerprints a pull still fits a message.
+const MAX_HELD: usize = 100_000;
+/// What a block walked over to answer a pull costs, in bytes.
+const WALK_COST: usize = 128;
+
+/// A request for the history of the newest blocks of both parties.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pull {
+    /// The oldest round wanted.
+    pub first: u64,
+    /// The asker needs hints for parents below this round.
+    pub floor: u64,
+    /// The asker's newest round.
+    pub top: u64,
+    /// The asker needs hints for parents by these authors.
+    pub forkers: PartySet,
+    /// Keys the fingerprints, so that nobody can prepare forks that collide.
+    pub salt: Digest,
+    /// Fingerprints of the blocks that the asker has, from round `first` on.
+    pub held: Vec<[u8; 8]>,
+}
+
+impl Pull {
+    fn new(dag: &Dag, first: u64, forkers: PartySet, salt: Digest) -> Self {
+        let nodes = (first..=dag.top()).flat_map(|round| dag.nodes(round)).take(MAX_HELD);
+        let held = nodes.map(|node| fingerprint(&salt, &node.digest)).collect();
+        Self { first, floor: dag.floor(), top: dag.top(), forkers, salt, held }
+    }
+
+    /// The blocks that the asker lacks, and what finding them cost.
+    pub(crate) fn answer(&self, dag: &Dag, me: Party, asker: Party) -> (Vec<Hinted>, usize) {
+        if self.top.saturating_add(1) < dag.floor() && self.floor < dag.floor() {
+            return (Vec::new(), 0);
+        }
+        let held: BTreeSet<_> = self.held.iter().collect();
+        let history =
+            dag.history([me, asker].into_iter().filter_map(|p| dag.newest(p)), self.first);
+        let mut size = 0;
+        let blocks = history
+            .iter()
+            .filter(|place| !held.contains(&fingerprint(&self.salt, &dag.node(**place).digest)))
+            .map(|place| dag.export(*place, self.forkers, self.floor))
+            .take_while(|hinted| {
+                size += codec::encode(hinted).len();
+                size <= MAX_MESSAGE / 2
+            });
+        (blocks.collect(), history.len() * WALK_COST)
+    }
+}
+
+fn fingerprint(salt: &Digest, block: &Digest) -> [u8; 8] {
+    *blake3::keyed_hash(&salt.0, &block.0).as_bytes().first_chunk().expect("32 bytes")
+}
+
+pub(crate) struct Orphan {
+    pub digest: Digest,
+    pub hinted: Hinted,
+    pub since: Duration,
+}
+
+/// What came of the answer to a pull.
+#[derive(Default)]
+pub(crate) struct Outcome {
+    pub added: bool,
+    pub gaps: bool,
+    /// It held more forks than the peer may pass on before this time.
+    pub blocked_until: Option<Duration>,
+}
+
+#[derive(Default)]
+struct Peer {
+    orphans: BTreeMap<(u64, Digest), (Gap, Orphan)>,
+    asked: bool,
+    /// Each fruitless pull makes the next reach further back.
+    misses: u32,
+    /// Fruitless pulls that reached the floor. After two, the peer must show us something new.
+    failures: u32,
+    asked_from_floor: bool,
+    not_before: Duration,
+}
+
+impl Peer {
+    fn due(&self) -> Option<Duration> {
+        let since = self.orphans.values().map(|(_, orphan)| orphan.since).min()?;
+        (!self.asked && self.failures < 2).then(|| (since + PATIENCE).max(self.not_before))
+    }
+
+    fn first_wanted(&self, dag: &Dag) -> u64 {
+        let oldest = self.orphans.keys().next().map_or(u64::MAX, |(round, _)| *round);
+        let depth = match u64::from(self.misses) {
+            misses @ 0..3 => 2 << (2 * misses),
+            misses => 128 * (misses - 2),
+        };
+        oldest.min(dag.top() + 1).saturating_sub(depth).max(dag.floor())
+    }
+}
+
+pub(crate) struct Fetcher {
+    peers: Vec<Peer>,
+    salt: Digest,
+    /// One lost block orphans everyone's next, so we ask one peer at a time.
+    next_pull: Duration,
+    /// The peer whose last answer was all useful.
+    favourite: Option<Party>,
+}
+
+impl Fetcher {
+    pub fn new(n: usize, entropy: Digest) -> Self {
+        let peers = (0..n).map(|_| Peer::default()).collect();
+        Self { peers, salt: entropy, next_pull: Duration::ZERO, favourite: None }
+    }
+
+    #[cfg(test)]
+    pub fn orphans(&self) -> usize {
+        self.peers.iter().map(|peer| peer.orphans.len()).sum()
+    }
+
+    pub fn keep(&mut self, from: Party, gap: Gap, orphan: Orphan) {
+        let peer = &mut self.peers[from];
+        peer.failures = 0;
+        let key = (orphan.hinted.block.body.round, orphan.digest);
+        peer.orphans.entry(key).or_insert((gap, orphan));
+        if peer.orphans.len() > MAX_ORPHANS {
+            peer.orphans.pop_first();
+        }
+    }
+
+    /// Removes and returns the orphans whose missing parent has come, oldest first.
+    pub fn take_ready(&mut self, dag: &Dag) -> Vec<(Party, Orphan)> {
+        let mut ready = Vec::new();
+        for (from, peer) in self.peers.iter_mut().enumerate() {
+            peer.orphans.retain(|(round, digest), _| !dag.covers(*round, digest));
+            let filled = peer.orphans.extract_if(.., |_, (gap, orphan)| match *gap {
+                Gap::Parent(round, author) => match orphan.hinted.hints.get(&author) {
+                    Some(digest) => dag.covers(round, digest),
+                    None => dag.first(round, author).is_some(),
+                },
+                Gap::Hints => false,
+            });
+            ready.extend(filled.map(|(_, (_, orphan))| (from, orphan)));
+        }
+        ready.sort_by_key(|(_, orphan)| orphan.hinted.block.body.round);
+        ready
+    }
+
+    /// A request to this peer, or its answer, may have been lost.
+    pub fn relink(&mut self, peer: Party) {
+        let peer = &mut self.peers[peer];
+        (peer.asked, peer.failures) = (false, 0);
+    }
+
+    /// The floor has risen, so what was hopeless may now work.
+    pub fn forgive(&mut self) {
+        for peer in &mut self.peers {
+            (peer.misses, peer.failures) = (0, 0);
+        }
+    }
+
+    pub fn answered(&mut self, now: Duration, from: Party, outcome: Outcome) {
+        let peer = &mut self.peers[from];
+        if !std::mem::take(&mut peer.asked) {
+            return;
+        }
+        peer.not_before = outcome.blocked_until.unwrap_or(now);
+        if outcome.blocked_until.is_some() {
+            return;
+        }
+        if outcome.added && !outcome.gaps {
+            (peer.misses, peer.failures) = (0, 0);
+            self.favourite = Some(from);
+        } else if peer.asked_from_floor {
+            peer.failures += u32::from(!outcome.added);
+            peer.not_before = now + PATIENCE;
+        } else {
+            peer.misses += 1;
+        }
+    }
+
+    /// Sends the pulls that are due.
+    pub fn pull(&mut self, alarm: &mut Alarm, dag: &Dag, forkers: PartySet, out: &mut Outbox) {
+        let now = alarm.now;
+        let favourite = self.favourite.take();
+        if let Some(peer) = favourite.filter(|&p| self.peers[p].due().is_some_and(|due| due <= now))
+        {
+            self.ask(peer, dag, forkers, out);
+        }
+        loop {
+            let waiting =
+                self.peers.iter().enumerate().filter_map(|(p, peer)| Some((peer.due()?, p)));
+            match waiting.min() {
+                Some((due, peer)) if alarm.is_due(due.max(self.next_pull)) => {
+                    self.ask(peer, dag, forkers, out);
+                    self.next_pull = now + PATIENCE;
+                }
+                _ => break,
+            }
+        }
+        for peer in self.peers.iter_mut().filter(|peer| peer.orphans.is_empty()) {
+            peer.misses = 0;
+        }
+    }
+
+    fn ask(&mut self, to: Party, dag: &Dag, forkers: PartySet, out: &mut Outbox) {
+        self.salt = Digest::of("tidewater 1 pull state", &self.salt);
+        let salt = Digest::of("tidewater 1 pull salt", &self.salt);
+        let peer = &mut self.peers[to];
+        let first = peer.first_wanted(dag);
+        (peer.asked, peer.asked_from_floor) = (true, first == dag.floor());
+        out.send(to, &Message::Pull(Pull::new(dag, first, forkers, salt)));
+    }
+}

@@ -1,0 +1,49 @@
+//! At every start a party asks a quorum what it has missed, since its disk may be old or empty.
+
+use crate::dag::Dag;
+use std::collections::BTreeMap;
+use tidewater_base::{Digest, Party, PartySet};
+
+/// What one peer had when it answered.
+pub struct Report {
+    pub floor: u64,
+    /// The round and digest of its newest block, and of the newest that it has of ours.
+    pub blocks: Vec<(u64, Digest)>,
+}
+
+pub struct Joining {
+    nonce: Digest,
+    /// Our newest round and our floor, as the disk had them.
+    from_disk: (u64, u64),
+    reports: BTreeMap<Party, Report>,
+}
+
+impl Joining {
+    pub fn new(entropy: Digest, own_round: u64, floor: u64) -> Self {
+        let nonce = Digest::of("tidewater 1 hello", &entropy);
+        Self { nonce, from_disk: (own_round, floor), reports: BTreeMap::new() }
+    }
+
+    pub fn nonce(&self) -> Digest {
+        self.nonce
+    }
+
+    pub fn reported(&mut self, from: Party, report: Report) {
+        self.reports.insert(from, report);
+    }
+
+    /// The parties that we have caught up with. A liar's inflated report just never counts.
+    pub fn confirmed(&self, dag: &Dag, me: Party) -> PartySet {
+        let reached = self.reports.iter().filter(|(_, report)| {
+            report.floor <= dag.top() + 1
+                && report.blocks.iter().all(|(round, digest)| dag.covers(*round, digest))
+        });
+        reached.map(|(party, _)| *party).chain([me]).collect()
+    }
+
+    /// Whether we may have signed blocks that the disk did not have.
+    pub fn disk_was_behind(&self, dag: &Dag, me: Party) -> bool {
+        let (own_round, floor) = self.from_disk;
+        dag.newest_round(me) > own_round || (dag.floor() > floor && dag.floor() > own_round)
+    }
+}

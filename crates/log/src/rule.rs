@@ -1,0 +1,220 @@
+//! The commit rule: whether each *slot*, one author's place in one round, is taken or skipped.
+//!
+//! For a slot in round r:
+//!
+//! - A block in rounds r+1 to r+4 *supports* B if B is the slot's only block in its history.
+//! - A block *certifies* B if a quorum of its parents in the round before support B. Every block
+//!   of that round or later then has B in its history, so only one B is ever certified.
+//! - B is taken when a quorum of authors certify it in one round. Every later block then has a
+//!   certificate in its history.
+//! - The slot is skipped when a quorum of authors have a block in round r+4 with nothing of the
+//!   slot in its history. No certificate can then exist.
+//! - Otherwise the *anchor* decides: B is taken if the anchor's history certifies it. The coin
+//!   elects one slot in every round, and the anchor is the first of these from round r+6 on that
+//!   is not skipped.
+//!
+//! The coin for round r is shared in round r+4. By then a quorum of slots is bound to be in the
+//! history of every block of round r+4, whatever the scheduler does next and even if parties jump
+//! rounds. The honest ones among them are taken directly, so each election gives an anchor with
+//! probability over 1/3.
+
+use crate::dag::{Dag, Place};
+use fixedbitset::FixedBitSet;
+use std::collections::BTreeMap;
+use tidewater_base::{Party, PartySet};
+
+/// The last round that can support a slot, counted from the slot. It also holds the coin shares.
+pub const REACH: usize = 4;
+/// The first round that can hold a slot's anchor, counted from the slot.
+const ANCHOR_GAP: u64 = REACH as u64 + 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Taken(Place),
+    Skipped,
+}
+
+/// One block's relation to the undecided rounds before it. Sets hold indices within a round.
+#[derive(Default)]
+struct View {
+    /// `[d]`: its history in the round d+1 back.
+    seen: [FixedBitSet; REACH],
+    /// `[d]`: what it supports in the round d+1 back.
+    supports: [FixedBitSet; REACH],
+    /// `[d]`: what it certifies in the round d+2 back.
+    certifies: [FixedBitSet; REACH],
+    /// `[d]`: the authors that certify it, d+2 rounds on.
+    certifiers: [PartySet; REACH],
+}
+
+struct Tally {
+    views: Vec<View>,
+    /// For each slot, the authors that had seen nothing of it when its time was up.
+    missed_by: Vec<PartySet>,
+    fates: Vec<Option<Fate>>,
+    leader: Option<Party>,
+}
+
+/// Elects the leader of a round, once enough shares are in the DAG.
+pub type Elect<'a> = dyn FnMut(u64) -> Option<Party> + 'a;
+
+/// The tallies of the rounds that are not yet ordered.
+pub struct Rule {
+    closed: u64,
+    tallies: BTreeMap<u64, Tally>,
+}
+
+impl Rule {
+    pub fn new(closed: u64) -> Self {
+        Self { closed, tallies: BTreeMap::new() }
+    }
+
+    /// Forgets the rounds up to and including this one.
+    pub fn close(&mut self, round: u64) {
+        self.closed = round;
+        self.tallies = self.tallies.split_off(&(round + 1));
+    }
+
+    /// Counts a block. Call it for each, in the order in which they join the DAG.
+    pub fn add(&mut self, dag: &Dag, place: Place) {
+        if place.round <= self.closed {
+            return;
+        }
+        let view = self.view_of(dag, place);
+        self.count(dag, place, &view);
+        let n = dag.committee().n;
+        let tally = self.tallies.entry(place.round).or_insert_with(|| Tally {
+            views: Vec::new(),
+            missed_by: vec![PartySet::default(); n],
+            fates: vec![None; n],
+            leader: None,
+        });
+        tally.views.push(view);
+    }
+
+    fn view(&self, place: Place) -> &View {
+        &self.tallies[&place.round].views[place.index]
+    }
+
+    /// The round `back` rounds before a block, unless it is closed.
+    fn open_round(&self, place: Place, back: usize) -> Option<u64> {
+        place.round.checked_sub(back as u64).filter(|round| *round > self.closed)
+    }
+
+    fn view_of(&self, dag: &Dag, place: Place) -> View {
+        let (mut view, mut previous) = (View::default(), Vec::new());
+        for (_, parent) in dag.parents(place) {
+            let lag = (place.round - parent.round) as usize;
+            if lag > REACH || parent.round <= self.closed {
+                continue;
+            }
+            let theirs = self.view(parent);
+            view.seen[lag - 1].grow_and_insert(parent.index);
+            for (ours, theirs) in view.seen[lag..].iter_mut().zip(&theirs.seen) {
+                ours.union_with(theirs);
+            }
+            previous.extend((lag == 1).then_some(theirs));
+        }
+        for depth in 0..REACH {
+            if let Some(round) = self.open_round(place, depth + 1) {
+                view.supports[depth] = without_forks(dag, round, &view.seen[depth]);
+            }
+            if self.open_round(place, depth + 2).is_some() {
+                let supports: Vec<_> = previous.iter().map(|view| &view.supports[depth]).collect();
+                view.certifies[depth] = common_to(dag.committee().quorum(), &supports);
+            }
+        }
+        view
+    }
+
+    /// Applies the two direct rules.
+    fn count(&mut self, dag: &Dag, place: Place, view: &View) {
+        let (author, committee) = (dag.node(place).body().author, dag.committee());
+        for depth in 0..REACH {
+            let Some(round) = self.open_round(place, depth + 2) else { break };
+            let tally = self.tallies.get_mut(&round).expect("history has every round");
+            for index in view.certifies[depth].ones() {
+                let certifiers = &mut tally.views[index].certifiers[depth];
+                if certifiers.insert(author) && certifiers.len() == committee.quorum() {
+                    let taken = Place { round, index };
+                    tally.fates[dag.node(taken).body().author].get_or_insert(Fate::Taken(taken));
+                }
+            }
+        }
+        let Some(round) = self.open_round(place, REACH) else { return };
+        let tally = self.tallies.get_mut(&round).expect("history has every round");
+        let nodes = dag.nodes(round);
+        let seen = view.seen[REACH - 1].ones().map(|index| nodes[index].body().author).collect();
+        for slot in (committee.all() - seen).iter() {
+            tally.missed_by[slot].insert(author);
+            if tally.missed_by[slot].len() >= committee.quorum() {
+                tally.fates[slot].get_or_insert(Fate::Skipped);
+            }
+        }
+    }
+
+    /// The fate of a slot in an open round, if the DAG decides it yet.
+    pub fn fate(&mut self, dag: &Dag, round: u64, slot: Party, elect: &mut Elect) -> Option<Fate> {
+        if self.tallies.get(&round)?.fates[slot].is_none() {
+            let anchor = self.anchor(dag, round, elect)?;
+            self.settle(dag, round, anchor);
+        }
+        self.tallies[&round].fates[slot]
+    }
+
+    fn anchor(&mut self, dag: &Dag, round: u64, elect: &mut Elect) -> Option<Place> {
+        for later in round + ANCHOR_GAP.. {
+            let tally = self.tallies.get_mut(&later)?;
+            tally.leader = tally.leader.or_else(|| elect(later));
+            let leader = tally.leader?;
+            if let Fate::Taken(anchor) = self.fate(dag, later, leader, elect)? {
+                return Some(anchor);
+            }
+        }
+        None
+    }
+
+    /// Decides every slot of a round by what the anchor's history certifies.
+    fn settle(&mut self, dag: &Dag, round: u64, anchor: Place) {
+        let mut certified = FixedBitSet::new();
+        for place in dag.history([anchor], round + 2) {
+            if let Some(more) = self.view(place).certifies.get((place.round - round - 2) as usize) {
+                certified.union_with(more);
+            }
+        }
+        let fates = &mut self.tallies.get_mut(&round).expect("an open round").fates;
+        for taken in certified.ones().map(|index| Place { round, index }) {
+            fates[dag.node(taken).body().author].get_or_insert(Fate::Taken(taken));
+        }
+        for fate in fates {
+            fate.get_or_insert(Fate::Skipped);
+        }
+    }
+}
+
+/// The blocks in `seen` that are the only ones there by their authors.
+fn without_forks(dag: &Dag, round: u64, seen: &FixedBitSet) -> FixedBitSet {
+    let mut alone = seen.clone();
+    if !dag.forkers(round).is_empty() {
+        let author = |index: usize| dag.nodes(round)[index].body().author;
+        let mut once = PartySet::default();
+        let twice: PartySet = seen.ones().map(author).filter(|&a| !once.insert(a)).collect();
+        seen.ones().filter(|&index| twice.contains(author(index))).for_each(|i| alone.remove(i));
+    }
+    alone
+}
+
+/// What at least `threshold` of the sets hold.
+fn common_to(threshold: usize, sets: &[&FixedBitSet]) -> FixedBitSet {
+    let mut union = FixedBitSet::new();
+    sets.iter().for_each(|set| union.union_with(set));
+    // The sets are nearly equal, so counting what they lack is much the faster way.
+    let (mut holders, mut common) = (vec![sets.len(); union.len()], union.clone());
+    for index in sets.iter().flat_map(|set| union.difference(set)) {
+        holders[index] -= 1;
+        if holders[index] < threshold {
+            common.remove(index);
+        }
+    }
+    common
+}

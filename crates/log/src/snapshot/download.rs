@@ -1,0 +1,134 @@
+//! Fetches a snapshot in chunks from the parties that offer it.
+
+use super::{Certificate, Manifest, Snapshot, chunk_digest};
+use crate::order::floor_after;
+use crate::quota::Alarm;
+use crate::wire::{Message, Outbox};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tidewater_base::{Digest, Party};
+
+/// How long blocks get to bring us to an offered snapshot, and a peer gets to send a chunk.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// The chunks requested at once.
+const WINDOW: usize = 8;
+
+struct Source {
+    certificate: Certificate,
+    /// One request at a time, so a silent peer is never asked again.
+    asked: Option<(Digest, Duration)>,
+}
+
+/// Every peer's offer is kept, because the newest may come from a liar that will not serve it.
+#[derive(Default)]
+pub struct Download {
+    sources: BTreeMap<Party, Source>,
+    chunks: BTreeMap<Digest, Bytes>,
+    /// Since when some offer has been ahead of our order.
+    behind_since: Option<Duration>,
+}
+
+impl Download {
+    pub fn certificate_of(&self, manifest: &Manifest) -> Option<&Certificate> {
+        let mut certificates = self.sources.values().map(|source| &source.certificate);
+        certificates.find(|certificate| certificate.manifest == *manifest)
+    }
+
+    /// Notes a valid certificate.
+    pub fn offered(&mut self, from: Party, certificate: Certificate) {
+        let old = self.sources.get(&from).map(|source| source.certificate.manifest.round);
+        if old < Some(certificate.manifest.round) {
+            self.sources.insert(from, Source { certificate, asked: None });
+            self.drop_unwanted();
+        }
+    }
+
+    /// The peer may have lost our request.
+    pub fn relink(&mut self, peer: Party) {
+        if let Some(source) = self.sources.get_mut(&peer) {
+            source.asked = None;
+        }
+    }
+
+    pub fn received(&mut self, from: Party, chunk: Bytes) {
+        if let Some(source) = self.sources.get_mut(&from)
+            && let Some((digest, _)) =
+                source.asked.take_if(|(digest, _)| *digest == chunk_digest(&chunk))
+        {
+            self.chunks.insert(digest, chunk);
+        }
+    }
+
+    pub fn drop_through(&mut self, round: u64) {
+        self.sources.retain(|_, source| source.certificate.manifest.round > round);
+        self.drop_unwanted();
+    }
+
+    fn drop_unwanted(&mut self) {
+        if !self.chunks.is_empty() {
+            let manifests = self.sources.values().map(|source| &source.certificate.manifest);
+            let wanted: BTreeSet<_> = manifests.flat_map(|manifest| &manifest.chunks).collect();
+            self.chunks.retain(|digest, _| wanted.contains(digest));
+        }
+    }
+
+    /// Returns a whole snapshot from after round `ordered`, or asks for more of one.
+    pub fn advance(
+        &mut self,
+        alarm: &mut Alarm,
+        ordered: u64,
+        top: u64,
+        out: &mut Outbox,
+    ) -> Option<Snapshot> {
+        let rounds = self.sources.values().map(|source| source.certificate.manifest.round);
+        let Some(newest) = rounds.filter(|round| *round > ordered).max() else {
+            self.behind_since = None;
+            return None;
+        };
+        let since = *self.behind_since.get_or_insert(alarm.now);
+        if floor_after(newest) <= top + 1 && !alarm.is_due(since + PATIENCE) {
+            return None;
+        }
+        let mut ahead =
+            self.sources.values().filter(|source| source.certificate.manifest.round > ordered);
+        let whole = ahead.find_map(|Source { certificate, .. }| {
+            let chunks =
+                certificate.manifest.chunks.iter().map(|chunk| self.chunks.get(chunk).cloned());
+            Some(Snapshot {
+                chunks: chunks.collect::<Option<_>>()?,
+                certificate: certificate.clone(),
+            })
+        });
+        if whole.is_none() {
+            self.ask(alarm, ordered, out);
+        }
+        whole
+    }
+
+    /// Asks for chunks of the newest snapshot that a responsive peer offers.
+    fn ask(&mut self, alarm: &mut Alarm, ordered: u64, out: &mut Outbox) {
+        let (mut target, mut in_flight) = (ordered + 1, BTreeSet::new());
+        for source in self.sources.values() {
+            if source.asked.is_none_or(|(_, time)| !alarm.is_due(time + PATIENCE)) {
+                target = target.max(source.certificate.manifest.round);
+                in_flight.extend(source.asked.map(|(digest, _)| digest));
+            }
+        }
+        for (peer, Source { certificate: Certificate { manifest, .. }, asked }) in &mut self.sources
+        {
+            let needed =
+                |chunk: &&Digest| !self.chunks.contains_key(chunk) && !in_flight.contains(*chunk);
+            if in_flight.len() < WINDOW
+                && manifest.round == target
+                && asked.is_none()
+                && let Some(&digest) = manifest.chunks.iter().find(needed)
+            {
+                in_flight.insert(digest);
+                *asked = Some((digest, alarm.now));
+                alarm.is_due(alarm.now + PATIENCE);
+                out.send(*peer, &Message::WantChunk(digest));
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Vote-to-commit latency on a model of a wide-area network.
+
+use super::cluster::{Cluster, Scheduler, ms};
+use crate::Config;
+use rand::{Rng, seq::SliceRandom};
+use std::time::{Duration, Instant};
+
+/// Each sender has its own delay, from 50 to 400 ms, and up to 10% of jitter. Packets hold 1,400
+/// bytes and 1% are lost. A loss costs a probe timeout of 1.5 round trips.
+fn wide_area(delays: Vec<Duration>) -> Scheduler {
+    Box::new(move |_, packet, rng| {
+        let (there, back) = (delays[packet.from], delays[packet.to]);
+        let tries = |_| (0..).take_while(|_| rng.random_ratio(1, 100)).count() as u32;
+        let losses = (0..packet.bytes.len().div_ceil(1400)).map(tries).max().unwrap_or(0);
+        Some(there.mul_f64(rng.random_range(1.0..1.1)) + (there + back).mul_f64(1.5) * losses)
+    })
+}
+
+/// Returns the median seconds from a vote's submission to its commit, over all nodes.
+fn measure(n: usize, dead: usize, twins: usize, vote_len: usize, config: Config) -> f64 {
+    let started = Instant::now();
+    let mut cluster = Cluster::founded(n, 1, config);
+    let founding = started.elapsed() / n as u32;
+    let mut delays: Vec<_> = (0..n).map(|i| ms(50 + 350 * i as u64 / (n as u64 - 1))).collect();
+    delays.shuffle(&mut cluster.rng);
+    delays.extend_from_within(..twins);
+    cluster.scheduler = wide_area(delays);
+    (0..dead).for_each(|node| cluster.crash(node));
+    (0..twins).for_each(|node| _ = cluster.twin(node));
+    let (voters, started, bytes) = (cluster.running(), Instant::now(), cluster.bytes_sent);
+    // Each party votes about once a second.
+    for _ in 0..15 * voters.len() {
+        let voter = voters[cluster.rng.random_range(0..voters.len())];
+        cluster.vote(voter, vote_len);
+        cluster.run_for(ms(1000) / voters.len() as u32);
+    }
+    let rounds_in_load = cluster.log(n - 1).status().round;
+    cluster.settle();
+    cluster.assert_complete(&(dead + twins..n).collect::<Vec<_>>());
+    let node_rounds = cluster.log(n - 1).status().round as usize * voters.len();
+    let mut waits: Vec<_> = (cluster.timings.iter())
+        .flat_map(|(sent, ordered)| ordered.iter().map(move |time| (*time - *sent).as_secs_f64()))
+        .collect();
+    waits.sort_by(f64::total_cmp);
+    let [median, p90, p99] = [50, 90, 99].map(|percent| waits[waits.len() * percent / 100]);
+    println!(
+        "n {n}, dead {dead}, twins {twins}, votes of {vote_len} B: median {median:.2} s, \
+         p90 {p90:.2} s, p99 {p99:.2} s, round {} ms; per node and round {:.1?} and {} KB sent; \
+         founding {founding:.0?} per node",
+        15_000 / rounds_in_load,
+        started.elapsed() / node_rounds as u32,
+        (cluster.bytes_sent - bytes) / node_rounds / 1000,
+    );
+    median
+}
+
+#[test]
+fn votes_commit_within_the_target_on_a_lossy_wide_area_network() {
+    assert!(measure(16, 0, 0, 100, Config::default()) < 2.5);
+    assert!(measure(16, 5, 0, 100, Config::default()) < 2.5);
+}
+
+#[test]
+#[ignore = "a benchmark: run it with --release -- --ignored --nocapture"]
+fn a_hundred_parties() {
+    std::thread::scope(|scope| {
+        for (dead, twins, vote_len) in
+            [(0, 0, 100), (33, 0, 100), (0, 0, 8000), (33, 0, 8000), (0, 33, 100)]
+        {
+            scope.spawn(move || measure(100, dead, twins, vote_len, Config::default()));
+        }
+    });
+}

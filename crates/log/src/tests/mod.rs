@@ -1,0 +1,5 @@
+//! Whole clusters on a seeded, simulated network.
+
+mod chaos;
+mod cluster;
+mod latency;

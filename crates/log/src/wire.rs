@@ -1,0 +1,89 @@
+//! The messages between logs. This is public so that tests can build liars and fuzz targets.
+
+pub use crate::block::{Block, Body, Bundle, CoinShare, Hinted, parents_digest};
+pub use crate::fetch::Pull;
+pub use crate::founding::{Charter, Dealing};
+pub use crate::snapshot::{Certificate, Manifest, Vouch};
+
+use crate::MAX_MESSAGE;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_base::{Digest, Party, PartySet, Signature, codec};
+
+const VERSION: u8 = 1;
+
+/// A message between two logs. Each is safe to repeat and to reorder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// The sender may have missed messages: act as if the link had just come up.
+    Again,
+    /// The sender's part of the coin key. A founded party answers with the charter.
+    Dealing(Dealing),
+    /// The sender's signature on the digest of the sum of all dealings.
+    Endorsement(Digest, Signature),
+    /// The sum of all dealings, signed by every party.
+    Charter(Charter),
+    /// The sender has started, and asks for a report with this nonce.
+    Hello(Digest),
+    /// The answer to a hello.
+    Report {
+        /// Shows that the report is fresh.
+        nonce: Digest,
+        /// The oldest round that the sender keeps.
+        floor: u64,
+        /// The sender's newest block, and the newest that it holds of the recipient's.
+        newest: [Option<Box<Hinted>>; 2],
+    },
+    /// The sender's newest block.
+    Block(Box<Hinted>),
+    /// A request for history.
+    Pull(Pull),
+    /// The answer to a pull, oldest first. It may stop short.
+    History(Vec<Hinted>),
+    /// The sender's votes, for the recipient to carry.
+    Bundle(Bundle),
+    /// The sender made this snapshot.
+    Vouch(Vouch),
+    /// The sender serves this snapshot, and no blocks from long before it.
+    Offer(Certificate),
+    /// A request for the snapshot chunk with this digest.
+    WantChunk(Digest),
+    /// A chunk of a snapshot.
+    Chunk(Bytes),
+}
+
+impl Message {
+    /// The bytes to send.
+    pub fn encode(&self) -> Bytes {
+        codec::encode(&(VERSION, self)).into()
+    }
+
+    /// Decodes untrusted bytes, in memory linear in their length.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        match bytes.split_first() {
+            Some((&VERSION, rest)) if bytes.len() <= MAX_MESSAGE => codec::decode(rest),
+            _ => None,
+        }
+    }
+}
+
+/// The messages of one turn.
+#[derive(Default)]
+pub(crate) struct Outbox(pub Vec<(PartySet, Bytes)>);
+
+impl Outbox {
+    pub fn send(&mut self, to: Party, message: &Message) {
+        self.multicast(PartySet::from_iter([to]), message);
+    }
+
+    pub fn multicast(&mut self, to: PartySet, message: &Message) {
+        if !to.is_empty() {
+            self.0.push((to, message.encode()));
+        }
+    }
+}
+
+/// Every party but this one.
+pub(crate) fn others(identity: &tidewater_base::Identity) -> PartySet {
+    identity.committee().all() - PartySet::from_iter([identity.me])
+}
