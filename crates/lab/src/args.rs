@@ -1,0 +1,178 @@
+//! The lab's command line.
+
+use clap::{Args, Subcommand};
+use std::path::PathBuf;
+use tidewater_base::{MAX_PARTIES, MIN_PARTIES, fresh_entropy};
+use tidewater_program::library::Disclosure;
+
+/// A lab command.
+#[derive(Debug, Subcommand)]
+pub enum Command {
+    /// Write a catalogue and one made-up book per bank
+    Generate(GenerateArgs),
+    /// Run the clearing job with one node process per bank, and check every result
+    Night(NightArgs),
+    /// Run the yardstick circuit with one node process per bank, and check every result
+    Circuit(CircuitArgs),
+    /// Run your own program with one node process per bank, and check every result
+    Program(ProgramArgs),
+    /// One bank's node, as the lab starts it
+    #[command(hide = true)]
+    Node(NodeArgs),
+}
+
+/// The arguments of `demo`.
+#[derive(Debug, Args)]
+pub struct DemoArgs {
+    /// Seed of the made-up books [default: a fresh one]
+    #[arg(long)]
+    pub(crate) seed: Option<u64>,
+    /// Keep the books and every bank's results in this folder
+    #[arg(long, value_name = "DIR")]
+    pub(crate) out: Option<PathBuf>,
+}
+
+/// The arguments of `lab generate`.
+#[derive(Debug, Args)]
+pub struct GenerateArgs {
+    /// The folder to write
+    pub(crate) dir: PathBuf,
+    /// Number of banks
+    #[arg(long, value_parser = banks)]
+    pub(crate) banks: usize,
+    /// Number of cells
+    #[arg(long, value_parser = cells)]
+    pub(crate) cells: usize,
+    /// Seed of the data [default: a fresh one]
+    #[arg(long)]
+    pub(crate) seed: Option<u64>,
+    /// Let each bank hold only some of the cells
+    #[arg(long)]
+    pub(crate) sparse: bool,
+}
+
+/// The arguments of `lab night`.
+#[derive(Debug, Args)]
+pub struct NightArgs {
+    /// A folder with catalogue.csv, bank-000.csv, ... and optionally drafts/bank-NNN.csv
+    #[arg(required_unless_present = "generate", conflicts_with = "generate")]
+    pub(crate) dir: Option<PathBuf>,
+    /// Instead of a folder, make dense books of this many cells in memory, as `lab generate` would
+    #[arg(long, value_name = "CELLS", value_parser = cells, requires = "banks")]
+    pub(crate) generate: Option<usize>,
+    /// Number of banks, with --generate
+    #[arg(long, value_parser = banks, conflicts_with = "dir")]
+    pub(crate) banks: Option<usize>,
+    /// What the result reveals: alerts, groups or cells
+    #[arg(long, value_name = "LEVEL", default_value = "groups", value_parser = disclosure)]
+    pub(crate) disclose: Disclosure,
+    #[command(flatten)]
+    pub(crate) run: RunArgs,
+}
+
+/// The arguments of `lab circuit`.
+#[derive(Debug, Args)]
+pub struct CircuitArgs {
+    /// Number of banks
+    #[arg(long, value_parser = banks)]
+    pub(crate) banks: usize,
+    /// Number of multiplications
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    pub(crate) multiplications: u64,
+    /// Number of layers, each of which depends on the one before
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) layers: u32,
+    #[command(flatten)]
+    pub(crate) run: RunArgs,
+}
+
+/// The arguments of `lab program`.
+#[derive(Debug, Args)]
+pub struct ProgramArgs {
+    /// The program's source
+    pub(crate) program: PathBuf,
+    /// A folder with the public tables (*.csv) and each bank's input (bank-NNN.csv or bank-NNN/*.csv)
+    pub(crate) dir: PathBuf,
+    #[command(flatten)]
+    pub(crate) run: RunArgs,
+}
+
+/// The arguments of the lab's own node process.
+#[derive(Debug, Args)]
+pub struct NodeArgs {
+    /// The bank's folder
+    pub(crate) home: PathBuf,
+}
+
+/// What every run takes.
+#[derive(Clone, Debug, Args)]
+pub(crate) struct RunArgs {
+    /// The folder for report.json and each honest bank's results
+    #[arg(long)]
+    pub out: PathBuf,
+    /// A scenario file, or wan, wan-faulty, wan-crashed, wan-liars, wan-pauses or wan-chaos
+    #[arg(long, value_name = "FILE")]
+    pub scenario: Option<String>,
+    /// Put the nodes' folders in this one, and keep them [default: a temporary folder]
+    #[arg(long, value_name = "DIR")]
+    pub data: Option<PathBuf>,
+    /// Do not wait for the stock: make it a bounded window ahead of evaluation
+    #[arg(long)]
+    pub cold: bool,
+    /// Run this many sessions in a row on one consortium
+    #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub nights: u16,
+    /// Seed of made-up inputs and random faults [default: a fresh one]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Give up when nothing has moved for this long, on top of the scenario's longest downtime
+    #[arg(long, value_name = "SECONDS", default_value_t = PATIENCE_S, value_parser = clap::value_parser!(u32).range(1..))]
+    pub patience_s: u32,
+    /// Keep the nodes' logs in OUT/logs also after a good run
+    #[arg(long)]
+    pub keep_logs: bool,
+    #[command(flatten)]
+    pub hosts: HostArgs,
+}
+
+/// The default of `--patience-s`.
+pub(crate) const PATIENCE_S: u32 = 180;
+
+/// Where a run is spread.
+#[derive(Clone, Debug, Default, Args)]
+#[command(next_help_heading = "Several hosts")]
+pub(crate) struct HostArgs {
+    /// The hosts' names, in order. Start the same command on each; bank B runs on host B mod their number
+    #[arg(long, value_name = "H0,H1,...", value_delimiter = ',', requires_all = ["host_index", "port"])]
+    pub hosts: Vec<String>,
+    /// This host's place in --hosts, from 0
+    #[arg(long, value_name = "I", requires = "hosts")]
+    pub host_index: Option<usize>,
+    /// The hosts meet on this TCP port of the first one, and bank B uses UDP port PORT+1+B
+    #[arg(long, requires = "hosts", value_parser = clap::value_parser!(u16).range(1..65000))]
+    pub port: Option<u16>,
+}
+
+/// The given seed, or a fresh one that is short enough to type.
+pub(crate) fn seed_or_fresh(seed: Option<u64>) -> u64 {
+    seed.unwrap_or_else(|| {
+        fresh_entropy()[..4].iter().fold(0, |seed, byte| seed << 8 | u64::from(*byte))
+    })
+}
+
+fn banks(text: &str) -> Result<usize, String> {
+    within(text, MIN_PARTIES, MAX_PARTIES)
+}
+
+fn cells(text: &str) -> Result<usize, String> {
+    within(text, 1, tidewater_tables::MAX_ENTRIES)
+}
+
+fn within(text: &str, least: usize, most: usize) -> Result<usize, String> {
+    let number = text.parse().ok().filter(|number| (least..=most).contains(number));
+    number.ok_or_else(|| format!("give a whole number from {least} to {most}"))
+}
+
+fn disclosure(text: &str) -> Result<Disclosure, String> {
+    text.parse().map_err(|_| "give alerts, groups or cells".to_owned())
+}

@@ -1,0 +1,45 @@
+//! Takes a result from an honest node, verifies its certificate, and saves its files.
+
+use crate::{
+    board::{Delivered, file_digest},
+    run::session_name,
+    site::create,
+};
+use anyhow::{Context, Result, ensure};
+use std::{collections::BTreeMap, fs, path::Path};
+use tidewater_base::Roster;
+use tidewater_node::Client;
+use tidewater_program::Status;
+
+pub(super) fn collect(
+    client: &Client,
+    night: usize,
+    roster: &Roster,
+    folder: &Path,
+) -> Result<Delivered> {
+    let name = session_name(night);
+    let evidence = client.evidence(&name)?;
+    let signers =
+        evidence.verify().map_err(anyhow::Error::msg).context("its certificate is invalid")?;
+    ensure!(signers.id() == roster.id(), "its certificate is from another roster");
+
+    create(folder)?;
+    let save = |file: &str, bytes: &[u8]| {
+        let path = folder.join(file);
+        fs::write(&path, bytes).with_context(|| format!("cannot write {}", path.display()))
+    };
+    let mut tables = BTreeMap::new();
+    for table in client.overview(&name)?.tables {
+        let text = client.table_csv(&name, &table)?;
+        save(&format!("{table}.csv"), &text)?;
+        tables.insert(table, file_digest(&text));
+    }
+    save("certificate.json", &serde_json::to_vec_pretty(&evidence.certificate)?)?;
+
+    let statuses = evidence.outcome.statuses.iter().enumerate();
+    let out_of_range = statuses
+        .filter(|(_, status)| **status == Status::OutOfRange)
+        .map(|(bank, _)| bank)
+        .collect();
+    Ok(Delivered { verdict: evidence.certificate.statement, out_of_range, tables })
+}

@@ -1,0 +1,54 @@
+//! One bank in the lab.
+//!
+//! Its clerk does what a bank's client does, through the node's API. Its keeper holds the node's
+//! process and strikes it. They are separate threads because the clerk may be stuck in a request
+//! to a node that only the keeper can wake.
+
+mod clerk;
+mod collect;
+mod disks;
+mod keeper;
+mod process;
+mod session;
+mod strike;
+
+use crate::{bank_name, child::Notice, run::Run, scenario::When, site::Place, usage::Usage};
+use std::{
+    sync::{
+        Arc, Mutex,
+        mpsc::{self, Sender},
+    },
+    thread,
+};
+use tidewater_node::Client;
+
+/// The way to the node's API while it is up. Each new process gets a new client.
+type Line = Mutex<Option<Arc<Client>>>;
+
+/// What a keeper hears. A sender in an event is answered once the keeper has acted.
+enum Event {
+    /// From the process of this life.
+    Notice(u32, Notice),
+    /// The roster is in the bank's folder.
+    Found,
+    Prepare(usize, Sender<()>),
+    Moment(When, Sender<()>),
+    Measure(Sender<Usage>),
+}
+
+/// Runs one bank until the run ends. Its failure ends the run.
+pub(crate) fn work(run: &Run, place: &Place) {
+    let (line, (events, inbox)) = (Line::default(), mpsc::channel());
+    let report = |result: anyhow::Result<()>| {
+        if let Err(error) = result {
+            run.board.end(Err(format!("{}: {error:#}", bank_name(place.bank))));
+        }
+    };
+    run.board.bank(place.bank, |facts| facts.setup = run.setup);
+    let keeper = keeper::Keeper::new(run, place, &line, events.clone());
+    let clerk = clerk::Clerk { run, place, line: &line, keeper: events };
+    thread::scope(|scope| {
+        scope.spawn(move || report(clerk.work()));
+        report(keeper.work(inbox));
+    });
+}

@@ -1,0 +1,205 @@
+//! What the parts of a run tell each other.
+//!
+//! Each bank posts [`Facts`] about itself. The conductor reads them all and posts the [`Agenda`].
+//! Nothing else passes between them, so a run works alike on one host and, with both copied over
+//! the rendezvous, on many.
+
+use crate::usage::Usage;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Condvar, Mutex, MutexGuard},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+use tidewater_base::{Card, Digest, Party};
+use tidewater_node::api::Phase;
+use tidewater_protocol::{Offence, Verdict};
+
+/// Milliseconds since the Unix epoch: the one clock that hosts share.
+pub(crate) type Time = u64;
+
+pub(crate) fn now() -> Time {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as Time)
+}
+
+pub(crate) fn seconds(from: Time, to: Time) -> f64 {
+    to.saturating_sub(from) as f64 / 1e3
+}
+
+/// Where one bank stands.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Facts {
+    /// The digest of the run as this bank's host understood it.
+    pub setup: Digest,
+    pub card: Option<Card>,
+    pub founded: bool,
+    /// Its node was killed for good.
+    pub dead: bool,
+    /// Its node has really sent something false.
+    pub lied: bool,
+    /// Why its node says that nothing moves.
+    pub stall: Option<String>,
+    pub night: Option<Night>,
+}
+
+/// Where one bank stands in one night. It is posted once the bank is ready for that night.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Night {
+    pub index: usize,
+    pub view: View,
+    /// The books that it has begun to submit, in order.
+    pub filings: Vec<Filing>,
+    /// When it was done with filing: its last book had a receipt or was refused as late.
+    pub filed_at: Option<Time>,
+    pub stocked_at: Option<Time>,
+    pub delivered_at: Option<Time>,
+    /// When each of its faults and outages began, by their numbers in the run.
+    pub fired: BTreeMap<usize, Time>,
+    /// A fault or an outage is under way or about to begin.
+    pub troubled: bool,
+    /// The lies that its node has proven.
+    pub accused: BTreeSet<(Party, Offence)>,
+    /// The banks that its node has seen with two blocks in a round of the log.
+    pub forkers: BTreeSet<Party>,
+    /// Present once the night is closed and the bank has taken its last measurements.
+    pub closing: Option<Closing>,
+}
+
+/// A session as one node sees it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct View {
+    pub phase: Option<Phase>,
+    pub filed: usize,
+    pub stock: u64,
+    pub demand: u64,
+    pub step: u64,
+    pub attempt: u32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Filing {
+    pub submitted_at: Time,
+    /// When the verified receipt came, and the input that it names.
+    pub receipt: Option<(Time, Digest)>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Closing {
+    pub usage: Usage,
+    pub bytes_sent: u64,
+    pub result: Option<Delivered>,
+}
+
+/// What an honest node delivered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Delivered {
+    /// What its certificate says, once verified against the roster and the result.
+    pub verdict: Verdict,
+    pub out_of_range: BTreeSet<Party>,
+    /// The digest of each table's CSV file, by the table's name.
+    pub tables: BTreeMap<String, Digest>,
+}
+
+pub(crate) fn file_digest(bytes: &[u8]) -> Digest {
+    Digest::of_bytes("tidewater 1 lab file", bytes)
+}
+
+/// Where the run as a whole stands.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Agenda {
+    /// Empty until every bank has made its keys.
+    pub cards: Vec<Card>,
+    /// Absent until the consortium is founded.
+    pub night: Option<Timetable>,
+    /// The run is over, well or for this reason.
+    pub end: Option<Result<(), String>>,
+}
+
+/// The barriers of one night that have been passed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Timetable {
+    pub index: usize,
+    pub opens_at: Option<Time>,
+    pub cutoff_at: Option<Time>,
+    /// The outages that have begun at one of their banks, and so begin at all.
+    pub outages: BTreeSet<usize>,
+    pub first_result: bool,
+    /// Every node that must hold the result does, and no fault is under way.
+    pub closed: bool,
+}
+
+/// One host's copy of the facts and the agenda.
+#[derive(Default)]
+pub(crate) struct Board {
+    facts: Mutex<BTreeMap<Party, Facts>>,
+    agenda: Mutex<Agenda>,
+    changed: Condvar,
+}
+
+/// A panic ends the whole run, so a poisoned lock needs no handling of its own.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}
+
+impl Board {
+    pub fn facts(&self) -> MutexGuard<'_, BTreeMap<Party, Facts>> {
+        lock(&self.facts)
+    }
+
+    /// Reads or changes one bank's facts.
+    pub fn bank<T>(&self, bank: Party, visit: impl FnOnce(&mut Facts) -> T) -> T {
+        visit(self.facts().entry(bank).or_default())
+    }
+
+    /// Reads or changes one bank's facts about the night that it is in.
+    pub fn night<T: Default>(&self, bank: Party, visit: impl FnOnce(&mut Night) -> T) -> T {
+        self.bank(bank, |facts| facts.night.as_mut().map(visit).unwrap_or_default())
+    }
+
+    pub fn agenda(&self) -> MutexGuard<'_, Agenda> {
+        lock(&self.agenda)
+    }
+
+    pub fn timetable(&self) -> Timetable {
+        self.agenda().night.clone().unwrap_or_default()
+    }
+
+    pub fn post(&self, change: impl FnOnce(&mut Agenda)) {
+        change(&mut self.agenda());
+        self.changed.notify_all();
+    }
+
+    /// Ends the run, unless it has ended already.
+    pub fn end(&self, how: Result<(), String>) {
+        self.post(|agenda| _ = agenda.end.get_or_insert(how));
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.agenda().end.is_some()
+    }
+
+    /// Waits until `find` finds something in the agenda. Gives up at the limit, or when the run ends.
+    pub fn wait_at_most<T>(
+        &self,
+        limit: Duration,
+        find: impl Fn(&Agenda) -> Option<T>,
+    ) -> Option<T> {
+        let waiting = |agenda: &mut Agenda| agenda.end.is_none() && find(agenda).is_none();
+        let (agenda, _) = self.changed.wait_timeout_while(self.agenda(), limit, waiting).ok()?;
+        find(&agenda).filter(|_| agenda.end.is_none())
+    }
+
+    /// Waits until `find` finds something in the agenda, or fails when the run ends.
+    pub fn wait<T>(&self, find: impl Fn(&Agenda) -> Option<T>) -> anyhow::Result<T> {
+        self.wait_at_most(Duration::MAX, find).ok_or_else(|| anyhow::anyhow!("the run has ended"))
+    }
+
+    /// Sleeps, but not past the end of the run.
+    pub fn sleep(&self, time: Duration) {
+        self.wait_at_most(time, |_| None::<()>);
+    }
+
+    pub fn sleep_until(&self, time: Time) {
+        self.sleep(Duration::from_millis(time.saturating_sub(now())));
+    }
+}

@@ -1,0 +1,180 @@
+//! Tripwires in a node's engine, so that a fault strikes at its moment however short the run is.
+//!
+//! Polling from outside would miss an evaluation that takes 30 ms. Here the engine itself stops at
+//! the moment, before the turn that reached it is saved or sent, until the lab has acted.
+
+use super::{Notice, notify};
+use crate::board::lock;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Condvar, Mutex},
+};
+use tidewater_base::{Committee, Disk, Identity, Party, PartySet};
+use tidewater_protocol::{
+    Clock, Command, Conduct, Effects, Engine, Id, Input, Message, Phase, Purpose, Refusal, Reply,
+    Request, SessionStatus, Topic,
+};
+
+/// A point in a session. A node that is past it, or skips it, trips it too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Wire {
+    /// The node works on stock.
+    Preprocessing,
+    /// The node has sent its newest book's shares to half of the peers that need them.
+    HalfDealt,
+    /// So many banks have an accepted input.
+    Filed(usize),
+    /// The node has finished so many steps of the evaluation.
+    Step(u64),
+    /// The node has computed the result.
+    Computed,
+    /// The node has the certified result.
+    Delivered,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Wires {
+    pub session: String,
+    pub wires: BTreeSet<Wire>,
+}
+
+/// The wires, shared between the engine's thread and the one that takes orders.
+#[derive(Default)]
+pub(super) struct Trap {
+    armed: Mutex<Wires>,
+    holding: Mutex<bool>,
+    released: Condvar,
+}
+
+impl Trap {
+    pub fn arm(&self, wires: Wires) {
+        *lock(&self.armed) = wires;
+    }
+
+    pub fn release(&self) {
+        *lock(&self.holding) = false;
+        self.released.notify_all();
+    }
+
+    fn spring(&self, wires: Vec<Wire>) {
+        let mut holding = lock(&self.holding);
+        *holding = true;
+        notify(&Notice::Reached(wires));
+        drop(self.released.wait_while(holding, |holding| *holding));
+    }
+}
+
+/// An engine, honest or not, whose turns are checked against the wires.
+pub(super) struct Watch {
+    inner: Box<dyn Conduct + Send>,
+    trap: Arc<Trap>,
+    committee: Committee,
+    /// Present from the submission that the wire for it is armed for.
+    dealing: Option<Dealing>,
+}
+
+/// How far the node has got with handing out a book's shares.
+#[derive(Default)]
+struct Dealing {
+    /// The peers' requests for shares, each with its ticket.
+    asked: BTreeMap<(Party, u64), Id>,
+    served: PartySet,
+}
+
+impl Watch {
+    pub fn new(inner: Box<dyn Conduct + Send>, identity: &Identity, trap: Arc<Trap>) -> Self {
+        Self { inner, trap, committee: identity.committee(), dealing: None }
+    }
+
+    fn tripped(&mut self, clock: Clock, effects: &Effects) -> Vec<Wire> {
+        let trap = self.trap.clone();
+        let Wires { session: name, wires } = &mut *lock(&trap.armed);
+        if wires.is_empty() {
+            return Vec::new();
+        }
+        let status = self.inner.engine().status(clock);
+        let delivered = status.delivered.contains(name);
+        let session = status.sessions.iter().find(|session| session.name == *name);
+        let half_dealt = wires.contains(&Wire::HalfDealt) && self.is_half_dealt(name, effects);
+        let trips = |wire: &Wire| {
+            delivered || session.is_some_and(|session| trips(*wire, session, half_dealt))
+        };
+        wires.extract_if(.., trips).collect()
+    }
+
+    fn is_half_dealt(&mut self, session: &str, effects: &Effects) -> bool {
+        let Some(dealing) = &mut self.dealing else { return false };
+        let Some(session) = self.inner.engine().ledger().session_named(session) else {
+            return false;
+        };
+        let is_book = |id| {
+            let dealt = session.dealings.get(&id);
+            dealt.is_some_and(|dealt| {
+                matches!(dealt.purpose, Purpose::Input { .. }) && !dealt.complete
+            })
+        };
+        for (peer, message) in &effects.sends {
+            if let Message::Part(part, _) = message
+                && dealing.asked.remove(&(*peer, part.ticket)).is_some_and(is_book)
+            {
+                dealing.served.insert(*peer);
+            }
+        }
+        // The dealer and t seeded peers need no shares sent.
+        2 * dealing.served.len() >= self.committee.quorum() - 1
+    }
+}
+
+fn trips(wire: Wire, session: &SessionStatus, half_dealt: bool) -> bool {
+    let (open, sealed) = (session.phase == Phase::Open, session.phase > Phase::Open);
+    match wire {
+        Wire::Preprocessing => sealed || open && (session.lots > 0 || session.stock != [0; 3]),
+        Wire::HalfDealt => sealed || half_dealt,
+        Wire::Filed(banks) => sealed || session.filed.len() >= banks,
+        Wire::Step(step) => session.phase > Phase::Evaluating || sealed && session.step >= step,
+        Wire::Computed => session.phase > Phase::Evaluating,
+        Wire::Delivered => false,
+    }
+}
+
+impl Conduct for Watch {
+    fn handle(&mut self, clock: Clock, disk: &mut dyn Disk, input: Input) {
+        if let (Some(dealing), Input::Message { from, bytes }) = (&mut self.dealing, &input)
+            && let Some(Message::Ask(asks, _)) = Message::decode(bytes.clone())
+        {
+            for (ticket, request) in asks {
+                if let Request::In(_, Topic::Delta(id)) = request {
+                    dealing.asked.insert((*from, ticket), id);
+                }
+            }
+        }
+        self.inner.handle(clock, disk, input);
+    }
+
+    fn command(
+        &mut self,
+        clock: Clock,
+        disk: &mut dyn Disk,
+        command: Command,
+    ) -> Result<Reply, Refusal> {
+        if matches!(command, Command::Submit { .. }) {
+            self.dealing =
+                lock(&self.trap.armed).wires.contains(&Wire::HalfDealt).then(Dealing::default);
+        }
+        self.inner.command(clock, disk, command)
+    }
+
+    fn turn(&mut self, clock: Clock, disk: &mut dyn Disk, backlog: &[usize]) -> Effects {
+        let effects = self.inner.turn(clock, disk, backlog);
+        let wires = self.tripped(clock, &effects);
+        if !wires.is_empty() {
+            self.trap.spring(wires);
+        }
+        effects
+    }
+
+    fn engine(&self) -> &Engine {
+        self.inner.engine()
+    }
+}

@@ -1,0 +1,185 @@
+//! What the banks' facts say about a night as a whole.
+
+use super::AllFacts;
+use crate::{
+    board::{Night, Time, Timetable, View, now},
+    run::Run,
+    scenario::When,
+};
+use std::collections::BTreeSet;
+use tidewater_base::Party;
+use tidewater_node::api::Phase;
+
+/// The least that the cut-off waits for a liar's receipt, after the honest banks have theirs.
+const LIARS_GRACE_MS: Time = 2000;
+
+/// Every bank's facts about one night, for which all of them are ready.
+pub(super) struct Tonight<'a> {
+    pub run: &'a Run<'a>,
+    pub index: usize,
+    pub facts: &'a AllFacts,
+}
+
+impl<'a> Tonight<'a> {
+    pub fn new(run: &'a Run<'a>, index: usize, facts: &'a AllFacts) -> Self {
+        Self { run, index, facts }
+    }
+
+    pub fn banks(&self) -> impl Iterator<Item = (Party, &'a Night)> + use<'a> {
+        self.facts.iter().filter_map(|(bank, facts)| Some((*bank, facts.night.as_ref()?)))
+    }
+
+    pub fn honest(&self) -> impl Iterator<Item = (Party, &'a Night)> {
+        self.banks().filter(|(bank, _)| self.run.scenario.is_honest(*bank, self.index))
+    }
+
+    /// The banks that figures are taken over: those that nothing touches or, if something touches
+    /// every bank, all that must deliver.
+    pub fn measured(&self) -> Vec<(Party, &'a Night)> {
+        let scenario = &self.run.scenario;
+        let steady: Vec<_> =
+            self.banks().filter(|(bank, _)| scenario.is_steady(*bank, self.index)).collect();
+        if steady.is_empty() {
+            return self
+                .banks()
+                .filter(|(bank, _)| scenario.must_deliver(*bank, self.index))
+                .collect();
+        }
+        steady
+    }
+
+    /// The outages that have begun at some bank.
+    pub fn outages(&self) -> BTreeSet<usize> {
+        let first = self.run.scenario.faults.len();
+        self.banks().flat_map(|(_, night)| night.fired.range(first..).map(|(id, _)| *id)).collect()
+    }
+
+    pub fn delivered(&self) -> usize {
+        self.honest().filter(|(_, night)| night.delivered_at.is_some()).count()
+    }
+
+    /// The banks that the cut-off waits for: to file, or to see the stock full.
+    pub fn not_ready(&self) -> Vec<Party> {
+        let scenario = &self.run.scenario;
+        let too_late = |bank| {
+            scenario
+                .lateness(bank, self.index)
+                .is_some_and(|(_, late)| late.cue.when >= When::Cutoff)
+        };
+        let can_file = |bank| !self.facts[&bank].dead && !too_late(bank);
+        let filing =
+            self.banks().filter(|(bank, night)| night.filed_at.is_none() && can_file(*bank));
+        let mut waiting: Vec<_> = filing.map(|(bank, _)| bank).collect();
+        if waiting.iter().all(|bank| self.facts[bank].lied) && self.liars_had_their_time() {
+            waiting.clear();
+        }
+        let unstocked = self
+            .measured()
+            .into_iter()
+            .filter(|(_, night)| !self.run.cold && night.stocked_at.is_none());
+        waiting.extend(unstocked.map(|(bank, _)| bank));
+        waiting.sort_unstable();
+        waiting.dedup();
+        waiting
+    }
+
+    /// A liar may never get a receipt. It is given half as long again as the slowest honest bank.
+    fn liars_had_their_time(&self) -> bool {
+        let spans = self
+            .honest()
+            .filter_map(|(_, night)| Some((night.filings.first()?.submitted_at, night.filed_at?)));
+        spans
+            .map(|(from, to)| to + (to.saturating_sub(from) / 2).max(LIARS_GRACE_MS))
+            .all(|end| now() > end)
+    }
+
+    /// The banks that the end of the night waits for: to deliver, or to be through with a fault.
+    pub fn not_done(&self) -> Vec<Party> {
+        let scenario = &self.run.scenario;
+        let owes = |bank, night: &Night| {
+            scenario.must_deliver(bank, self.index) && night.delivered_at.is_none()
+        };
+        // A fault that is due at the first result may not have heard of it yet.
+        let expects = |bank, night: &Night| {
+            let at_output = |when, index| when == When::Output && index == self.index;
+            let mut faults = scenario.faults_of(bank).filter(|(_, fault)| !fault.is_lie());
+            !self.facts[&bank].dead
+                && faults.any(|(id, fault)| {
+                    at_output(fault.cue.when, fault.cue.night) && !night.fired.contains_key(&id)
+                })
+        };
+        let waiting = self
+            .banks()
+            .filter(|(bank, night)| night.troubled || owes(*bank, night) || expects(*bank, night));
+        waiting.map(|(bank, _)| bank).collect()
+    }
+
+    /// Whether some honest node has proof against this bank.
+    pub fn has_caught(&self, liar: Party) -> bool {
+        self.honest().any(|(_, night)| {
+            night.forkers.contains(&liar) || night.accused.iter().any(|(bank, _)| *bank == liar)
+        })
+    }
+
+    /// Whether a lie has begun that could be proven, and is not yet.
+    pub fn awaits_detection(&self) -> bool {
+        let scenario = &self.run.scenario;
+        let begun = |(id, fault): &(usize, &crate::scenario::Fault)| {
+            fault.is_lie() && self.banks().any(|(_, night)| night.fired.contains_key(id))
+        };
+        scenario
+            .faults
+            .iter()
+            .enumerate()
+            .filter(begun)
+            .any(|(_, fault)| !self.has_caught(fault.bank))
+    }
+
+    /// The session as the honest node that is furthest sees it.
+    pub fn view(&self) -> View {
+        let views = self.honest().map(|(_, night)| night.view);
+        views
+            .max_by_key(|view| (view.attempt, view.phase, view.step, view.stock, view.filed))
+            .unwrap_or_default()
+    }
+
+    /// The phase in one word.
+    pub fn phase(&self, timetable: &Timetable) -> &'static str {
+        match self.view().phase {
+            _ if timetable.first_result => "delivering",
+            None | Some(Phase::Approving) => "approving",
+            Some(Phase::Open) if timetable.cutoff_at.is_some() => "sealing",
+            Some(Phase::Open) => "open",
+            Some(Phase::Evaluating) => "evaluating",
+            Some(Phase::Certifying) => "certifying",
+        }
+    }
+
+    /// A line of progress.
+    pub fn describe(&self, timetable: &Timetable) -> String {
+        let (view, n, phase) = (self.view(), self.run.committee().n, self.phase(timetable));
+        let night =
+            if self.run.nights > 1 { format!("night {}, ", self.index) } else { String::new() };
+        let stock = format!("stock {}/{}", view.stock, view.demand);
+        let detail = match phase {
+            "approving" => format!(
+                "{}/{n} banks",
+                self.banks().filter(|(_, night)| night.view.phase.is_some()).count()
+            ),
+            "open" | "sealing" => format!("filed {}/{n}, {stock}", view.filed),
+            "delivering" => format!("{} honest nodes hold the result", self.delivered()),
+            _ => format!(
+                "filed {}/{n}, {stock}, step {} of about {}",
+                view.filed,
+                view.step,
+                self.run.steps()
+            ),
+        };
+        let attempt = if view.attempt > 0 {
+            format!(", attempt {}", view.attempt + 1)
+        } else {
+            String::new()
+        };
+        format!("{night}{phase}: {detail}{attempt}")
+    }
+}

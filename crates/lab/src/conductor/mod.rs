@@ -1,0 +1,206 @@
+//! Leads a run through its barriers, on the first host, and judges and reports it.
+
+mod barriers;
+mod check;
+mod progress;
+mod report;
+
+pub(crate) use report::Report;
+
+use crate::{
+    args::RunArgs,
+    bank_name,
+    board::{Facts, Time, Timetable, now, seconds},
+    brief,
+    rendezvous::Server,
+    run::Run,
+};
+use anyhow::{Result, bail, ensure};
+use barriers::Tonight;
+use progress::Progress;
+use report::NightReport;
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+use tidewater_base::{Digest, Party, Roster};
+
+const TICK: Duration = Duration::from_millis(10);
+/// With several hosts, a barrier is set this far ahead, so that all of them act at the same time.
+const LEAD_MS: Time = 250;
+/// How long a lie that can be proven is given to be, once everything else is over.
+const DETECTION_MS: Time = 3000;
+
+type AllFacts = BTreeMap<Party, Facts>;
+
+pub(crate) struct Conductor<'a> {
+    run: &'a Run<'a>,
+    server: Option<&'a Server>,
+    out: PathBuf,
+    patience: Duration,
+    progress: Progress,
+    report: Report,
+}
+
+impl<'a> Conductor<'a> {
+    pub fn new(run: &'a Run<'a>, args: &RunArgs, hosts: usize, server: Option<&'a Server>) -> Self {
+        let patience = Duration::from_secs(args.patience_s.into()) + run.scenario.longest_wait();
+        let report = Report::new(run, args.scenario.clone(), hosts);
+        Self { run, server, out: args.out.clone(), patience, progress: Progress::new(), report }
+    }
+
+    /// Ends the run, well or not, and writes `report.json` either way.
+    pub fn conduct(mut self) -> Report {
+        eprintln!("{}", self.report.heading());
+        let result = self.all_nights();
+        self.progress.clear();
+        self.report.error = result.as_ref().err().map(|error| format!("{error:#}"));
+        self.report.exact = result.is_ok();
+        let saved = self.report.save(&self.out);
+        self.run.board.end(result.and(saved).map_err(|error| format!("{error:#}")));
+        self.report
+    }
+
+    fn all_nights(&mut self) -> Result<()> {
+        let start = now();
+        let mut previous = self.found()?.id();
+        self.report.founding_s = seconds(start, now());
+        for index in 0..self.run.nights {
+            previous = self.night(index, previous)?;
+        }
+        Ok(())
+    }
+
+    fn found(&mut self) -> Result<Roster> {
+        let run = self.run;
+        let facts = self.barrier("keys", |facts| facts.card.is_some())?;
+        for (bank, facts) in &facts {
+            ensure!(
+                facts.setup == run.setup,
+                "the host of {} was started with another command",
+                bank_name(*bank)
+            );
+        }
+        let cards: Vec<_> = facts.into_values().filter_map(|facts| facts.card).collect();
+        run.board.post(|agenda| agenda.cards = cards.clone());
+        self.barrier("founding", |facts| facts.founded)?;
+        Ok(Roster::new("lab", None, cards)?)
+    }
+
+    /// Returns the digest of the night's verdict, which the next one must name.
+    fn night(&mut self, index: usize, previous: Digest) -> Result<Digest> {
+        let run = self.run;
+        let mut timetable = Timetable { index, ..Timetable::default() };
+        self.post(&timetable);
+        self.barrier("preparing", |facts| {
+            facts.night.as_ref().is_some_and(|night| night.index == index)
+        })?;
+        let lead = if self.server.is_some() { LEAD_MS } else { 0 };
+        timetable.opens_at = Some(now() + 2 * lead);
+        self.post(&timetable);
+
+        let (mut timeline, mut over_at) = (report::Timeline::default(), None);
+        self.watch(|facts| {
+            let (tonight, before) = (Tonight::new(run, index, facts), timetable.clone());
+            timetable.outages = tonight.outages();
+            timetable.first_result = tonight.delivered() > 0;
+            if timetable.cutoff_at.is_none() && tonight.not_ready().is_empty() {
+                timetable.cutoff_at = Some(now() + lead);
+            }
+            let waiting = if timetable.cutoff_at.is_some() {
+                tonight.not_done()
+            } else {
+                tonight.not_ready()
+            };
+            if timetable.cutoff_at.is_some() && waiting.is_empty() {
+                let waited = now().saturating_sub(*over_at.get_or_insert(now()));
+                timetable.closed = !tonight.awaits_detection() || waited > DETECTION_MS;
+            }
+            if timetable != before {
+                run.board.post(|agenda| agenda.night = Some(timetable.clone()));
+            }
+            timeline.sample(&tonight, &timetable);
+            (!timetable.closed).then(|| (tonight.describe(&timetable), waiting))
+        })?;
+
+        let facts = self.barrier("collecting", |facts| {
+            facts.night.as_ref().is_some_and(|night| night.closing.is_some())
+        })?;
+        let tonight = Tonight::new(run, index, &facts);
+        self.report.add(&tonight, NightReport::new(&tonight, &timetable, timeline));
+        self.progress.show("checking against cleartext".to_owned());
+        let checked = check::check(&tonight, previous)?;
+        let night = self.report.nights.last_mut().expect("just added");
+        night.judged(&checked.parts, checked.nodes);
+        if run.nights > 1 {
+            self.progress.print(&night.in_brief());
+        }
+        Ok(checked.verdict)
+    }
+
+    fn post(&self, timetable: &Timetable) {
+        self.run.board.post(|agenda| agenda.night = Some(timetable.clone()));
+    }
+
+    /// Waits until every bank's facts pass a test, and returns them.
+    fn barrier(&mut self, what: &str, passed: impl Fn(&Facts) -> bool) -> Result<AllFacts> {
+        let n = self.run.committee().n;
+        self.watch(|facts| {
+            let waiting: Vec<_> =
+                (0..n).filter(|bank| !facts.get(bank).is_some_and(&passed)).collect();
+            (!waiting.is_empty())
+                .then(|| (format!("{what}: {}/{n} banks", n - waiting.len()), waiting))
+        })?;
+        Ok(self.run.board.facts().clone())
+    }
+
+    /// Looks at the facts until `look` has nothing more to wait for. Until then it says how things
+    /// stand and who is awaited. If that stays the same for too long, the run has failed.
+    fn watch(
+        &mut self,
+        mut look: impl FnMut(&AllFacts) -> Option<(String, Vec<Party>)>,
+    ) -> Result<()> {
+        let (mut last, mut since) = (None, Instant::now());
+        loop {
+            if let Some(Err(cause)) = self.run.board.agenda().end.clone() {
+                bail!(cause);
+            }
+            self.server.map_or(Ok(()), Server::check)?;
+            let Some(state) = look(&self.run.board.facts()) else { return Ok(()) };
+            if last.as_ref() != Some(&state) {
+                (last, since) = (Some(state.clone()), Instant::now());
+            } else if since.elapsed() > self.patience {
+                bail!(self.explain_stall(&state.0, &state.1));
+            }
+            let stall = self.stall().filter(|_| since.elapsed() > progress::PLAIN_PERIOD);
+            self.progress.show(
+                stall.map_or_else(|| state.0.clone(), |stall| format!("{}; {stall}", state.0)),
+            );
+            self.run.board.sleep(TICK);
+        }
+    }
+
+    /// What some live node gives as the reason that nothing moves.
+    fn stall(&self) -> Option<String> {
+        self.run
+            .board
+            .facts()
+            .values()
+            .filter(|facts| !facts.dead)
+            .find_map(|facts| facts.stall.clone())
+    }
+
+    fn explain_stall(&self, state: &str, waiting: &[Party]) -> String {
+        let banks: Vec<_> = waiting.iter().copied().map(bank_name).collect();
+        let seconds = self.patience.as_secs();
+        let mut text = format!(
+            "nothing has moved for {seconds} s ({state}); the lab waits for {}",
+            brief(&banks)
+        );
+        text.extend(self.stall().map(|stall| format!("\n{stall}")));
+        let silent = self.server.map(Server::silent_hosts).filter(|hosts| !hosts.is_empty());
+        text.extend(silent.map(|hosts| format!("\nThere is no word from {}.", brief(&hosts))));
+        text
+    }
+}

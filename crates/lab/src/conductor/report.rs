@@ -1,0 +1,392 @@
+//! `report.json`, and its summary for people.
+
+use super::barriers::Tonight;
+use crate::{
+    board::{Night, Time, Timetable, now, seconds},
+    run::Run,
+    scenario::{Fault, Outage},
+    workload::Part,
+};
+use anyhow::{Context, Result};
+use serde::Serialize;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt, fs,
+    path::Path,
+};
+use tidewater_base::Party;
+use tidewater_program::{Item, Status};
+use tidewater_protocol::Offence;
+
+/// The version of the report's format.
+const FORMAT: u32 = 1;
+/// The longest gap between two points of a timeline.
+const TIMELINE_PERIOD_S: f64 = 2.0;
+
+/// A whole run. The last night's figures are repeated at the top of the file.
+#[derive(Serialize)]
+pub(crate) struct Report {
+    format: u32,
+    pub exact: bool,
+    pub error: Option<String>,
+    banks: usize,
+    hosts: usize,
+    seed: u64,
+    scenario: Option<String>,
+    cold: bool,
+    multiplications: u64,
+    multiplications_by_kind: Multiplications,
+    layers: u64,
+    pub founding_s: f64,
+    #[serde(flatten)]
+    last: Option<Figures>,
+    pub faults: Vec<Struck<Fault>>,
+    outages: Vec<Struck<Outage>>,
+    pub nights: Vec<NightReport>,
+}
+
+#[derive(Serialize)]
+struct Multiplications {
+    triples: u64,
+    squares: u64,
+    bits: u64,
+    /// Products that the banks work out themselves and prove, all banks together.
+    proved: u64,
+}
+
+/// A fault or an outage, and what came of it.
+#[derive(Serialize)]
+pub(crate) struct Struck<T> {
+    #[serde(flatten)]
+    pub planned: T,
+    pub fired: bool,
+    /// When it began, from the opening of its night.
+    at_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub detected: Option<bool>,
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    offences: BTreeSet<Offence>,
+}
+
+impl<T: Clone> Struck<T> {
+    fn new(planned: &T, detected: Option<bool>) -> Self {
+        Self {
+            planned: planned.clone(),
+            fired: false,
+            at_s: None,
+            detected,
+            offences: BTreeSet::new(),
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub(crate) struct NightReport {
+    night: usize,
+    #[serde(flatten)]
+    pub figures: Figures,
+    #[serde(skip)]
+    opened: Time,
+    /// The number of nodes whose results were found exact.
+    pub nodes_checked: usize,
+    counted: usize,
+    out_of_range: Vec<Party>,
+    absent: Vec<Party>,
+    timeline: Timeline,
+    nodes: Vec<NodeReport>,
+}
+
+/// Maxima and means over the measured nodes.
+#[derive(Clone, Serialize)]
+pub(crate) struct Figures {
+    pub total_s: f64,
+    pub after_cutoff_s: f64,
+    receipt_s_max: f64,
+    stock_full_s: Option<f64>,
+    nodes_measured: usize,
+    bytes_sent_mean: u64,
+    bytes_sent_max: u64,
+    cpu_s_mean: f64,
+    cpu_s_by_thread_mean: BTreeMap<String, f64>,
+    peak_memory_bytes_max: u64,
+    peak_disk_bytes_max: u64,
+}
+
+#[derive(Serialize)]
+struct NodeReport {
+    bank: Party,
+    receipt_s: Option<f64>,
+    stock_full_s: Option<f64>,
+    delivered_s: Option<f64>,
+    bytes_sent: u64,
+    cpu_s: f64,
+    peak_memory_bytes: u64,
+    peak_disk_bytes: u64,
+}
+
+#[derive(Default, Serialize)]
+pub(super) struct Timeline(Vec<Point>);
+
+#[derive(Serialize)]
+struct Point {
+    at_s: f64,
+    phase: &'static str,
+    filed: usize,
+    stock: u64,
+    step: u64,
+}
+
+impl Timeline {
+    pub fn sample(&mut self, tonight: &Tonight, timetable: &Timetable) {
+        let (at_s, phase) =
+            (seconds(timetable.opens_at.unwrap_or_default(), now()), tonight.phase(timetable));
+        if self
+            .0
+            .last()
+            .is_none_or(|last| last.phase != phase || at_s - last.at_s >= TIMELINE_PERIOD_S)
+        {
+            let view = tonight.view();
+            self.0.push(Point {
+                at_s,
+                phase,
+                filed: view.filed,
+                stock: view.stock,
+                step: view.step,
+            });
+        }
+    }
+}
+
+impl NodeReport {
+    fn new(bank: Party, night: &Night, opened: Time) -> Self {
+        let closing = night.closing.clone().unwrap_or_default();
+        let waits = night
+            .filings
+            .iter()
+            .filter_map(|filing| Some(seconds(filing.submitted_at, filing.receipt?.0)));
+        Self {
+            bank,
+            receipt_s: waits.reduce(f64::max),
+            stock_full_s: night.stocked_at.map(|at| seconds(opened, at)),
+            delivered_s: night.delivered_at.map(|at| seconds(opened, at)),
+            bytes_sent: closing.bytes_sent,
+            cpu_s: round(closing.usage.cpu_s),
+            peak_memory_bytes: closing.usage.peak_memory_bytes,
+            peak_disk_bytes: closing.usage.peak_disk_bytes,
+        }
+    }
+}
+
+fn round(seconds: f64) -> f64 {
+    (seconds * 1e3).round() / 1e3
+}
+
+impl Figures {
+    fn new(tonight: &Tonight, opened: Time, cutoff: Time) -> Self {
+        let measured = tonight.measured();
+        let nodes: Vec<_> =
+            measured.iter().map(|(bank, night)| NodeReport::new(*bank, night, opened)).collect();
+        let count = nodes.len().max(1);
+        let latest = |time: fn(&NodeReport) -> Option<f64>| {
+            nodes.iter().filter_map(time).fold(0.0, f64::max)
+        };
+        let most = |size: fn(&NodeReport) -> u64| nodes.iter().map(size).max().unwrap_or(0);
+        let mut by_thread = BTreeMap::new();
+        for closing in measured.iter().filter_map(|(_, night)| night.closing.as_ref()) {
+            for (name, cpu_s) in &closing.usage.cpu_s_by_thread {
+                *by_thread.entry(name.clone()).or_default() += cpu_s / count as f64;
+            }
+        }
+        let total_s = latest(|node| node.delivered_s);
+        Self {
+            total_s,
+            after_cutoff_s: round(total_s - seconds(opened, cutoff)),
+            receipt_s_max: latest(|node| node.receipt_s),
+            stock_full_s: (!tonight.run.cold).then(|| latest(|node| node.stock_full_s)),
+            nodes_measured: nodes.len(),
+            bytes_sent_mean: nodes.iter().map(|node| node.bytes_sent).sum::<u64>() / count as u64,
+            bytes_sent_max: most(|node| node.bytes_sent),
+            cpu_s_mean: round(nodes.iter().map(|node| node.cpu_s).sum::<f64>() / count as f64),
+            cpu_s_by_thread_mean: by_thread
+                .into_iter()
+                .map(|(name, cpu_s)| (name, round(cpu_s)))
+                .collect(),
+            peak_memory_bytes_max: most(|node| node.peak_memory_bytes),
+            peak_disk_bytes_max: most(|node| node.peak_disk_bytes),
+        }
+    }
+}
+
+impl NightReport {
+    pub(super) fn new(tonight: &Tonight, timetable: &Timetable, timeline: Timeline) -> Self {
+        let [opened, cutoff] =
+            [timetable.opens_at, timetable.cutoff_at].map(Option::unwrap_or_default);
+        Self {
+            night: tonight.index,
+            figures: Figures::new(tonight, opened, cutoff),
+            opened,
+            nodes_checked: 0,
+            counted: 0,
+            out_of_range: Vec::new(),
+            absent: Vec::new(),
+            timeline,
+            nodes: tonight
+                .banks()
+                .map(|(bank, night)| NodeReport::new(bank, night, opened))
+                .collect(),
+        }
+    }
+
+    /// Records that the night passed its check.
+    pub(super) fn judged(&mut self, parts: &[Part], nodes: usize) {
+        let with = |status| (0..parts.len()).filter(move |bank| parts[*bank].status() == status);
+        (self.nodes_checked, self.counted) = (nodes, with(Status::Counted).count());
+        (self.out_of_range, self.absent) =
+            (with(Status::OutOfRange).collect(), with(Status::Absent).collect());
+    }
+
+    pub(super) fn in_brief(&self) -> String {
+        let Figures { total_s, after_cutoff_s, .. } = self.figures;
+        let [memory, disk] =
+            [self.figures.peak_memory_bytes_max, self.figures.peak_disk_bytes_max].map(mib);
+        let (night, counted) = (self.night, self.counted);
+        format!(
+            "night {night}: exact, {counted} counted, {total_s:.2} s, {after_cutoff_s:.2} s after the cut-off, memory {memory}, disk {disk}"
+        )
+    }
+}
+
+impl Report {
+    pub(super) fn new(run: &Run, scenario: Option<String>, hosts: usize) -> Self {
+        let (cost, banks) = (run.workload.plan().cost(), run.committee().n);
+        let [triples, squares, bits] = Item::ALL.map(|item| cost.demand[item as usize]);
+        let proved = cost.proved * banks as u64;
+        Self {
+            format: FORMAT,
+            exact: false,
+            error: None,
+            banks,
+            hosts,
+            seed: run.seed,
+            scenario,
+            cold: run.cold,
+            multiplications: triples + squares + bits + proved,
+            multiplications_by_kind: Multiplications { triples, squares, bits, proved },
+            layers: run.workload.layers(),
+            founding_s: 0.0,
+            last: None,
+            faults: run
+                .scenario
+                .faults
+                .iter()
+                .map(|fault| Struck::new(fault, fault.is_lie().then_some(false)))
+                .collect(),
+            outages: run.scenario.outages.iter().map(|outage| Struck::new(outage, None)).collect(),
+            nights: Vec::new(),
+        }
+    }
+
+    pub(super) fn add(&mut self, tonight: &Tonight, night: NightReport) {
+        for (id, at) in tonight.banks().flat_map(|(_, night)| &night.fired) {
+            let at_s = seconds(night.opened, *at);
+            if let Some(fault) = self.faults.get_mut(*id) {
+                (fault.fired, fault.at_s) = (true, Some(at_s));
+            } else if let Some(outage) = self.outages.get_mut(*id - self.faults.len()) {
+                (outage.fired, outage.at_s) =
+                    (true, Some(outage.at_s.map_or(at_s, |other| other.min(at_s))));
+            }
+        }
+        for lie in self.faults.iter_mut().filter(|fault| fault.planned.is_lie()) {
+            let bank = lie.planned.bank;
+            // A lie that was switched on but never told has not fired.
+            lie.fired = tonight.facts[&bank].lied;
+            lie.detected = Some(lie.detected == Some(true) || tonight.has_caught(bank));
+            let accusations = tonight.honest().flat_map(|(_, night)| &night.accused);
+            lie.offences
+                .extend(accusations.filter(|(liar, _)| *liar == bank).map(|(_, offence)| *offence));
+        }
+        self.last = Some(night.figures.clone());
+        self.nights.push(night);
+    }
+
+    pub(super) fn save(&self, out: &Path) -> Result<()> {
+        let path = out.join("report.json");
+        fs::write(&path, serde_json::to_string_pretty(self)? + "\n")
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub(super) fn heading(&self) -> String {
+        let Self { banks, multiplications, layers, seed, .. } = self;
+        format!("{banks} banks, {multiplications} multiplications in {layers} layers, seed {seed}")
+    }
+}
+
+fn mib(bytes: u64) -> String {
+    format!("{:.1} MiB", bytes as f64 / f64::from(1 << 20))
+}
+
+/// The summary of a run that ended well.
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(night) = self.nights.last() else { return Ok(()) };
+        let (figures, multiplications) = (&night.figures, self.multiplications.max(1) as f64);
+        writeln!(f, "{}", self.heading())?;
+        let (counted, out_of_range, absent) =
+            (night.counted, night.out_of_range.len(), night.absent.len());
+        writeln!(
+            f,
+            "contributors  {counted} counted, {out_of_range} out of range, {absent} absent"
+        )?;
+        if !self.faults.is_empty() {
+            let fired = self.faults.iter().filter(|fault| fault.fired).count();
+            let lies =
+                self.faults.iter().filter(|fault| fault.fired && fault.detected.is_some()).count();
+            let detected = self.faults.iter().filter(|fault| fault.detected == Some(true)).count();
+            writeln!(
+                f,
+                "faults        {fired} of {} fired; {detected} of {lies} lies detected",
+                self.faults.len()
+            )?;
+        }
+        let stock = figures
+            .stock_full_s
+            .map_or(String::new(), |stock_s| format!(", stock full at {stock_s:.2} s"));
+        let Figures { total_s, after_cutoff_s, receipt_s_max, cpu_s_mean, .. } = figures;
+        writeln!(
+            f,
+            "time          {total_s:.2} s in all, {after_cutoff_s:.2} s after the cut-off"
+        )?;
+        writeln!(
+            f,
+            "              slowest receipt {receipt_s_max:.2} s{stock}, founding {:.2} s",
+            self.founding_s
+        )?;
+        let [mean, max] = [figures.bytes_sent_mean, figures.bytes_sent_max].map(mib);
+        let bytes_each = figures.bytes_sent_mean as f64 / multiplications;
+        writeln!(
+            f,
+            "sent per node {mean} on average ({bytes_each:.1} B per multiplication), {max} at most"
+        )?;
+        let threads =
+            figures.cpu_s_by_thread_mean.iter().filter(|(_, cpu_s)| **cpu_s >= cpu_s_mean / 50.0);
+        let threads: Vec<_> = threads.map(|(name, cpu_s)| format!("{name} {cpu_s:.2}")).collect();
+        let us_each = cpu_s_mean * 1e6 / multiplications;
+        writeln!(
+            f,
+            "CPU per node  {cpu_s_mean:.2} s ({us_each:.2} µs per multiplication): {}",
+            threads.join(", ")
+        )?;
+        let [memory, disk] = [figures.peak_memory_bytes_max, figures.peak_disk_bytes_max].map(mib);
+        writeln!(f, "peak per node {memory} of memory, {disk} of disk")?;
+        let nights = if self.nights.len() > 1 {
+            format!(" in each of {} nights", self.nights.len())
+        } else {
+            String::new()
+        };
+        write!(
+            f,
+            "exact         all {} honest nodes' results equal the cleartext evaluation{nights}",
+            night.nodes_checked
+        )
+    }
+}

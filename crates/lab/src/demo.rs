@@ -1,0 +1,118 @@
+//! A small night with a dead bank and a lying one, told for a first-time reader.
+
+use crate::{
+    args::{DemoArgs, HostArgs, PATIENCE_S, RunArgs},
+    bank_name,
+    conductor::Report,
+    generate::Generator,
+    run::run,
+    scenario::{Cue, Fault, Kind, Link, Scenario},
+    workload::Clearing,
+};
+use anyhow::{Context, Result};
+use std::path::Path;
+use tidewater_base::Party;
+use tidewater_program::library::Disclosure;
+
+const BANKS: usize = 7;
+const CELLS: usize = 800;
+const DEAD: Party = 2;
+const LIAR: Party = 5;
+/// The bank whose copy of the result is shown.
+const READER: Party = 0;
+
+/// Runs the demonstration. The executable must pass `lab node ...` to [`run`](crate::run()).
+pub fn demo(args: DemoArgs) -> Result<()> {
+    let temporary = tempfile::tempdir().context("cannot make a temporary folder")?;
+    let out = args.out.clone().unwrap_or_else(|| temporary.path().to_owned());
+    let (dead, liar) = (bank_name(DEAD), bank_name(LIAR));
+    println!(
+        "{BANKS} banks net their secret exposures in {CELLS} cells. Each runs its own node process, and no"
+    );
+    println!(
+        "node sees another's book. The links are slow and lose packets, {dead} is dead, and {liar} lies.\n"
+    );
+
+    let (books, hosts) = (out.join("books"), HostArgs::default());
+    let run_args = RunArgs {
+        out: out.clone(),
+        scenario: None,
+        data: None,
+        cold: false,
+        nights: 1,
+        seed: args.seed,
+        patience_s: PATIENCE_S,
+        keep_logs: false,
+        hosts,
+    };
+    let workload = |seed| {
+        Generator::new(BANKS, CELLS, seed, false).write(&books)?;
+        Clearing::open(&books, Disclosure::Groups)
+    };
+    let report = match run(&run_args, |_| Ok(scenario()), workload) {
+        Ok(report) => report.expect("the only host has the report"),
+        Err(error) => {
+            // The error points to the logs, so they must stay.
+            let _ = temporary.keep();
+            return Err(error);
+        }
+    };
+    tell(&report, &out.join(bank_name(READER)))?;
+    if let Some(out) = args.out {
+        println!("The books, each honest bank's results and report.json are in {}.", out.display());
+    }
+    Ok(())
+}
+
+fn scenario() -> Scenario {
+    let link = |bank| Link {
+        bank,
+        delay_ms: 10.0 + 5.0 * bank as f64,
+        loss_percent: 1.0,
+        ..Link::default()
+    };
+    let faults = [(DEAD, Kind::Crashed), (LIAR, Kind::Lying { how: "wrong-openings".to_owned() })];
+    let faults = faults.map(|(bank, kind)| Fault { bank, kind, cue: Cue::default() });
+    Scenario { banks: (0..BANKS).map(link).collect(), faults: faults.into(), ..Scenario::default() }
+}
+
+fn tell(report: &Report, results: &Path) -> Result<()> {
+    let rows = |table: &str| -> Result<Vec<csv::StringRecord>> {
+        Ok(csv::Reader::from_path(results.join(table))?.records().collect::<Result<_, _>>()?)
+    };
+    println!("\nContributors");
+    for (bank, row) in rows("contributors.csv")?.iter().enumerate() {
+        let fault = report.faults.iter().find(|fault| fault.planned.bank == bank && fault.fired);
+        let note = fault.map_or("", |fault| match fault.detected {
+            None => "killed before the session",
+            Some(true) => "sent wrong shares, which the others corrected and proved",
+            Some(false) => "sent wrong shares, which the others did not need",
+        });
+        println!("{}", format!("  {}  {:8} {note}", &row[0], &row[1]).trim_end());
+    }
+
+    println!("\nAlerts\n  group  {:>20}  over limit  concentrated", "net");
+    for row in rows("groups.csv")? {
+        let [over, concentrated] =
+            [&row[1], &row[2]].map(|flag| if flag == "1" { "ALERT" } else { "-" });
+        println!("  {}  {:>20}  {over:10}  {concentrated}", &row[0], &row[3]);
+    }
+    let cells = rows("cells.csv")?;
+    let breached: Vec<_> =
+        cells.iter().filter(|row| &row[1] == "1").map(|row| row[0].to_owned()).collect();
+    println!(
+        "  {} of {} cells are over their limit: {}",
+        breached.len(),
+        cells.len(),
+        crate::brief(&breached)
+    );
+
+    let night = report.nights.last().expect("a good run has a night");
+    let (nodes, total_s, after_s) =
+        (night.nodes_checked, night.figures.total_s, night.figures.after_cutoff_s);
+    println!(
+        "\nCheck against cleartext\n  Exact: all {nodes} honest nodes hold the same certified result as plain arithmetic gives."
+    );
+    println!("  The night took {total_s:.1} s, {after_s:.1} s of it after the cut-off.");
+    Ok(())
+}

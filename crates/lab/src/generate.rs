@@ -1,0 +1,153 @@
+//! Made-up catalogues and books: a few giant banks, Zipf-hot cells and groups of uneven sizes.
+//!
+//! Each book follows from the seed and its bank alone, so a host makes only the books that it needs.
+//! Only exactly rounded floating-point operations are used, so every host makes the same bytes.
+
+use crate::{bank_name, cleartext::decimal};
+use anyhow::{Context, Result};
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use std::{fs, io::Write, path::Path};
+use tidewater_base::{Digest, Party};
+
+const CELLS_PER_GROUP: usize = 100;
+/// The largest bank's typical figure in the hottest cell, in cents. With the factors below and ten
+/// million cells, a gross stays under 1.5 · 8 · 17 times this, far inside the clearing job's bound.
+const HOTTEST: f64 = 5e12;
+/// How much more a bank holds in a group that it specialises in.
+const SPECIALITY: f64 = 8.0;
+
+/// The source of one made-up night.
+pub(crate) struct Generator {
+    seed: u64,
+    sparse: bool,
+    /// Each bank's size; the largest is 1.
+    weights: Vec<f64>,
+    cells: Vec<Cell>,
+    /// How far each group's figures lean to one sign.
+    tilts: Vec<f64>,
+}
+
+struct Cell {
+    group: usize,
+    /// 1 for the hottest cell, then 1/2, 1/3 and so on.
+    heat: f64,
+}
+
+impl Generator {
+    pub fn new(banks: usize, cells: usize, seed: u64, sparse: bool) -> Self {
+        let mut rng = stream(seed, "shape", 0);
+        let weights = zipf(banks, &mut rng);
+        let groups = cells.div_ceil(CELLS_PER_GROUP);
+        // Cutting the cells at random places gives every group a cell, and very uneven sizes.
+        let mut ends: Vec<_> = rand::seq::index::sample(&mut rng, cells - 1, groups - 1).into_vec();
+        ends.sort_unstable();
+        let cells = (zipf(cells, &mut rng).into_iter().enumerate())
+            .map(|(cell, heat)| Cell { group: ends.partition_point(|end| *end < cell), heat })
+            .collect();
+        let tilts = (0..groups)
+            .map(|_| rng.random_range(-1.0..1.0))
+            .map(|x: f64| x * x * x / 2.0)
+            .collect();
+        Self { seed, sparse, weights, cells, tilts }
+    }
+
+    pub fn banks(&self) -> usize {
+        self.weights.len()
+    }
+
+    /// The text of `catalogue.csv`. Limits are near the spread of the net, so some are breached.
+    pub fn catalogue(&self) -> Vec<u8> {
+        let mut rng = stream(self.seed, "limits", 0);
+        let spread = self.weights.iter().map(|weight| weight * weight).sum::<f64>().sqrt();
+        let mut text = b"cell,group,limit\n".to_vec();
+        for (index, cell) in self.cells.iter().enumerate() {
+            let limit = HOTTEST * cell.heat * spread * rng.random_range(0.5..2.0);
+            let (group, limit) = (cell.group, decimal(limit as i128, 2));
+            writeln!(text, "c{index:06},g{group:04},{limit}").expect("writing to memory");
+        }
+        text
+    }
+
+    /// The text of one bank's book.
+    pub fn book(&self, bank: Party) -> Vec<u8> {
+        let mut rng = stream(self.seed, "book", bank);
+        let weight = self.weights[bank];
+        let sizes: Vec<_> = (self.tilts.iter())
+            .map(|_| HOTTEST * weight * if rng.random_bool(0.05) { SPECIALITY } else { 1.0 })
+            .collect();
+        let mut text = b"cell,amount\n".to_vec();
+        for (index, cell) in self.cells.iter().enumerate() {
+            let chance = (0.02 + 0.3 * weight + cell.heat.sqrt()).min(1.0);
+            if self.sparse && !rng.random_bool(chance) {
+                continue;
+            }
+            let share = rng.random_range(-1.0..1.0) + self.tilts[cell.group];
+            let cents = (sizes[cell.group] * cell.heat * share) as i128;
+            let amount = decimal(if cents == 0 { 1 } else { cents }, 2);
+            writeln!(text, "c{index:06},{amount}").expect("writing to memory");
+        }
+        text
+    }
+
+    /// Writes the catalogue and every book.
+    pub fn write(&self, dir: &Path) -> Result<()> {
+        let write = |name: String, text: Vec<u8>| {
+            let path = dir.join(name);
+            fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
+        };
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        write("catalogue.csv".to_owned(), self.catalogue())?;
+        let file = |bank| format!("{}.csv", bank_name(bank));
+        (0..self.banks()).into_par_iter().try_for_each(|bank| write(file(bank), self.book(bank)))
+    }
+}
+
+/// An independent random stream for each seed, purpose and index.
+pub(crate) fn stream(seed: u64, purpose: &str, index: usize) -> ChaCha8Rng {
+    ChaCha8Rng::from_seed(Digest::of("tidewater 1 lab data", &(seed, purpose, index)).0)
+}
+
+/// 1, 1/2, 1/3, ... in a random order.
+fn zipf(len: usize, rng: &mut ChaCha8Rng) -> Vec<f64> {
+    let mut values: Vec<_> = (1..=len).map(|rank| 1.0 / rank as f64).collect();
+    values.shuffle(rng);
+    values
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeMap;
+
+    fn rows(text: &[u8]) -> usize {
+        text.iter().filter(|byte| **byte == b'\n').count() - 1
+    }
+
+    #[test]
+    fn a_seed_fixes_the_books() {
+        let book = |seed, bank| Generator::new(4, 300, seed, false).book(bank);
+        assert_eq!(book(1, 2), book(1, 2));
+        assert_ne!(book(1, 2), book(2, 2));
+        assert_ne!(book(1, 2), book(1, 3));
+    }
+
+    #[test]
+    fn books_hold_every_cell_unless_sparse() {
+        for cells in [1, 100, 1001] {
+            assert_eq!(rows(&Generator::new(4, cells, 1, false).book(0)), cells);
+        }
+        assert!((1..600).contains(&rows(&Generator::new(4, 1000, 1, true).book(0))));
+    }
+
+    #[test]
+    fn there_is_one_uneven_group_per_hundred_cells() {
+        let mut sizes = BTreeMap::new();
+        for cell in Generator::new(4, 5000, 1, false).cells {
+            *sizes.entry(cell.group).or_insert(0) += 1;
+        }
+        assert_eq!(sizes.len(), 50);
+        assert!(sizes.values().max().unwrap() > &(5 * sizes.values().min().unwrap()));
+    }
+}

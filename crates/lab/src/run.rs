@@ -1,0 +1,164 @@
+//! A run from start to end on this host.
+
+use crate::{
+    args::{RunArgs, seed_or_fresh},
+    bank,
+    board::Board,
+    child::Wire,
+    conductor::{Conductor, Report},
+    rendezvous::{Caller, Server},
+    scenario::{Extent, Scenario},
+    site::{Hosts, Site, raise_file_limit},
+    workload::{Workload, check_books},
+};
+use anyhow::{Result, anyhow};
+use std::{sync::Arc, thread, time::Duration};
+use tidewater_base::{Committee, Digest};
+use tidewater_node::api::{Program, SessionRequest};
+use tidewater_program::Job;
+use tidewater_protocol::{Cutoff, Limits, Proposal};
+
+/// What every part of a run shares.
+pub(crate) struct Run<'a> {
+    pub workload: &'a dyn Workload,
+    pub scenario: Scenario,
+    pub board: &'a Board,
+    pub nights: usize,
+    pub cold: bool,
+    pub seed: u64,
+    /// The digest of all that the hosts must agree on.
+    pub setup: Digest,
+}
+
+pub(crate) fn session_name(night: usize) -> String {
+    format!("night-{night:03}")
+}
+
+impl Run<'_> {
+    pub fn committee(&self) -> Committee {
+        Committee { n: self.workload.plan().banks() }
+    }
+
+    /// The rounds of openings that follow one another.
+    pub fn layers(&self) -> u64 {
+        self.workload.plan().cost().layers
+    }
+
+    /// The steps that an evaluation takes at least: a wide layer is opened in several.
+    pub fn steps(&self) -> u64 {
+        let plan = self.workload.plan();
+        self.layers().max(
+            plan.cost().opened * plan.field().bytes() as u64 / Limits::default().step_bytes as u64,
+        )
+    }
+
+    /// The point at which a layer begins, or the last one if there are fewer.
+    pub fn wire_at_layer(&self, layer: u64) -> Wire {
+        let layers = self.layers().max(1);
+        Wire::Step(layer.min(layers - 1) * self.steps() / layers)
+    }
+
+    pub fn request(&self, night: usize) -> SessionRequest {
+        let program = Program::Job(Job::clone(self.workload.plan().job()));
+        SessionRequest { name: session_name(night), program, cutoff_unix_s: None, cold: self.cold }
+    }
+
+    /// The digest that a night's certificate must name.
+    pub fn proposal(&self, night: usize) -> Digest {
+        let job = self.workload.plan().job().clone();
+        Proposal { name: session_name(night), job, cutoff: Cutoff::Manual, cold: self.cold }
+            .digest()
+    }
+}
+
+/// Runs this host's part. Only the first host has a report.
+///
+/// The workload is made from the seed, which all hosts take from the first.
+pub(crate) fn run<W: Workload>(
+    args: &RunArgs,
+    scenario: impl FnOnce(Extent) -> Result<Scenario>,
+    workload: impl FnOnce(u64) -> Result<W>,
+) -> Result<Option<Report>> {
+    let (hosts, board) = (Hosts::new(args)?, Arc::new(Board::default()));
+    raise_file_limit();
+    let interrupted = board.clone();
+    ctrlc::set_handler(move || interrupted.end(Err("interrupted".to_owned())))?;
+
+    let (mut seed, mut server, mut relay) = (seed_or_fresh(args.seed), None, None);
+    match hosts.port {
+        None => {}
+        Some(port) if hosts.index == 0 => {
+            server = Some(Server::start((hosts.listen, port), &hosts.names, seed, board.clone())?);
+        }
+        Some(port) => {
+            let patience = Duration::from_secs(args.patience_s.into());
+            let mut caller =
+                Caller::new((hosts.names[0].clone(), port), hosts.index, patience, board.clone());
+            seed = caller.join()?;
+            relay = Some(thread::spawn(move || caller.relay()));
+        }
+    }
+
+    let report = workload(seed).and_then(|workload| {
+        let (plan, nights) = (workload.plan(), args.nights.into());
+        let scenario = scenario(Extent {
+            committee: Committee { n: plan.banks() },
+            layers: plan.cost().layers,
+            nights,
+            seed,
+        })?;
+        let agreed = (
+            plan.banks(),
+            plan.job(),
+            serde_json::to_string(&scenario)?,
+            nights,
+            args.cold,
+            &hosts.names,
+        );
+        let setup = Digest::of("tidewater 1 lab setup", &agreed);
+        let run = Run {
+            workload: &workload,
+            scenario,
+            board: &board,
+            nights,
+            cold: args.cold,
+            seed,
+            setup,
+        };
+        work(&run, args, &hosts, server.as_deref())
+    });
+    board.end(report.as_ref().map(drop).map_err(|error| format!("{error:#}")));
+    server.inspect(|server| server.linger());
+    relay.map(thread::JoinHandle::join);
+    report
+}
+
+fn work(
+    run: &Run,
+    args: &RunArgs,
+    hosts: &Hosts,
+    server: Option<&Server>,
+) -> Result<Option<Report>> {
+    let n = run.committee().n;
+    if run.workload.has_files() {
+        // The first host reads every book in the end, so it had better know now that it can.
+        let banks: Vec<_> =
+            if hosts.index == 0 { (0..n).collect() } else { hosts.banks(n).collect() };
+        check_books(run.workload, &banks)?;
+    }
+    let site = Site::new(args, hosts, n)?;
+    let report = thread::scope(|scope| {
+        for place in &site.places {
+            scope.spawn(move || bank::work(run, place));
+        }
+        (hosts.index == 0).then(|| Conductor::new(run, args, hosts.names.len(), server).conduct())
+    });
+    let end = run.board.agenda().end.clone().expect("banks work until the run ends");
+    end.map_err(|cause| {
+        anyhow!("{cause}\nThe nodes' logs are in {}.", args.out.join("logs").display())
+    })?;
+    if !args.keep_logs {
+        site.remove_logs();
+    }
+    Ok(report)
+}

@@ -1,0 +1,132 @@
+//! The standard WAN, and the sets of faults that come with it.
+
+use super::{Cue, DiskState, Extent, Fault, Kind, Link, Outage, Restart, Scenario, Slowness, When};
+use crate::generate::stream;
+use rand::{Rng, seq::IndexedRandom};
+use tidewater_base::{Committee, Party};
+
+pub(super) const NAMES: [&str; 6] =
+    ["wan", "wan-faulty", "wan-crashed", "wan-liars", "wan-pauses", "wan-chaos"];
+
+const LIES: [&str; 7] = [
+    "wrong-openings",
+    "bad-preprocessing",
+    "inconsistent-dealing",
+    "equivocate",
+    "wrong-output",
+    "stall",
+    "out-of-range",
+];
+
+pub(super) fn named(name: &str, extent: Extent) -> Option<Scenario> {
+    let mut scenario = wan(extent.committee);
+    let each = |fault: fn(usize) -> (Kind, When)| {
+        let faults = spread(extent.committee).enumerate().map(|(index, bank)| (bank, fault(index)));
+        faults
+            .map(|(bank, (kind, when))| Fault { bank, kind, cue: Cue { when, ..Cue::default() } })
+            .collect()
+    };
+    match name {
+        "wan" => {}
+        "wan-faulty" => scenario.faults = each(mixed),
+        "wan-crashed" => scenario.faults = each(|_| (Kind::Crashed, When::Start)),
+        "wan-liars" => scenario.faults = each(lie),
+        "wan-pauses" => scenario.faults = pauses(extent),
+        "wan-chaos" => (0..extent.nights).for_each(|night| add_chaos(&mut scenario, extent, night)),
+        _ => return None,
+    }
+    Some(scenario)
+}
+
+fn wan(Committee { n }: Committee) -> Scenario {
+    let link = |bank| Link {
+        bank,
+        delay_ms: 50.0 + 350.0 * bank as f64 / (n - 1) as f64,
+        jitter_ms: 0.0,
+        loss_percent: 1.0,
+        mbit_s: Some(1000.0),
+    };
+    Scenario { mtu: Some(1500), banks: (0..n).map(link).collect(), ..Scenario::default() }
+}
+
+/// t banks, spread evenly over the delays.
+fn spread(committee: Committee) -> impl Iterator<Item = Party> {
+    let t = committee.t();
+    (0..t).map(move |index| (2 * index + 1) * committee.n / (2 * t))
+}
+
+fn lie(index: usize) -> (Kind, When) {
+    (Kind::Lying { how: LIES[index % LIES.len()].to_owned() }, When::Start)
+}
+
+/// Liars, crashes, restarts and slow banks in turn, with each kind varied as it comes round again.
+fn mixed(index: usize) -> (Kind, When) {
+    let round = index / 4;
+    match index % 4 {
+        0 => lie(round),
+        1 => {
+            let moments = [
+                When::Evaluation,
+                When::Start,
+                When::Accepted,
+                When::Preprocessing,
+                When::Submitting,
+            ];
+            (Kind::Crashed, moments[round % moments.len()])
+        }
+        2 => {
+            let moments = [When::Evaluation, When::Preprocessing, When::Accepted, When::Cutoff];
+            let disk = [DiskState::Kept, DiskState::Old, DiskState::Empty][round % 3];
+            (
+                Kind::Restarted(Restart { down_s: 10.0, times: 1, disk }),
+                moments[round % moments.len()],
+            )
+        }
+        _ if round.is_multiple_of(2) => (pause(10.0), When::Evaluation),
+        _ => (
+            Kind::Slow(Slowness { pause_s: 0.0, extra_delay_ms: 500.0, mbit_s: Some(100.0) }),
+            When::Start,
+        ),
+    }
+}
+
+fn pause(pause_s: f64) -> Kind {
+    Kind::Slow(Slowness { pause_s, ..Slowness::default() })
+}
+
+/// In every layer of every night, another bank stops for two seconds.
+fn pauses(extent: Extent) -> Vec<Fault> {
+    let n = extent.committee.n;
+    let fault = |night, layer: u64| Fault {
+        // With more banks than layers, the paused ones are spread over the delays.
+        bank: layer as usize * n / n.min(extent.layers as usize) % n,
+        kind: pause(2.0),
+        cue: Cue { night, when: When::Evaluation, layer: Some(layer), after_s: 0.0 },
+    };
+    (0..extent.nights)
+        .flat_map(|night| (0..extent.layers).map(move |layer| fault(night, layer)))
+        .collect()
+}
+
+/// Kills or pauses t random banks at random moments, and cuts off up to half of all banks once.
+fn add_chaos(scenario: &mut Scenario, extent: Extent, night: usize) {
+    use When::*;
+    let (Committee { n }, mut rng) = (extent.committee, stream(extent.seed, "chaos", night));
+    let cue = |rng: &mut rand_chacha::ChaCha8Rng| Cue {
+        night,
+        when: *[Preprocessing, Submitting, Accepted, Cutoff, Evaluation, Output]
+            .choose(rng)
+            .expect("a moment"),
+        layer: None,
+        after_s: rng.random_range(0.0..1.0),
+    };
+    for bank in rand::seq::index::sample(&mut rng, n, extent.committee.t()) {
+        let seconds = rng.random_range(0.5..5.0);
+        let restart = Kind::Restarted(Restart { down_s: seconds, ..Restart::default() });
+        let kind = if rng.random_bool(0.6) { restart } else { pause(seconds) };
+        scenario.faults.push(Fault { bank, kind, cue: cue(&mut rng) });
+    }
+    let size = rng.random_range(1..=n / 2);
+    let banks = rand::seq::index::sample(&mut rng, n, size).into_vec();
+    scenario.outages.push(Outage { banks, cue: cue(&mut rng), down_s: rng.random_range(1.0..5.0) });
+}

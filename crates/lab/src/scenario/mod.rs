@@ -1,0 +1,386 @@
+//! What a run has to put up with: slow links, faults and outages.
+
+mod builtin;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use std::{fs, time::Duration};
+use tidewater_base::{Committee, Party};
+
+/// No wait or delay in a scenario is longer than a day.
+const LONGEST_S: f64 = 86_400.0;
+
+/// A scenario file. Every key is optional, and unknown keys are ignored.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Scenario {
+    /// The largest IP packet. Without it, the nodes discover it.
+    pub mtu: Option<u16>,
+    pub banks: Vec<Link>,
+    pub faults: Vec<Fault>,
+    pub outages: Vec<Outage>,
+}
+
+/// What happens to the packets that one bank sends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Link {
+    pub bank: Party,
+    pub delay_ms: f64,
+    pub jitter_ms: f64,
+    pub loss_percent: f64,
+    pub mbit_s: Option<f64>,
+}
+
+/// A point in a session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum When {
+    #[default]
+    Start,
+    Preprocessing,
+    Submitting,
+    Accepted,
+    Cutoff,
+    Evaluation,
+    Output,
+}
+
+/// When a fault or an outage begins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Cue {
+    /// Which of several nights, from 0.
+    pub night: usize,
+    pub when: When,
+    /// With `evaluation`: the layer, from 0, instead of the middle one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub layer: Option<u64>,
+    pub after_s: f64,
+}
+
+/// Something that goes wrong at one bank.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Fault {
+    #[serde(default)]
+    pub bank: Party,
+    #[serde(flatten)]
+    pub kind: Kind,
+    #[serde(flatten)]
+    pub cue: Cue,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "kebab-case")]
+pub(crate) enum Kind {
+    Crashed,
+    Restarted(Restart),
+    Slow(Slowness),
+    Late,
+    Lying {
+        #[serde(default = "wrong_openings")]
+        how: String,
+    },
+}
+
+fn wrong_openings() -> String {
+    "wrong-openings".to_owned()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Restart {
+    pub down_s: f64,
+    pub times: u32,
+    pub disk: DiskState,
+}
+
+impl Default for Restart {
+    fn default() -> Self {
+        Self { down_s: 1.0, times: 1, disk: DiskState::Kept }
+    }
+}
+
+/// What a restarted node finds in its data folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum DiskState {
+    Kept,
+    /// A copy from just before the session.
+    Old,
+    Empty,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Slowness {
+    pub pause_s: f64,
+    pub extra_delay_ms: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mbit_s: Option<f64>,
+}
+
+/// Several banks are cut off at once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Outage {
+    pub banks: Vec<Party>,
+    #[serde(flatten)]
+    pub cue: Cue,
+    pub down_s: f64,
+}
+
+impl Default for Outage {
+    fn default() -> Self {
+        Self { banks: Vec::new(), cue: Cue::default(), down_s: 1.0 }
+    }
+}
+
+/// The size of a run, which the built-in scenarios are fitted to.
+#[derive(Clone, Copy)]
+pub(crate) struct Extent {
+    pub committee: Committee,
+    pub layers: u64,
+    pub nights: usize,
+    pub seed: u64,
+}
+
+impl Scenario {
+    /// The built-in scenario of this name, or else the one in this file.
+    pub fn load(name: &str, extent: Extent) -> Result<Self> {
+        if let Some(scenario) = builtin::named(name, extent) {
+            return Ok(scenario);
+        }
+        let text = fs::read(name).with_context(|| {
+            format!(
+                "the scenario {name} is no readable file, and none of {}",
+                builtin::NAMES.join(", ")
+            )
+        })?;
+        Self::parse(&text, extent).with_context(|| format!("scenario {name}"))
+    }
+
+    fn parse(text: &[u8], extent: Extent) -> Result<Self> {
+        let scenario: Self = serde_json::from_slice(text)?;
+        scenario.validate(extent)?;
+        Ok(scenario)
+    }
+
+    fn validate(&self, extent: Extent) -> Result<()> {
+        let n = extent.committee.n;
+        let named = (self.banks.iter().map(|link| link.bank))
+            .chain(self.faults.iter().map(|fault| fault.bank))
+            .chain(self.outages.iter().flat_map(|outage| outage.banks.iter().copied()));
+        if let Some(bank) = named.max().filter(|bank| *bank >= n) {
+            bail!("there is no bank {bank}: the banks are 0 to {}", n - 1);
+        }
+        ensure!(self.mtu.is_none_or(|mtu| mtu >= 1280), "mtu must be at least 1280");
+        for link in &self.banks {
+            within("delay_ms", link.delay_ms, 0.0, LONGEST_S * 1e3)?;
+            within("jitter_ms", link.jitter_ms, 0.0, LONGEST_S * 1e3)?;
+            within("loss_percent", link.loss_percent, 0.0, 100.0)?;
+            rate(link.mbit_s)?;
+        }
+        for fault in &self.faults {
+            fault.cue.validate(extent)?;
+            fault.kind.validate()?;
+            let lies = self.faults_of(fault.bank).filter(|(_, fault)| fault.is_lie()).count();
+            ensure!(lies <= 1, "bank {} has {lies} lies, and can tell only one", fault.bank);
+        }
+        for outage in &self.outages {
+            outage.cue.validate(extent)?;
+            within("down_s", outage.down_s, 0.0, LONGEST_S)?;
+        }
+        Ok(())
+    }
+
+    /// What happens to a bank's packets before any fault.
+    pub fn link(&self, bank: Party) -> Link {
+        self.banks
+            .iter()
+            .rfind(|link| link.bank == bank)
+            .copied()
+            .unwrap_or(Link { bank, ..Link::default() })
+    }
+
+    /// One bank's faults, each with its place in the list.
+    pub fn faults_of(&self, bank: Party) -> impl Iterator<Item = (usize, &Fault)> {
+        self.faults.iter().enumerate().filter(move |(_, fault)| fault.bank == bank)
+    }
+
+    /// How the bank lies, if it ever does.
+    pub fn lie(&self, bank: Party) -> Option<&str> {
+        self.faults_of(bank).find_map(|(_, fault)| match &fault.kind {
+            Kind::Lying { how } => Some(how.as_str()),
+            _ => None,
+        })
+    }
+
+    /// The fault that makes the bank file late in this night.
+    pub fn lateness(&self, bank: Party, night: usize) -> Option<(usize, &Fault)> {
+        self.faults_of(bank).find(|(_, fault)| fault.kind == Kind::Late && fault.cue.night == night)
+    }
+
+    /// Whether a fault or an outage ever changes what happens to the bank's packets.
+    pub fn may_impair(&self, bank: Party) -> bool {
+        self.faults_of(bank)
+            .any(|(_, fault)| matches!(fault.kind, Kind::Slow(slow) if slow.narrows_link()))
+            || self.outages.iter().any(|outage| outage.banks.contains(&bank))
+    }
+
+    /// Whether the bank has told no lie by the end of this night.
+    pub fn is_honest(&self, bank: Party, night: usize) -> bool {
+        !self.faults_of(bank).any(|(_, fault)| fault.is_lie() && fault.cue.night <= night)
+    }
+
+    /// Whether the bank is honest and alive at the end of this night, and so must hold its result.
+    pub fn must_deliver(&self, bank: Party, night: usize) -> bool {
+        let crashes = |fault: &Fault| fault.kind == Kind::Crashed && fault.cue.night <= night;
+        self.is_honest(bank, night) && !self.faults_of(bank).any(|(_, fault)| crashes(fault))
+    }
+
+    /// Whether no fault or outage touches the bank in this night.
+    pub fn is_steady(&self, bank: Party, night: usize) -> bool {
+        let touches =
+            |fault: &Fault| fault.cue.night == night || fault.cue.night < night && fault.lasts();
+        !self.faults_of(bank).any(|(_, fault)| touches(fault))
+            && !self
+                .outages
+                .iter()
+                .any(|outage| outage.cue.night == night && outage.banks.contains(&bank))
+    }
+
+    /// The longest that a fault or outage may keep everything still.
+    pub fn longest_wait(&self) -> Duration {
+        let faults = self.faults.iter().map(|fault| match fault.kind {
+            Kind::Restarted(restart) => {
+                fault.cue.after_s + restart.down_s * f64::from(restart.times)
+            }
+            Kind::Slow(slowness) => fault.cue.after_s + slowness.pause_s,
+            _ => fault.cue.after_s,
+        });
+        let outages = self.outages.iter().map(|outage| outage.cue.after_s + outage.down_s);
+        Duration::from_secs_f64(faults.chain(outages).fold(0.0, f64::max))
+    }
+}
+
+impl Fault {
+    pub fn is_lie(&self) -> bool {
+        matches!(self.kind, Kind::Lying { .. })
+    }
+
+    /// Whether it goes on into later nights.
+    fn lasts(&self) -> bool {
+        match self.kind {
+            Kind::Crashed | Kind::Lying { .. } => true,
+            Kind::Slow(slowness) => slowness.narrows_link(),
+            Kind::Restarted(_) | Kind::Late => false,
+        }
+    }
+}
+
+impl Slowness {
+    pub fn narrows_link(&self) -> bool {
+        self.extra_delay_ms > 0.0 || self.mbit_s.is_some()
+    }
+}
+
+impl Kind {
+    fn validate(&self) -> Result<()> {
+        match self {
+            Self::Crashed | Self::Late => Ok(()),
+            Self::Restarted(restart) => {
+                within("times", restart.times.into(), 1.0, 1000.0)?;
+                within("down_s", restart.down_s, 0.0, LONGEST_S)
+            }
+            Self::Slow(slowness) => {
+                within("pause_s", slowness.pause_s, 0.0, LONGEST_S)?;
+                within("extra_delay_ms", slowness.extra_delay_ms, 0.0, LONGEST_S * 1e3)?;
+                ensure!(
+                    slowness.pause_s > 0.0 || slowness.narrows_link(),
+                    "a slow bank needs pause_s, extra_delay_ms or mbit_s"
+                );
+                rate(slowness.mbit_s)
+            }
+            Self::Lying { .. } => Ok(()),
+        }
+    }
+}
+
+impl Cue {
+    fn validate(&self, extent: Extent) -> Result<()> {
+        within("night", self.night as f64, 0.0, (extent.nights - 1) as f64)?;
+        within("after_s", self.after_s, 0.0, LONGEST_S)
+    }
+}
+
+fn rate(mbit_s: Option<f64>) -> Result<()> {
+    mbit_s.map_or(Ok(()), |mbit_s| within("mbit_s", mbit_s, 1.0, 1e6))
+}
+
+fn within(key: &str, value: f64, least: f64, most: f64) -> Result<()> {
+    ensure!((least..=most).contains(&value), "{key} must be from {least} to {most}, not {value}");
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn extent(n: usize) -> Extent {
+        Extent { committee: Committee { n }, layers: 40, nights: 3, seed: 1 }
+    }
+
+    #[test]
+    fn keys_are_optional_and_unknown_ones_ignored() {
+        let text = br#"{"note": 1, "banks": [{"bank": 2, "delay_ms": 120, "colour": "red"}],
+            "faults": [{"bank": 3, "kind": "restarted", "when": "evaluation", "after_s": 2, "down_s": 10, "x": 1},
+                       {"bank": 1, "kind": "crashed", "down_s": 1}],
+            "outages": [{"banks": [1, 2], "when": "cutoff", "down_s": 60}]}"#;
+        let scenario = Scenario::parse(text, extent(4)).unwrap();
+        assert_eq!((scenario.link(2).delay_ms, scenario.link(0).delay_ms), (120.0, 0.0));
+        assert_eq!(
+            scenario.faults[0].kind,
+            Kind::Restarted(Restart { down_s: 10.0, ..Restart::default() })
+        );
+        assert_eq!(
+            (scenario.faults[0].cue.when, scenario.faults[1].cue.when),
+            (When::Evaluation, When::Start)
+        );
+        assert_eq!(scenario.longest_wait(), Duration::from_secs(60));
+    }
+
+    #[test]
+    fn nonsense_is_refused_by_name() {
+        for (text, cause) in [
+            (r#"{"faults": [{"bank": 4, "kind": "crashed"}]}"#, "no bank 4"),
+            (r#"{"faults": [{"kind": "sleepy"}]}"#, "sleepy"),
+            (r#"{"faults": [{"kind": "slow"}]}"#, "needs pause_s"),
+            (r#"{"outages": [{"down_s": -1}]}"#, "down_s"),
+            (r#"{"banks": [{"loss_percent": 101}]}"#, "loss_percent"),
+        ] {
+            let error = Scenario::parse(text.as_bytes(), extent(4)).unwrap_err().to_string();
+            assert!(error.contains(cause), "{error}");
+        }
+    }
+
+    #[test]
+    fn built_in_scenarios_fit_any_size() {
+        for n in [4, 5, 7, 16, 100, 256] {
+            for name in builtin::NAMES {
+                Scenario::load(name, extent(n)).unwrap().validate(extent(n)).unwrap();
+            }
+            for name in ["wan-faulty", "wan-crashed", "wan-liars"] {
+                let scenario = Scenario::load(name, extent(n)).unwrap();
+                assert_eq!(
+                    (0..n).filter(|bank| !scenario.is_steady(*bank, 0)).count(),
+                    (n - 1) / 3
+                );
+                assert_eq!(
+                    (scenario.link(0).delay_ms, scenario.link(n - 1).delay_ms),
+                    (50.0, 400.0)
+                );
+            }
+        }
+    }
+}

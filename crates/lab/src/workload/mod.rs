@@ -1,0 +1,149 @@
+//! What a run computes: the job, each bank's books, and the results to expect.
+
+mod circuit;
+mod clearing;
+mod custom;
+
+pub(crate) use circuit::Circuit;
+pub(crate) use clearing::Clearing;
+pub(crate) use custom::Custom;
+pub use custom::read_program;
+
+use crate::{bank_name, bank_names, board::file_digest};
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
+use tidewater_base::{Digest, MAX_PARTIES, MIN_PARTIES, Party};
+use tidewater_program::{Job, Plan, Status, compile};
+use tidewater_tables::{Source, read_book, tabulate};
+
+/// One submission.
+pub(crate) enum Book {
+    Files(Vec<Source>),
+    Figures(Vec<i128>),
+}
+
+impl Book {
+    /// The figures that a node reads in it.
+    pub fn figures(self, plan: &Plan) -> Result<Vec<i128>> {
+        match self {
+            Self::Files(files) => Ok(read_book(plan, &bank_names(plan.banks()), &files)?.figures),
+            Self::Figures(figures) => Ok(figures),
+        }
+    }
+}
+
+/// What became of one bank in a night.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Part {
+    /// The book at this place in its list counts.
+    Counted(usize),
+    OutOfRange,
+    Absent,
+}
+
+/// The digest of each table's CSV file, by the table's name.
+pub(crate) type Tables = BTreeMap<String, Digest>;
+
+pub(crate) trait Workload: Sync {
+    fn plan(&self) -> &Plan;
+
+    /// Whether the books come from files, which may be bad or missing.
+    fn has_files(&self) -> bool;
+
+    /// The layers to report.
+    fn layers(&self) -> u64 {
+        self.plan().cost().layers
+    }
+
+    /// What a bank submits in a night, in order. Each book corrects the one before.
+    fn books(&self, bank: Party, night: usize) -> Result<Vec<Book>>;
+
+    /// The tables that each bank must deliver, from a cleartext evaluation.
+    fn expected(&self, night: usize, parts: &[Part]) -> Result<Vec<Tables>> {
+        let plan = self.plan();
+        let figures = |(bank, part): (Party, &Part)| match part {
+            Part::Counted(book) => {
+                self.books(bank, night)?.swap_remove(*book).figures(plan).map(Some)
+            }
+            Part::OutOfRange | Part::Absent => Ok(None),
+        };
+        let mut outcome =
+            plan.evaluate(&parts.par_iter().enumerate().map(figures).collect::<Result<Vec<_>>>()?);
+        outcome.statuses = parts.iter().map(|part| part.status()).collect();
+        let tables_of = |bank| {
+            let mut outcome = outcome.clone();
+            for output in outcome.outputs.iter_mut().filter(|output| output.private) {
+                let row = (output.values.len() / parts.len()).max(1);
+                let hidden =
+                    |(owner, _): &(Party, _)| *owner != bank || parts[bank] == Part::Absent;
+                output
+                    .values
+                    .chunks_mut(row)
+                    .enumerate()
+                    .filter(hidden)
+                    .for_each(|(_, row)| row.fill(None));
+            }
+            let tables = tabulate(plan.job(), &outcome, &bank_names(parts.len()));
+            tables
+                .into_iter()
+                .map(|table| (table.name.clone(), file_digest(&table.to_csv())))
+                .collect()
+        };
+        Ok((0..parts.len()).into_par_iter().map(tables_of).collect())
+    }
+}
+
+impl Part {
+    pub fn status(self) -> Status {
+        match self {
+            Self::Counted(_) => Status::Counted,
+            Self::OutOfRange => Status::OutOfRange,
+            Self::Absent => Status::Absent,
+        }
+    }
+}
+
+/// Reads these banks' books as their nodes will, so that a bad one is refused before anything starts.
+pub(crate) fn check_books(workload: &dyn Workload, banks: &[Party]) -> Result<()> {
+    let check = |bank: &Party| {
+        workload
+            .books(*bank, 0)?
+            .into_iter()
+            .try_for_each(|book| book.figures(workload.plan()).map(drop))
+    };
+    banks.par_iter().map(check).find_first(Result::is_err).unwrap_or(Ok(()))
+}
+
+fn plan_for(job: Job, banks: usize) -> Result<Plan> {
+    Ok(compile(Arc::new(job), banks)?)
+}
+
+/// The bank that a file or folder such as `bank-007.csv` belongs to.
+fn owner(path: &Path) -> Option<Party> {
+    let name = path.file_name()?.to_str()?;
+    let name = name.strip_suffix(".csv").unwrap_or(name);
+    name.strip_prefix("bank-")?.parse().ok().filter(|bank| bank_name(*bank) == name)
+}
+
+/// A folder's entries, in order.
+fn list(folder: &Path) -> Result<Vec<std::path::PathBuf>> {
+    let entries =
+        fs::read_dir(folder).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let mut paths: Vec<_> =
+        entries.with_context(|| format!("cannot read the folder {}", folder.display()))?;
+    paths.sort();
+    Ok(paths)
+}
+
+/// One more than the highest bank that has an entry in the folder.
+fn count_banks(folder: &Path) -> Result<usize> {
+    let banks =
+        list(folder)?.iter().filter_map(|path| owner(path)).max().map_or(0, |last| last + 1);
+    ensure!(
+        (MIN_PARTIES..=MAX_PARTIES).contains(&banks),
+        "{} has books for {banks} banks; it needs bank-000.csv and so on for {MIN_PARTIES} to {MAX_PARTIES}",
+        folder.display()
+    );
+    Ok(banks)
+}

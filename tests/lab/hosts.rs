@@ -1,0 +1,65 @@
+//! Runs spread over several lab processes, as on several hosts, all on loopback.
+
+use crate::support::{Scratch, failed, succeeded};
+use serde_json::json;
+use std::{
+    net::{TcpListener, UdpSocket},
+    process::Child,
+};
+
+/// A run of free ports, and the listener that keeps other tests from choosing it too.
+fn free_ports() -> (u16, TcpListener) {
+    let claim = |port: u16| {
+        let guard = TcpListener::bind(("127.0.0.1", port - 1)).ok()?;
+        TcpListener::bind(("127.0.0.1", port)).ok()?;
+        (port..port + 9)
+            .all(|port| UdpSocket::bind(("127.0.0.1", port)).is_ok())
+            .then_some((port, guard))
+    };
+    (12_001..16_000).step_by(10).find_map(claim).unwrap()
+}
+
+fn start(scratch: &Scratch, command: &str, (host, hosts): (usize, usize), port: u16) -> Child {
+    let names = vec!["127.0.0.1"; hosts].join(",");
+    let out = if host == 0 { "out".to_owned() } else { format!("out-{host}") };
+    scratch
+        .start(&format!("{command} --out {out} --hosts {names} --host-index {host} --port {port}"))
+}
+
+#[test]
+fn three_hosts_run_two_nights_with_faults_and_the_first_reports() {
+    let (scratch, (port, _claim)) = (Scratch::new(), free_ports());
+    let faults = json!([{"bank": 1, "kind": "crashed"}, {"bank": 5, "kind": "restarted", "when": "evaluation"}]);
+    let outages = json!([{"banks": [0, 2, 4], "when": "cutoff", "night": 1}]);
+    scratch.write("scenario.json", json!({"faults": faults, "outages": outages}));
+    let command = "lab night --generate 300 --banks 7 --nights 2 --scenario scenario.json";
+    // The first host starts last, and it alone is told the seed.
+    let others = [1, 2].map(|host| start(&scratch, command, (host, 3), port));
+    let summary = succeeded(start(&scratch, &format!("{command} --seed 5"), (0, 3), port));
+    assert!(summary.contains("all 6 honest nodes"), "{summary}");
+    assert!(others.into_iter().all(|host| succeeded(host).contains("exact")));
+
+    let report = scratch.report();
+    assert_eq!([&report["faults"][1]["fired"], &report["outages"][0]["fired"]], [true; 2]);
+    assert_eq!(report["nights"][1]["absent"], json!([1]));
+    assert_eq!(scratch.read("out-2/bank-005/groups.csv"), scratch.read("out/bank-000/groups.csv"));
+}
+
+#[test]
+fn hosts_with_different_commands_all_stop() {
+    let (scratch, (port, _claim)) = (Scratch::new(), free_ports());
+    let command = |layers| format!("lab circuit --banks 4 --multiplications 100 --layers {layers}");
+    for host in [0, 1].map(|host| start(&scratch, &command(host + 1), (host, 2), port)) {
+        let error = failed(host);
+        assert!(error.contains("started with another command"), "{error}");
+    }
+}
+
+#[test]
+fn a_missing_host_is_named() {
+    let (scratch, ports) = (Scratch::new(), [free_ports(), free_ports()]);
+    let command = "lab circuit --banks 4 --multiplications 100 --layers 2 --patience-s 1";
+    let [first, second] = [0, 1].map(|host| start(&scratch, command, (host, 2), ports[host].0));
+    assert!(failed(first).contains("no word from host 1 (127.0.0.1)"));
+    assert!(failed(second).contains("host 0 (127.0.0.1) has not answered"));
+}

@@ -1,0 +1,6 @@
+//! The lab's commands, through the real executable, with one real process per bank.
+
+mod faults;
+mod hosts;
+mod nights;
+mod support;
