@@ -1,5 +1,13 @@
 //! The names and shapes that a program declares: what a file reader needs to know.
 
+use crate::Error;
+use crate::syntax::{Statement, StatementKind, parse};
+
+/// Reads a program's declarations, without needing its public data. Only the syntax is checked.
+pub fn declarations(source: &str) -> Result<Declarations, Error> {
+    Ok(Declarations::of(&parse(source)?))
+}
+
 /// A program's declarations, each list in the order of the source.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Declarations {
@@ -13,6 +21,27 @@ pub struct Declarations {
     pub inputs: Vec<InputDeclaration>,
     /// What the program reveals.
     pub outputs: Vec<OutputDeclaration>,
+}
+
+impl Declarations {
+    pub(crate) fn of(statements: &[Statement]) -> Self {
+        let mut all = Self::default();
+        for statement in statements {
+            match &statement.kind {
+                StatementKind::Axis(axis) => all.axes.push(axis.clone()),
+                StatementKind::Map(map) => all.maps.push(map.clone()),
+                StatementKind::Param(param) => all.params.push(param.clone()),
+                StatementKind::Input(input) => all.inputs.push(input.declaration.clone()),
+                StatementKind::Output(output) => all.outputs.push(OutputDeclaration {
+                    array: output.array.clone(),
+                    private: output.private,
+                    conditional: output.when.is_some(),
+                }),
+                StatementKind::Let(..) | StatementKind::Assign(..) | StatementKind::Repeat(..) => {}
+            }
+        }
+        all
+    }
 }
 
 /// A named axis.

@@ -1,46 +1,43 @@
 //! The array language: compiler, cleartext evaluator and share machine.
-#![allow(missing_docs, unused)]
+//!
+//! [`compile`] turns a [`Job`] into a [`Plan`]. Each bank feeds its figures to a [`Prover`] and
+//! deals what comes out. Each party then runs a [`Machine`] on its shares. [`Plan::evaluate`] gives
+//! the same [`Outcome`] in the clear. `docs/language.md` describes the language.
+//!
+//! ```
+//! use tidewater_program::{Job, compile};
+//!
+//! let source = "input bid: decimal(2) in 0 .. 100
+//!               output best: decimal(2) = max(bid, bank)";
+//! let plan = compile(Job { source: source.into(), ..Job::default() }.into(), 4)?;
+//! let outcome = plan.evaluate(&[Some(vec![1250]), None, Some(vec![9999]), Some(vec![1])]);
+//! assert_eq!(outcome.outputs[0].values, [Some(9999)]);
+//! # Ok::<(), tidewater_program::Error>(())
+//! ```
+
+mod build;
+mod circuit;
+mod compute;
 mod declarations;
+mod explain;
+mod gates;
 mod job;
-pub use declarations::*;
-pub use job::*;
-use std::sync::Arc;
-use tidewater_algebra::{Field, FieldKind};
-pub fn compile(job: Arc<Job>, banks: usize) -> Result<Plan, Error> { todo!() }
-pub fn declarations(source: &str) -> Result<Declarations, Error> { todo!() }
-#[derive(Clone, Debug)]
-pub struct Plan(Arc<Job>);
-impl Plan {
-    pub fn job(&self) -> &Arc<Job> { &self.0 }
-    pub fn banks(&self) -> usize { todo!() }
-    pub fn declarations(&self) -> &Declarations { todo!() }
-    pub fn axis_len(&self, axis: &str) -> Option<usize> { todo!() }
-    pub fn field(&self) -> FieldKind { todo!() }
-    pub fn cost(&self) -> Cost { todo!() }
-    pub fn input_len(&self) -> usize { todo!() }
-    pub fn check_figures(&self, figures: &[i128]) -> Result<(), Error> { todo!() }
-    pub fn sections(&self) -> Vec<usize> { todo!() }
-    pub fn explain(&self) -> String { todo!() }
-    pub fn evaluate(&self, books: &[Option<Vec<i128>>]) -> Outcome { todo!() }
-    pub fn unpad(&self, outcome: &mut Outcome, bank: usize, pad_seed: [u8; 32]) { todo!() }
-}
-pub struct Prover<F>(Vec<F>);
-impl<F: Field> Prover<F> {
-    pub fn new(plan: &Plan, figures: &[i128], pad_seed: [u8; 32], blinding_seed: [u8; 32]) -> Self { todo!() }
-    pub fn section(&mut self, challenge: [u8; 32]) -> Vec<F> { todo!() }
-}
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Contributor { pub bank: usize, pub challenges: Vec<[u8; 32]> }
-#[derive(Default)]
-pub struct Stock<F> { pub triples: [Vec<F>; 3], pub squares: [Vec<F>; 2], pub bits: Vec<F> }
-pub enum Step<F> { Open(Vec<F>), Done(Outcome) }
-pub struct Machine<F>(Vec<F>);
-impl<F: Field> Machine<F> {
-    pub fn new(plan: &Plan, contributors: Vec<Contributor>, step_bytes: usize) -> Self { todo!() }
-    pub fn needs(&self) -> Demand { todo!() }
-    pub fn step(&mut self, stock: Stock<F>, inputs: &mut dyn FnMut(usize) -> Vec<F>) -> Step<F> { todo!() }
-    pub fn resume(&mut self, opened: &[F]) { todo!() }
-    pub fn save(&self) -> Vec<u8> { todo!() }
-    pub fn restore(plan: &Plan, bytes: &[u8]) -> Option<Self> { todo!() }
-}
+mod layout;
 pub mod library;
+pub mod limits;
+mod local;
+mod lower;
+mod machine;
+mod outcome;
+mod plan;
+mod proof;
+mod syntax;
+
+pub use declarations::{
+    ArrayDeclaration, AxisDeclaration, Declarations, InputDeclaration, MapDeclaration,
+    OutputDeclaration, declarations,
+};
+pub use job::{Cost, Demand, Error, Item, Job, Outcome, Output, Status};
+pub use machine::{Contributor, Machine, Step, Stock};
+pub use plan::{Plan, compile};
+pub use proof::Prover;

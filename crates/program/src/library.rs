@@ -74,5 +74,10 @@ pub fn clearing(
 
 /// The yardstick circuit: `multiplications`, rounded up to a multiple of `layers`, in 2^61−1.
 pub fn yardstick(banks: usize, multiplications: u64, layers: u64) -> Job {
-    todo!("{banks} {multiplications} {layers}")
+    let lanes = multiplications.div_ceil(layers.max(1));
+    let source = include_str!("../programs/yardstick.tw")
+        .replace("LANES", &lanes.to_string())
+        .replace("PARTS", &lanes.div_ceil(banks.max(1) as u64).to_string())
+        .replace("LAYERS", &layers.to_string());
+    Job { source, ..Job::default() }
 }

@@ -1,0 +1,252 @@
+//! Builds a circuit node by node, tracking each one's class and range and merging repeats.
+//!
+//! Everything here works on flat arrays of integers. Axes and decimal places belong to `lower`.
+
+mod compare;
+mod divide;
+mod range;
+mod witness;
+
+pub(crate) use divide::Rounding;
+pub(crate) use range::Range;
+
+use crate::Error;
+use crate::circuit::{Circuit, Class, Node, NodeId, Op};
+use crate::limits::{MAX_ARRAY_LEN, MAX_OPERATIONS};
+use range::Overflow;
+use std::collections::HashMap;
+use std::num::NonZeroUsize;
+
+pub(crate) type Built = Result<NodeId, Error>;
+
+/// What the compiler knows about a node's entries.
+#[derive(Clone, Copy, Default)]
+struct Facts {
+    /// It holds for every counted bank, honest or not. `None` is arithmetic that wraps.
+    range: Option<Range>,
+    /// An honest bank's bound on the sum of the absolute values.
+    gross: Option<i128>,
+    /// The node that this is the absolute value of.
+    magnitude_of: Option<NodeId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Builder {
+    pub circuit: Circuit,
+    /// The source line that new nodes and errors belong to.
+    pub line: u32,
+    facts: Vec<Facts>,
+    known: HashMap<(Op, usize), NodeId>,
+}
+
+impl Builder {
+    pub fn error(&self, cause: impl Into<String>) -> Error {
+        Error::new(self.line, cause)
+    }
+
+    pub fn len(&self, node: NodeId) -> usize {
+        self.circuit.nodes[node].len
+    }
+
+    pub fn class(&self, node: NodeId) -> Class {
+        self.circuit.nodes[node].class
+    }
+
+    pub fn is_secret(&self, node: NodeId) -> bool {
+        self.class(node) >= Class::Local
+    }
+
+    pub fn wraps(&self, node: NodeId) -> bool {
+        self.facts[node].range.is_none()
+    }
+
+    pub fn range(&self, node: NodeId) -> Result<Range, Error> {
+        let cause =
+            "a `field` value wraps round, so it can only be added, subtracted or multiplied";
+        self.facts[node].range.ok_or_else(|| self.error(cause))
+    }
+
+    fn overflow(&self, Overflow(low, high): Overflow, limit: f64) -> Error {
+        self.error(format!(
+            "this could overflow: it ranges from {low:.2e} to {high:.2e} units of its last \
+             decimal place, and the limit is ±{limit:.2e}; tighten the inputs' bounds"
+        ))
+    }
+
+    pub fn fit(&self, range: Result<Range, Overflow>) -> Result<Range, Error> {
+        range.map_err(|overflow| self.overflow(overflow, 2f64.powi(126)))
+    }
+
+    /// The number of entries in an array with these dimensions.
+    pub fn size(&self, dimensions: impl IntoIterator<Item = usize>) -> Result<usize, Error> {
+        let len = dimensions.into_iter().fold(1, usize::saturating_mul);
+        if len > MAX_ARRAY_LEN {
+            return Err(self.error(format!("an array here has more than {MAX_ARRAY_LEN} entries")));
+        }
+        Ok(len)
+    }
+
+    /// Adds a node, or finds the same one.
+    pub fn node(&mut self, op: Op, len: usize, range: Option<Range>) -> Built {
+        let key = (op, self.size([len])?);
+        if let Some(&node) = self.known.get(&key) {
+            return Ok(range.map_or(node, |range| self.narrow(node, range)));
+        }
+        let (node, op) = (self.facts.len(), key.0.clone());
+        if node == MAX_OPERATIONS {
+            return Err(self.too_long());
+        }
+        let highest = op.operands().map(|operand| self.class(operand)).max();
+        let class = match op {
+            Op::Counted | Op::Open(_) => Class::Public,
+            Op::Input(_) | Op::Pad(_) => Class::Local,
+            Op::Stack(_) | Op::Total(_) => Class::Shared,
+            _ => highest.unwrap_or(Class::Static),
+        };
+        let supplied = matches!(op, Op::Input(_) | Op::Pad(_));
+        let challenged = matches!(op, Op::Combine(_))
+            || op.operands().any(|operand| self.circuit.nodes[operand].challenged);
+        let (line, width) = (self.line, 0);
+        self.circuit.nodes.push(Node { op, len, class, supplied, challenged, width, line });
+        self.facts.push(Facts { range, ..Facts::default() });
+        self.known.insert(key, node);
+        Ok(node)
+    }
+
+    pub fn too_long(&self) -> Error {
+        self.error(format!("the program takes more than {MAX_OPERATIONS} operations"))
+    }
+
+    /// Records a range that holds for a reason that interval arithmetic cannot see.
+    fn narrow(&mut self, node: NodeId, to: Range) -> NodeId {
+        let range = self.facts[node].range.get_or_insert(to);
+        *range = Range { low: range.low.max(to.low), high: range.high.min(to.high) };
+        node
+    }
+
+    pub fn finish(mut self) -> Circuit {
+        for (node, facts) in self.circuit.nodes.iter_mut().zip(self.facts) {
+            node.width = node.width.max(facts.range.map_or(0, |range| range.bits() + 1));
+        }
+        self.circuit
+    }
+
+    pub fn constant(&mut self, value: i128) -> Built {
+        self.node(Op::Constant(value), 1, Some(self.fit(Range::new(value, value))?))
+    }
+
+    fn is_constant(&self, node: NodeId, value: i128) -> bool {
+        self.circuit.nodes[node].op == Op::Constant(value)
+    }
+
+    fn binary(
+        &mut self,
+        op: Op,
+        [a, b]: [NodeId; 2],
+        range: impl Fn(Range, Range) -> Result<Range, Overflow>,
+    ) -> Built {
+        let ranges = self.facts[a].range.zip(self.facts[b].range);
+        let range = ranges.map(|(a, b)| self.fit(range(a, b))).transpose()?;
+        self.node(op, self.len(a).max(self.len(b)), range)
+    }
+
+    pub fn add(&mut self, a: NodeId, b: NodeId) -> Built {
+        if self.is_constant(b, 0) {
+            return Ok(a);
+        }
+        self.binary(Op::Add(a.min(b), a.max(b)), [a, b], Range::plus)
+    }
+
+    pub fn subtract(&mut self, a: NodeId, b: NodeId) -> Built {
+        if self.is_constant(b, 0) {
+            return Ok(a);
+        }
+        self.binary(Op::Subtract(a, b), [a, b], Range::minus)
+    }
+
+    pub fn multiply(&mut self, a: NodeId, b: NodeId) -> Built {
+        let both_secret = self.is_secret(a) && self.is_secret(b);
+        let len = self.len(a).max(self.len(b));
+        let [a, b] =
+            if both_secret { [self.expand(a, len)?, self.expand(b, len)?] } else { [a, b] };
+        let range = |x: Range, y| if a == b { x.squared() } else { x.times(y) };
+        let product = self.binary(Op::Multiply(a.min(b), a.max(b)), [a, b], range)?;
+        if both_secret && self.class(product) == Class::Local {
+            self.supply_product([a, b, product]);
+        }
+        Ok(product)
+    }
+
+    pub fn plus(&mut self, a: NodeId, constant: i128) -> Built {
+        let constant = self.constant(constant)?;
+        self.add(a, constant)
+    }
+
+    pub fn times(&mut self, a: NodeId, constant: i128) -> Built {
+        if constant == 1 {
+            return Ok(a);
+        }
+        let constant = self.constant(constant)?;
+        self.multiply(a, constant)
+    }
+
+    /// `constant` − `a`.
+    pub fn reflect(&mut self, a: NodeId, constant: i128) -> Built {
+        let constant = self.constant(constant)?;
+        self.subtract(constant, a)
+    }
+
+    pub fn view(&mut self, source: NodeId, start: usize, dimensions: Vec<(usize, usize)>) -> Built {
+        let len = self.size(dimensions.iter().map(|dimension| dimension.0))?;
+        self.node(Op::View { source, start, dimensions }, len, self.facts[source].range)
+    }
+
+    /// Repeats a single number to fill an array.
+    pub fn expand(&mut self, node: NodeId, len: usize) -> Built {
+        if self.len(node) == len { Ok(node) } else { self.view(node, 0, vec![(len, 0)]) }
+    }
+
+    /// The range of a sum of up to `terms` of a node's entries.
+    fn summed(&self, node: NodeId, terms: usize) -> Result<Option<Range>, Error> {
+        let count = Range { low: 0, high: terms as i128 };
+        self.facts[node].range.map(|range| self.fit(range.times(count))).transpose()
+    }
+
+    /// See [`Op::Scatter`]. A map comes with the most positions that it sends to one.
+    pub fn scatter(
+        &mut self,
+        source: NodeId,
+        map: Option<(String, usize)>,
+        [from, to, inner]: [usize; 3],
+    ) -> Built {
+        let (map, terms) = map.unzip();
+        let range = self.summed(source, terms.unwrap_or(from.div_ceil(to)))?;
+        let len = self.size([self.len(source) / from, to])?;
+        let to = NonZeroUsize::new(to).expect("no axis is empty");
+        let sums = self.node(Op::Scatter { source, map, from, to, inner }, len, range)?;
+        // A proof of the gross bounds entries only, so sums of them need a proof of their own.
+        if let Some(gross) = self.facts[source].gross {
+            self.prove_gross(sums, gross)?;
+        }
+        Ok(sums)
+    }
+
+    pub fn stack(&mut self, source: NodeId, banks: usize) -> Built {
+        self.node(
+            Op::Stack(source),
+            self.size([banks, self.len(source)])?,
+            self.facts[source].range,
+        )
+    }
+
+    pub fn total(&mut self, source: NodeId, banks: usize) -> Built {
+        self.node(Op::Total(source), self.len(source), self.summed(source, banks)?)
+    }
+
+    pub fn open(&mut self, source: NodeId) -> Built {
+        if !self.is_secret(source) {
+            return Ok(source);
+        }
+        self.node(Op::Open(source), self.len(source), self.facts[source].range)
+    }
+}

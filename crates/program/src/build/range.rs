@@ -1,0 +1,73 @@
+//! Interval arithmetic that refuses anything the widest field cannot hold.
+
+/// The greatest magnitude in 2^127−1.
+const LIMIT: i128 = (1 << 126) - 1;
+
+/// Every value that an array's entries can take, in units of their last decimal place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Range {
+    pub low: i128,
+    pub high: i128,
+}
+
+/// The approximate ends of a range that is too wide.
+pub(crate) struct Overflow(pub f64, pub f64);
+
+impl Range {
+    pub const BIT: Self = Self { low: 0, high: 1 };
+
+    pub fn new(low: i128, high: i128) -> Result<Self, Overflow> {
+        let fits = low >= -LIMIT && high <= LIMIT;
+        if fits { Ok(Self { low, high }) } else { Err(Overflow(low as f64, high as f64)) }
+    }
+
+    pub fn magnitude(self) -> i128 {
+        self.high.max(-self.low)
+    }
+
+    /// The bits of the greatest magnitude.
+    pub fn bits(self) -> u32 {
+        i128::BITS - self.magnitude().leading_zeros()
+    }
+
+    pub fn hull(self, other: Self) -> Self {
+        Self { low: self.low.min(other.low), high: self.high.max(other.high) }
+    }
+
+    pub fn with_zero(self) -> Self {
+        self.hull(Self { low: 0, high: 0 })
+    }
+
+    pub fn is_within(self, other: Self) -> bool {
+        self.hull(other) == other
+    }
+
+    pub fn plus(self, other: Self) -> Result<Self, Overflow> {
+        Self::new(self.low + other.low, self.high + other.high)
+    }
+
+    pub fn minus(self, other: Self) -> Result<Self, Overflow> {
+        Self::new(self.low - other.high, self.high - other.low)
+    }
+
+    pub fn times(self, other: Self) -> Result<Self, Overflow> {
+        let corners = [self.low, self.high].map(|a| [(a, other.low), (a, other.high)]).concat();
+        let exact = corners.iter().map(|&(a, b)| a.saturating_mul(b));
+        let (low, high) = exact.fold((i128::MAX, i128::MIN), |(l, h), v| (l.min(v), h.max(v)));
+        Self::new(low, high).map_err(|_| {
+            let rough = corners.iter().map(|&(a, b)| a as f64 * b as f64);
+            Overflow(rough.clone().fold(f64::MAX, f64::min), rough.fold(f64::MIN, f64::max))
+        })
+    }
+
+    pub fn squared(self) -> Result<Self, Overflow> {
+        let size = Self { low: self.low.max(-self.high).max(0), high: self.magnitude() };
+        size.times(size)
+    }
+
+    /// The range of ⌊a / b⌋, for a divisor of at least 1.
+    pub fn over(self, divisor: Self) -> Self {
+        let by = |d: i128| Self { low: self.low.div_euclid(d), high: self.high.div_euclid(d) };
+        by(divisor.low).hull(by(divisor.high))
+    }
+}

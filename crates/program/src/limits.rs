@@ -1,0 +1,18 @@
+//! The stated limits on a program. Anything past one is refused at once.
+
+/// The longest source text, in bytes.
+pub const MAX_SOURCE_BYTES: usize = 64 << 10;
+/// The longest name, in bytes.
+pub const MAX_NAME_BYTES: usize = 64;
+/// The deepest nesting of expressions or loops. Each operator in a chain counts as a level.
+pub const MAX_NESTING: usize = 64;
+/// The most decimal places in any value.
+pub const MAX_SCALE: u32 = 30;
+/// The most entries in any array.
+pub const MAX_ARRAY_LEN: usize = 1 << 26;
+/// The most field elements that one bank deals: its figures, witnesses and proof.
+pub const MAX_DEALT_LEN: usize = 1 << 24;
+/// The most whole-array operations, counting each turn of a loop.
+pub const MAX_OPERATIONS: usize = 1 << 16;
+/// The most axes on one array.
+pub const MAX_AXES: usize = 8;

@@ -1,0 +1,222 @@
+//! Operators and built-in functions.
+
+use super::{Axis, BANK, Binding, Lowering, PEER, Value};
+use crate::Error;
+use crate::build::{Builder, Built, Range, Rounding};
+use crate::circuit::{NodeId, Op};
+use crate::syntax::{Decimal, Expression, ExpressionKind, Operator};
+
+type Lowered = Result<Value, Error>;
+type Pairwise = fn(&mut Builder, NodeId, NodeId) -> Built;
+
+const USAGES: [&str; 10] = [
+    "sum(value) or sum(value, axis or map, ...)",
+    "dot(a, b, axis)",
+    "abs(value)",
+    "min(a, b) or min(value, axis)",
+    "max(a, b) or max(value, axis)",
+    "select(condition, if_true, if_false)",
+    "divide(a, b, places, rounding)",
+    "index(axis)",
+    "swap(value)",
+    "spread(value, axis)",
+];
+
+impl Lowering<'_> {
+    pub fn expression(&mut self, expression: &Expression) -> Lowered {
+        let outer_line = std::mem::replace(&mut self.build.line, expression.line);
+        self.spend()?;
+        let value = match &expression.kind {
+            ExpressionKind::Number(number) => {
+                Value::scalar(self.build.constant(number.units)?, number.scale)
+            }
+            ExpressionKind::Name(name) => match self.names.get(name.as_str()) {
+                Some(Binding::Value { value, .. }) => value.clone(),
+                Some(_) => {
+                    return self.refuse(format!("`{name}` is an axis or a map, not a value"));
+                }
+                None => return self.refuse(format!("`{name}` is not defined")),
+            },
+            ExpressionKind::Binary(operator, pair) => self.binary(*operator, &pair[0], &pair[1])?,
+            ExpressionKind::Negate(operand) => {
+                let value = self.expression(operand)?;
+                value.with(self.build.reflect(value.node, 0)?, value.scale)
+            }
+            ExpressionKind::Not(operand) => {
+                let value = self.condition(operand)?;
+                value.with(self.build.reflect(value.node, 1)?, 0)
+            }
+            ExpressionKind::Call(function, arguments) => self.call(function, arguments)?,
+        };
+        self.build.line = outer_line;
+        Ok(value)
+    }
+
+    pub fn condition(&mut self, expression: &Expression) -> Lowered {
+        let value = self.expression(expression)?;
+        if value.scale > 0 || !self.build.range(value.node)?.is_within(Range::BIT) {
+            return self.refuse("a condition must be 0 or 1, such as a comparison");
+        }
+        Ok(value)
+    }
+
+    fn binary(&mut self, operator: Operator, a: &Expression, b: &Expression) -> Lowered {
+        let logical = matches!(operator, Operator::And | Operator::Or);
+        let operand = if logical { Self::condition } else { Self::expression };
+        let pair = [operand(self, a)?, operand(self, b)?];
+        let operation: Pairwise = match operator {
+            Operator::Multiply | Operator::And => return self.product(pair),
+            Operator::Add => Builder::add,
+            Operator::Subtract => Builder::subtract,
+            Operator::Or => Builder::either,
+            Operator::Less => Builder::less,
+            Operator::AtLeast => Builder::at_least,
+            Operator::Greater => |build, a, b| build.less(b, a),
+            Operator::AtMost => |build, a, b| build.at_least(b, a),
+            Operator::Equal => Builder::equal,
+            Operator::Unequal => Builder::unequal,
+        };
+        let linear = matches!(operator, Operator::Add | Operator::Subtract);
+        let value = self.pairwise(pair, linear, operation)?;
+        Ok(if linear { value } else { Value { scale: 0, ..value } })
+    }
+
+    fn pairwise(&mut self, pair: [Value; 2], linear: bool, operation: Pairwise) -> Lowered {
+        let pair = self.level(pair)?;
+        let [a, b] = self.align(pair, linear)?;
+        Ok(a.with(operation(&mut self.build, a.node, b.node)?, a.scale))
+    }
+
+    fn product(&mut self, pair: [Value; 2]) -> Lowered {
+        let linear = pair.iter().any(|value| !self.build.is_secret(value.node));
+        let [a, b] = self.align(pair, linear)?;
+        let scale = self.checked_scale(a.scale + b.scale)?;
+        let node = self.build.multiply(a.node, b.node)?;
+        if scale > 0 {
+            self.build.range(node)?;
+        }
+        Ok(a.with(node, scale))
+    }
+
+    fn call(&mut self, function: &str, arguments: &[Expression]) -> Lowered {
+        match (function, arguments) {
+            ("sum", [value, over @ ..]) => {
+                let value = self.expression(value)?;
+                self.sum(value, over)
+            }
+            ("dot", [a, b, over @ ..]) if over.len() == 1 => {
+                let product = self.binary(Operator::Multiply, a, b)?;
+                self.sum(product, over)
+            }
+            ("abs", [value]) => {
+                let value = self.expression(value)?;
+                let [value] = self.align([value], false)?;
+                Ok(value.with(self.build.abs(value.node)?, value.scale))
+            }
+            ("min", [a, b]) => self.extreme(a, b, Builder::min),
+            ("max", [a, b]) => self.extreme(a, b, Builder::max),
+            ("select", [condition, yes, no]) => self.select(condition, yes, no),
+            ("divide", [a, b, places, rounding]) => self.divide([a, b], places, rounding),
+            ("index", [axis]) => self.index(axis),
+            ("swap", [value]) => self.swap(value),
+            ("spread", [value, axis]) => self.spread(value, axis),
+            _ => match USAGES.iter().find(|usage| usage.split('(').next() == Some(function)) {
+                Some(usage) => self.refuse(format!("write {usage}")),
+                None => self.refuse(format!("there is no function `{function}`")),
+            },
+        }
+    }
+
+    fn name_argument<'e>(&self, argument: &'e Expression) -> Result<&'e str, Error> {
+        argument.name().map_or_else(|| self.refuse("expected the name of an axis"), Ok)
+    }
+
+    fn axis_argument(&self, argument: &Expression) -> Result<Axis, Error> {
+        self.axis_named(self.name_argument(argument)?)
+    }
+
+    fn sum(&mut self, value: Value, over: &[Expression]) -> Lowered {
+        if over.is_empty() {
+            // Banks come last, so that each bank's own sum keeps its gross bound.
+            let axes = value.all_axes();
+            return axes
+                .into_iter()
+                .rev()
+                .try_fold(value, |value, axis| self.sum_along(value, axis));
+        }
+        over.iter().try_fold(value, |value, name| self.sum_over(value, self.name_argument(name)?))
+    }
+
+    fn extreme(&mut self, a: &Expression, b: &Expression, pick: Pairwise) -> Lowered {
+        let value = self.expression(a)?;
+        let Ok(axis) = self.axis_argument(b) else {
+            let other = self.expression(b)?;
+            return self.pairwise([value, other], false, pick);
+        };
+        let [value] = self.align([value], false)?;
+        let mut value = if axis == BANK { self.stacked(value)? } else { value };
+        let (at, inner) = self.locate(&value, axis)?;
+        value.node = self.build.knockout(value.node, [self.axes[axis].1, inner], pick)?;
+        value.axes.remove(at);
+        Ok(value)
+    }
+
+    fn select(&mut self, condition: &Expression, yes: &Expression, no: &Expression) -> Lowered {
+        let condition = self.condition(condition)?;
+        let pair = [self.expression(yes)?, self.expression(no)?];
+        let [yes, no] = self.level(pair)?;
+        let [condition, yes, no] = self.align([condition, yes, no], false)?;
+        Ok(yes.with(self.build.select(condition.node, yes.node, no.node)?, yes.scale))
+    }
+
+    fn divide(
+        &mut self,
+        [a, b]: [&Expression; 2],
+        places: &Expression,
+        rounding: &Expression,
+    ) -> Lowered {
+        let ExpressionKind::Number(Decimal { units, scale: 0 }) = places.kind else {
+            return self.refuse("the decimal places must be a whole number");
+        };
+        let places = self.checked_scale(units.try_into().unwrap_or(u32::MAX))?;
+        let rounding = match rounding.name() {
+            Some("floor") => Rounding::Floor,
+            Some("ceiling") => Rounding::Ceiling,
+            Some("half_up") => Rounding::HalfUp,
+            Some("half_even") => Rounding::HalfEven,
+            _ => return self.refuse("the rounding must be floor, ceiling, half_up or half_even"),
+        };
+        let (a, b) = (self.expression(a)?, self.expression(b)?);
+        let a = self.rescale(&a, b.scale + places)?;
+        let b = self.rescale(&b, a.scale - places)?;
+        let [a, b] = self.align([a, b], false)?;
+        Ok(a.with(self.build.divide(a.node, b.node, rounding)?, places))
+    }
+
+    fn index(&mut self, axis: &Expression) -> Lowered {
+        let axis = self.axis_argument(axis)?;
+        let len = self.axes[axis].1;
+        let node =
+            self.build.node(Op::Index, len, Some(Range { low: 0, high: len as i128 - 1 }))?;
+        Ok(Value { axes: vec![axis], ..Value::scalar(node, 0) })
+    }
+
+    fn swap(&mut self, value: &Expression) -> Lowered {
+        let value = self.expression(value)?;
+        let mut value = self.stacked(value)?;
+        for axis in value.axes.iter_mut().filter(|axis| [BANK, PEER].contains(axis)) {
+            *axis = BANK + PEER - *axis;
+        }
+        Ok(value)
+    }
+
+    fn spread(&mut self, value: &Expression, axis: &Expression) -> Lowered {
+        let (value, axis) = (self.expression(value)?, self.axis_argument(axis)?);
+        let value = self.stacked(value)?;
+        let mut axes = value.axes.clone();
+        axes.sort_unstable();
+        let flat = self.arrange(&value, &axes)?;
+        let node = self.build.scatter(flat, None, [self.build.len(flat), self.axes[axis].1, 1])?;
+        Ok(Value { node, axes: vec![axis], ..value })
+    }
+}

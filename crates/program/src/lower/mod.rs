@@ -1,0 +1,246 @@
+//! Turns statements into a circuit: resolves names, lines up axes and decimal places, and checks
+//! the job's public data against the declarations.
+
+mod expression;
+mod output;
+mod shape;
+
+use crate::build::{Builder, Range};
+use crate::circuit::{Circuit, NodeId, Op};
+use crate::limits::MAX_OPERATIONS;
+use crate::syntax::{Input, Statement, StatementKind};
+use crate::{ArrayDeclaration, AxisDeclaration, Error, Job, MapDeclaration};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Whether a bank supplies and proves the non-linear functions of its own input.
+const BANKS_SUPPLY: bool = false;
+
+/// An index into [`Lowering::axes`].
+type Axis = usize;
+const BANK: Axis = 0;
+const PEER: Axis = 1;
+
+/// An array with named axes.
+#[derive(Clone)]
+struct Value {
+    node: NodeId,
+    /// The node's axes, outermost first.
+    axes: Vec<Axis>,
+    /// Whether the node is one bank's row, so that the value has `bank` as a further axis.
+    per_bank: bool,
+    scale: u32,
+}
+
+#[derive(Clone)]
+enum Binding {
+    Axis(Axis),
+    /// `fan_in` is the most positions that go to one.
+    Map {
+        from: Axis,
+        to: Axis,
+        fan_in: usize,
+    },
+    Value {
+        value: Value,
+        assignable: bool,
+    },
+}
+
+struct Lowering<'a> {
+    job: &'a Job,
+    build: Builder,
+    /// Each axis's name and length.
+    axes: Vec<(&'a str, usize)>,
+    names: BTreeMap<&'a str, Binding>,
+    /// The `let` names that an output reveals whole. They are public from their definition on.
+    revealed: BTreeSet<&'a str>,
+    output_names: BTreeSet<&'a str>,
+    figures: usize,
+    /// Counts the work done, since a loop can turn without adding nodes.
+    work: usize,
+}
+
+/// The circuit, and the length of every axis.
+pub(crate) fn lower(
+    statements: &[Statement],
+    job: &Job,
+    banks: usize,
+) -> Result<(Circuit, BTreeMap<String, usize>), Error> {
+    let mut lowering = Lowering {
+        job,
+        build: Builder::default(),
+        axes: vec![("bank", banks), ("peer", banks)],
+        names: [("bank", Binding::Axis(BANK)), ("peer", Binding::Axis(PEER))].into(),
+        revealed: output::revealed_names(statements),
+        output_names: BTreeSet::new(),
+        figures: 0,
+        work: 0,
+    };
+    lowering.build.line = 1;
+    lowering.built_in_values(banks)?;
+    statements.iter().try_for_each(|statement| lowering.statement(statement))?;
+    if lowering.output_names.is_empty() {
+        return Err(lowering.build.error("the program has no output"));
+    }
+    let axes = lowering.axes.iter().map(|&(name, len)| (name.into(), len)).collect();
+    Ok((lowering.build.finish(), axes))
+}
+
+impl Value {
+    fn scalar(node: NodeId, scale: u32) -> Self {
+        Self { node, axes: Vec::new(), per_bank: false, scale }
+    }
+
+    fn with(&self, node: NodeId, scale: u32) -> Self {
+        Self { node, scale, ..self.clone() }
+    }
+}
+
+impl<'a> Lowering<'a> {
+    fn built_in_values(&mut self, banks: usize) -> Result<(), Error> {
+        for (name, number) in [("n", banks), ("t", (banks - 1) / 3)] {
+            let node = self.build.constant(number as i128)?;
+            self.define_value(name, Value::scalar(node, 0))?;
+        }
+        let node = self.build.node(Op::Counted, banks, Some(Range::BIT))?;
+        self.define_value("counted", Value { node, axes: vec![BANK], per_bank: false, scale: 0 })
+    }
+
+    fn refuse<T>(&self, cause: impl Into<String>) -> Result<T, Error> {
+        Err(self.build.error(cause))
+    }
+
+    fn spend(&mut self) -> Result<(), Error> {
+        self.work += 1;
+        if self.work > 4 * MAX_OPERATIONS { Err(self.build.too_long()) } else { Ok(()) }
+    }
+
+    fn define(&mut self, name: &'a str, binding: Binding) -> Result<(), Error> {
+        match self.names.insert(name, binding) {
+            None => Ok(()),
+            Some(_) => self.refuse(format!("`{name}` is already defined")),
+        }
+    }
+
+    fn define_value(&mut self, name: &'a str, value: Value) -> Result<(), Error> {
+        self.define(name, Binding::Value { value, assignable: false })
+    }
+
+    fn statement(&mut self, statement: &'a Statement) -> Result<(), Error> {
+        self.build.line = statement.line;
+        match &statement.kind {
+            StatementKind::Axis(axis) => self.axis(axis),
+            StatementKind::Map(map) => self.map(map),
+            StatementKind::Param(param) => self.param(param),
+            StatementKind::Input(input) => self.input(input),
+            StatementKind::Output(output) => self.output(output),
+            StatementKind::Let(name, expression) => {
+                let mut value = self.expression(expression)?;
+                if self.revealed.contains(name.as_str()) {
+                    value = self.open(value)?;
+                }
+                self.define(name, Binding::Value { value, assignable: true })
+            }
+            StatementKind::Assign(name, expression) => {
+                let new = self.expression(expression)?;
+                let Some(Binding::Value { value, assignable: true }) = self.names.get_mut(&**name)
+                else {
+                    return self.refuse(format!("`{name}` was not defined by `let`"));
+                };
+                *value = new;
+                Ok(())
+            }
+            StatementKind::Repeat(count, body) => (0..*count).try_for_each(|_| self.turn(body)),
+        }
+    }
+
+    /// One turn of a loop. Its own `let` names end with it.
+    fn turn(&mut self, body: &'a [Statement]) -> Result<(), Error> {
+        self.spend()?;
+        for statement in body {
+            self.spend()?;
+            self.statement(statement)?;
+        }
+        for statement in body {
+            if let StatementKind::Let(name, _) = &statement.kind {
+                self.names.remove(name.as_str());
+            }
+        }
+        Ok(())
+    }
+
+    fn axis(&mut self, AxisDeclaration { name, len }: &'a AxisDeclaration) -> Result<(), Error> {
+        let len = match (*len, self.job.axes.get(name)) {
+            (Some(len), _) => len,
+            (None, Some(labels)) => labels.len(),
+            (None, None) => return self.refuse(format!("the job has no labels for axis `{name}`")),
+        };
+        if self.build.size([len])? == 0 {
+            return self.refuse(format!("axis `{name}` is empty"));
+        }
+        self.axes.push((name, len));
+        self.define(name, Binding::Axis(self.axes.len() - 1))
+    }
+
+    fn map(&mut self, MapDeclaration { name, from, to }: &'a MapDeclaration) -> Result<(), Error> {
+        let (from, to) = (self.axis_named(from)?, self.axis_named(to)?);
+        let targets = self.given("map", name, &self.job.maps, self.axes[from].1)?;
+        let (to_name, to_len) = self.axes[to];
+        let mut counts = BTreeMap::<u32, usize>::new();
+        for run in targets.chunk_by(u32::eq) {
+            *counts.entry(run[0]).or_default() += run.len();
+        }
+        if counts.keys().any(|&target| target as usize >= to_len) {
+            return self.refuse(format!("map `{name}` points past the end of axis `{to_name}`"));
+        }
+        let fan_in = counts.into_values().max().unwrap_or(0);
+        self.define(name, Binding::Map { from, to, fan_in })
+    }
+
+    /// The job's data for a declaration.
+    fn given<T>(
+        &self,
+        kind: &str,
+        name: &str,
+        data: &'a BTreeMap<String, Vec<T>>,
+        len: usize,
+    ) -> Result<&'a [T], Error> {
+        let values = data.get(name).map_or(&[][..], Vec::as_slice);
+        if values.len() != len {
+            let given = values.len();
+            return self
+                .refuse(format!("{kind} `{name}` needs {len} values, and the job has {given}"));
+        }
+        Ok(values)
+    }
+
+    fn param(&mut self, array: &'a ArrayDeclaration) -> Result<(), Error> {
+        let axes = self.axes_named(&array.axes)?;
+        let values = self.given("parameter", &array.name, &self.job.params, self.len(&axes)?)?;
+        let (low, high) =
+            values.iter().fold((i128::MAX, i128::MIN), |(l, h), &v| (l.min(v), h.max(v)));
+        let range = self.build.fit(Range::new(low, high))?;
+        let node = self.build.node(Op::Param(array.name.clone()), values.len(), Some(range))?;
+        self.define_value(&array.name, Value { node, axes, per_bank: false, scale: array.scale })
+    }
+
+    fn input(&mut self, input: &'a Input) -> Result<(), Error> {
+        let (bounds, array) = (&input.declaration, &input.declaration.array);
+        let axes = self.axes_named(&array.axes)?;
+        if axes.contains(&BANK) {
+            return self
+                .refuse("every input has the axis `bank` already: use `peer` for the others");
+        }
+        let len = self.len(&axes)?;
+        let node = self.build.node(Op::Input(self.figures), len, None)?;
+        self.figures += len;
+        self.build.circuit.inputs.push(node);
+        if input.each_bounded {
+            self.build.prove_each(node, bounds.min, bounds.max)?;
+        }
+        if let Some(gross) = bounds.gross {
+            self.build.prove_gross(node, gross)?;
+        }
+        self.define_value(&array.name, Value { node, axes, per_bank: true, scale: array.scale })
+    }
+}

@@ -1,0 +1,110 @@
+//! What gets opened.
+
+use super::{BANK, Lowering, Value};
+use crate::Error;
+use crate::circuit::{NodeId, Op, Reveal};
+use crate::syntax::{Output, Statement, StatementKind};
+use std::collections::BTreeSet;
+
+/// The names whose first and only value an output reveals whole, as its value or its condition.
+pub(super) fn revealed_names(statements: &[Statement]) -> BTreeSet<&str> {
+    let mut names = BTreeSet::new();
+    for statement in statements {
+        if let StatementKind::Output(output @ Output { private: false, .. }) = &statement.kind {
+            names.extend(output.when.as_ref().unwrap_or(&output.value).name());
+        }
+    }
+    for statement in statements {
+        if let StatementKind::Repeat(_, body) = &statement.kind {
+            remove_loop_names(body, &mut names);
+        }
+    }
+    names
+}
+
+fn remove_loop_names(body: &[Statement], names: &mut BTreeSet<&str>) {
+    for statement in body {
+        match &statement.kind {
+            StatementKind::Let(name, _) | StatementKind::Assign(name, _) => {
+                names.remove(name.as_str());
+            }
+            StatementKind::Repeat(_, inner) => remove_loop_names(inner, names),
+            _ => {}
+        }
+    }
+}
+
+impl<'a> Lowering<'a> {
+    pub fn open(&mut self, value: Value) -> Result<Value, Error> {
+        let value = self.stacked(value)?;
+        Ok(value.with(self.build.open(value.node)?, value.scale))
+    }
+
+    pub fn output(&mut self, output: &'a Output) -> Result<(), Error> {
+        let name = &output.array.name;
+        if !self.output_names.insert(name) {
+            return self.refuse(format!("there is already an output `{name}`"));
+        }
+        let value = self.output_value(output)?;
+        let (secret, shown) = match (&output.when, output.private) {
+            (None, false) => (value.node, None),
+            (None, true) => self.padded(&value)?,
+            (Some(condition), false) => {
+                let condition = self.condition(condition)?;
+                if !condition.all_axes().iter().all(|axis| value.axes.contains(axis)) {
+                    return self.refuse("the condition has an axis that the output lacks");
+                }
+                let condition = self.open(condition)?;
+                (value.node, Some(self.arrange(&condition, &value.axes)?))
+            }
+            (Some(_), true) => {
+                return self
+                    .refuse("a private output takes no `when`, which all would see: use select");
+            }
+        };
+        // Where `shown` is 0, every party's share of this product is 0, so nothing travels.
+        let visible = shown.map_or(Ok(secret), |shown| self.build.multiply(shown, secret))?;
+        let (value, line) = (self.build.open(visible)?, self.build.line);
+        self.build.circuit.outputs.push(Reveal { value, shown, wrapping: output.wrapping, line });
+        Ok(())
+    }
+
+    /// The output's expression, in its declared shape and type.
+    fn output_value(&mut self, output: &Output) -> Result<Value, Error> {
+        let axes = self.axes_named(&output.array.axes)?;
+        let value = self.expression(&output.value)?;
+        let value = self.stacked(value)?;
+        if value.axes.len() != axes.len() || !axes.iter().all(|axis| value.axes.contains(axis)) {
+            let names: Vec<&str> = value.axes.iter().map(|&axis| self.axes[axis].0).collect();
+            return self.refuse(format!(
+                "the value's axes are [{}], not those declared",
+                names.join(", ")
+            ));
+        }
+        if self.build.wraps(value.node) != output.wrapping {
+            return self.refuse("an output has the type `field` exactly when its value does");
+        }
+        if value.scale > output.array.scale {
+            let cause = format!(
+                "the value has {} decimal places: declare them, or round with divide",
+                value.scale
+            );
+            return self.refuse(cause);
+        }
+        let value = self.rescale(&value, output.array.scale)?;
+        Ok(Value { node: self.arrange(&value, &axes)?, axes, ..value })
+    }
+
+    /// Each bank's row under its own pad, and the rows that may be opened. Any other bank has no pad.
+    fn padded(&mut self, value: &Value) -> Result<(NodeId, Option<NodeId>), Error> {
+        let [BANK, row @ ..] = &value.axes[..] else {
+            return self.refuse("the first axis of a private output must be `bank`");
+        };
+        let (banks, row) = (self.axes[BANK].1, self.len(row)?);
+        let pad = self.build.node(Op::Pad(self.build.circuit.outputs.len()), row, None)?;
+        let pads = self.build.stack(pad, banks)?;
+        let counted = self.build.node(Op::Counted, banks, None)?;
+        let shown = self.build.view(counted, 0, vec![(banks, 1), (row, 0)])?;
+        Ok((self.build.add(value.node, pads)?, Some(shown)))
+    }
+}

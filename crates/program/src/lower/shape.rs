@@ -1,0 +1,157 @@
+//! Lines up axes and decimal places, and sums along axes.
+
+use super::{Axis, BANK, BANKS_SUPPLY, Binding, Lowering, Value};
+use crate::Error;
+use crate::circuit::{Class, NodeId};
+use crate::limits::MAX_SCALE;
+
+impl Value {
+    /// Its axes, with `bank` even where that is implied.
+    pub(super) fn all_axes(&self) -> Vec<Axis> {
+        self.per_bank.then_some(BANK).into_iter().chain(self.axes.iter().copied()).collect()
+    }
+}
+
+impl Lowering<'_> {
+    pub fn axis_named(&self, name: &str) -> Result<Axis, Error> {
+        match self.names.get(name) {
+            Some(&Binding::Axis(axis)) => Ok(axis),
+            _ => self.refuse(format!("`{name}` is not an axis")),
+        }
+    }
+
+    pub fn axes_named(&self, names: &[String]) -> Result<Vec<Axis>, Error> {
+        let mut axes = Vec::new();
+        for name in names {
+            axes.push(self.axis_named(name)?);
+            self.check_distinct(&axes)?;
+        }
+        Ok(axes)
+    }
+
+    fn check_distinct(&self, axes: &[Axis]) -> Result<(), Error> {
+        match axes.iter().find(|axis| axes.iter().filter(|other| other == axis).count() > 1) {
+            Some(&axis) => {
+                self.refuse(format!("an array would have axis `{}` twice", self.axes[axis].0))
+            }
+            None => self.len(axes).map(drop),
+        }
+    }
+
+    /// The number of entries along these axes.
+    pub fn len(&self, axes: &[Axis]) -> Result<usize, Error> {
+        if axes.len() > crate::limits::MAX_AXES {
+            return self.refuse(format!("an array has at most {} axes", crate::limits::MAX_AXES));
+        }
+        self.build.size(axes.iter().map(|&axis| self.axes[axis].1))
+    }
+
+    /// The same value as one array over all banks.
+    pub fn stacked(&mut self, value: Value) -> Result<Value, Error> {
+        if !value.per_bank {
+            return Ok(value);
+        }
+        let node = self.build.stack(value.node, self.axes[BANK].1)?;
+        Ok(Value { node, axes: value.all_axes(), per_bank: false, scale: value.scale })
+    }
+
+    /// A value's entries along `axes`, which include all of its own. It repeats along the others.
+    pub fn arrange(&mut self, value: &Value, axes: &[Axis]) -> Result<NodeId, Error> {
+        self.len(axes)?;
+        if value.axes == axes {
+            return Ok(value.node);
+        }
+        let mut dimensions = Vec::new();
+        for axis in axes {
+            let inside =
+                value.axes.iter().position(|own| own == axis).map(|at| &value.axes[at + 1..]);
+            dimensions.push((self.axes[*axis].1, inside.map_or(Ok(0), |inside| self.len(inside))?));
+        }
+        self.build.view(value.node, 0, dimensions)
+    }
+
+    /// Gives operands the same axes, except that single numbers stay single. The result stays per
+    /// bank if each bank could work it out alone.
+    pub fn align<const N: usize>(
+        &mut self,
+        mut values: [Value; N],
+        linear: bool,
+    ) -> Result<[Value; N], Error> {
+        let bank_knows = |value: &Value| {
+            value.per_bank
+                || (self.build.class(value.node) == Class::Static && !value.axes.contains(&BANK))
+        };
+        let per_bank = (linear || BANKS_SUPPLY)
+            && values.iter().any(|value| value.per_bank)
+            && values.iter().all(bank_knows);
+        let mut axes = Vec::new();
+        for value in &mut values {
+            if !per_bank {
+                *value = self.stacked(value.clone())?;
+            }
+            let new: Vec<Axis> =
+                value.axes.iter().copied().filter(|axis| !axes.contains(axis)).collect();
+            axes.extend(new);
+        }
+        for value in &mut values {
+            let node = if value.axes.is_empty() { value.node } else { self.arrange(value, &axes)? };
+            *value = Value { node, axes: axes.clone(), per_bank, scale: value.scale };
+        }
+        Ok(values)
+    }
+
+    pub fn checked_scale(&self, scale: u32) -> Result<u32, Error> {
+        if scale > MAX_SCALE {
+            return self.refuse(format!("this has more than {MAX_SCALE} decimal places"));
+        }
+        Ok(scale)
+    }
+
+    /// The same number with at least this many decimal places.
+    pub fn rescale(&mut self, value: &Value, scale: u32) -> Result<Value, Error> {
+        if self.checked_scale(scale)? <= value.scale {
+            return Ok(value.clone());
+        }
+        self.build.range(value.node)?;
+        let node = self.build.times(value.node, 10i128.pow(scale - value.scale))?;
+        Ok(value.with(node, scale))
+    }
+
+    /// Gives two operands the same decimal places.
+    pub fn level(&mut self, [a, b]: [Value; 2]) -> Result<[Value; 2], Error> {
+        Ok([self.rescale(&a, b.scale)?, self.rescale(&b, a.scale)?])
+    }
+
+    /// Where an axis is in a value, and how many entries each of its positions spans.
+    pub fn locate(&self, value: &Value, axis: Axis) -> Result<(usize, usize), Error> {
+        let Some(at) = value.axes.iter().position(|&own| own == axis) else {
+            return self.refuse(format!("this value has no axis `{}`", self.axes[axis].0));
+        };
+        Ok((at, self.len(&value.axes[at + 1..])?))
+    }
+
+    pub fn sum_along(&mut self, mut value: Value, axis: Axis) -> Result<Value, Error> {
+        if axis == BANK && value.per_bank {
+            let node = self.build.total(value.node, self.axes[BANK].1)?;
+            return Ok(Value { node, per_bank: false, ..value });
+        }
+        let (at, inner) = self.locate(&value, axis)?;
+        value.node = self.build.scatter(value.node, None, [self.axes[axis].1, 1, inner])?;
+        value.axes.remove(at);
+        Ok(value)
+    }
+
+    /// Sums along the axis, or into the groups of the map, that has this name.
+    pub fn sum_over(&mut self, value: Value, name: &str) -> Result<Value, Error> {
+        let Some(&Binding::Map { from, to, fan_in }) = self.names.get(name) else {
+            return self.sum_along(value, self.axis_named(name)?);
+        };
+        let mut value = if [from, to].contains(&BANK) { self.stacked(value)? } else { value };
+        let (at, inner) = self.locate(&value, from)?;
+        value.axes[at] = to;
+        self.check_distinct(&value.axes)?;
+        let lens = [self.axes[from].1, self.axes[to].1, inner];
+        value.node = self.build.scatter(value.node, Some((name.into(), fan_in)), lens)?;
+        Ok(value)
+    }
+}

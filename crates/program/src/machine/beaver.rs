@@ -1,0 +1,31 @@
+//! Beaver's multiplication: open the factors under random masks whose product is already shared.
+
+use crate::compute::GRAIN;
+use rayon::prelude::*;
+use tidewater_algebra::Field;
+
+/// Appends shares of `values` − `masks`.
+pub(super) fn mask<F: Field>(values: &[F], masks: &[F], shares: &mut Vec<F>) {
+    shares.par_extend(
+        values.par_iter().zip(masks).with_min_len(GRAIN).map(|(&value, &mask)| value - mask),
+    );
+}
+
+/// x·y = ab + d·(b + e) + e·a, where d = x − a and e = y − b were opened in that order.
+pub(super) fn products<F: Field>(a: &[F], b: &[F], mut ab: Vec<F>, opened: &[F]) -> Vec<F> {
+    let (d, e) = opened.split_at(a.len());
+    (&mut ab, a, b, d, e)
+        .into_par_iter()
+        .with_min_len(GRAIN)
+        .for_each(|(ab, &a, &b, &d, &e)| *ab += d * (b + e) + e * a);
+    ab
+}
+
+/// x² = a² + d·(2a + d), where d = x − a was opened.
+pub(super) fn squares<F: Field>(a: &[F], mut square: Vec<F>, opened: &[F]) -> Vec<F> {
+    (&mut square, a, opened)
+        .into_par_iter()
+        .with_min_len(GRAIN)
+        .for_each(|(square, &a, &d)| *square += d * (a + a + d));
+    square
+}

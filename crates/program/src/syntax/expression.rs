@@ -1,0 +1,88 @@
+//! Parses expressions by precedence climbing.
+
+use super::lexer::Token;
+use super::parser::Parser;
+use super::{Expression, ExpressionKind, Operator};
+use crate::Error;
+use crate::limits::MAX_NESTING;
+
+const COMPARISON: u8 = 3;
+const PREFIX: u8 = 6;
+/// Each operator's text and how tightly it binds.
+const OPERATORS: [(&str, Operator, u8); 11] = [
+    ("or", Operator::Or, 1),
+    ("and", Operator::And, 2),
+    ("<", Operator::Less, COMPARISON),
+    ("<=", Operator::AtMost, COMPARISON),
+    (">", Operator::Greater, COMPARISON),
+    (">=", Operator::AtLeast, COMPARISON),
+    ("==", Operator::Equal, COMPARISON),
+    ("!=", Operator::Unequal, COMPARISON),
+    ("+", Operator::Add, 4),
+    ("-", Operator::Subtract, 4),
+    ("*", Operator::Multiply, 5),
+];
+
+impl Parser<'_> {
+    pub fn expression(&mut self) -> Result<Expression, Error> {
+        self.binding(0)
+    }
+
+    /// An expression whose operators bind at least as tightly as `least`.
+    fn binding(&mut self, least: u8) -> Result<Expression, Error> {
+        let mut left = self.nested(Self::operand)?;
+        let mut previous = 0;
+        loop {
+            let line = self.line();
+            let next =
+                OPERATORS.into_iter().find(|&(text, _, power)| power >= least && self.eat(text));
+            let Some((_, operator, power)) = next else { return Ok(left) };
+            if (previous, power) == (COMPARISON, COMPARISON) {
+                return Err(Error::new(line, "comparisons do not chain: join them with `and`"));
+            }
+            let right = self.binding(power + 1)?;
+            left = self.tree(line, ExpressionKind::Binary(operator, Box::new([left, right])))?;
+            previous = power;
+        }
+    }
+
+    fn operand(&mut self) -> Result<Expression, Error> {
+        let line = self.line();
+        let kind = if self.eat("(") {
+            let inner = self.expression()?;
+            return self.expect(")").map(|()| inner);
+        } else if self.eat("-") {
+            ExpressionKind::Negate(Box::new(self.binding(PREFIX)?))
+        } else if self.eat("not") {
+            ExpressionKind::Not(Box::new(self.binding(COMPARISON)?))
+        } else if matches!(self.peek(), Token::Number(_)) {
+            ExpressionKind::Number(self.number()?)
+        } else {
+            let not_a_value = self.expected("a value");
+            let name = self.name().map_err(|_| not_a_value)?;
+            if self.eat("(") {
+                ExpressionKind::Call(name, self.list(")", Self::expression)?)
+            } else {
+                ExpressionKind::Name(name)
+            }
+        };
+        self.tree(line, kind)
+    }
+
+    fn tree(&self, line: u32, kind: ExpressionKind) -> Result<Expression, Error> {
+        let children = match &kind {
+            ExpressionKind::Number(_) | ExpressionKind::Name(_) => &[],
+            ExpressionKind::Binary(_, pair) => &pair[..],
+            ExpressionKind::Negate(child) | ExpressionKind::Not(child) => {
+                std::slice::from_ref(&**child)
+            }
+            ExpressionKind::Call(_, arguments) => arguments,
+        };
+        let height = 1 + children.iter().map(|child| child.height).max().unwrap_or(0);
+        if height > MAX_NESTING {
+            Err(self.too_deep())
+        } else {
+            Ok(Expression { line, height, kind })
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The source text and its tree.
+
+mod expression;
+mod lexer;
+mod parser;
+
+pub(crate) use parser::parse;
+
+use crate::{ArrayDeclaration, AxisDeclaration, InputDeclaration, MapDeclaration};
+
+/// An exact decimal: `units` divided by ten to the `scale`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Decimal {
+    pub units: i128,
+    pub scale: u32,
+}
+
+impl std::fmt::Display for Decimal {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (sign, scale) = (if self.units < 0 { "-" } else { "" }, self.scale as usize);
+        let digits = format!("{:01$}", self.units.unsigned_abs(), scale + 1);
+        let (whole, fraction) = digits.split_at(digits.len() - scale);
+        write!(f, "{sign}{whole}{}{fraction}", if scale > 0 { "." } else { "" })
+    }
+}
+
+pub(crate) struct Statement {
+    pub line: u32,
+    pub kind: StatementKind,
+}
+
+pub(crate) enum StatementKind {
+    Axis(AxisDeclaration),
+    Map(MapDeclaration),
+    Param(ArrayDeclaration),
+    Input(Input),
+    Output(Output),
+    Let(String, Expression),
+    Assign(String, Expression),
+    Repeat(u64, Vec<Statement>),
+}
+
+pub(crate) struct Input {
+    pub declaration: InputDeclaration,
+    /// Whether it has the type `field`.
+    pub wrapping: bool,
+    /// Whether the source bounds each entry, rather than only the gross.
+    pub each_bounded: bool,
+}
+
+pub(crate) struct Output {
+    pub array: ArrayDeclaration,
+    pub wrapping: bool,
+    pub private: bool,
+    pub value: Expression,
+    pub when: Option<Expression>,
+}
+
+pub(crate) struct Expression {
+    pub line: u32,
+    /// The height of this tree, which bounds every recursion over it.
+    pub height: usize,
+    pub kind: ExpressionKind,
+}
+
+pub(crate) enum ExpressionKind {
+    Number(Decimal),
+    Name(String),
+    Binary(Operator, Box<[Expression; 2]>),
+    Negate(Box<Expression>),
+    Not(Box<Expression>),
+    Call(String, Vec<Expression>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Operator {
+    Or,
+    And,
+    Less,
+    AtMost,
+    Greater,
+    AtLeast,
+    Equal,
+    Unequal,
+    Add,
+    Subtract,
+    Multiply,
+}
+
+impl Expression {
+    /// The name, if this is nothing more than one.
+    pub fn name(&self) -> Option<&str> {
+        match &self.kind {
+            ExpressionKind::Name(name) => Some(name),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,250 @@
+//! Parses statements.
+
+use super::lexer::{Token, tokens};
+use super::{Decimal, Input, Output, Statement, StatementKind};
+use crate::limits::{MAX_NESTING, MAX_SCALE};
+use crate::{ArrayDeclaration, AxisDeclaration, Error, InputDeclaration, MapDeclaration};
+use tidewater_algebra::{F61, Field};
+
+const KEYWORDS: [&str; 13] = [
+    "axis", "map", "param", "input", "output", "private", "let", "repeat", "when", "in", "and",
+    "or", "not",
+];
+
+/// Parses a whole program.
+pub(crate) fn parse(source: &str) -> Result<Vec<Statement>, Error> {
+    let mut parser = Parser { tokens: tokens(source)?, at: 0, depth: 0 };
+    let mut statements = Vec::new();
+    while parser.peek() != Token::End {
+        statements.push(parser.statement()?);
+    }
+    Ok(statements)
+}
+
+pub(super) struct Parser<'a> {
+    tokens: Vec<(u32, Token<'a>)>,
+    at: usize,
+    depth: usize,
+}
+
+impl<'a> Parser<'a> {
+    pub fn peek(&self) -> Token<'a> {
+        self.tokens[self.at].1
+    }
+
+    pub fn line(&self) -> u32 {
+        self.tokens[self.at].0
+    }
+
+    pub fn eat(&mut self, text: &str) -> bool {
+        let found = self.peek() == Token::Text(text);
+        self.at += usize::from(found);
+        found
+    }
+
+    pub fn expect(&mut self, text: &str) -> Result<(), Error> {
+        if self.eat(text) { Ok(()) } else { Err(self.expected(&format!("`{text}`"))) }
+    }
+
+    pub fn expected(&self, what: &str) -> Error {
+        Error::new(self.line(), format!("expected {what}, found {}", self.peek()))
+    }
+
+    /// An error about the token just read.
+    fn refuse(&self, cause: impl Into<String>) -> Error {
+        Error::new(self.tokens[self.at.saturating_sub(1)].0, cause)
+    }
+
+    pub fn too_deep(&self) -> Error {
+        self.refuse(format!("this nests deeper than {MAX_NESTING} levels: split it with `let`"))
+    }
+
+    /// Parses one level further in.
+    pub fn nested<T>(
+        &mut self,
+        parse: impl FnOnce(&mut Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        if self.depth == MAX_NESTING {
+            return Err(self.too_deep());
+        }
+        self.depth += 1;
+        let parsed = parse(self);
+        self.depth -= 1;
+        parsed
+    }
+
+    /// Items separated by commas, up to and including `close`.
+    pub fn list<T>(
+        &mut self,
+        close: &str,
+        item: fn(&mut Self) -> Result<T, Error>,
+    ) -> Result<Vec<T>, Error> {
+        let mut items = vec![item(self)?];
+        while self.eat(",") {
+            items.push(item(self)?);
+        }
+        self.expect(close)?;
+        Ok(items)
+    }
+
+    pub fn number(&mut self) -> Result<Decimal, Error> {
+        let Token::Number(number) = self.peek() else { return Err(self.expected("a number")) };
+        self.at += 1;
+        Ok(number)
+    }
+
+    pub fn name(&mut self) -> Result<String, Error> {
+        let name = self.dotted_name()?;
+        if name.contains('.') {
+            return Err(self.refuse("only an output's name may contain a dot"));
+        }
+        Ok(name)
+    }
+
+    fn dotted_name(&mut self) -> Result<String, Error> {
+        match self.peek() {
+            Token::Text(text)
+                if text.starts_with(char::is_alphabetic) && !KEYWORDS.contains(&text) =>
+            {
+                self.at += 1;
+                Ok(text.into())
+            }
+            _ => Err(self.expected("a name")),
+        }
+    }
+
+    fn count<T: TryFrom<i128>>(&mut self) -> Result<T, Error> {
+        let number = self.number()?;
+        (number.units.try_into().ok().filter(|_| number.scale == 0))
+            .ok_or_else(|| self.refuse(format!("`{number}` is too large or not a whole number")))
+    }
+
+    fn statement(&mut self) -> Result<Statement, Error> {
+        let line = self.line();
+        let kind = if self.eat("axis") {
+            let name = self.name()?;
+            let len = if self.eat("=") { Some(self.count()?) } else { None };
+            StatementKind::Axis(AxisDeclaration { name, len })
+        } else if self.eat("map") {
+            StatementKind::Map(self.map()?)
+        } else if self.eat("param") {
+            StatementKind::Param(self.param()?)
+        } else if self.eat("input") {
+            StatementKind::Input(self.input()?)
+        } else if matches!(self.peek(), Token::Text("output" | "private")) {
+            StatementKind::Output(self.output()?)
+        } else {
+            return self.computation(false);
+        };
+        Ok(Statement { line, kind })
+    }
+
+    /// A statement that may stand in a loop.
+    fn computation(&mut self, in_loop: bool) -> Result<Statement, Error> {
+        let line = self.line();
+        let kind = if self.eat("let") {
+            let name = self.name()?;
+            self.expect("=")?;
+            StatementKind::Let(name, self.expression()?)
+        } else if self.eat("repeat") {
+            StatementKind::Repeat(self.count()?, self.nested(Self::block)?)
+        } else if in_loop {
+            let name = self.name().map_err(|_| self.expected("`let`, an assignment or `}`"))?;
+            self.expect("=")?;
+            StatementKind::Assign(name, self.expression()?)
+        } else {
+            return Err(self.expected("axis, map, param, input, let, repeat or output"));
+        };
+        Ok(Statement { line, kind })
+    }
+
+    fn block(&mut self) -> Result<Vec<Statement>, Error> {
+        self.expect("{")?;
+        let mut body = Vec::new();
+        while !self.eat("}") {
+            body.push(self.computation(true)?);
+        }
+        Ok(body)
+    }
+
+    fn map(&mut self) -> Result<MapDeclaration, Error> {
+        let name = self.name()?;
+        self.expect(":")?;
+        let from = self.name()?;
+        self.expect("->")?;
+        Ok(MapDeclaration { name, from, to: self.name()? })
+    }
+
+    /// The axes and type that follow a name, and whether the type is `field`.
+    fn array(&mut self, name: String) -> Result<(ArrayDeclaration, bool), Error> {
+        let axes = if self.eat("[") { self.list("]", Self::name)? } else { Vec::new() };
+        self.expect(":")?;
+        let wrapping = self.eat("field");
+        let scale = if wrapping || self.eat("integer") { 0 } else { self.decimal_type()? };
+        Ok((ArrayDeclaration { name, axes, scale }, wrapping))
+    }
+
+    fn decimal_type(&mut self) -> Result<u32, Error> {
+        self.expect("decimal").map_err(|_| self.expected("integer, decimal(places) or field"))?;
+        self.expect("(")?;
+        let scale = self.count()?;
+        if scale > MAX_SCALE {
+            return Err(self.refuse(format!("a decimal has at most {MAX_SCALE} places")));
+        }
+        self.expect(")")?;
+        Ok(scale)
+    }
+
+    fn param(&mut self) -> Result<ArrayDeclaration, Error> {
+        let name = self.name()?;
+        match self.array(name)? {
+            (array, false) => Ok(array),
+            _ => Err(self.refuse("a parameter is an integer or a decimal")),
+        }
+    }
+
+    fn input(&mut self) -> Result<Input, Error> {
+        let name = self.name()?;
+        let (array, wrapping) = self.array(name)?;
+        if wrapping {
+            let max = F61::MODULUS as i128 - 1;
+            let declaration = InputDeclaration { array, min: 0, max, gross: None };
+            return Ok(Input { declaration, wrapping, each_bounded: false });
+        }
+        let each = if self.eat("in") { Some(self.interval(array.scale)?) } else { None };
+        let gross = if self.eat("gross") { Some(self.bound(array.scale)?) } else { None };
+        let (min, max) = each.or(gross.map(|gross| (-gross, gross))).ok_or_else(|| {
+            self.refuse("an input needs bounds: add `in LOW .. HIGH`, `gross TOTAL` or both")
+        })?;
+        if min >= max || gross.is_some_and(|gross| gross <= 0) {
+            return Err(self.refuse("these bounds leave a bank no choice of figure"));
+        }
+        let declaration = InputDeclaration { array, min, max, gross };
+        Ok(Input { declaration, wrapping, each_bounded: each.is_some() })
+    }
+
+    fn interval(&mut self, scale: u32) -> Result<(i128, i128), Error> {
+        let min = self.bound(scale)?;
+        self.expect("..")?;
+        Ok((min, self.bound(scale)?))
+    }
+
+    fn bound(&mut self, scale: u32) -> Result<i128, Error> {
+        let sign = if self.eat("-") { -1 } else { 1 };
+        let number = self.number()?;
+        (scale.checked_sub(number.scale))
+            .and_then(|missing| number.units.checked_mul(sign * 10i128.pow(missing)))
+            .ok_or_else(|| self.refuse(format!("`{number}` does not fit this input's type")))
+    }
+
+    fn output(&mut self) -> Result<Output, Error> {
+        let private = self.eat("private");
+        self.expect("output")?;
+        let name = self.dotted_name()?;
+        let (array, wrapping) = self.array(name)?;
+        self.expect("=")?;
+        let value = self.expression()?;
+        let when = if self.eat("when") { Some(self.expression()?) } else { None };
+        Ok(Output { array, wrapping, private, value, when })
+    }
+}

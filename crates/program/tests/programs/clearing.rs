@@ -1,0 +1,226 @@
+//! The clearing job at every disclosure level.
+
+use crate::harness::{Books, Setup, both_ways, plan, rng, run, values};
+use rand::Rng;
+use tidewater_algebra::FieldKind;
+use tidewater_program::library::{Disclosure, GROSS_BOUND, clearing};
+use tidewater_program::{Outcome, Plan, Status};
+
+pub struct Night {
+    group_of: Vec<u32>,
+    limits: Vec<i128>,
+    pub books: Books,
+}
+
+impl Night {
+    /// Sparse books, with limits at, just under and just over the nets.
+    pub fn random(banks: usize, cells: usize, groups: u32, seed: u64) -> Self {
+        let mut rng = rng(seed);
+        let group_of: Vec<u32> = (0..cells as u32).map(|cell| cell % groups).collect();
+        let density: Vec<f64> =
+            (0..groups).map(|_| rng.random_range(0.0..1.2f64).min(1.0)).collect();
+        let mut book = |_| {
+            let held: Vec<bool> = density.iter().map(|&chance| rng.random_bool(chance)).collect();
+            let figure = |&group: &u32| {
+                i128::from(held[group as usize]) * rng.random_range(-1_000_000_000..1_000_000_000)
+            };
+            Some(group_of.iter().map(figure).collect())
+        };
+        let books = (0..banks).map(&mut book).collect();
+        Self { group_of, limits: Vec::new(), books }.with_close_limits()
+    }
+
+    fn with_close_limits(mut self) -> Self {
+        let net = |cell: usize| self.counted().map(|book| book[cell]).sum::<i128>();
+        self.limits =
+            (0..self.group_of.len()).map(|cell| net(cell).abs() + [0, -1, 1][cell % 3]).collect();
+        self
+    }
+
+    fn groups(&self) -> usize {
+        *self.group_of.iter().max().unwrap() as usize + 1
+    }
+
+    pub fn plan(&self, level: Disclosure) -> Plan {
+        let labels = |count: usize| (0..count).map(|label| label.to_string()).collect();
+        let (cells, groups) = (labels(self.limits.len()), labels(self.groups()));
+        plan(
+            clearing(level, cells, groups, self.group_of.clone(), self.limits.clone()),
+            self.books.len(),
+        )
+    }
+
+    fn counted(&self) -> impl Iterator<Item = &Vec<i128>> {
+        self.books.iter().flatten().filter(|book| in_range(book))
+    }
+
+    /// Every column that the level has, in order, by plain arithmetic.
+    fn expected(&self, level: Disclosure) -> Vec<(&'static str, Vec<Option<i128>>)> {
+        let total = |figures: &[i128], term: fn(i128) -> i128| {
+            figures.iter().map(|&x| term(x)).sum::<i128>()
+        };
+        let mut columns: Vec<(&str, Vec<Option<i128>>)> = Vec::new();
+        let mut put = |name, value| match columns.iter_mut().find(|column| column.0 == name) {
+            Some(column) => column.1.push(value),
+            None => columns.push((name, vec![value])),
+        };
+        for (cell, &limit) in self.limits.iter().enumerate() {
+            let figures: Vec<i128> = self.counted().map(|book| book[cell]).collect();
+            put("cells.alert", Some((total(&figures, |x| x).abs() > limit).into()));
+            if level == Disclosure::Cells {
+                put("cells.net", Some(total(&figures, |x| x)));
+                put("cells.sum_squares", Some(total(&figures, |x| x * x)));
+            }
+        }
+        for group in 0..self.groups() as u32 {
+            let within = |row: &Vec<i128>| -> i128 {
+                row.iter()
+                    .zip(&self.group_of)
+                    .filter(|&(_, &own)| own == group)
+                    .map(|(x, _)| x)
+                    .sum()
+            };
+            let positions: Vec<i128> = self.counted().map(within).collect();
+            let [net, squares, gross, holders] = [|p| p, |p| p * p, i128::abs, |p| (p != 0).into()]
+                .map(|term| total(&positions, term));
+            put("groups.alert", Some((net.abs() > within(&self.limits)).into()));
+            put("groups.concentrated", Some((4 * squares > gross * gross).into()));
+            let open =
+                level == Disclosure::Cells || holders >= (self.books.len() as i128 - 1) / 3 + 3;
+            if level != Disclosure::Alerts {
+                put("groups.net", open.then_some(net));
+                put("groups.sum_squares", open.then_some(squares));
+            }
+            if level == Disclosure::Cells {
+                put("groups.gross", Some(gross));
+            }
+        }
+        columns
+    }
+
+    pub fn assert_exact(&self, level: Disclosure, outcome: &Outcome) {
+        let columns: Vec<_> = outcome
+            .outputs
+            .iter()
+            .map(|output| (output.name.as_str(), output.values.clone()))
+            .collect();
+        assert_eq!(columns, self.expected(level), "at level {level}");
+    }
+
+    fn check(&self) {
+        let status = |book: &Option<Vec<i128>>| match book {
+            None => Status::Absent,
+            Some(book) if in_range(book) => Status::Counted,
+            Some(_) => Status::OutOfRange,
+        };
+        for level in Disclosure::ALL {
+            let outcome = both_ways(&self.plan(level), &self.books);
+            self.assert_exact(level, &outcome);
+            assert_eq!(outcome.statuses, self.books.iter().map(status).collect::<Vec<_>>());
+        }
+    }
+}
+
+fn in_range(book: &[i128]) -> bool {
+    book.iter().map(|x| x.abs()).sum::<i128>() <= GROSS_BOUND
+}
+
+#[test]
+fn exact_with_ties_nil_returns_absent_and_out_of_range_banks() {
+    for (banks, cells, groups) in [(4, 1, 1), (5, 30, 7), (7, 200, 9), (17, 140, 130)] {
+        let mut night = Night::random(banks, cells, groups, banks as u64);
+        night.books[0] = Some(vec![0; cells]);
+        night.books[1] = None;
+        night.books[2].as_mut().unwrap()[cells / 2] = -2 * GROSS_BOUND - 1;
+        night.with_close_limits().check();
+    }
+}
+
+#[test]
+fn exact_with_256_books_at_the_gross_bound() {
+    for sign in [1, -1] {
+        let mut night = Night::random(256, 2, 2, 1);
+        night.books.fill(Some(vec![sign * GROSS_BOUND, 0]));
+        night.with_close_limits().check();
+    }
+    assert_eq!(Night::random(256, 400, 200, 1).plan(Disclosure::Groups).field(), FieldKind::F127);
+}
+
+#[test]
+fn books_at_the_gross_bound_always_pass_the_random_combinations() {
+    let mut night = Night::random(4, 300, 150, 2);
+    let single = |figure| (0..300).map(|cell| if cell == 7 { figure } else { 0 }).collect();
+    let mixed = (0..300).map(|cell| [1, -1, -1][cell % 3] * GROSS_BOUND / 300).collect();
+    night.books = [single(GROSS_BOUND), single(-GROSS_BOUND), vec![GROSS_BOUND / 300; 300], mixed]
+        .map(Some)
+        .into();
+    night.with_close_limits().check();
+}
+
+#[test]
+fn four_equal_holders_are_not_concentrated_until_one_cent_moves() {
+    let books =
+        [[500, 500], [-500, 500], [500, 500], [500, 501]].map(|book| Some(book.to_vec())).into();
+    let night = Night { group_of: vec![0, 1], limits: vec![1000, 2000], books };
+    night.check();
+    let outcome = night.plan(Disclosure::Alerts).evaluate(&night.books);
+    assert_eq!(values(&outcome, "groups.concentrated"), [Some(0), Some(1)]);
+    assert_eq!(values(&outcome, "groups.alert"), [Some(0), Some(1)]);
+}
+
+#[test]
+fn nobody_contributing_gives_zeros() {
+    let mut night = Night::random(4, 6, 2, 3);
+    night.books.fill(None);
+    night.check();
+}
+
+#[test]
+fn small_steps_and_restarts_change_nothing() {
+    let mut night = Night::random(5, 12, 3, 4);
+    night.books[3].as_mut().unwrap()[0] = 1 << 100;
+    for step_bytes in [200, 5_000, 40_000] {
+        let setup = Setup { step_bytes, restarts: true, ..Setup::default() };
+        let outcome = run(&night.plan(Disclosure::Groups), &night.books, &setup).outcome;
+        night.assert_exact(Disclosure::Groups, &outcome);
+    }
+}
+
+#[test]
+fn hidden_totals_and_figures_are_never_opened() {
+    let night = Night::random(7, 40, 20, 5);
+    let everything = night.plan(Disclosure::Cells).evaluate(&night.books);
+    let run = run(&night.plan(Disclosure::Groups), &night.books, &Setup::default());
+    let allowed: Vec<i128> =
+        run.outcome.outputs.iter().flat_map(|output| output.values.clone()).flatten().collect();
+    let nets = values(&run.outcome, "groups.net").iter().zip(values(&everything, "groups.net"));
+    assert!(nets.clone().any(|(shown, net)| shown.is_none() && *net != Some(0)));
+    assert!(nets.clone().any(|(shown, _)| shown.is_some()));
+    // Anything else is uniform in the field, so it is all but never this small.
+    let mut small = run.opened.iter().filter(|value| value.abs() < 1 << 100);
+    assert!(small.all(|value| allowed.contains(value)));
+}
+
+#[test]
+fn the_plan_does_not_grow_with_the_catalogue_and_is_shallow() {
+    let night = |cells: usize| {
+        let group_of = (0..cells as u32).map(|cell| cell / 100).collect();
+        Night { group_of, limits: vec![1 << 40; cells], books: vec![None; 100] }
+    };
+    let (small, full) = (night(20_000), night(200_000));
+    for (level, most_layers) in Disclosure::ALL.into_iter().zip([17, 17, 9]) {
+        let plan = full.plan(level);
+        assert_eq!(plan.operations(), small.plan(level).operations());
+        assert!(plan.cost().layers <= most_layers, "{level}: {plan:?}");
+    }
+}
+
+#[test]
+fn one_cent_over_the_gross_bound_is_refused_without_quoting_the_book() {
+    let plan = Night::random(4, 2, 1, 6).plan(Disclosure::Groups);
+    assert_eq!(plan.check_figures(&[GROSS_BOUND - 5, -5]), Ok(()));
+    let error = plan.check_figures(&[GROSS_BOUND - 5, -6]).unwrap_err();
+    assert_eq!(error.to_string(), "line 8: the gross of `book` is over 90000000000000.00");
+    assert!(plan.check_figures(&[i128::MIN, i128::MAX]).is_err());
+    assert!(plan.check_figures(&[0]).is_err());
+}

@@ -1,0 +1,147 @@
+//! The example programs and the yardstick.
+
+use crate::harness::{Books, Setup, both_ways, job, pad_seed, plan, rng, run, shown, values};
+use rand::Rng;
+use tidewater_algebra::FieldKind;
+use tidewater_program::library::{EXAMPLES, yardstick};
+use tidewater_program::{Job, Status};
+
+fn example(name: &str) -> Job {
+    job(EXAMPLES.iter().find(|example| example.0 == name).unwrap().1)
+}
+
+#[test]
+fn the_auction_goes_to_the_first_highest_bid_at_the_second_price() {
+    let (plan, mut rng) = (plan(example("auction"), 5), rng(1));
+    let choices = [
+        None,
+        Some(0),
+        Some(9_999),
+        Some(10_000),
+        Some(10_001),
+        Some(77_777),
+        Some(100_000_000_000),
+    ];
+    for round in 0..60 {
+        let bids: Vec<Option<i128>> =
+            (0..5).map(|_| choices[rng.random_range(0..2 + round % 6)]).collect();
+        let outcome = both_ways(&plan, &bids.iter().map(|bid| bid.map(|bid| vec![bid])).collect());
+        let mut order: Vec<usize> = (0..5).collect();
+        order.sort_by_key(|&bank| -bids[bank].unwrap_or(0));
+        let sold = bids[order[0]] >= Some(10_000);
+        assert_eq!(values(&outcome, "winner"), shown((0..5).map(|bank| sold && bank == order[0])));
+        assert_eq!(
+            values(&outcome, "price"),
+            [sold.then(|| bids[order[1]].unwrap_or(0).max(10_000))]
+        );
+    }
+}
+
+fn half_even(a: i128, b: i128) -> i128 {
+    let (quotient, twice_rest) = (a / b, 2 * (a % b));
+    quotient + i128::from(twice_rest > b || (twice_rest == b && quotient % 2 == 1))
+}
+
+#[test]
+fn salaries_give_the_mean_and_variance_of_roles_with_enough_employers() {
+    for banks in [7, 256] {
+        let (mut job, mut rng) = (example("salaries"), rng(banks as u64));
+        job.axes.insert(
+            "role".into(),
+            ["none", "rare", "common", "top", "split"].map(String::from).into(),
+        );
+        let mut book = |bank: usize| {
+            let rare = if bank < (banks - 1) / 3 + 2 { 5_000_000 } else { 0 };
+            Some(vec![
+                0,
+                rare,
+                rng.random_range(1..20_000_000),
+                1_000_000_000,
+                [1, 1_000_000_000][bank % 2],
+            ])
+        };
+        let mut books: Books = (0..banks).map(&mut book).collect();
+        books[6] = None;
+        let outcome = both_ways(&plan(job, banks), &books);
+        for role in 0..5 {
+            let paid: Vec<i128> =
+                books.iter().flatten().map(|book| book[role]).filter(|&pay| pay > 0).collect();
+            let (count, total) = (paid.len() as i128, paid.iter().sum::<i128>());
+            let deviations: i128 = paid.iter().map(|pay| (count * pay - total).pow(2)).sum();
+            assert_eq!(values(&outcome, "roles.employers")[role], Some(count));
+            assert_eq!(
+                values(&outcome, "roles.mean")[role],
+                (role > 1).then(|| half_even(total, count))
+            );
+            let variance = (role > 1).then(|| half_even(deviations, 100 * count.pow(3)));
+            assert_eq!(values(&outcome, "roles.variance")[role], variance);
+        }
+    }
+}
+
+#[test]
+fn each_bank_learns_only_its_own_nets() {
+    let (plan, mut rng) = (plan(example("netting"), 6), rng(2));
+    let mut books: Books =
+        (0..6).map(|_| Some((0..6).map(|_| rng.random_range(0..1_000_000)).collect())).collect();
+    books[4] = None;
+    books[5].as_mut().unwrap()[0] = -1;
+    let run = run(&plan, &books, &Setup::default());
+    assert_eq!(run.outcome.statuses[3..], [Status::Counted, Status::Absent, Status::OutOfRange]);
+    assert!(
+        run.opened.iter().all(|&value| value == 0 || value.abs() > 1 << 40),
+        "a net was opened"
+    );
+    assert_eq!(values(&run.outcome, "bilateral.net")[24..], [None; 12]);
+    let owes = |from: usize, to: usize| {
+        if from.max(to) < 4 { books[from].as_ref().unwrap()[to] } else { 0 }
+    };
+    for bank in 0..6 {
+        let mut own = run.outcome.clone();
+        plan.unpad(&mut own, bank, pad_seed(bank));
+        let net = |row: usize, peer: usize| {
+            (row == bank && bank < 4).then(|| owes(peer, row) - owes(row, peer))
+        };
+        let pairs: Vec<_> = (0..36).map(|at| net(at / 6, at % 6)).collect();
+        let totals: Vec<Option<i128>> =
+            (0..6).map(|row| (0..6).map(|peer| net(row, peer)).sum()).collect();
+        assert_eq!(
+            (values(&own, "bilateral.net"), values(&own, "overall.net")),
+            (&pairs[..], &totals[..])
+        );
+        assert_eq!(values(&plan.evaluate(&books), "overall.net")[bank], totals[bank]);
+    }
+}
+
+#[test]
+fn the_yardstick_multiplies_distinct_non_zero_secrets_with_banks_absent() {
+    const P: i128 = (1 << 61) - 1;
+    let (banks, lanes, layers, parts) = (7, 50, 6, 8);
+    let (plan, mut rng) = (plan(yardstick(banks, 300, 6), banks), rng(3));
+    let cost = plan.cost();
+    assert_eq!((plan.field(), cost.demand, cost.layers), (FieldKind::F61, [300, 0, 0], 7));
+    assert_eq!(plan.sections(), [2 * parts]);
+    let book =
+        |bank| (bank % 3 != 1).then(|| (0..2 * parts).map(|_| rng.random_range(0..P)).collect());
+    let books: Books = (0..banks).map(book).collect();
+    let start = |side: usize, lane: usize| {
+        let figure = |at: usize| {
+            books[at / parts].as_ref().map_or(0, |book| book[side * parts + at % parts])
+        };
+        let terms = (0..banks * parts).map(|at| figure(at) * (1 + i128::from(at % lanes == lane)));
+        (terms.sum::<i128>() + lane as i128) % P
+    };
+    let last = |lane| {
+        let step = |(a, b): (i128, i128), _| {
+            assert!(a != b && a * b % P != 0);
+            (a * b % P, a)
+        };
+        (0..layers).fold((start(0, lane), start(1, lane)), step).0
+    };
+    let digest = shown([(0..lanes).map(last).sum::<i128>() % P]);
+    assert_eq!(values(&both_ways(&plan, &books), "digest"), digest);
+    for step_bytes in [8, 200] {
+        let setup = Setup { step_bytes, restarts: true, ..Setup::default() };
+        assert_eq!(values(&run(&plan, &books, &setup).outcome, "digest"), digest);
+    }
+}

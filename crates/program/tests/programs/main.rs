@@ -1,0 +1,8 @@
+//! Whole programs, in the clear and on Shamir shares, against plain integer arithmetic.
+
+mod cheats;
+mod clearing;
+mod examples;
+mod harness;
+mod operators;
+mod refusals;
