@@ -1,0 +1,172 @@
+//! What goes into the [`Engine`](crate::Engine) and what comes out.
+
+use crate::{Certificate, Message, Receipt, Succession, Vote};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+use tidewater_base::{Digest, Party};
+use tidewater_program::{Job, Outcome};
+
+/// The time, as the driver tells it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Clock {
+    /// Time since any fixed start. It never goes back. All timers use it.
+    pub now: Duration,
+    /// Seconds since the Unix epoch. Only cut-offs use it.
+    pub unix_s: u64,
+}
+
+/// Something that happened to a party.
+pub enum Input {
+    /// An event from the log.
+    Log(tidewater_log::Event),
+    /// An encoded [`Message`] from an authenticated peer.
+    Message {
+        /// The sender.
+        from: Party,
+        /// The untrusted bytes.
+        bytes: Bytes,
+    },
+    /// A link was made or made anew: whatever was in flight on it may be lost.
+    LinkUp(Party),
+    /// A link broke.
+    LinkDown(Party),
+}
+
+/// What a turn asks of the driver, once the disk has been committed.
+#[derive(Default)]
+#[must_use]
+pub struct Effects {
+    /// Messages for peers, never for this party itself.
+    pub sends: Vec<(Party, Message)>,
+    /// Votes for the log.
+    pub votes: Vec<Vote>,
+    /// Snapshots of the ledger that the log asked for, with their commit index.
+    pub snapshots: Vec<(u64, Bytes)>,
+    /// When to take another turn, if no input comes first. It may be now.
+    pub wake: Option<Duration>,
+}
+
+/// When a session stops taking inputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Cutoff {
+    /// Each bank's client says when.
+    Manual,
+    /// At this many seconds since the Unix epoch.
+    At(u64),
+}
+
+/// Everything that a bank approves. A session opens when a quorum has approved exactly this.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The session's name, which a consortium can use only once.
+    pub name: String,
+    /// The program and its public parameters.
+    pub job: Arc<Job>,
+    /// When inputs close.
+    pub cutoff: Cutoff,
+    /// Make stock only a bounded window ahead of evaluation, rather than all before the cut-off.
+    pub cold: bool,
+}
+
+impl Proposal {
+    pub(crate) const DOMAIN: &'static str = "tidewater 1 proposal";
+
+    /// The digest that approvals, receipts and certificates name.
+    pub fn digest(&self) -> Digest {
+        Digest::of(Self::DOMAIN, self)
+    }
+}
+
+/// A request from the bank's own client. Each is safe to repeat.
+pub enum Command {
+    /// Approve a session. Replaces this bank's approval of another proposal of the same name, if
+    /// that has not opened.
+    Approve(Proposal),
+    /// Submit or correct this bank's input to a session that it has approved. The engine deals the
+    /// figures as they are: the caller checks them with `Plan::check_figures` first.
+    Submit {
+        /// The session's name.
+        session: String,
+        /// A key of the client's choice. A repeated key names the earlier submission, even after a
+        /// correction. Without one, only a repeat of the newest figures is recognised.
+        key: Option<String>,
+        /// The figures.
+        figures: Vec<i128>,
+    },
+    /// This bank's word that a session's manual cut-off has come.
+    CutOff(String),
+    /// Vote to cancel a session that is not sealed.
+    Cancel(String),
+    /// Vote to hand the consortium over to the roster with this fingerprint.
+    HandOver(Digest),
+}
+
+/// The answer to a [`Command`], to be sent once the disk has been committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// The command is recorded.
+    Done,
+    /// The submission is recorded under this version. Its receipt comes later.
+    Submitted(u32),
+}
+
+/// Why a [`Command`] was refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// The node has not yet caught up with the consortium.
+    #[error("this node is still catching up with the consortium; try again shortly")]
+    CatchingUp,
+    /// The bank has approved no such session.
+    #[error("this bank has approved no session named {0:?}; approve it first")]
+    Unknown(String),
+    /// The session is sealed, cancelled or finished.
+    #[error("session {0:?} is closed: its cut-off has passed or it was cancelled")]
+    Closed(String),
+    /// The request clashes with what is already recorded.
+    #[error("{0}")]
+    Conflict(String),
+    /// The request is malformed or past a limit.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// Where one of this bank's submissions stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", tag = "state")]
+pub enum Submission {
+    /// It is being dealt.
+    Dealing,
+    /// It was accepted. It counts unless a later version was accepted too.
+    Accepted {
+        /// The proof of that.
+        receipt: Receipt,
+    },
+    /// A later version took its place before it got a receipt.
+    Replaced,
+    /// The session closed first.
+    Late,
+}
+
+/// A certified result, as delivered.
+#[derive(Clone, Debug)]
+pub struct Delivery {
+    /// What was computed.
+    pub proposal: Proposal,
+    /// The proof that a quorum signed this result.
+    pub certificate: Certificate,
+    /// The result as certified: private outputs are still under their pads.
+    pub certified: Outcome,
+    /// The result as this bank may read it: with its own private outputs, and without the others'.
+    pub outcome: Outcome,
+}
+
+/// The end of a roster's service.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Handover {
+    /// This bank has voted for a successor, and awaits a quorum or the open sessions.
+    Proposed(Digest),
+    /// A quorum has signed the change, and every result before it is delivered here.
+    Certified(Succession),
+}

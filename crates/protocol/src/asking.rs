@@ -1,0 +1,138 @@
+//! The asking half of the exchange: what this party wants from whom.
+//!
+//! Tasks say on every turn what they still want. A want that nobody repeats is dropped, and one
+//! that is outstanding is asked again whenever its link is made anew. Nothing is accepted that was
+//! not asked for, so a flood of answers costs no memory.
+
+use crate::{Message, PART_BYTES, Part, Request};
+use bytes::Bytes;
+use std::{collections::BTreeMap, time::Duration};
+use tidewater_base::{Party, PartySet};
+
+/// The most requests in one message.
+const BATCH: usize = 512;
+
+struct Want {
+    ticket: u64,
+    max_len: usize,
+    renewed: bool,
+    peers: PartySet,
+    asked: PartySet,
+    answered: PartySet,
+    /// When the first answer came, from which the others' lag is counted.
+    first_answer: Option<Duration>,
+    partial: BTreeMap<Party, (usize, BTreeMap<usize, Bytes>)>,
+    arrived: Vec<(Party, Bytes)>,
+}
+
+pub(crate) struct Asking {
+    wants: BTreeMap<Request, Want>,
+    tickets: BTreeMap<u64, Request>,
+    next_ticket: u64,
+}
+
+impl Asking {
+    /// `first_ticket` is random, so that answers to an earlier incarnation match nothing.
+    pub fn new(first_ticket: u64) -> Self {
+        Self { wants: BTreeMap::new(), tickets: BTreeMap::new(), next_ticket: first_ticket }
+    }
+
+    /// Keeps asking `peers` for `request`, and leaves their answers waiting.
+    pub fn want(
+        &mut self,
+        request: Request,
+        peers: PartySet,
+        max_len: usize,
+    ) -> &mut Vec<(Party, Bytes)> {
+        let want = self.wants.entry(request).or_insert_with_key(|request| {
+            self.next_ticket += 1;
+            self.tickets.insert(self.next_ticket, request.clone());
+            let (peers, asked, answered, partial, arrived) = Default::default();
+            Want {
+                ticket: self.next_ticket,
+                max_len,
+                renewed: true,
+                peers,
+                asked,
+                answered,
+                first_answer: None,
+                partial,
+                arrived,
+            }
+        });
+        want.renewed = true;
+        want.peers = want.peers | peers;
+        &mut want.arrived
+    }
+
+    /// Takes one part of an answer. Each peer answers a want once.
+    pub fn receive(&mut self, now: Duration, from: Party, part: Part, bytes: Bytes) -> Option<()> {
+        let want = self.wants.get_mut(self.tickets.get(&part.ticket)?)?;
+        let count = part.total.div_ceil(PART_BYTES).max(1);
+        let expected = (want.peers - want.answered).contains(from)
+            && part.total <= want.max_len
+            && part.index < count;
+        (expected && bytes.len() == PART_BYTES.min(part.total - part.index * PART_BYTES))
+            .then_some(())?;
+        let whole = if count == 1 {
+            bytes
+        } else {
+            let (total, parts) = want.partial.entry(from).or_insert((part.total, BTreeMap::new()));
+            (*total == part.total).then_some(())?;
+            parts.insert(part.index, bytes);
+            (parts.len() == count).then_some(())?;
+            want.partial.remove(&from)?.1.into_values().collect::<Vec<_>>().concat().into()
+        };
+        want.answered.insert(from);
+        want.first_answer.get_or_insert(now);
+        want.arrived.push((from, whole));
+        Some(())
+    }
+
+    /// Whatever was in flight to or from `peer` may be lost.
+    pub fn link_reset(&mut self, peer: Party) {
+        for want in self.wants.values_mut() {
+            want.asked.remove(peer);
+            want.partial.remove(&peer);
+        }
+    }
+
+    /// Ends a turn: drops the wants that were not renewed, and asks for the new ones.
+    pub fn flush(&mut self, reachable: PartySet) -> Vec<(Party, Message)> {
+        let mut news = BTreeMap::<Party, (Vec<_>, Vec<_>)>::new();
+        self.wants.retain(|request, want| {
+            if !std::mem::take(&mut want.renewed) {
+                self.tickets.remove(&want.ticket);
+                ((want.asked - want.answered) & reachable)
+                    .iter()
+                    .for_each(|peer| news.entry(peer).or_default().1.push(want.ticket));
+                return false;
+            }
+            let fresh = (want.peers - want.asked - want.answered) & reachable;
+            fresh.iter().for_each(|peer| {
+                news.entry(peer).or_default().0.push((want.ticket, request.clone()))
+            });
+            want.asked = want.asked | fresh;
+            true
+        });
+        let mut messages = Vec::new();
+        for (peer, (mut asks, drops)) in news {
+            while asks.len() > BATCH {
+                messages.push((peer, Message::Ask(asks.split_off(asks.len() - BATCH), Vec::new())));
+            }
+            messages.push((peer, Message::Ask(asks, drops)));
+        }
+        messages
+    }
+
+    /// For each party, how long it has owed something that another party has already sent.
+    pub fn lag(&self, now: Duration, n: usize) -> Vec<Duration> {
+        let mut lag = vec![Duration::ZERO; n];
+        for want in self.wants.values() {
+            let waited =
+                want.first_answer.map_or(Duration::ZERO, |first| now.saturating_sub(first));
+            (want.peers - want.answered).iter().for_each(|peer| lag[peer] = lag[peer].max(waited));
+        }
+        lag
+    }
+}

@@ -1,0 +1,262 @@
+//! This bank's submissions to one session: its figures, their versions and their receipts.
+
+use crate::{
+    Acceptance, MAX_SUBMISSIONS, Purpose, Receipt, Refusal, Request, Submission, Terms,
+    context::Cx,
+    ledger::{Dealing, Session},
+    results::{Results, Signatures},
+    storage,
+};
+use serde::{Deserialize, Serialize};
+use tidewater_base::{Digest, Disk, PartySet};
+
+/// The longest key that a client may give a submission.
+const MAX_KEY: usize = 256;
+
+/// One submission.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    /// The version that the client was told.
+    number: u32,
+    key: Option<String>,
+    proposal: Digest,
+    /// The version in the ledger. It is higher if the ledger has one that this disk has lost.
+    pub version: u32,
+    /// The seeded set and the header's digest, saved before the header is posted.
+    pub dealt: Option<(PartySet, Digest)>,
+    state: State,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+enum State {
+    Dealing,
+    Accepted(Receipt),
+    Replaced,
+    Late,
+}
+
+/// The newest submission's secrets.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Figures {
+    /// Hashes fresh entropy and the figures. All of the dealing's randomness follows from it.
+    pub seed: [u8; 32],
+    pub values: Vec<i128>,
+}
+
+impl Entry {
+    pub fn purpose(&self) -> Purpose {
+        Purpose::Input { version: self.version }
+    }
+
+    /// The digest that the ledger gives its dealing.
+    pub fn digest(&self) -> Option<Digest> {
+        self.dealt.map(|(_, header)| Dealing::digest_of(self.purpose(), header))
+    }
+}
+
+pub(crate) struct Filings {
+    name: String,
+    entries: Vec<Entry>,
+    /// The newest entry was submitted to this incarnation, so it is the bank's last word.
+    fresh: bool,
+    signatures: Signatures,
+}
+
+impl Filings {
+    pub fn load(disk: &mut dyn Disk, name: &str) -> Self {
+        let mut filings = Self {
+            name: name.to_owned(),
+            entries: Vec::new(),
+            fresh: false,
+            signatures: Signatures::default(),
+        };
+        filings.entries = storage::load(disk, &filings.key("filing/")).unwrap_or_default();
+        filings
+    }
+
+    fn key(&self, prefix: &str) -> String {
+        format!("{prefix}{}", Digest::of("tidewater 1 session name", &self.name))
+    }
+
+    fn figures_key(&self) -> String {
+        self.key("session/figures/")
+    }
+
+    fn save(&self, disk: &mut dyn Disk) {
+        storage::save(disk, &self.key("filing/"), &self.entries);
+    }
+
+    pub fn figures(&self, disk: &mut dyn Disk) -> Option<Figures> {
+        storage::load(disk, &self.figures_key())
+    }
+
+    pub fn erase_figures(&self, disk: &mut dyn Disk) {
+        disk.remove(&self.figures_key());
+    }
+
+    /// The newest submission, unless it can no longer count.
+    pub fn newest(&self) -> Option<&Entry> {
+        self.entries
+            .last()
+            .filter(|entry| matches!(entry.state, State::Dealing | State::Accepted(_)))
+    }
+
+    pub fn awaits_receipt(&self) -> bool {
+        self.entries.last().is_some_and(|entry| entry.state == State::Dealing)
+    }
+
+    pub fn report(&self) -> Vec<(u32, Submission)> {
+        let state = |entry: &Entry| match &entry.state {
+            State::Dealing => Submission::Dealing,
+            State::Accepted(receipt) => Submission::Accepted { receipt: receipt.clone() },
+            State::Replaced => Submission::Replaced,
+            State::Late => Submission::Late,
+        };
+        self.entries.iter().map(|entry| (entry.number, state(entry))).collect()
+    }
+
+    /// The earlier submission that this one repeats, if any.
+    pub fn repeat_of(
+        &self,
+        disk: &mut dyn Disk,
+        key: &Option<String>,
+        values: &[i128],
+    ) -> Result<Option<u32>, Refusal> {
+        let newest = self
+            .newest()
+            .zip(self.figures(disk))
+            .map(|(entry, figures)| (entry.number, figures.values == values));
+        match (self.entries.iter().find(|entry| key.is_some() && entry.key == *key), newest) {
+            (Some(entry), Some((number, false))) if entry.number == number => {
+                Err(Refusal::Conflict(
+                    "this key was used for other figures; give a correction a new key".into(),
+                ))
+            }
+            (Some(entry), _) => Ok(Some(entry.number)),
+            // A new key must be remembered, or its repeat could later undo a correction.
+            (None, Some((number, true))) if key.is_none() => Ok(Some(number)),
+            _ => Ok(None),
+        }
+    }
+
+    pub fn submit(
+        &mut self,
+        cx: &mut Cx,
+        terms: &Terms,
+        key: Option<String>,
+        values: Vec<i128>,
+    ) -> Result<u32, Refusal> {
+        let session = cx.ledger.session_named(&terms.name);
+        let version = self
+            .entries
+            .iter()
+            .map(|entry| entry.version)
+            .fold(posted_version(cx, session), u32::max)
+            + 1;
+        if version > MAX_SUBMISSIONS {
+            return Err(Refusal::Invalid(format!(
+                "a session takes at most {MAX_SUBMISSIONS} submissions from one bank"
+            )));
+        }
+        if key.as_ref().is_some_and(|key| key.len() > MAX_KEY) {
+            return Err(Refusal::Invalid(format!(
+                "a submission's key may have at most {MAX_KEY} bytes"
+            )));
+        }
+        self.conclude(cx.disk, State::Replaced);
+        let seed = cx.fresh("tidewater 1 submission", &(terms.proposal, version, &values));
+        storage::save(cx.disk, &self.figures_key(), &Figures { seed, values });
+        self.entries.push(Entry {
+            number: version,
+            key,
+            proposal: terms.proposal,
+            version,
+            dealt: None,
+            state: State::Dealing,
+        });
+        self.fresh = true;
+        self.save(cx.disk);
+        Ok(version)
+    }
+
+    /// The bank has approved another proposal of this name, or none.
+    pub fn withdraw(&mut self, disk: &mut dyn Disk) {
+        self.conclude(disk, State::Replaced);
+        self.erase_figures(disk);
+    }
+
+    pub fn record_dealing(&mut self, disk: &mut dyn Disk, seeded: PartySet, header: Digest) {
+        self.update(disk, |entry| entry.dealt = Some((seeded, header)));
+    }
+
+    fn update(&mut self, disk: &mut dyn Disk, change: impl FnOnce(&mut Entry)) {
+        if let Some(entry) = self.entries.last_mut().filter(|entry| entry.state == State::Dealing) {
+            change(entry);
+            self.signatures = Signatures::default();
+            self.save(disk);
+        }
+    }
+
+    fn conclude(&mut self, disk: &mut dyn Disk, state: State) {
+        self.update(disk, |entry| entry.state = state);
+    }
+
+    /// Follows the newest submission to its receipt or its refusal.
+    pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
+        let Some(entry) = self.newest().filter(|entry| entry.state == State::Dealing).cloned()
+        else {
+            return;
+        };
+        let session = cx.ledger.session_named(&self.name);
+        let accepted = results.accepted_input(cx, &self.name, cx.me);
+        if let Some(((_, input), (_, header))) =
+            accepted.filter(|(_, input)| Some(*input) == entry.digest()).zip(entry.dealt)
+        {
+            let statement = Acceptance {
+                session: self.name.clone(),
+                proposal: entry.proposal,
+                bank: cx.me,
+                version: entry.version,
+                input,
+            };
+            let request =
+                Request::Receipt { session: self.name.clone(), version: entry.version, header };
+            if let Some(receipt) = self.signatures.collect(cx, request, statement) {
+                self.conclude(cx.disk, State::Accepted(receipt));
+            }
+        } else if let Some(session) = session {
+            if session.sequence.is_some() || session.terms.proposal != entry.proposal {
+                self.conclude(cx.disk, State::Late);
+            } else if !session.takes_header(cx.me, entry.purpose()) {
+                self.overtaken(cx, session);
+            }
+        } else if results.is_finished(cx.ledger, &self.name) {
+            self.conclude(cx.disk, State::Late);
+        }
+    }
+
+    /// The ledger has a version that this disk has lost. Only a submission made since the node
+    /// started is sure to be newer: one from a backup must not undo a correction.
+    fn overtaken(&mut self, cx: &mut Cx, session: &Session) {
+        let version = posted_version(cx, Some(session)) + 1;
+        if self.fresh && session.takes_header(cx.me, Purpose::Input { version }) {
+            self.update(cx.disk, |entry| (entry.version, entry.dealt) = (version, None));
+        } else if session.inputs_of(cx.me)[1].map(|pending| pending.digest)
+            != self.newest().and_then(Entry::digest)
+            || self.newest().is_some_and(|entry| entry.dealt.is_none())
+        {
+            self.conclude(cx.disk, State::Replaced);
+        }
+    }
+}
+
+/// The highest version of this bank's that the ledger has.
+fn posted_version(cx: &Cx, session: Option<&Session>) -> u32 {
+    session
+        .iter()
+        .flat_map(|session| session.inputs_of(cx.me))
+        .flatten()
+        .map(Dealing::version)
+        .max()
+        .unwrap_or(0)
+}

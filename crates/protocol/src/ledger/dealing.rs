@@ -1,0 +1,299 @@
+//! Dealings in the ledger: headers, acks, dispersal, completion and complaints.
+
+use super::{Env, LotPhase, LotUse, Session};
+use crate::{Id, MAX_SUBMISSIONS, Purpose};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+use tidewater_base::{Committee, Digest, Party, PartySet};
+use tidewater_sharing::{
+    blob::Root,
+    dealing::{Header, Reveal, Shape},
+};
+
+/// One dealer's batch of sharings.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Dealing {
+    /// Its id.
+    pub id: Id,
+    /// Who dealt it.
+    pub dealer: Party,
+    /// What it is for.
+    pub purpose: Purpose,
+    /// The commitment to every party's shares.
+    pub header: Arc<Header>,
+    /// The digest of the purpose and the header, which receipts and certificates name.
+    pub digest: Digest,
+    /// Who has checked and saved its shares.
+    pub acks: PartySet,
+    /// The blob of the Δ of each party that has not acked, where the dealer has dispersed it.
+    pub dispersed: BTreeMap<Party, Id>,
+    /// Every honest party can get its shares without the dealer, or prove that it cheated.
+    pub complete: bool,
+    /// The open complaints, by complainer.
+    pub complaints: BTreeMap<Party, Complaint>,
+    /// A complaint was upheld.
+    pub upheld: bool,
+    /// How often each party's shares were repaired.
+    pub repairs: BTreeMap<Party, u8>,
+}
+
+/// A claim that a dealer cheated.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Complaint {
+    /// The complainer's key, with its proof.
+    pub reveal: Reveal,
+    /// Who agrees.
+    pub upholders: PartySet,
+    /// Who does not.
+    pub rejecters: PartySet,
+}
+
+/// Public bulk data, of which parties keep one erasure-code fragment each.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Blob {
+    /// Its name.
+    pub root: Root,
+    /// What it holds.
+    pub kind: BlobKind,
+    /// Who has saved its fragment.
+    pub holders: PartySet,
+}
+
+/// What a blob holds.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BlobKind {
+    /// This party's Δ of this dealing.
+    Delta(Id, Party),
+    /// What this king reduced.
+    Product(Party),
+    /// The values opened between two checkpoints.
+    Opened,
+}
+
+impl Blob {
+    /// Whether t+1 honest parties hold fragments, so that anyone can rebuild it.
+    pub fn is_available(&self, committee: Committee) -> bool {
+        self.holders.len() >= committee.quorum()
+    }
+}
+
+impl Dealing {
+    /// The digest that names a dealing, from its header's.
+    pub fn digest_of(purpose: Purpose, header: Digest) -> Digest {
+        Digest::of("tidewater 1 posted dealing", &(purpose, header))
+    }
+
+    /// The version of an input, or 0 for part of a lot.
+    pub fn version(&self) -> u32 {
+        match self.purpose {
+            Purpose::Input { version } => version,
+            Purpose::Lot { .. } => 0,
+        }
+    }
+
+    /// The parties that need a Δ and have not acked.
+    pub fn unacked(&self, committee: Committee) -> PartySet {
+        committee.all() - self.header.seeded - self.acks
+    }
+}
+
+impl Session {
+    /// The shape of a dealing for `purpose`, whose lot must be live.
+    pub fn shape(&self, dealer: Party, purpose: Purpose) -> Shape {
+        let (sections, random) = match purpose {
+            Purpose::Input { .. } => (self.terms.sections.clone(), false),
+            Purpose::Lot { lot, .. } => (vec![self.lots[&lot].length], true),
+        };
+        let context = Digest::of("tidewater 1 dealing context", &(self.context, purpose));
+        Shape { context, dealer, field: self.terms.field, sections, random }
+    }
+
+    /// The shape of a live dealing.
+    pub fn shape_of(&self, dealing: &Dealing) -> Shape {
+        self.shape(dealing.dealer, dealing.purpose)
+    }
+
+    /// Whether the ledger would now take a header for `purpose` from `dealer`, convictions aside.
+    pub fn takes_header(&self, dealer: Party, purpose: Purpose) -> bool {
+        match purpose {
+            // Versions only rise, so a delayed draft never replaces a correction.
+            Purpose::Input { version } => {
+                let [accepted, pending] =
+                    self.inputs_of(dealer).map(|d| d.map_or(0, Dealing::version));
+                let headers = self.filings.get(&dealer).map_or(0, |filing| filing.headers);
+                self.sequence.is_none()
+                    && version > accepted
+                    && version >= pending
+                    && headers < MAX_SUBMISSIONS
+            }
+            Purpose::Lot { lot, .. } => self.lots.get(&lot).is_some_and(|lot| {
+                lot.phase == LotPhase::Dealing && !lot.dealings.contains_key(&dealer)
+            }),
+        }
+    }
+
+    pub(super) fn post_header(
+        &mut self,
+        env: &mut Env,
+        dealer: Party,
+        purpose: Purpose,
+        header: Arc<Header>,
+    ) -> Option<()> {
+        let allowed =
+            !env.record.convicts.contains_key(&dealer) && self.takes_header(dealer, purpose);
+        (allowed && header.is_well_formed(env.roster, &self.shape(dealer, purpose)))
+            .then_some(())?;
+        let (id, digest) = (env.record.take_id(), Dealing::digest_of(purpose, header.digest()));
+        match purpose {
+            Purpose::Input { .. } => {
+                if let [_, Some(pending)] = self.inputs_of(dealer) {
+                    (pending.digest != digest).then_some(())?;
+                    self.remove_dealing(pending.id);
+                }
+                let filing = self.filings.entry(dealer).or_default();
+                filing.pending = Some(id);
+                filing.headers += 1;
+            }
+            Purpose::Lot { lot, .. } => _ = self.lots.get_mut(&lot)?.dealings.insert(dealer, id),
+        }
+        let dealing = Dealing {
+            id,
+            dealer,
+            purpose,
+            header,
+            digest,
+            acks: PartySet::default(),
+            dispersed: BTreeMap::new(),
+            complete: false,
+            complaints: BTreeMap::new(),
+            upheld: false,
+            repairs: BTreeMap::new(),
+        };
+        self.dealings.insert(id, dealing);
+        Some(())
+    }
+
+    pub(super) fn ack(&mut self, author: Party, id: Id) -> Option<()> {
+        let dealing = self.dealings.get_mut(&id)?;
+        dealing.acks.insert(author);
+        self.blobs.remove(&dealing.dispersed.remove(&author)?).map(drop)
+    }
+
+    /// Dispersal waits for a quorum of acks, so a dealing has at most t blobs.
+    pub(super) fn disperse(
+        &mut self,
+        env: &mut Env,
+        author: Party,
+        id: Id,
+        party: Party,
+        root: Root,
+    ) -> Option<()> {
+        let length = self.shape_of(self.dealings.get(&id)?).delta_len(env.committee);
+        let dealing = self.dealings.get_mut(&id)?;
+        let needed = dealing.unacked(env.committee).contains(party)
+            && !dealing.dispersed.contains_key(&party);
+        let allowed = dealing.dealer == author && dealing.acks.len() >= env.committee.quorum();
+        (needed && allowed && root.len == length as u64).then_some(())?;
+        let blob = env.record.take_id();
+        dealing.dispersed.insert(party, blob);
+        self.blobs.insert(
+            blob,
+            Blob { root, kind: BlobKind::Delta(id, party), holders: PartySet::default() },
+        );
+        Some(())
+    }
+
+    pub(super) fn complete_dealings(&mut self, env: &Env) {
+        let mut replaced = Vec::new();
+        for dealing in self.dealings.values_mut().filter(|dealing| !dealing.complete) {
+            let covered = |party| {
+                dealing
+                    .dispersed
+                    .get(&party)
+                    .is_some_and(|id| self.blobs[id].is_available(env.committee))
+            };
+            dealing.complete = dealing.acks.len() >= env.committee.quorum()
+                && dealing.unacked(env.committee).iter().all(covered);
+            if dealing.complete && matches!(dealing.purpose, Purpose::Input { .. }) {
+                let filing = self.filings.entry(dealing.dealer).or_default();
+                replaced.extend(std::mem::replace(&mut filing.accepted, filing.pending.take()));
+            }
+        }
+        replaced.into_iter().for_each(|id| self.remove_dealing(id));
+    }
+
+    pub(super) fn complain(
+        &mut self,
+        env: &Env,
+        author: Party,
+        id: Id,
+        reveal: Reveal,
+    ) -> Option<()> {
+        let dealing = self.dealings.get_mut(&id)?;
+        (!dealing.upheld && !env.record.false_complainers.contains_key(&author)).then_some(())?;
+        let (upholders, rejecters) = Default::default();
+        dealing.complaints.entry(author).or_insert(Complaint { reveal, upholders, rejecters });
+        Some(())
+    }
+
+    /// t+1 votes include an honest one, which settles a complaint either way.
+    pub(super) fn judge(
+        &mut self,
+        env: &mut Env,
+        author: Party,
+        id: Id,
+        complainer: Party,
+        upheld: bool,
+    ) -> Option<()> {
+        let dealing = self.dealings.get_mut(&id)?;
+        let complaint = dealing.complaints.get_mut(&complainer)?;
+        let side = if upheld { &mut complaint.upholders } else { &mut complaint.rejecters };
+        side.insert(author);
+        (side.len() > env.committee.t()).then_some(())?;
+        if upheld {
+            dealing.upheld = true;
+            dealing.complaints.clear();
+            env.record.convicts.entry(dealing.dealer).or_insert((complainer, dealing.digest));
+            if let Purpose::Lot { lot, .. } = dealing.purpose {
+                self.retire_lot(lot);
+            }
+        } else {
+            env.record.false_complainers.entry(complainer).or_insert(dealing.digest);
+            self.dealings
+                .values_mut()
+                .for_each(|dealing| _ = dealing.complaints.remove(&complainer));
+        }
+        Some(())
+    }
+
+    /// A convict's unsealed dealings no longer count.
+    pub(super) fn drop_convicts(&mut self, env: &Env) {
+        let unsealed = |dealing: &&Dealing| match dealing.purpose {
+            Purpose::Input { .. } => self.sequence.is_none(),
+            Purpose::Lot { lot, .. } => self.lots[&lot].phase == LotPhase::Dealing,
+        };
+        let convicted =
+            self.dealings.values().filter(|d| env.record.convicts.contains_key(&d.dealer));
+        let void: Vec<_> = convicted.filter(unsealed).map(|dealing| dealing.id).collect();
+        void.into_iter().for_each(|id| self.remove_dealing(id));
+    }
+
+    /// Removes a dealing, if it is live, with everything that refers to it.
+    pub(super) fn remove_dealing(&mut self, id: Id) {
+        let Some(dealing) = self.dealings.remove(&id) else { return };
+        dealing.dispersed.values().for_each(|blob| _ = self.blobs.remove(blob));
+        match dealing.purpose {
+            Purpose::Input { .. } => {
+                let filing = self.filings.entry(dealing.dealer).or_default();
+                filing.accepted.take_if(|own| *own == id);
+                filing.pending.take_if(|own| *own == id);
+                self.remove_lots(
+                    |lot| matches!(&lot.usage, LotUse::Repair(_, inputs) if inputs.contains(&id)),
+                );
+            }
+            Purpose::Lot { lot, .. } => {
+                _ = self.lots.get_mut(&lot).map(|lot| lot.dealings.remove(&dealing.dealer))
+            }
+        }
+    }
+}

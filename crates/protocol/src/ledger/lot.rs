@@ -1,0 +1,374 @@
+//! Lots in the ledger: sealing, cutting into slices, closing, and the verdict.
+
+use super::{Blob, BlobKind, Env, Session};
+use crate::{Id, RATION};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+use tidewater_algebra::FieldKind;
+use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
+use tidewater_program::Item;
+use tidewater_sharing::{
+    blob::Root,
+    reduction::{Kind, Layout, Stage},
+};
+
+/// How much larger a good king's slice is than a bad king's.
+pub(super) const GOOD_WEIGHT: usize = 8;
+/// The most doublings of the grace before a lot closes.
+const MAX_PATIENCE: u32 = 4;
+
+/// A batch of random sharings to which every party contributes.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Lot {
+    /// Its id.
+    pub id: Id,
+    /// What its sharings are for.
+    pub usage: LotUse,
+    /// The sharings that each dealer deals.
+    pub length: usize,
+    /// How far it has come.
+    pub phase: LotPhase,
+    /// Each dealer's dealing. Once sealed, exactly those that count.
+    pub dealings: BTreeMap<Party, Id>,
+    /// Who has stopped waiting for more dealings.
+    pub seals: PartySet,
+    /// Each party's reduction key for each king, until the lot closes.
+    pub keys: BTreeMap<Party, Arc<[PublicKey]>>,
+    /// Each king's slice.
+    pub slices: BTreeMap<Party, Slice>,
+    /// Who has stopped waiting for more slices.
+    pub closes: PartySet,
+    /// Each party's verdict, until t+1 agree.
+    pub verdicts: BTreeMap<Party, PartySet>,
+}
+
+/// What a lot's sharings are for.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum LotUse {
+    /// At most this many of this item.
+    Stock(Item, u64),
+    /// Masks for repairing this party's shares of these inputs. It has no kings and no audit.
+    Repair(Party, Vec<Id>),
+}
+
+/// How far a lot has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LotPhase {
+    /// Parties deal.
+    Dealing,
+    /// The dealings are sealed, and kings reduce their slices. A repair lot stays here.
+    Reducing,
+    /// The slices that were ready share one check.
+    Checking,
+    /// The verdict is in.
+    Decided,
+}
+
+/// One king's part of a lot.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Slice {
+    /// Its first sharing among those extracted from the lot.
+    pub offset: usize,
+    /// What it makes.
+    pub layout: Layout,
+    /// The blob of what the king reduced. The first one ordered counts.
+    pub product: Option<Id>,
+    /// The public values of its check. The first ones ordered count.
+    pub proof: Option<Bytes>,
+    /// What became of it.
+    pub state: SliceState,
+}
+
+/// What became of a slice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SliceState {
+    /// It is being reduced or checked.
+    Open,
+    /// It passed, and is on the tape.
+    Good,
+    /// It failed and is burnt: its shares and secrets may go to its king.
+    Failed,
+    /// It was late, or not needed. It is never used and never revealed.
+    Abandoned,
+}
+
+/// The layout of a slice of `items` items.
+pub(super) fn layout(item: Item, field: FieldKind, items: usize) -> Layout {
+    let kind = match item {
+        Item::Triple => Kind::Triple,
+        Item::Square => Kind::Square,
+        Item::Bit => Kind::Bit,
+    };
+    Layout { kind, field, items }
+}
+
+impl Lot {
+    /// The kings whose slices are in `state`.
+    pub fn kings(&self, state: SliceState) -> PartySet {
+        self.slices
+            .iter()
+            .filter(|(_, slice)| slice.state == state)
+            .map(|(king, _)| *king)
+            .collect()
+    }
+
+    pub(super) fn post_keys(&mut self, env: &Env, author: Party, keys: Arc<[PublicKey]>) {
+        if self.phase <= LotPhase::Reducing && keys.len() == env.committee.n {
+            self.keys.entry(author).or_insert(keys);
+        }
+    }
+
+    pub(super) fn post_proof(&mut self, king: Party, values: &[u8]) -> Option<()> {
+        let slice = self.slices.get_mut(&king).filter(|slice| slice.product.is_some())?;
+        let length = slice.layout.answer_len(Stage::Check) * slice.layout.field.bytes();
+        (self.phase == LotPhase::Reducing && values.len() == length).then_some(())?;
+        slice.proof.get_or_insert_with(|| Bytes::copy_from_slice(values));
+        Some(())
+    }
+
+    /// Gives each sealed dealer one slice of the extracted sharings.
+    fn cut(&mut self, env: &Env, field: FieldKind) {
+        let LotUse::Stock(item, items) = self.usage else { return };
+        let weight =
+            |king: &Party| if env.record.bad_kings.contains(*king) { 1 } else { GOOD_WEIGHT };
+        let total: usize = self.dealings.keys().map(weight).sum();
+        let sharings = (self.dealings.len() - env.committee.t()) * self.length;
+        let mut offset = 0;
+        for king in self.dealings.keys() {
+            let wanted = layout(item, field, (items as usize * weight(king)).div_ceil(total));
+            let room = sharings * weight(king) / total;
+            let layout = if wanted.randoms() <= room {
+                wanted
+            } else {
+                Layout::fitting(wanted.kind, field, room)
+            };
+            self.slices.insert(
+                *king,
+                Slice { offset, layout, product: None, proof: None, state: SliceState::Open },
+            );
+            offset += layout.randoms();
+        }
+    }
+}
+
+impl Session {
+    /// Binds a slice to its session, lot and king.
+    pub fn slice_context(&self, lot: Id, king: Party) -> Digest {
+        Digest::of("tidewater 1 slice", &(self.context, lot, king))
+    }
+
+    /// The dealers whose dealings of this lot are complete.
+    pub fn complete_dealers(&self, lot: &Lot) -> PartySet {
+        lot.dealings
+            .iter()
+            .filter(|(_, id)| self.dealings[id].complete)
+            .map(|(dealer, _)| *dealer)
+            .collect()
+    }
+
+    /// The kings whose slices of this lot can be checked.
+    pub fn ready_kings(&self, committee: Committee, lot: &Lot) -> PartySet {
+        let available =
+            |slice: &Slice| slice.product.is_some_and(|id| self.blobs[&id].is_available(committee));
+        lot.slices
+            .iter()
+            .filter(|(_, slice)| slice.proof.is_some() && available(slice))
+            .map(|(king, _)| *king)
+            .collect()
+    }
+
+    /// The repair lot of this party.
+    pub fn repair_of(&self, party: Party) -> Option<&Lot> {
+        self.lots
+            .values()
+            .find(|lot| matches!(lot.usage, LotUse::Repair(owner, _) if owner == party))
+    }
+
+    /// How many inputs one repair may cover.
+    pub fn repair_batch(&self, lot_bytes: u64) -> usize {
+        let input = self.terms.sections.iter().sum::<usize>() * self.terms.field.bytes();
+        (lot_bytes as usize / 8 / input.max(1)).max(1)
+    }
+
+    pub(super) fn open_lot(&mut self, env: &mut Env, usage: LotUse, length: usize) {
+        let id = env.record.take_id();
+        let (dealings, keys, slices, verdicts, seals, closes) = Default::default();
+        let phase = LotPhase::Dealing;
+        self.lots.insert(
+            id,
+            Lot { id, usage, length, phase, dealings, seals, keys, slices, closes, verdicts },
+        );
+    }
+
+    pub(super) fn open_repair(
+        &mut self,
+        env: &mut Env,
+        party: Party,
+        inputs: Vec<Id>,
+    ) -> Option<()> {
+        let rationed = |id: &Id| {
+            self.accepted()
+                .any(|d| d.id == *id && d.repairs.get(&party).is_none_or(|count| *count < RATION))
+        };
+        let sized = (1..=self.repair_batch(env.limits.lot_bytes)).contains(&inputs.len());
+        (sized
+            && self.repair_of(party).is_none()
+            && inputs.is_sorted_by(|a, b| a < b)
+            && inputs.iter().all(rationed))
+        .then_some(())?;
+        let masks = inputs.len() * self.terms.sections.iter().sum::<usize>();
+        let length = masks.div_ceil(env.committee.quorum() - env.committee.t());
+        self.open_lot(env, LotUse::Repair(party, inputs), length);
+        Some(())
+    }
+
+    /// Only a finished repair uses up the ration, so a cheating dealer cannot exhaust it.
+    pub(super) fn close_repair(&mut self, party: Party, id: Id) -> Option<()> {
+        let LotUse::Repair(_, inputs) =
+            self.repair_of(party).filter(|lot| lot.id == id)?.usage.clone()
+        else {
+            return None;
+        };
+        for input in inputs {
+            *self.dealings.get_mut(&input)?.repairs.entry(party).or_default() += 1;
+        }
+        self.remove_lots(|lot| lot.id == id);
+        Some(())
+    }
+
+    pub(super) fn post_product(
+        &mut self,
+        env: &mut Env,
+        king: Party,
+        lot: Id,
+        root: Root,
+    ) -> Option<()> {
+        let lot = self.lots.get_mut(&lot).filter(|lot| lot.phase == LotPhase::Reducing)?;
+        let slice = lot.slices.get_mut(&king).filter(|slice| slice.product.is_none())?;
+        let length = slice.layout.answer_len(Stage::Product) * slice.layout.field.bytes();
+        (root.len == length as u64).then_some(())?;
+        let blob = *slice.product.insert(env.record.take_id());
+        self.blobs.insert(
+            blob,
+            Blob { root, kind: BlobKind::Product(king), holders: PartySet::default() },
+        );
+        Some(())
+    }
+
+    pub(super) fn settle_lots(&mut self, env: &mut Env) {
+        for id in self.lots.keys().copied().collect::<Vec<_>>() {
+            match self.lots[&id].phase {
+                LotPhase::Dealing => self.seal_lot(env, id),
+                LotPhase::Reducing => self.close_lot(env, id),
+                LotPhase::Checking | LotPhase::Decided => None,
+            };
+        }
+    }
+
+    /// The common subset. It needs no votes when no posted dealing is outstanding.
+    fn seal_lot(&mut self, env: &mut Env, id: Id) -> Option<()> {
+        let (lot, quorum) = (&self.lots[&id], env.committee.quorum());
+        let complete = self.complete_dealers(lot);
+        let outstanding: Vec<_> = lot
+            .dealings
+            .iter()
+            .filter(|(d, _)| !complete.contains(**d))
+            .map(|(_, id)| *id)
+            .collect();
+        (complete.len() >= quorum && (outstanding.is_empty() || lot.seals.len() >= quorum))
+            .then_some(())?;
+        outstanding.into_iter().for_each(|dealing| self.remove_dealing(dealing));
+        let lot = self.lots.get_mut(&id)?;
+        lot.phase = LotPhase::Reducing;
+        lot.cut(env, self.terms.field);
+        env.record.dealers = complete.len();
+        self.attempt.moves += 1;
+        Some(())
+    }
+
+    /// Fixes the slices that share the check. t+1 of them include an honest king's.
+    fn close_lot(&mut self, env: &mut Env, id: Id) -> Option<()> {
+        let (lot, t) = (&self.lots[&id], env.committee.t());
+        let (kings, ready) = (lot.kings(SliceState::Open), self.ready_kings(env.committee, lot));
+        let prompt =
+            (kings - env.record.late_kings).is_subset(ready) && ready.len() + t >= kings.len();
+        (ready.len() > t && (prompt || lot.closes.len() >= env.committee.quorum())).then_some(())?;
+        let record = &mut *env.record;
+        record.late_kings = (record.late_kings | kings) - ready;
+        record.patience = if 2 * ready.len() < kings.len() {
+            MAX_PATIENCE.min(record.patience + 1)
+        } else {
+            record.patience.saturating_sub(1)
+        };
+        let lot = self.lots.get_mut(&id)?;
+        lot.phase = LotPhase::Checking;
+        lot.keys.clear();
+        self.attempt.moves += 1;
+        (kings - ready)
+            .iter()
+            .try_for_each(|king| self.discard_slice(id, king, SliceState::Abandoned))
+    }
+
+    pub(super) fn post_verdict(
+        &mut self,
+        env: &mut Env,
+        author: Party,
+        id: Id,
+        good: PartySet,
+    ) -> Option<()> {
+        let lot = self.lots.get_mut(&id).filter(|lot| lot.phase == LotPhase::Checking)?;
+        lot.verdicts.entry(author).or_insert(good);
+        // t+1 matching verdicts include an honest one.
+        (lot.verdicts.values().filter(|verdict| **verdict == good).count() > env.committee.t())
+            .then_some(())?;
+        let LotUse::Stock(item, _) = lot.usage else { return None };
+        lot.phase = LotPhase::Decided;
+        lot.verdicts.clear();
+        env.record.bad_kings = (env.record.bad_kings | lot.slices.keys().copied().collect()) - good;
+        self.attempt.moves += 1;
+        for king in lot.kings(SliceState::Open).iter() {
+            if !good.contains(king) {
+                self.attempt.audits.entry(king).or_insert(id);
+                self.attempt.failures = true;
+                self.discard_slice(id, king, SliceState::Failed)?;
+            } else if self.attempt.stock[item as usize] >= self.terms.demand[item as usize] {
+                self.discard_slice(id, king, SliceState::Abandoned)?;
+            } else {
+                let slice = self.lots.get_mut(&id)?.slices.get_mut(&king)?;
+                (slice.state, slice.proof) = (SliceState::Good, None);
+                self.attempt.assign(item, id, king, slice.layout.items);
+            }
+        }
+        Some(())
+    }
+
+    fn discard_slice(&mut self, lot: Id, king: Party, state: SliceState) -> Option<()> {
+        let slice = self.lots.get_mut(&lot)?.slices.get_mut(&king)?;
+        (slice.state, slice.proof) = (state, None);
+        slice.product.take().map(|blob| self.blobs.remove(&blob));
+        Some(())
+    }
+
+    /// A complaint about one of the lot's dealings was upheld, so some party may lack its shares.
+    pub(super) fn retire_lot(&mut self, id: Id) {
+        match self.lots[&id].phase {
+            LotPhase::Dealing => {}
+            LotPhase::Reducing | LotPhase::Checking => self.remove_lots(|lot| lot.id == id),
+            LotPhase::Decided => {
+                self.attempt.audits.retain(|_, lot| *lot != id);
+                self.attempt.tainted = true;
+            }
+        }
+    }
+
+    pub(super) fn remove_lots(&mut self, doomed: impl Fn(&Lot) -> bool) {
+        for (_, lot) in self.lots.extract_if(.., |_, lot| doomed(lot)).collect::<Vec<_>>() {
+            lot.slices
+                .values()
+                .filter_map(|slice| slice.product)
+                .for_each(|blob| _ = self.blobs.remove(&blob));
+            lot.dealings.values().for_each(|dealing| self.remove_dealing(*dealing));
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Sizes and graces. Every party of a consortium must use the same.
+
+use std::time::Duration;
+
+/// The longest session name, in bytes.
+pub const MAX_NAME: usize = 128;
+/// The sessions that one bank may have approved and that have not opened.
+pub const MAX_APPROVALS: usize = 16;
+/// The sessions that may be open at once. Others wait.
+pub const MAX_SESSIONS: usize = 8;
+/// The inputs that one bank may deal to one session, corrections included.
+pub const MAX_SUBMISSIONS: u32 = 64;
+/// The largest encoded proposal or outcome.
+pub const MAX_DOCUMENT: usize = 256 << 20;
+/// The disk losses that one party may log in one session, and its repairs of one input.
+pub(crate) const RATION: u8 = 4;
+
+/// Sizes and graces. Sizes shape the ledger; graces only save work.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// The random sharings in one lot, in bytes per party. Cold sessions use half.
+    pub lot_bytes: u64,
+    /// The lots that one session makes at once.
+    pub lots_at_once: usize,
+    /// How far a cold session's stock of each item runs ahead of its newest checkpoint, in bytes.
+    pub window_bytes: u64,
+    /// The stock used between a cold session's checkpoints, in bytes. Others use four times that.
+    pub checkpoint_bytes: u64,
+    /// The most that one step of an evaluation opens, in bytes.
+    pub step_bytes: usize,
+    /// Openings that cost a party at most this many bytes go in one hop.
+    pub direct_bytes: usize,
+    /// The unit of patience: a little over a slow round trip.
+    pub grace: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            lot_bytes: 64 << 20,
+            lots_at_once: 8,
+            window_bytes: 176 << 20,
+            checkpoint_bytes: 48 << 20,
+            step_bytes: 32 << 20,
+            direct_bytes: 1 << 20,
+            grace: Duration::from_secs(1),
+        }
+    }
+}
+
+impl Limits {
+    /// Sizes at which a few hundred multiplications need several lots, steps and checkpoints.
+    pub fn tiny() -> Self {
+        Self {
+            lot_bytes: 16 << 10,
+            lots_at_once: 3,
+            window_bytes: 16 << 10,
+            checkpoint_bytes: 1 << 10,
+            step_bytes: 8 << 10,
+            direct_bytes: 1 << 10,
+            ..Self::default()
+        }
+    }
+}

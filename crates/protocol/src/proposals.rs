@@ -1,0 +1,83 @@
+//! Proposals on disk, and their compiled plans. A bank that approved none fetches it.
+
+use crate::{
+    Proposal, Request,
+    context::{Cx, Pursuit},
+    storage,
+};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_base::{Digest, Disk};
+use tidewater_program::{Plan, compile};
+
+const PREFIX: &str = "proposal/";
+
+pub(crate) struct Proposals {
+    stored: BTreeSet<String>,
+    plans: BTreeMap<Digest, Plan>,
+    pursuits: BTreeMap<Digest, Pursuit>,
+}
+
+fn key(digest: Digest) -> String {
+    format!("{PREFIX}{digest}")
+}
+
+impl Proposals {
+    pub fn open(disk: &mut dyn Disk) -> Self {
+        Self {
+            stored: disk.keys(PREFIX).into_iter().collect(),
+            plans: BTreeMap::new(),
+            pursuits: BTreeMap::new(),
+        }
+    }
+
+    pub fn put(&mut self, disk: &mut dyn Disk, digest: Digest, encoded: Bytes) {
+        if self.stored.insert(key(digest)) {
+            disk.put(&key(digest), encoded);
+        }
+    }
+
+    pub fn encoded(disk: &mut dyn Disk, digest: Digest) -> Option<Bytes> {
+        disk.get(&key(digest))
+    }
+
+    pub fn load(disk: &mut dyn Disk, digest: Digest) -> Option<Proposal> {
+        storage::load(disk, &key(digest))
+    }
+
+    /// Whether the proposal is here. If not, it is sought.
+    pub fn obtain(&mut self, cx: &mut Cx, digest: Digest) -> bool {
+        if self.stored.contains(&key(digest)) {
+            return true;
+        }
+        let pursuit = self.pursuits.entry(digest).or_default();
+        let found =
+            cx.pursue(pursuit, Request::Proposal(digest), cx.others(), Proposal::DOMAIN, digest);
+        found.map(|bytes| self.put(cx.disk, digest, bytes)).is_some()
+    }
+
+    /// The plan of a proposal that is here.
+    pub fn compile(&mut self, disk: &mut dyn Disk, digest: Digest, banks: usize) -> Option<&Plan> {
+        if !self.plans.contains_key(&digest) {
+            self.plans.insert(digest, compile(Self::load(disk, digest)?.job, banks).ok()?);
+        }
+        self.plan(digest)
+    }
+
+    pub fn plan(&self, digest: Digest) -> Option<&Plan> {
+        self.plans.get(&digest)
+    }
+
+    /// Forgets the plans that are not `live`, and erases the proposals that are not `kept` either.
+    pub fn sweep(
+        &mut self,
+        disk: &mut dyn Disk,
+        live: &BTreeSet<Digest>,
+        kept: impl Iterator<Item = Digest>,
+    ) {
+        self.plans.retain(|digest, _| live.contains(digest));
+        self.pursuits.retain(|digest, _| live.contains(digest));
+        let kept: BTreeSet<_> = kept.chain(live.iter().copied()).map(key).collect();
+        self.stored.extract_if(.., |key| !kept.contains(key)).for_each(|key| disk.remove(&key));
+    }
+}

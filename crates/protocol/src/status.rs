@@ -1,0 +1,110 @@
+//! What a party can say about itself. None of it is secret.
+
+use crate::{Cutoff, Handover};
+use serde::{Deserialize, Serialize};
+use tidewater_base::{Digest, Party};
+use tidewater_program::Demand;
+
+/// A party's view of the consortium.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    /// The log has confirmed that this node is current, so it votes and answers.
+    pub active: bool,
+    /// It is active, and holds every result, input share and fragment that it should.
+    pub caught_up: bool,
+    /// Sessions that this bank has approved or that are open, and whose result is not yet here.
+    pub sessions: Vec<SessionStatus>,
+    /// The names of the delivered sessions, in delivery order.
+    pub delivered: Vec<String>,
+    /// Parties proven to have lied. Nobody is here for being slow.
+    pub liars: Vec<Accusation>,
+    /// For each party, how long the oldest request that it owes this node has waited.
+    pub lag_ms: Vec<u64>,
+    /// A change of roster, if there is one.
+    pub handover: Option<Handover>,
+}
+
+/// How far a session has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Phase {
+    /// It awaits a quorum of approvals.
+    Approving,
+    /// It takes inputs, and makes stock.
+    Open,
+    /// The contributors are fixed, and the program runs.
+    Evaluating,
+    /// The result is computed, and awaits a quorum of signatures.
+    Certifying,
+}
+
+/// One session's progress.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionStatus {
+    /// Its name.
+    pub name: String,
+    /// The digest of its proposal.
+    pub proposal: Digest,
+    /// When its inputs close.
+    pub cutoff: Cutoff,
+    /// How far it has come.
+    pub phase: Phase,
+    /// Whether this bank approved it.
+    pub approved: bool,
+    /// The banks with an accepted input.
+    pub filed: Vec<Party>,
+    /// Checked triples, squares and bits made so far for this attempt.
+    pub stock: Demand,
+    /// The triples, squares and bits that the program needs.
+    pub demand: Demand,
+    /// Lots being made now.
+    pub lots: usize,
+    /// The attempt, from 0.
+    pub attempt: u32,
+    /// The openings of the evaluation that this node has finished.
+    pub step: u64,
+    /// Present when nothing has moved for a while.
+    pub stall: Option<Stall>,
+}
+
+/// Why a session is not moving.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stall {
+    /// For how long.
+    pub seconds: u64,
+    /// What is missing, in words.
+    pub reason: String,
+    /// Who could supply it.
+    pub waiting_for: Vec<Party>,
+}
+
+/// The lies that can be proven.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Offence {
+    /// The ledger upheld a complaint about its dealing.
+    BadDealing,
+    /// The ledger rejected its complaint.
+    FalseComplaint,
+    /// It sent a share that 2t+1 others contradict.
+    WrongShare,
+    /// The audit of one of this node's slices showed its answer to be wrong.
+    BadPreprocessing,
+    /// It signed a result other than the certified one.
+    WrongOutput,
+    /// It served data that does not match the digest or signature that it must match.
+    WrongData,
+    /// Its input failed its proof of range.
+    OutOfRange,
+}
+
+/// A proven lie.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accusation {
+    /// Who lied.
+    pub party: Party,
+    /// How.
+    pub offence: Offence,
+    /// Where, and what shows it. It holds digests and identifiers, never shares.
+    pub evidence: String,
+}

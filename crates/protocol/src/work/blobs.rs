@@ -1,0 +1,224 @@
+//! Blobs: keeping this party's fragment of each, and fetching whole ones.
+
+use crate::{
+    Id, Motion, Offence, Topic,
+    context::{Cx, Timer},
+    ledger::{Blob, BlobKind, Session},
+    serving::Serve,
+    storage::{PUBLIC, Shelf},
+};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_base::{Disk, Party};
+use tidewater_sharing::blob::{self, Encoded};
+
+/// The most fragments that this party fetches at once.
+const AT_ONCE: usize = 1024;
+/// The most blobs that it rebuilds at once only to regain its fragments.
+const REGAINED_AT_ONCE: usize = 16;
+
+/// Whether a whole blob is here.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Whole {
+    Here,
+    Sought,
+    /// Its fragments are no encoding of anything, which every party finds alike.
+    Corrupt,
+}
+
+#[derive(Default)]
+struct Search {
+    patience: Timer,
+    fragments: BTreeMap<Party, Bytes>,
+}
+
+pub(super) struct Blobs {
+    pub fragments: Shelf,
+    pub wholes: Shelf,
+    searches: BTreeMap<Id, Search>,
+    corrupt: BTreeSet<Id>,
+    /// Dispersed blobs that still need holders.
+    dispersals: Vec<Id>,
+    /// Blobs whose fragment this party vouched for and has lost.
+    lost: Vec<Id>,
+    scanned: bool,
+}
+
+impl Blobs {
+    pub fn open(disk: &mut dyn Disk, session: Id) -> Self {
+        let (searches, corrupt, dispersals, lost) = Default::default();
+        let (fragments, wholes) = (
+            Shelf::open(disk, PUBLIC, session, "fragment"),
+            Shelf::open(disk, PUBLIC, session, "blob"),
+        );
+        Self { fragments, wholes, searches, corrupt, dispersals, lost, scanned: false }
+    }
+
+    pub fn has_loss(&self) -> bool {
+        !self.lost.is_empty()
+    }
+
+    pub fn advance(&mut self, cx: &mut Cx, session: &Session) {
+        if !std::mem::replace(&mut self.scanned, true) || cx.changed {
+            self.scan(cx, session);
+        }
+        self.dispersals.retain(|id| !self.fragments.has(*id));
+        for id in self.dispersals.iter().take(AT_ONCE).copied().collect::<Vec<_>>() {
+            self.fetch_fragment(cx, session, id);
+        }
+        self.lost.retain(|id| !self.fragments.has(*id) && !self.corrupt.contains(id));
+        for id in self.lost.iter().take(REGAINED_AT_ONCE).copied().collect::<Vec<_>>() {
+            if self.obtain(cx, session, id) != Whole::Sought {
+                cx.again();
+            }
+        }
+    }
+
+    fn scan(&mut self, cx: &mut Cx, session: &Session) {
+        let (next_id, checkpoints) = (cx.ledger.record.next_id, session.attempt.checkpoint_blobs());
+        let live =
+            |id| id >= next_id || session.blobs.contains_key(&id) || checkpoints.contains(&id);
+        self.fragments.retain(cx.disk, live);
+        self.wholes.retain(cx.disk, live);
+        self.searches.retain(|id, _| live(*id));
+        self.corrupt.retain(|id| live(*id));
+        (self.dispersals, self.lost) = Default::default();
+        for (id, blob) in &session.blobs {
+            if self.fragments.has(*id) {
+                vouch(cx, session, *id, blob);
+            } else if matches!(blob.kind, BlobKind::Delta(..)) && !blob.is_available(cx.committee) {
+                self.dispersals.push(*id);
+            } else if blob.holders.contains(cx.me) {
+                self.lost.push(*id);
+            }
+        }
+    }
+
+    fn fetch_fragment(&mut self, cx: &mut Cx, session: &Session, id: Id) -> Option<()> {
+        let blob = &session.blobs[&id];
+        let BlobKind::Delta(dealing, _) = blob.kind else { return None };
+        let dealer = session.dealings[&dealing].dealer;
+        let fragment = cx.fetch(
+            session,
+            Topic::Dispersal(id),
+            dealer,
+            blob::fragment_len(cx.committee, blob.root.len),
+        )?;
+        if blob::verify(cx.committee, &blob.root, cx.me, &fragment) {
+            self.fragments.put(cx.disk, id, fragment);
+            vouch(cx, session, id, blob);
+        } else {
+            cx.accuse(
+                dealer,
+                Offence::WrongData,
+                format_args!("it dispersed a fragment that is not under {}", blob.root.digest),
+            );
+        }
+        Some(())
+    }
+
+    /// Saves a whole blob and this party's fragment, if the bytes are that blob.
+    pub fn adopt(&mut self, cx: &mut Cx, session: &Session, id: Id, bytes: Bytes) -> bool {
+        let encoded = Encoded::new(cx.committee, &bytes);
+        (encoded.root() == session.blobs[&id].root)
+            .then(|| self.keep(cx, session, id, bytes, &encoded))
+            .is_some()
+    }
+
+    fn keep(&mut self, cx: &mut Cx, session: &Session, id: Id, bytes: Bytes, encoded: &Encoded) {
+        self.wholes.put(cx.disk, id, bytes);
+        self.fragments.put(cx.disk, id, encoded.fragment(cx.me));
+        self.searches.remove(&id);
+        vouch(cx, session, id, &session.blobs[&id]);
+    }
+
+    /// Seeks a whole blob: from its king if it has one, and otherwise from its fragments.
+    pub fn obtain(&mut self, cx: &mut Cx, session: &Session, id: Id) -> Whole {
+        if self.wholes.has(id) {
+            return Whole::Here;
+        }
+        if self.corrupt.contains(&id) {
+            return Whole::Corrupt;
+        }
+        let blob = &session.blobs[&id];
+        let mut patience = cx.graces(0);
+        if let BlobKind::Product(king) = blob.kind
+            && king != cx.me
+            && cx.io.reachable.contains(king)
+        {
+            patience = cx.graces(3);
+            if let Some(bytes) = cx.fetch(session, Topic::Blob(id), king, blob.root.len as usize) {
+                if self.adopt(cx, session, id, bytes) {
+                    return Whole::Here;
+                }
+                cx.accuse(
+                    king,
+                    Offence::WrongData,
+                    format_args!("it served other bytes for its product {}", blob.root.digest),
+                );
+            }
+        }
+        if blob.is_available(cx.committee)
+            && cx.after(&mut self.searches.entry(id).or_default().patience, patience)
+        {
+            return self.rebuild(cx, session, id, blob);
+        }
+        Whole::Sought
+    }
+
+    fn rebuild(&mut self, cx: &mut Cx, session: &Session, id: Id, blob: &Blob) -> Whole {
+        let found = &mut self.searches.entry(id).or_default().fragments;
+        for (holder, fragment) in cx.gather_in(
+            session,
+            Topic::Fragment(id),
+            cx.committee.all(),
+            blob::fragment_len(cx.committee, blob.root.len),
+        ) {
+            if blob::verify(cx.committee, &blob.root, holder, &fragment) {
+                found.insert(holder, fragment);
+            } else {
+                cx.accuse(
+                    holder,
+                    Offence::WrongData,
+                    format_args!("it served a fragment that is not under {}", blob.root.digest),
+                );
+            }
+        }
+        if found.len() <= cx.committee.t() {
+            return Whole::Sought;
+        }
+        let Some((bytes, encoded)) = blob::rebuild(cx.committee, &blob.root, found) else {
+            self.searches.remove(&id);
+            self.corrupt.insert(id);
+            return Whole::Corrupt;
+        };
+        self.keep(cx, session, id, bytes, &encoded);
+        Whole::Here
+    }
+
+    pub fn serve_fragment(&self, cx: &mut Cx, session: &Session, id: Id) -> Serve {
+        match self.fragments.get(cx.disk, id) {
+            Some(fragment) => Serve::Now(fragment),
+            None if session.blobs.contains_key(&id)
+                || session.attempt.checkpoint_blobs().contains(&id) =>
+            {
+                Serve::Later
+            }
+            None => cx.absent(id),
+        }
+    }
+
+    pub fn serve_whole(&self, cx: &mut Cx, session: &Session, id: Id) -> Serve {
+        if session.blobs.contains_key(&id) {
+            self.wholes.get(cx.disk, id).into()
+        } else {
+            cx.absent(id)
+        }
+    }
+}
+
+fn vouch(cx: &mut Cx, session: &Session, id: Id, blob: &Blob) {
+    if !blob.is_available(cx.committee) && !blob.holders.contains(cx.me) {
+        cx.motion(session, Motion::Hold(id));
+    }
+}

@@ -1,0 +1,105 @@
+//! Complaints: repeat the complainer's check with its revealed key, and vote on it.
+
+use super::{
+    blobs::Blobs,
+    holdings::{Delta, seek_delta},
+};
+use crate::{
+    Id, Motion, Topic,
+    context::Cx,
+    ledger::{Complaint, Dealing, Session},
+};
+use std::collections::BTreeMap;
+use tidewater_algebra::Field;
+use tidewater_base::{Party, PartySet};
+use tidewater_sharing::dealing::Key;
+
+/// The complaints of one party that are heard at once. Its first false one ends them all.
+const AT_ONCE: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Judge {
+    /// Whether each open complaint, by dealing and complainer, is true.
+    findings: BTreeMap<(Id, Party), bool>,
+    /// The complaints that await this party's vote.
+    docket: Vec<(Id, Party)>,
+}
+
+impl Judge {
+    pub fn advance<F: Field>(&mut self, cx: &mut Cx, session: &Session, blobs: &mut Blobs) {
+        if cx.changed {
+            self.findings.retain(|(id, by), _| {
+                session.dealings.get(id).is_some_and(|d| d.complaints.contains_key(by))
+            });
+            let complaints = session
+                .dealings
+                .values()
+                .flat_map(|d| d.complaints.iter().map(|(by, complaint)| (d.id, *by, complaint)));
+            self.docket = complaints
+                .filter(|(.., c)| !(c.upholders | c.rejecters).contains(cx.me))
+                .map(|(id, by, _)| (id, by))
+                .collect();
+        }
+        let mut heard = vec![0; cx.committee.n];
+        let mut refuted: PartySet =
+            self.findings.iter().filter(|(_, upheld)| !**upheld).map(|((_, by), _)| *by).collect();
+        for &(id, complainer) in &self.docket {
+            let dealing = &session.dealings[&id];
+            if !self.findings.contains_key(&(id, complainer)) && !refuted.contains(complainer) {
+                heard[complainer] += 1;
+                let finding = (heard[complainer] <= AT_ONCE)
+                    .then(|| {
+                        hear::<F>(
+                            cx,
+                            session,
+                            blobs,
+                            dealing,
+                            complainer,
+                            &dealing.complaints[&complainer],
+                        )
+                    })
+                    .flatten();
+                self.findings.extend(finding.map(|upheld| ((id, complainer), upheld)));
+            }
+            if let Some(&upheld) = self.findings.get(&(id, complainer)) {
+                cx.motion(session, Motion::Judge { dealing: id, complainer, upheld });
+                if !upheld {
+                    refuted.insert(complainer);
+                }
+            }
+        }
+    }
+}
+
+/// Whether the dealer cheated the complainer. Evidence that is late is not false, so it may wait.
+fn hear<F: Field>(
+    cx: &mut Cx,
+    session: &Session,
+    blobs: &mut Blobs,
+    dealing: &Dealing,
+    complainer: Party,
+    complaint: &Complaint,
+) -> Option<bool> {
+    let (delta, _) = seek_delta(
+        cx,
+        session,
+        blobs,
+        dealing,
+        complainer,
+        (Topic::Evidence(dealing.id), complainer),
+    );
+    let Delta::Committed(delta) = delta? else { return Some(true) };
+    let shape = session.shape_of(dealing);
+    let key = Key::from_reveal(
+        &cx.identity.roster,
+        &shape,
+        &dealing.header,
+        complainer,
+        &complaint.reveal,
+    );
+    Some(
+        key.is_some_and(|key| {
+            key.check::<F>(cx.committee, &shape, &dealing.header, &delta).is_none()
+        }),
+    )
+}

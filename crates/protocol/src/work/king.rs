@@ -1,0 +1,215 @@
+//! A king's side of its slice: pick members, add their answers, and publish the sum. It does so
+//! twice, for the products and then for their check.
+
+use super::{blobs::Blobs, member};
+use crate::{
+    Motion, Offence, Topic,
+    context::{Cx, Timer},
+    ledger::{Lot, LotPhase, Session, Slice},
+    storage::Shelf,
+};
+use bytes::Bytes;
+use std::{collections::BTreeMap, time::Duration};
+use tidewater_algebra::{Field, from_bytes, into_bytes, vector};
+use tidewater_base::{Digest, Party, PartySet, PublicKey};
+use tidewater_sharing::{
+    blob::{Encoded, Root},
+    decode,
+    reduction::{self, Stage},
+};
+
+/// What an audit needs to know of one finished reduction.
+pub(super) struct Transcript {
+    pub stage: Stage,
+    pub product: Option<Digest>,
+    /// Each member's key, and the digest of its answer.
+    pub answers: BTreeMap<Party, (PublicKey, Digest)>,
+}
+
+/// One choice of members. It stays alive while later ones are tried.
+struct Try<F> {
+    stage: Stage,
+    members: PartySet,
+    owing: PartySet,
+    sum: Vec<F>,
+    digests: BTreeMap<Party, Digest>,
+    since: Duration,
+    patience: Timer,
+}
+
+#[derive(Default)]
+pub(super) struct King<F> {
+    /// The parties that hold their shares of the lot.
+    ready: PartySet,
+    /// The wait for more members to choose from.
+    choosing: Timer,
+    tries: Vec<Try<F>>,
+    transcripts: Vec<Transcript>,
+    root: Option<Root>,
+    proof: Option<Bytes>,
+}
+
+impl<F: Field> King<F> {
+    pub fn into_record(self) -> Vec<Transcript> {
+        self.transcripts
+    }
+
+    /// `unjudged` are the members of a failed slice whose answers the audit has not yet cleared.
+    pub fn advance(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        lot: &Lot,
+        blobs: &mut Blobs,
+        products: &mut Shelf,
+        unjudged: PartySet,
+    ) -> Option<()> {
+        let slice = lot.slices.get(&cx.me);
+        if let Some(blob) = slice.and_then(|slice| slice.product)
+            && let Some(own) = products.get(cx.disk, lot.id)
+        {
+            blobs.adopt(cx, session, blob, own);
+            products.remove(cx.disk, lot.id);
+        }
+        (lot.phase <= LotPhase::Reducing && slice.is_none_or(|slice| slice.proof.is_none()))
+            .then_some(())?;
+        self.ready = self.ready
+            | cx.gather_in(session, Topic::Ready(lot.id), cx.committee.all(), 0)
+                .iter()
+                .map(|(party, _)| *party)
+                .collect();
+        let slice = slice?;
+        if slice.product.is_none() {
+            if !products.has(lot.id) {
+                // It is saved before it is named, or a restart of all kings would strand the lot.
+                let product = self.reduce(cx, session, lot, slice, Stage::Product, unjudged)?;
+                products.put(cx.disk, lot.id, product);
+            }
+            if self.root.is_none() {
+                self.root =
+                    Some(Encoded::new(cx.committee, &products.get(cx.disk, lot.id)?).root());
+            }
+            cx.motion(session, Motion::Product(lot.id, self.root?));
+        } else {
+            if self.proof.is_none() {
+                self.proof = self.reduce(cx, session, lot, slice, Stage::Check, unjudged);
+            }
+            cx.motion(session, Motion::Proof(lot.id, self.proof.clone()?));
+        }
+        Some(())
+    }
+
+    fn reduce(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        lot: &Lot,
+        slice: &Slice,
+        stage: Stage,
+        unjudged: PartySet,
+    ) -> Option<Bytes> {
+        let length = slice.layout.answer_len(stage);
+        // An earlier incarnation's product may have been ordered in the middle of a try.
+        self.tries.retain(|attempt| attempt.stage == stage);
+        if self.needs_try(cx)
+            && let Some(members) = self.choose(cx, lot, unjudged)
+        {
+            if let Some(last) = self.tries.last() {
+                last.owing.iter().for_each(|party| cx.io.reputation.late_answers[party] += 2);
+            }
+            self.tries.push(Try {
+                stage,
+                members,
+                owing: members,
+                sum: vec![F::ZERO; length],
+                digests: BTreeMap::new(),
+                since: cx.now(),
+                patience: Timer::default(),
+            });
+            self.choosing = Timer::default();
+        }
+        for attempt in &mut self.tries {
+            let topic = Topic::Answer { lot: lot.id, king: cx.me, stage, members: attempt.members };
+            for (member, bytes) in cx.gather_in(session, topic, attempt.members, length * F::BYTES)
+            {
+                let Some(answer) = from_bytes::<F>(&bytes).filter(|answer| answer.len() == length)
+                else {
+                    cx.accuse(
+                        member,
+                        Offence::BadPreprocessing,
+                        format_args!("its answer in lot {} has the wrong length", lot.id),
+                    );
+                    continue;
+                };
+                vector::add(&mut attempt.sum, &answer);
+                attempt.digests.insert(member, decode::digest(&answer));
+                attempt.owing.remove(member);
+            }
+        }
+        let Some(done) = self.tries.iter().position(|attempt| attempt.owing.is_empty()) else {
+            // This starts the newest try's timer if its answers have just made that due.
+            if self.tries.last().is_some()
+                && self.needs_try(cx)
+                && self.choose(cx, lot, unjudged).is_some()
+            {
+                cx.again();
+            }
+            return None;
+        };
+        let done = std::mem::take(&mut self.tries).swap_remove(done);
+        for member in done.members.iter() {
+            cx.io.reputation.late_answers[member] =
+                cx.io.reputation.late_answers[member].saturating_sub(1);
+        }
+        let answers = done
+            .digests
+            .into_iter()
+            .map(|(member, digest)| (member, (lot.keys[&member][cx.me], digest)))
+            .collect();
+        self.transcripts.push(Transcript {
+            stage,
+            product: member::product_digest(session, lot, cx.me),
+            answers,
+        });
+        Some(into_bytes(reduction::publish(&slice.layout, stage, done.sum)))
+    }
+
+    /// Whether there is no try yet, or the newest is held up by at most t members.
+    fn needs_try(&mut self, cx: &mut Cx) -> bool {
+        self.tries.last_mut().is_none_or(|last| {
+            let gone = !last
+                .owing
+                .is_subset(cx.io.reachable - cx.io.reputation.guilty_of(Offence::BadPreprocessing));
+            last.owing.len() <= cx.committee.t()
+                && (gone || cx.after(&mut last.patience, cx.graces(2) + (cx.now() - last.since)))
+        })
+    }
+
+    /// Picks 2t+1 members. It never picks one that owes it an answer, so each retry leaves out
+    /// another silent party. The pick is otherwise random, so that one liar spoils only some kings.
+    fn choose(&mut self, cx: &mut Cx, lot: &Lot, unjudged: PartySet) -> Option<PartySet> {
+        let (reputation, size) = (&cx.io.reputation, 2 * cx.committee.t() + 1);
+        let owing = self.tries.iter().fold(unjudged, |owing, attempt| owing | attempt.owing);
+        let convicts: PartySet = cx.ledger.record.convicts.keys().copied().collect();
+        let eligible =
+            cx.io.reachable - owing - convicts - reputation.guilty_of(Offence::BadPreprocessing);
+        let candidates = eligible & self.ready & lot.keys.keys().copied().collect();
+        let suspects = reputation.suspects();
+        let mut ranked: Vec<_> = candidates.iter().collect();
+        (ranked.len() >= size).then_some(())?;
+        let lottery = cx.lottery(&lot.id);
+        ranked.sort_by_key(|&party| {
+            (
+                suspects.contains(party),
+                reputation.late_answers[party],
+                party != cx.me,
+                lottery[party],
+            )
+        });
+        let members: PartySet = ranked.into_iter().take(size).collect();
+        let better_may_come = !(eligible - suspects).is_subset(candidates);
+        let first = self.transcripts.is_empty() && self.tries.is_empty();
+        let wait = if (members & suspects).is_empty() { cx.graces(1) } else { cx.graces(4) };
+        (!better_may_come || !first || cx.after(&mut self.choosing, wait)).then_some(members)
+    }
+}

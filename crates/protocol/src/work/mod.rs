@@ -1,0 +1,230 @@
+//! One party's work on one session, in the order in which a night's data flows.
+//!
+//! [`dealer`] shares inputs and randomness, [`holdings`] receives and checks them, and [`judge`]
+//! and [`recovery`] deal with cheats and losses. [`stock`] extracts random sharings, [`king`] and
+//! [`member`] reduce them, [`check`] tests them and [`audit`] finds who spoilt them. [`evaluation`]
+//! then runs the program over [`opener`]. [`blobs`] keeps public bulk data available throughout.
+
+mod audit;
+mod blobs;
+mod check;
+mod dealer;
+mod evaluation;
+mod holdings;
+mod judge;
+mod king;
+mod lots;
+mod member;
+mod opener;
+mod recovery;
+mod stock;
+
+use crate::{
+    Batch, Motion, Topic,
+    context::{Cx, Timer},
+    filing::Filings,
+    ledger::Session,
+    serving::Serve,
+};
+use blobs::Blobs;
+use dealer::Dealer;
+use evaluation::Evaluation;
+use holdings::Holdings;
+use judge::Judge;
+use lots::Lots;
+use recovery::Recovery;
+use std::time::Duration;
+use stock::Stockroom;
+use tidewater_algebra::{F61, F127, Field, FieldKind};
+use tidewater_base::Party;
+use tidewater_program::{Outcome, Plan};
+
+/// How many graces a first attempt may stand still before this party votes to replace it.
+const STALL_GRACES: u32 = 20;
+
+/// A session's work, whatever its field. The plan is missing until the proposal is fetched, and
+/// the filings unless this bank approved it.
+pub(crate) trait Work: Send {
+    /// Does what can be done, and returns the outcome when it is first known.
+    fn advance(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        plan: Option<&Plan>,
+        filings: Option<&mut Filings>,
+    ) -> Option<Outcome>;
+    fn serve(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        plan: Option<&Plan>,
+        filings: Option<&mut Filings>,
+        topic: Topic,
+        asker: Party,
+    ) -> Serve;
+    fn progress(&self) -> Progress;
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Progress {
+    /// The steps of the evaluation that are done.
+    pub step: u64,
+    /// When the session last moved.
+    pub moved: Duration,
+    /// This party holds every accepted input, and all that it has vouched for.
+    pub whole: bool,
+}
+
+pub(crate) fn start(cx: &mut Cx, session: &Session) -> Box<dyn Work> {
+    match session.terms.field {
+        FieldKind::F61 => Box::new(Night::<F61>::new(cx, session)),
+        FieldKind::F127 => Box::new(Night::<F127>::new(cx, session)),
+    }
+}
+
+/// What a party has saved for a session.
+struct Vault {
+    blobs: Blobs,
+    holdings: Holdings,
+    stock: Stockroom,
+}
+
+struct Night<F: Field> {
+    vault: Vault,
+    dealer: Dealer,
+    judge: Judge,
+    recovery: Recovery<F>,
+    lots: Lots<F>,
+    evaluation: Evaluation<F>,
+    progress: Progress,
+    /// What `progress.moved` was last set for.
+    position: [u64; 5],
+    stall: Timer,
+}
+
+impl<F: Field> Night<F> {
+    fn new(cx: &mut Cx, session: &Session) -> Self {
+        Self {
+            vault: Vault {
+                blobs: Blobs::open(cx.disk, session.id),
+                holdings: Holdings::open(cx.disk, session.id),
+                stock: Stockroom::open(cx.disk, session.id),
+            },
+            dealer: Dealer::default(),
+            judge: Judge::default(),
+            recovery: Recovery::default(),
+            lots: Lots::open(cx.disk, session.id),
+            evaluation: Evaluation::open(cx, session),
+            progress: Progress { step: 0, moved: cx.now(), whole: false },
+            position: [0; 5],
+            stall: Timer::default(),
+        }
+    }
+
+    /// Logs a disk loss, and votes to replace an attempt that some honest party may be shut out of.
+    fn watch(&mut self, cx: &mut Cx, session: &Session) {
+        let (attempt, step) = (&session.attempt, self.evaluation.step());
+        let lost = self.vault.holdings.take_loss() || self.vault.blobs.has_loss();
+        if lost && session.takes_disk_loss(cx.me) {
+            cx.motion(session, Motion::DiskLoss(attempt.id));
+        }
+        let position = [
+            attempt.id,
+            attempt.moves,
+            step,
+            session.accepted().count() as u64,
+            session.sequence.is_some().into(),
+        ];
+        if std::mem::replace(&mut self.position, position) != position {
+            (self.progress.moved, self.stall) = (cx.now(), Timer::default());
+        }
+        self.progress.step = step;
+        self.progress.whole =
+            !lost && session.accepted().all(|input| self.vault.holdings.holds(input.id));
+        let busy = session.sequence.is_some() || session.lots_in_flight().next().is_some();
+        let patience = cx.graces(STALL_GRACES << attempt.number.min(5));
+        if attempt.tainted
+            && busy
+            && !attempt.stalls.contains(cx.me)
+            && cx.after(&mut self.stall, patience)
+        {
+            cx.motion(session, Motion::Stalled(attempt.id));
+        }
+    }
+}
+
+impl<F: Field> Work for Night<F> {
+    fn advance(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        plan: Option<&Plan>,
+        filings: Option<&mut Filings>,
+    ) -> Option<Outcome> {
+        let vault = &mut self.vault;
+        if self.evaluation.attempt != session.attempt.id {
+            self.evaluation = Evaluation::open(cx, session);
+        }
+        if cx.changed {
+            vault.holdings.tidy(cx, session);
+            vault.stock.tidy(cx, session);
+        }
+        vault.blobs.advance(cx, session);
+        self.dealer.advance::<F>(cx, session, plan.zip(filings));
+        for input in session.filings.keys().flat_map(|bank| session.inputs_of(*bank)).flatten() {
+            vault.holdings.obtain::<F>(cx, session, &mut vault.blobs, input);
+        }
+        self.judge.advance::<F>(cx, session, &mut vault.blobs);
+        self.lots.advance(cx, session, vault);
+        self.recovery.advance(cx, session, vault);
+        vault.stock_up::<F>(cx, session, self.evaluation.floor(), self.evaluation.used());
+        let outcome = plan.and_then(|plan| self.evaluation.advance(cx, session, plan, vault));
+        self.watch(cx, session);
+        outcome
+    }
+
+    fn serve(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        plan: Option<&Plan>,
+        filings: Option<&mut Filings>,
+        topic: Topic,
+        asker: Party,
+    ) -> Serve {
+        let (vault, own) = (&mut self.vault, plan.zip(filings.as_deref()));
+        match topic {
+            Topic::Delta(dealing) => self.dealer.serve_delta::<F>(cx, session, own, dealing, asker),
+            Topic::Dispersal(blob) => {
+                self.dealer.serve_dispersal::<F>(cx, session, own, blob, asker)
+            }
+            Topic::Fragment(blob) => vault.blobs.serve_fragment(cx, session, blob),
+            Topic::Blob(blob) => vault.blobs.serve_whole(cx, session, blob),
+            Topic::Evidence(dealing) => vault.holdings.serve_evidence(cx, dealing),
+            Topic::Exposure(input) => recovery::serve_exposure(cx, session, vault, input),
+            Topic::Repair(lot) => recovery::serve_repair::<F>(cx, session, vault, lot, asker),
+            Topic::Ready(lot) => member::serve_ready(cx, session, vault, lot),
+            Topic::Answer { king, .. } if king != asker => Serve::Never,
+            Topic::Answer { lot, king, stage, members } => {
+                member::serve_answer::<F>(cx, session, vault, (lot, king), stage, members)
+            }
+            Topic::Secret(lot) => member::serve_secret(cx, session, lot, asker),
+            Topic::Audit(lot) => member::serve_audit(cx, session, vault, lot, asker),
+            Topic::Opening { batch: Batch::Check(lot, round), hop, data } => {
+                self.lots.serve_check(cx, session, (lot, round), hop, data, asker)
+            }
+            Topic::Opening { batch: Batch::Step(attempt, _), .. }
+                if attempt != session.attempt.id =>
+            {
+                cx.absent(attempt)
+            }
+            Topic::Opening { batch: Batch::Step(_, step), hop, data } => {
+                self.evaluation.serve(session, step, hop, data, asker)
+            }
+        }
+    }
+
+    fn progress(&self) -> Progress {
+        self.progress
+    }
+}
