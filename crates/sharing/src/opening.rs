@@ -213,12 +213,12 @@ impl<F: Field> Opening<F> {
     }
 
     /// Whether 2t+1 parties have answered and [`Opening::advance`] could not decode them. Then ask
-    /// every party for data.
+    /// every party for data, but after a grace: digests outrun data even when all is well.
     pub fn needs_data(&self, hop: Hop) -> bool {
         !self.is_decoded(hop) && self.decoder(hop).is_some_and(Decoder::is_stuck)
     }
 
-    /// Whether a message of this hop from `party` holds data that is already known.
+    /// Whether asking `party` for this hop's data would bring nothing new.
     pub fn has_data(&self, hop: Hop, party: Party) -> bool {
         self.decoder(hop).is_none_or(|decoder| decoder.has_data(party))
     }

@@ -12,7 +12,7 @@ use tidewater_base::{Committee, Digest, Party, PartySet, Roster};
 use zeroize::Zeroizing;
 
 /// The columns that are drawn, evaluated and padded together, while they are in the cache.
-const STRIPE: usize = 2048;
+const STRIPE: usize = 1024;
 
 /// Gives the secrets of each section in turn, from that section's challenge.
 pub type Source<'a, F> = &'a mut dyn FnMut([u8; 32]) -> Vec<F>;
@@ -201,5 +201,41 @@ impl<'a, F: Field> Dealer<'a, F> {
 
     fn rows_per_task(&self) -> usize {
         crate::rows_per_task(self.span().len() * F::BYTES)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_algebra::{F61, FieldKind, vector};
+    use tidewater_base::Identity;
+
+    /// The cheat learns the weights from an honest dealing, and picks an error that they miss.
+    #[test]
+    fn a_delta_cannot_be_fitted_to_the_check() {
+        let victim = Identity::for_tests(4, 1).swap_remove(3);
+        let (context, committee) = (Digest::default(), victim.committee());
+        let shape =
+            Shape { context, dealer: 0, field: FieldKind::F61, sections: vec![1], random: true };
+        let deal_with = |error: &[F61]| {
+            let mut dealer = Dealer::new(&victim.roster, &shape, (0..2).collect(), [1; 32]);
+            let polynomials = dealer.polynomials(None);
+            dealer.share(&polynomials);
+            vector::add(&mut dealer.delta_mut(3).unwrap()[..error.len()], error);
+            dealer.commit(&polynomials);
+            dealer.finish()
+        };
+        let (honest, repetitions) = (deal_with(&[]), shape.repetitions(committee));
+        let challenge = honest.header.challenges(&shape)[0];
+        let known = LinearCheck::new(challenge, &honest.header.sections[0].deltas, repetitions);
+        let weights = known.apply(&[vec![F61::ONE], vec![F61::ZERO; repetitions]].concat());
+        let cheat = deal_with(&[vec![-F61::ONE], weights].concat());
+
+        let (key, delta) = (Key::own(&victim, &shape, &honest.header), &cheat.deltas[&3]);
+        let passes = |header: &Header| {
+            let checked = key.check::<F61>(committee, &shape, header, delta);
+            (header.matches(&shape, committee, 3, delta), checked.is_some())
+        };
+        assert_eq!([passes(&honest.header), passes(&cheat.header)], [(false, true), (true, false)]);
     }
 }

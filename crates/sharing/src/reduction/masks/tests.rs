@@ -7,7 +7,7 @@
 use super::*;
 use crate::reduction::{Kind, Layout, answer};
 use crate::tests::{choose, in_both_fields, random, rank, seed, variations};
-use tidewater_algebra::vector;
+use tidewater_algebra::{F61, vector};
 
 in_both_fields!(
     a_corrupt_king_learns_only_the_sums,
@@ -143,4 +143,29 @@ fn the_graph_survives_the_loss_of_any_t_members() {
             assert_eq!(seen.count_ones() as usize, vertices);
         }
     }
+}
+
+#[test]
+fn masks_change_with_every_part_of_the_request() {
+    let secret = |party: Party| SliceSecret::from_seed(seed(party));
+    let keys = |party| secret(party).public();
+    // Member 3 is no neighbour of member 0.
+    let other_keys = |party| secret(if party == 3 { 9 } else { party }).public();
+    let (zero, other) = (Digest::default(), Digest([1; 32]));
+    let members = (0..7).collect();
+    let round =
+        Round { slice: zero, stage: Stage::Check, members, keys: &keys, product: Some(zero) };
+    let rounds = [
+        round,
+        Round { slice: other, ..round },
+        Round { stage: Stage::Product, ..round },
+        Round { product: Some(other), ..round },
+        Round { keys: &other_keys, ..round },
+    ];
+    let masked = rounds.map(|round| {
+        let mut values = vec![F61::ZERO; 5];
+        round.mask(0, &secret(0), &mut values);
+        values
+    });
+    assert_eq!(rank(masked.to_vec()), rounds.len());
 }
