@@ -253,12 +253,11 @@ impl<F: Field> Evaluation<F> {
             vault.blobs.wholes.retain(cx.disk, |id| !(ids.start..=kept).contains(&id));
             cx.again();
         }
+        let me = cx.me;
         let passed = session.attempt.checkpoints.last().map_or(0, |checkpoint| checkpoint.step);
         self.openers.retain(|step, _| *step >= passed.min(self.position.step));
-        for (index, checkpoint) in self
-            .reached
-            .iter()
-            .filter(|(index, _)| session.attempt.takes_checkpoint(cx.me, **index))
+        for (index, checkpoint) in
+            self.reached.iter().filter(|(index, _)| session.attempt.takes_checkpoint(me, **index))
         {
             cx.motion(session, Motion::Checkpoint(self.attempt, *index, *checkpoint));
         }
