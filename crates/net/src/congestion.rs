@@ -12,6 +12,7 @@ use quinn_proto::{
 };
 use std::{
     any::Any,
+    mem,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -36,6 +37,8 @@ const RTT_MEMORY: Duration = Duration::from_secs(15);
 const MIN_RATE: f64 = 16_000.0;
 /// A shorter epoch would see too few packets.
 const MIN_EPOCH: Duration = Duration::from_millis(200);
+/// The stretch of sending time that one report of losses may cover.
+const REPORT_SPAN: Duration = Duration::from_millis(250);
 /// No acknowledgement for this long beyond the round trip is an outage, not congestion.
 const OUTAGE: Duration = Duration::from_millis(1000);
 
@@ -45,6 +48,7 @@ struct Epoch {
     start: Instant,
     acked: f64,
     lost: f64,
+    reported: bool,
     least_rtt: Duration,
     /// Bytes sent while more were waiting, and the time that took.
     busy_bytes: f64,
@@ -54,7 +58,7 @@ struct Epoch {
 impl Epoch {
     fn new(start: Instant) -> Self {
         let (least_rtt, busy) = (Duration::MAX, Duration::ZERO);
-        Self { start, acked: 0.0, lost: 0.0, least_rtt, busy_bytes: 0.0, busy }
+        Self { start, acked: 0.0, lost: 0.0, reported: false, least_rtt, busy_bytes: 0.0, busy }
     }
 
     /// The rate achieved while there was data, if there ever was a backlog.
@@ -79,7 +83,7 @@ pub(crate) struct Congestion {
     least_rtts: [Duration; 2],
     period: Instant,
     epoch: Epoch,
-    /// The epoch that ended in a cut, and its pace. Losses are reported well after the
+    /// The epoch that ended in a cut, and its rate. Losses are reported well after the
     /// acknowledgements around them, so the cut deepens as they come in.
     cut: Option<(Epoch, f64)>,
     /// The last burst, if it left data waiting.
@@ -93,7 +97,7 @@ impl Congestion {
             rate,
             budget,
             packet: packet.into(),
-            calm_since: now.checked_sub(3 * CALM).unwrap_or(now),
+            calm_since: long_before(now),
             least_rtts: [Duration::MAX; 2],
             period: now,
             epoch: Epoch::new(now),
@@ -136,19 +140,26 @@ impl Congestion {
 
     fn lost(&mut self, now: Instant, sent: Instant, bytes: f64) {
         let Some(epoch) = self.epoch_of(sent) else { return };
+        // A report names only its newest packet, so the first may hold the last epoch's losses.
+        if !mem::replace(&mut epoch.reported, true) && sent < epoch.start + REPORT_SPAN {
+            return;
+        }
         epoch.lost += bytes;
         if sent >= self.epoch.start {
-            let tolerated = if self.has_queue() { RANDOM_LOSS_IN_QUEUE } else { RANDOM_LOSS };
+            // The queue that a cut finds takes a while to drain, and is no reason for another.
+            let queued = self.has_queue() && self.cut.is_none();
+            let tolerated = if queued { RANDOM_LOSS_IN_QUEUE } else { RANDOM_LOSS };
             if !self.epoch.is_lossier_than(tolerated, self.packet) {
                 return;
             }
-            let pace = self.epoch.pace().map_or(self.rate, |pace| pace.min(self.rate));
-            (self.cut, self.epoch) = (Some((self.epoch, pace)), Epoch::new(now));
-            self.calm_since = now;
+            (self.cut, self.epoch) = (Some((self.epoch, self.rate)), Epoch::new(now));
         }
-        if let Some((epoch, pace)) = self.cut {
+        if let Some((epoch, rate)) = self.cut {
+            let pace = epoch.pace().map_or(rate, |pace| pace.min(rate));
             let delivered = epoch.acked / (epoch.acked + epoch.lost);
             self.rate = (pace * delivered * BACK_OFF).max(MIN_RATE);
+            // A deep cut is a poor estimate, and often follows a mere stall at the receiver.
+            self.calm_since = if self.rate < rate / 3.0 { long_before(now) } else { now };
         }
     }
 
@@ -191,6 +202,11 @@ impl Congestion {
         let earlier = self.cut.as_mut().map(|(epoch, _)| epoch);
         [Some(&mut self.epoch), earlier].into_iter().flatten().find(|epoch| sent >= epoch.start)
     }
+}
+
+/// A start of calm from which the rate doubles in every epoch.
+fn long_before(now: Instant) -> Instant {
+    now.checked_sub(3 * CALM).unwrap_or(now)
 }
 
 pub(crate) struct Factory {

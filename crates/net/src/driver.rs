@@ -5,7 +5,7 @@ use crate::{
     link::Wire,
     network::{Command, SOCKET, Shared},
     pacer::bytes_per_second,
-    parity::{Code, Frame},
+    parity::Frame,
     peers::{Peers, Sink},
     scheduler::Scheduler,
     socket::{Inbox, Route, Socket},
@@ -26,6 +26,8 @@ use tidewater_base::Identity;
 const TICK: Duration = Duration::from_millis(250);
 /// Receiving gives way to sending after this many system calls.
 const MAX_RECEIVES: usize = 4;
+/// Packets share allocations of this size. One that QUIC keeps holds all of it, so it is small.
+const SLAB: usize = 16 << 10;
 /// How long farewells may wait in the imitated network.
 const LINGER: Duration = Duration::from_secs(1);
 
@@ -47,7 +49,7 @@ impl Driver {
     ) -> Self {
         Self {
             peers: Peers::new(identity, config, shared.clone(), sink),
-            wire: Wire { socket, code: Code::new(), scratch: Vec::new() },
+            wire: Wire { socket, scratch: Vec::new() },
             scheduler: Scheduler::new(bytes_per_second(config.mbit_s), Instant::now()),
             shared,
             next_tick: Instant::now(),
@@ -78,18 +80,25 @@ impl Driver {
     fn receive(&mut self, inbox: &mut Inbox) -> bool {
         let more = self.wire.socket.receive(inbox);
         let (now, mut packets) = (Instant::now(), Vec::new());
-        for (route, datagrams) in inbox.bursts() {
+        for (route, burst, datagrams) in inbox.bursts() {
             let chosen = self.peers.by_address.get(&route.remote);
             let mut link = chosen.and_then(|&id| self.peers.links[id].as_mut());
-            let mut keep = |packet: &[u8]| packets.push(BytesMut::from(packet));
+            let mut slab = BytesMut::new();
+            let mut keep = |packet: &[u8]| {
+                if slab.capacity() < packet.len() {
+                    slab = BytesMut::with_capacity(burst.min(SLAB));
+                }
+                slab.extend_from_slice(packet);
+                packets.push(slab.split());
+            };
             for datagram in datagrams {
                 match (Frame::parse(datagram), &mut link) {
                     (None, _) => keep(datagram),
+                    (Some((frame, shard)), Some(link)) => {
+                        link.repairs.take(frame, shard, &mut keep)
+                    }
                     (Some((frame, shard)), None) => {
                         frame.packet(shard).into_iter().for_each(&mut keep)
-                    }
-                    (Some((frame, shard)), Some(link)) => {
-                        link.repairs.take(&mut self.wire.code, frame, shard, &mut keep);
                     }
                 }
             }

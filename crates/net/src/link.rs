@@ -6,7 +6,7 @@ use crate::{
     incoming::{Incoming, Violation},
     outgoing::Outgoing,
     pacer::Pacer,
-    parity::{self, Code},
+    parity,
     settings::Layout,
     socket::{MAX_BATCH, Route, Socket},
 };
@@ -29,7 +29,6 @@ const MAX_BLOCK_AGE: Duration = Duration::from_millis(250);
 /// What links share in order to send.
 pub(crate) struct Wire {
     pub socket: Socket,
-    pub code: Code,
     /// Where QUIC builds packets.
     pub scratch: Vec<u8>,
 }
@@ -168,10 +167,10 @@ impl Link {
                 } else if !protect {
                     emit(&[], packet);
                 } else {
-                    self.parity.protect(&mut wire.code, packet, &mut emit);
+                    self.parity.protect(packet, &mut emit);
                     if !self.up {
                         // The peer may keep no blocks for us yet, but it understands repeats.
-                        self.parity.close(&mut wire.code, &mut emit);
+                        self.parity.close(&mut emit);
                     }
                 }
                 limit = limit.saturating_sub(1);
@@ -184,7 +183,7 @@ impl Link {
         let (remote, local) = (self.connection.remote_address(), self.connection.local_ip());
         let mut emit =
             |head: &[u8], body: &[u8]| wire.socket.push(Route { remote, local }, head, body);
-        self.parity.close(&mut wire.code, &mut emit);
+        self.parity.close(&mut emit);
     }
 
     /// Tells the peer why the link ends.

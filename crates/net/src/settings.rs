@@ -90,8 +90,7 @@ pub(crate) fn transport(config: &Config) -> Arc<TransportConfig> {
         .time_threshold(1.25)
         .congestion_controller_factory(Arc::new(congestion::Factory::new(budget, n - 1)));
     let headers = if config.listen.is_ipv4() { 28 } else { 48 };
-    // Even, as parity is computed on pairs of bytes.
-    let payload = |mtu: u16| (mtu - headers - parity::HEADER as u16).min(MAX_PAYLOAD) & !1;
+    let payload = |mtu: u16| (mtu - headers - parity::HEADER as u16).min(MAX_PAYLOAD);
     match config.mtu.map(payload) {
         Some(size) => transport.initial_mtu(size).min_mtu(size).mtu_discovery_config(None),
         None => {

@@ -195,11 +195,11 @@ impl Inbox {
         Self { space: vec![0; BATCH_SIZE * RECEIVE_SLOT], meta, filled: 0 }
     }
 
-    /// Each run of packets from one sender.
-    pub fn bursts(&self) -> impl Iterator<Item = (Route, impl Iterator<Item = &[u8]>)> {
+    /// Each run of packets from one sender, with its length in bytes.
+    pub fn bursts(&self) -> impl Iterator<Item = (Route, usize, impl Iterator<Item = &[u8]>)> {
         self.meta[..self.filled].iter().zip(self.space.chunks(RECEIVE_SLOT)).map(|(meta, slot)| {
             let route = Route { remote: meta.addr, local: meta.dst_ip };
-            (route, slot[..meta.len].chunks(meta.stride.max(1)))
+            (route, meta.len, slot[..meta.len].chunks(meta.stride.max(1)))
         })
     }
 }

@@ -10,6 +10,9 @@ mod workloads;
 use cluster::Cluster;
 use std::{collections::BTreeMap, env, process::ExitCode};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Each setting, its default and its meaning.
 const DEFAULTS: [(&str, f64, &str); 13] = [
     ("n", 16.0, "members"),

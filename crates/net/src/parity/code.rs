@@ -1,96 +1,107 @@
-//! The Reed-Solomon code of a block.
+//! A systematic Cauchy Reed-Solomon code, computed as the packets go by.
+//!
+//! Parity row j is Σ c(j, i) · shard i. Both ends keep only these running sums, never the packets.
+//! When the receiver adds the sender's row to its own, what remains is a combination of the missing
+//! shards alone, and e such rows give e of them.
 
-use reed_solomon_simd::{Error, ReedSolomonDecoder, ReedSolomonEncoder};
+use super::{
+    MAX_PARITIES, MAX_SOURCES,
+    field::{self, Word},
+};
+use std::iter;
 
-/// The shards of one block, back to back.
+/// c(j, i) = x / (x + i) with x = 128 + j. Every square part of this matrix is invertible. Its first
+/// column is all ones, so the parity of a lone shard is that shard.
+static COEFFICIENTS: [[u8; MAX_PARITIES]; MAX_SOURCES] = {
+    let mut table = [[0; MAX_PARITIES]; MAX_SOURCES];
+    let mut cell = 0;
+    while cell < MAX_SOURCES * MAX_PARITIES {
+        let (i, j) = (cell / MAX_PARITIES, cell % MAX_PARITIES);
+        let x = 128 + j as u8;
+        table[i][j] = field::mul(x, field::inverse(x ^ i as u8));
+        cell += 1;
+    }
+    table
+};
+
+/// The running sums of one block. Shards count as padded with zeros to the longest.
 #[derive(Default)]
-pub(super) struct Shards {
-    bytes: Vec<u8>,
-    /// Each shard's index in the block, and where it ends.
-    ends: Vec<(usize, usize)>,
+pub(super) struct Sums {
+    rows: usize,
+    /// The longest shard so far, in bytes.
+    len: usize,
+    /// The shard being added, and then each row.
+    words: Vec<Word>,
 }
 
-impl Shards {
-    pub fn push(&mut self, index: usize, head: &[u8], body: &[u8]) {
-        self.bytes.extend_from_slice(head);
-        self.bytes.extend_from_slice(body);
-        self.ends.push((index, self.bytes.len()));
+impl Sums {
+    pub fn new(rows: usize) -> Self {
+        Self { rows: rows.min(MAX_PARITIES), ..Self::default() }
     }
 
-    pub fn count(&self) -> usize {
-        self.ends.len()
+    pub fn rows(&self) -> usize {
+        self.rows
     }
 
-    pub fn size(&self) -> usize {
-        self.bytes.len()
+    pub fn row(&self, j: usize) -> &[u8] {
+        &self.words[(1 + j) * self.stride()..].as_flattened()[..self.len]
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (usize, &[u8])> {
-        self.ends.iter().scan(0, |start, &(index, end)| {
-            Some((index, &self.bytes[std::mem::replace(start, end)..end]))
-        })
-    }
-}
-
-/// Working space that all links share.
-pub(crate) struct Code {
-    encoder: ReedSolomonEncoder,
-    decoder: ReedSolomonDecoder,
-    padded: Vec<u8>,
-}
-
-impl Code {
-    pub fn new() -> Self {
-        Self {
-            encoder: ReedSolomonEncoder::new(1, 1, 2).expect("a supported shape"),
-            decoder: ReedSolomonDecoder::new(1, 1, 2).expect("a supported shape"),
-            padded: Vec::new(),
-        }
+    /// Adds source `i`, whose shard is `head ++ body`.
+    pub fn add_source(&mut self, i: usize, head: &[u8], body: &[u8]) {
+        let (shard, rows) = self.stage(head, body);
+        rows.zip(COEFFICIENTS[i]).for_each(|(row, factor)| field::mul_add(row, factor, shard));
     }
 
-    /// Emits each parity shard.
-    pub(super) fn encode(
-        &mut self,
-        sources: &Shards,
-        parities: usize,
-        emit: impl FnMut(&[u8]),
-    ) -> Result<(), Error> {
-        let longest = sources.iter().map(|(_, shard)| shard.len()).max().unwrap_or(0);
-        let len = longest.next_multiple_of(2);
-        self.encoder.reset(sources.count(), parities, len)?;
-        for (_, shard) in sources.iter() {
-            self.encoder.add_original_shard(pad(shard, len, &mut self.padded))?;
-        }
-        self.encoder.encode()?.recovery_iter().for_each(emit);
-        Ok(())
+    /// Adds the sender's row `j`.
+    pub fn add_parity(&mut self, j: usize, shard: &[u8]) {
+        let (shard, rows) = self.stage(&[], shard);
+        rows.skip(j).take(1).for_each(|row| field::mul_add(row, 1, shard));
     }
 
-    /// Emits each missing source shard. Parity shards are `len` long.
-    pub(super) fn repair(
-        &mut self,
-        shards: &Shards,
-        (sources, parities, len): (usize, usize, usize),
-        mut emit: impl FnMut(&[u8]),
-    ) -> Result<(), Error> {
-        self.decoder.reset(sources, parities, len)?;
-        for (index, shard) in shards.iter() {
-            let shard = pad(shard, len, &mut self.padded);
-            match index.checked_sub(sources) {
-                None => self.decoder.add_original_shard(index, shard)?,
-                Some(index) => self.decoder.add_recovery_shard(index, shard)?,
+    /// Emits the `missing` sources, given as many rows to which the sender's have been added.
+    pub fn solve(&self, missing: &[usize], rows: &[usize], mut emit: impl FnMut(&[u8])) {
+        // Each equation is a word of coefficients and then its right-hand side.
+        let equation = |&j: &usize| -> Vec<Word> {
+            let left = std::array::from_fn(|k| missing.get(k).map_or(0, |&i| COEFFICIENTS[i][j]));
+            let right = &self.words[(1 + j) * self.stride()..][..self.stride()];
+            iter::once(left).chain(right.iter().copied()).collect()
+        };
+        let mut equations: Vec<_> = rows.iter().map(equation).collect();
+        for k in 0..missing.len() {
+            // No pivot is zero, since every square part of the matrix is invertible.
+            let mut pivot = vec![Word::default(); 1 + self.stride()];
+            field::mul_add(&mut pivot, field::inverse(equations[k][0][k]), &equations[k]);
+            for equation in &mut equations {
+                let factor = equation[0][k];
+                field::mul_add(equation, factor, &pivot);
             }
+            equations[k] = pivot;
         }
-        self.decoder.decode()?.restored_original_iter().for_each(|(_, shard)| emit(shard));
-        Ok(())
+        equations.iter().for_each(|equation| emit(equation[1..].as_flattened()));
     }
-}
 
-fn pad<'a>(shard: &'a [u8], len: usize, space: &'a mut Vec<u8>) -> &'a [u8] {
-    if shard.len() == len {
-        return shard;
+    fn stride(&self) -> usize {
+        self.len.div_ceil(size_of::<Word>())
     }
-    space.clear();
-    space.extend_from_slice(shard);
-    space.resize(len, 0);
-    space
+
+    /// Pads a shard, widening the rows if it is the longest yet.
+    fn stage(&mut self, head: &[u8], body: &[u8]) -> (&[Word], impl Iterator<Item = &mut [Word]>) {
+        let (narrow, len) = (self.stride(), head.len() + body.len());
+        self.len = self.len.max(len).max(1);
+        let stride = self.stride();
+        if stride > narrow {
+            let mut wide = vec![Word::default(); (1 + self.rows) * stride];
+            for (wide, row) in wide.chunks_mut(stride).zip(self.words.chunks(narrow.max(1))) {
+                wide[..narrow].copy_from_slice(row);
+            }
+            self.words = wide;
+        }
+        let (shard, rows) = self.words.split_at_mut(stride);
+        let bytes = shard.as_flattened_mut();
+        bytes[..head.len()].copy_from_slice(head);
+        bytes[head.len()..len].copy_from_slice(body);
+        bytes[len..].fill(0);
+        (shard, rows.chunks_mut(stride))
+    }
 }

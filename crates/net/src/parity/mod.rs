@@ -8,22 +8,24 @@
 //! repair or raise the share of parity to its cap.
 
 mod code;
+mod field;
 mod receiver;
 mod sender;
+#[cfg(test)]
+mod tests;
 
-pub(crate) use code::Code;
 pub(crate) use receiver::Receiver;
 pub(crate) use sender::Sender;
 
 /// What a frame adds to a packet: the fields of [`Frame`], and the packet's length.
 pub(crate) const HEADER: usize = FIELDS + 2;
-const FIELDS: usize = 10;
+const FIELDS: usize = 8;
 
 /// quinn takes a packet that comes more than 128 late for a duplicate, so a longer block could be
 /// rebuilt but not used.
 const MAX_SOURCES: usize = 120;
-/// With jumbo packets a block ends here instead.
-const MAX_BLOCK_BYTES: usize = 1 << 20;
+/// Enough for a full block at [`MAX_LOSS`], and no more coefficients than fit a [`field::Word`].
+const MAX_PARITIES: usize = 32;
 
 /// Loss is reported in units of this, and up to [`MAX_LOSS`] units.
 const LOSS_UNIT: f64 = 0.0025;
@@ -42,36 +44,30 @@ pub(crate) struct Frame {
     /// The serial number of the block's first frame.
     block: u32,
     /// Sources come first, then parity.
-    index: u16,
-    /// Zero in a source frame, as the block's end is not yet known. One in a repeated packet.
-    sources: u16,
-    parities: u8,
+    index: u8,
+    /// Zero in a source frame, as the block's end is not yet known.
+    sources: u8,
+    /// How many parity rows the block may get. Zero marks a packet outside any block.
+    rows: u8,
 }
 
 impl Frame {
     /// Splits a frame into its fields and its shard. `None` means a plain QUIC packet, or junk.
     pub fn parse(datagram: &[u8]) -> Option<(Self, &[u8])> {
-        let (&[loss, b0, b1, b2, b3, i0, i1, s0, s1, parities], shard) =
+        let (&[loss, block @ .., index, sources, rows], shard) =
             datagram.split_first_chunk::<FIELDS>()?;
-        let frame = Self {
-            loss,
-            block: u32::from_le_bytes([b0, b1, b2, b3]),
-            index: u16::from_le_bytes([i0, i1]),
-            sources: u16::from_le_bytes([s0, s1]),
-            parities,
-        };
+        let frame = Self { loss, block: u32::from_le_bytes(block), index, sources, rows };
         (loss <= MAX_LOSS).then_some((frame, shard))
     }
 
-    /// The QUIC packet that the frame holds, unless it is parity.
+    /// The QUIC packet that a source holds, as does the parity of a lone source.
     pub fn packet(self, shard: &[u8]) -> Option<&[u8]> {
         if self.sources <= 1 { packet_of(shard) } else { None }
     }
 
     fn fields(self) -> [u8; FIELDS] {
         let [b0, b1, b2, b3] = self.block.to_le_bytes();
-        let ([i0, i1], [s0, s1]) = (self.index.to_le_bytes(), self.sources.to_le_bytes());
-        [self.loss, b0, b1, b2, b3, i0, i1, s0, s1, self.parities]
+        [self.loss, b0, b1, b2, b3, self.index, self.sources, self.rows]
     }
 
     fn header(self, packet: &[u8]) -> [u8; HEADER] {

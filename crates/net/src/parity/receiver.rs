@@ -1,15 +1,14 @@
 //! Collects blocks, rebuilds their lost packets and measures the loss.
 
-use super::{
-    Code, Frame, LOSS_UNIT, MAX_BLOCK_BYTES, MAX_LOSS, MAX_SOURCES, code::Shards, packet_of,
-};
+use super::{Frame, LOSS_UNIT, MAX_LOSS, MAX_SOURCES, code::Sums, packet_of};
 use std::{collections::VecDeque, mem};
 
-/// The oldest block is forgotten beyond either of these.
-const MAX_BLOCKS: usize = 16;
-const MAX_BYTES: usize = 2 * MAX_BLOCK_BYTES;
-const MAX_FRAMES: usize = MAX_SOURCES + u8::MAX as usize;
-
+/// The oldest block is forgotten beyond this many.
+const MAX_BLOCKS: usize = 8;
+/// No honest shard is longer. This and [`MAX_BLOCKS`] bound the memory.
+const MAX_SHARD: usize = 16 << 10;
+/// A frame further behind the newest than this belongs to another numbering.
+const MAX_REORDERING: i32 = 4096;
 /// A longer gap is an outage or a full buffer, which parity is not for.
 const LONGEST_RANDOM_GAP: i32 = 4;
 /// The loss is averaged over about this many frames.
@@ -17,11 +16,13 @@ const MEMORY: f64 = 4096.0;
 
 struct Block {
     id: u32,
-    seen: [u64; MAX_FRAMES.div_ceil(64)],
-    shards: Shards,
-    /// The counts of sources and parities and the shard length, once a parity frame has come.
-    shape: Option<(usize, usize, usize)>,
-    done: bool,
+    /// Without rows once the block is whole.
+    sums: Sums,
+    /// A bit for each source and each parity row that has come.
+    sources: u128,
+    parities: u128,
+    /// The number of sources, which the first parity frame tells.
+    count: Option<usize>,
 }
 
 pub(crate) struct Receiver {
@@ -45,43 +46,24 @@ impl Receiver {
     }
 
     /// Takes a frame, and delivers the packets that it brings or lets us rebuild.
-    pub fn take(
-        &mut self,
-        code: &mut Code,
-        frame: Frame,
-        shard: &[u8],
-        mut deliver: impl FnMut(&[u8]),
-    ) {
-        if (frame.sources, frame.parities) == (1, 0) {
-            return frame.packet(shard).into_iter().for_each(deliver);
+    pub fn take(&mut self, frame: Frame, shard: &[u8], mut deliver: impl FnMut(&[u8])) {
+        // This comes first, so that no forged frame can shut out a real packet.
+        if frame.sources == 0 {
+            frame.packet(shard).into_iter().for_each(&mut deliver);
         }
-        self.count(frame);
-        let index = usize::from(frame.index);
-        let block = self.block(frame.block);
-        if block.done || index >= MAX_FRAMES || !block.mark(index) {
-            // A forged frame must not be able to shut out a real packet.
-            return frame
-                .packet(shard)
-                .filter(|_| frame.sources == 0)
-                .into_iter()
-                .for_each(deliver);
+        if frame.rows > 0 && shard.len() <= MAX_SHARD {
+            self.count(frame);
+            let block = self.block(frame);
+            if block.add(frame, shard).is_some() {
+                block.repair(deliver);
+            }
         }
-        if frame.sources == 1 {
-            let missed = block.finish().count() == 0;
-            return frame.packet(shard).filter(|_| missed).into_iter().for_each(deliver);
-        }
-        frame.packet(shard).into_iter().for_each(&mut deliver);
-        block.shards.push(index, &[], shard);
-        if frame.sources > 1 {
-            block.shape = Some((frame.sources.into(), frame.parities.into(), shard.len()));
-        }
-        block.repair(code, deliver);
     }
 
     fn count(&mut self, frame: Frame) {
         let serial = frame.block.wrapping_add(frame.index.into());
         let ahead = serial.wrapping_sub(self.newest) as i32;
-        if !(-(MAX_FRAMES as i32) * 8..=0).contains(&ahead) {
+        if !(-MAX_REORDERING..=0).contains(&ahead) {
             self.newest = serial;
             let is_random = (1..=LONGEST_RANDOM_GAP + 1).contains(&ahead);
             self.expected += if is_random { ahead.into() } else { 1.0 };
@@ -93,15 +75,12 @@ impl Receiver {
         self.reported = frame.loss;
     }
 
-    fn block(&mut self, id: u32) -> &mut Block {
-        while self.blocks.len() >= MAX_BLOCKS
-            || self.blocks.iter().map(|block| block.shards.size()).sum::<usize>() > MAX_BYTES
-        {
-            self.blocks.pop_back();
-        }
+    fn block(&mut self, frame: Frame) -> &mut Block {
+        let id = frame.block;
         let position = self.blocks.iter().position(|block| block.id == id).unwrap_or_else(|| {
-            let (seen, shards) = Default::default();
-            self.blocks.push_front(Block { id, seen, shards, shape: None, done: false });
+            let sums = Sums::new(frame.rows.into());
+            self.blocks.truncate(MAX_BLOCKS - 1);
+            self.blocks.push_front(Block { id, sums, sources: 0, parities: 0, count: None });
             0
         });
         &mut self.blocks[position]
@@ -109,31 +88,46 @@ impl Receiver {
 }
 
 impl Block {
-    /// Says whether the frame is new.
-    fn mark(&mut self, index: usize) -> bool {
-        let (word, bit) = (&mut self.seen[index / 64], 1 << (index % 64));
-        let new = *word & bit == 0;
-        *word |= bit;
-        new
+    /// Adds a frame to the sums, unless it is repeated, malformed or not needed.
+    fn add(&mut self, frame: Frame, shard: &[u8]) -> Option<()> {
+        let (index, count) = (usize::from(frame.index), usize::from(frame.sources));
+        if self.sums.rows() == 0 || count > MAX_SOURCES {
+            return None;
+        }
+        if count == 0 {
+            mark(&mut self.sources, index, MAX_SOURCES)?;
+            self.sums.add_source(index, &[], shard);
+        } else {
+            let row = index.checked_sub(count)?;
+            mark(&mut self.parities, row, self.sums.rows())?;
+            self.sums.add_parity(row, shard);
+            self.count = Some(count);
+        }
+        Some(())
     }
 
-    fn finish(&mut self) -> Shards {
-        self.done = true;
-        mem::take(&mut self.shards)
-    }
-
-    fn repair(&mut self, code: &mut Code, mut deliver: impl FnMut(&[u8])) {
-        let Some(shape @ (sources, _, len)) = self.shape else { return };
-        if self.shards.count() < sources {
+    fn repair(&mut self, mut deliver: impl FnMut(&[u8])) {
+        let Some(count) = self.count else { return };
+        let missing = !self.sources & ((1 << count) - 1);
+        if missing.count_ones() > self.parities.count_ones() {
             return;
         }
-        let shards = self.finish();
-        let whole = shards.iter().filter(|&(index, _)| index < sources).count() == sources;
-        if !whole && sources * len <= MAX_BYTES {
-            // A malformed block yields nothing, which leaves the repair to QUIC.
-            let _ = code.repair(&shards, shape, |shard| {
+        let sums = mem::take(&mut self.sums);
+        if missing != 0 {
+            let missing: Vec<_> = members(missing).collect();
+            let rows: Vec<_> = members(self.parities).take(missing.len()).collect();
+            sums.solve(&missing, &rows, |shard| {
                 packet_of(shard).into_iter().for_each(&mut deliver)
             });
         }
     }
+}
+
+/// Sets a bit, unless it is set already or not below `limit`.
+fn mark(bits: &mut u128, bit: usize, limit: usize) -> Option<()> {
+    (bit < limit && *bits >> bit & 1 == 0).then(|| *bits |= 1 << bit)
+}
+
+fn members(bits: u128) -> impl Iterator<Item = usize> {
+    (0..128).filter(move |bit| bits >> bit & 1 == 1)
 }

@@ -1,6 +1,6 @@
 //! Forms blocks and decides how much parity they get.
 
-use super::{Code, FIELDS, Frame, LOSS_UNIT, MAX_BLOCK_BYTES, MAX_SOURCES, code::Shards};
+use super::{FIELDS, Frame, LOSS_UNIT, MAX_PARITIES, MAX_SOURCES, code::Sums};
 use std::mem;
 
 /// The accepted chance that a block needs a round trip after all.
@@ -9,12 +9,13 @@ const FAILURE: f64 = 3e-5;
 const ASSUMED_LOSS: f64 = 0.01;
 
 /// The fewest parity packets with which a block fails less often than [`FAILURE`].
-fn parities(sources: usize, loss: f64) -> usize {
-    // The block gets through with exactly `extra` more packets when the last of them is the
-    // `sources`th to arrive: a negative binomial distribution.
+pub(super) fn parities(sources: usize, reported_loss: u8) -> usize {
+    let loss = (f64::from(reported_loss) * LOSS_UNIT).max(ASSUMED_LOSS);
+    // The block needs exactly `extra` more packets when the last of them is the `sources`th to
+    // arrive: a negative binomial distribution.
     let mut chance = (1.0 - loss).powi(sources as i32);
     let (mut success, mut extra) = (chance, 0);
-    while success < 1.0 - FAILURE {
+    while success < 1.0 - FAILURE && extra < MAX_PARITIES {
         extra += 1;
         chance *= loss * (sources + extra - 1) as f64 / extra as f64;
         success += chance;
@@ -24,7 +25,8 @@ fn parities(sources: usize, loss: f64) -> usize {
 
 pub(crate) struct Sender {
     block: u32,
-    shards: Shards,
+    sources: usize,
+    sums: Sums,
     /// The loss that we see from the peer, and the loss that it sees from us.
     loss_in: u8,
     loss_out: u8,
@@ -33,7 +35,7 @@ pub(crate) struct Sender {
 impl Sender {
     /// `serial` should be random, so that two connections' blocks are not confused.
     pub fn new(serial: u32) -> Self {
-        Self { block: serial, shards: Shards::default(), loss_in: 0, loss_out: 0 }
+        Self { block: serial, sources: 0, sums: Sums::default(), loss_in: 0, loss_out: 0 }
     }
 
     pub fn set_loss(&mut self, (loss_in, loss_out): (u8, u8)) {
@@ -41,46 +43,42 @@ impl Sender {
     }
 
     pub fn is_open(&self) -> bool {
-        self.shards.count() > 0
+        self.sources > 0
     }
 
     /// Emits a packet as part of the open block.
-    pub fn protect(&mut self, code: &mut Code, packet: &[u8], emit: &mut impl FnMut(&[u8], &[u8])) {
-        let index = self.shards.count();
-        let header = self.frame(index, 0, 0).header(packet);
-        self.shards.push(index, &header[FIELDS..], packet);
+    pub fn protect(&mut self, packet: &[u8], emit: &mut impl FnMut(&[u8], &[u8])) {
+        if !self.is_open() {
+            self.sums = Sums::new(parities(MAX_SOURCES, self.loss_out));
+        }
+        let header = self.frame(self.sources, 0).header(packet);
+        self.sums.add_source(self.sources, &header[FIELDS..], packet);
         emit(&header, packet);
-        if self.shards.count() == MAX_SOURCES || self.shards.size() >= MAX_BLOCK_BYTES {
-            self.close(code, emit);
+        self.sources += 1;
+        if self.sources == MAX_SOURCES {
+            self.close(emit);
         }
     }
 
     /// Emits a packet in a frame but outside any block, as a probe of the path's packet size must be.
     pub fn wrap(&self, packet: &[u8], emit: &mut impl FnMut(&[u8], &[u8])) {
-        emit(&self.frame(0, 1, 0).header(packet), packet);
+        emit(&Frame::default().header(packet), packet);
     }
 
     /// Emits the open block's parity.
-    pub fn close(&mut self, code: &mut Code, emit: &mut impl FnMut(&[u8], &[u8])) {
-        let shards = mem::take(&mut self.shards);
-        let Some((_, first)) = shards.iter().next() else { return };
-        let sources = shards.count();
-        let count = parities(sources, (f64::from(self.loss_out) * LOSS_UNIT).max(ASSUMED_LOSS));
-        let mut index = sources;
-        let mut emit = |shard: &[u8]| {
-            emit(&self.frame(index, sources, count).fields(), shard);
-            index += 1;
-        };
-        if sources == 1 {
-            (0..count).for_each(|_| emit(first));
-        } else {
-            code.encode(&shards, count, emit).expect("a supported shape");
+    pub fn close(&mut self, emit: &mut impl FnMut(&[u8], &[u8])) {
+        let sources = mem::take(&mut self.sources);
+        if sources == 0 {
+            return;
         }
-        self.block = self.block.wrapping_add(index as u32);
+        let count = parities(sources, self.loss_out).min(self.sums.rows());
+        (0..count).for_each(|j| emit(&self.frame(sources + j, sources).fields(), self.sums.row(j)));
+        self.block = self.block.wrapping_add((sources + count) as u32);
+        self.sums = Sums::default();
     }
 
-    fn frame(&self, index: usize, sources: usize, parities: usize) -> Frame {
-        let (index, sources, parities) = (index as u16, sources as u16, parities as u8);
-        Frame { loss: self.loss_in, block: self.block, index, sources, parities }
+    fn frame(&self, index: usize, sources: usize) -> Frame {
+        let (index, sources, rows) = (index as u8, sources as u8, self.sums.rows() as u8);
+        Frame { loss: self.loss_in, block: self.block, index, sources, rows }
     }
 }

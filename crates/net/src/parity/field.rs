@@ -1,0 +1,94 @@
+//! Arithmetic in GF(256), on bytes and on long rows of them.
+
+/// Rows are made of these, so that the kernel has no ragged end.
+pub(super) type Word = [u8; 32];
+
+/// The product, modulo x⁸ + x⁴ + x³ + x² + 1.
+pub(super) const fn mul(mut a: u8, mut b: u8) -> u8 {
+    let mut product = 0;
+    while b != 0 {
+        product ^= a * (b & 1);
+        a = (a << 1) ^ (0x1d * (a >> 7));
+        b >>= 1;
+    }
+    product
+}
+
+/// The inverse of a non-zero element.
+pub(super) const fn inverse(a: u8) -> u8 {
+    // a²⁵⁴ = a² · a⁴ · … · a¹²⁸
+    let (mut square, mut product, mut step) = (a, 1, 0);
+    while step < 7 {
+        square = mul(square, square);
+        product = mul(product, square);
+        step += 1;
+    }
+    product
+}
+
+/// For each factor, its products with every low half of a byte and with every high half.
+static HALVES: [[[u8; 16]; 2]; 256] = {
+    let mut table = [[[0; 16]; 2]; 256];
+    let mut i = 0;
+    while i < 256 * 16 {
+        let (factor, half) = (i / 16, i % 16);
+        table[factor][0][half] = mul(factor as u8, half as u8);
+        table[factor][1][half] = mul(factor as u8, (half as u8) << 4);
+        i += 1;
+    }
+    table
+};
+
+/// `sum += factor · row`, as far as both reach.
+pub(super) fn mul_add(sum: &mut [Word], factor: u8, row: &[Word]) {
+    let halves = &HALVES[usize::from(factor)];
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        #[allow(unsafe_code)]
+        // SAFETY: the function needs only AVX2, which this processor has.
+        return unsafe { mul_add_avx2(sum, halves, row) };
+    }
+    mul_add_portable(sum, halves, row);
+}
+
+fn mul_add_portable(sum: &mut [Word], [low, high]: &[[u8; 16]; 2], row: &[Word]) {
+    for (sum, byte) in sum.as_flattened_mut().iter_mut().zip(row.as_flattened()) {
+        *sum ^= low[usize::from(byte & 15)] ^ high[usize::from(byte >> 4)];
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+fn mul_add_avx2(sum: &mut [Word], halves: &[[u8; 16]; 2], row: &[Word]) {
+    use bytemuck::cast;
+    use std::arch::x86_64::*;
+    let (low, high) = (cast([halves[0]; 2]), cast([halves[1]; 2]));
+    let mask = _mm256_set1_epi8(15);
+    for (sum, &word) in sum.iter_mut().zip(row) {
+        let word = cast(word);
+        let product = _mm256_xor_si256(
+            _mm256_shuffle_epi8(low, _mm256_and_si256(word, mask)),
+            _mm256_shuffle_epi8(high, _mm256_and_si256(_mm256_srli_epi16::<4>(word), mask)),
+        );
+        *sum = cast(_mm256_xor_si256(cast(*sum), product));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_kernels_agree_with_the_definition_on_every_pair() {
+        let bytes: [u8; 256] = std::array::from_fn(|i| i as u8);
+        let row = bytes.as_chunks().0;
+        for factor in bytes {
+            let (mut fast, mut portable) = ([[5; 32]; 8], [[5; 32]; 8]);
+            mul_add(&mut fast, factor, row);
+            mul_add_portable(&mut portable, &HALVES[usize::from(factor)], row);
+            assert_eq!(fast.as_flattened(), bytes.map(|byte| 5 ^ mul(factor, byte)));
+            assert_eq!(fast, portable);
+            assert!(factor == 0 || mul(factor, inverse(factor)) == 1);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+use super::{sender::parities, *};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use std::collections::BTreeSet;
+
+fn random_bytes(rng: &mut StdRng, len: usize) -> Vec<u8> {
+    (0..len).map(|_| rng.random()).collect()
+}
+
+fn frames(sender: &mut Sender, packets: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    let mut frames = Vec::new();
+    let mut emit = |head: &[u8], body: &[u8]| frames.push([head, body].concat());
+    packets.iter().for_each(|packet| sender.protect(packet, &mut emit));
+    sender.close(&mut emit);
+    frames
+}
+
+fn receive(receiver: &mut Receiver, frames: &[Vec<u8>]) -> BTreeSet<Vec<u8>> {
+    let mut packets = BTreeSet::new();
+    for (frame, shard) in frames.iter().filter_map(|frame| Frame::parse(frame)) {
+        receiver.take(frame, shard, |packet| _ = packets.insert(packet.to_vec()));
+    }
+    packets
+}
+
+#[test]
+fn any_frames_in_any_order_rebuild_a_block_if_there_are_enough() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let (mut sender, mut receiver) = (Sender::new(u32::MAX - 500), Receiver::new());
+    for sources in (1..=MAX_SOURCES).chain([1, 2, MAX_SOURCES].repeat(20)) {
+        sender.set_loss((0, rng.random_range(0..=MAX_LOSS)));
+        let lengths: Vec<_> = (0..sources).map(|_| rng.random_range(20..1500)).collect();
+        let packets: Vec<_> = lengths.into_iter().map(|len| random_bytes(&mut rng, len)).collect();
+        let mut frames = frames(&mut sender, &packets);
+        frames.shuffle(&mut rng);
+        frames.truncate(sources);
+        frames.insert(1, frames[0].clone());
+        assert!(receive(&mut receiver, &frames) == packets.into_iter().collect(), "{sources}");
+    }
+}
+
+#[test]
+fn parity_grows_with_the_block_and_the_loss() {
+    assert_eq!([1, 2, 44, 120].map(|sources| parities(sources, 0)), [2, 2, 5, 8]);
+    assert!((17..MAX_PARITIES).contains(&parities(120, 20)));
+    assert!(parities(MAX_SOURCES, MAX_LOSS) < MAX_PARITIES);
+}
+
+#[test]
+fn the_receiver_measures_random_loss_and_ignores_outages() {
+    let mut rng = StdRng::seed_from_u64(2);
+    let (mut sender, mut receiver) = (Sender::new(7), Receiver::new());
+    sender.set_loss((9, 0));
+    let mut frames = frames(&mut sender, &vec![vec![1; 30]; 10_000]);
+    frames.drain(8000..9000);
+    frames.retain(|_| rng.random_bool(0.95));
+    receive(&mut receiver, &frames);
+    let (seen, reported) = receiver.loss();
+    assert!((16..=24).contains(&seen) && reported == 9, "{seen} {reported}");
+}
+
+#[test]
+fn forged_frames_neither_panic_nor_hide_real_packets() {
+    let mut rng = StdRng::seed_from_u64(3);
+    let mut receiver = Receiver::new();
+    let forge = |_| {
+        let mut small = || if rng.random() { rng.random_range(0..4) } else { rng.random() };
+        let fields = [small(), small() % 12, 0, 0, 0, small(), small(), small()];
+        let len = rng.random_range(0..80);
+        [&fields[..], &random_bytes(&mut rng, len)].concat()
+    };
+    receive(&mut receiver, &(0..200_000).map(forge).collect::<Vec<_>>());
+    let packets = [vec![1; 50], vec![2; 60]];
+    let received = receive(&mut receiver, &frames(&mut Sender::new(0), &packets));
+    assert!(packets.iter().all(|packet| received.contains(packet)));
+}
