@@ -1,0 +1,221 @@
+// The status page. Everything from the node goes in as text nodes, never as markup.
+
+const REFRESH_MS = 1000;
+const SLOW_MS = 5000;
+const PHASES = ["approving", "open", "evaluating", "certifying"];
+const READINESS = {
+  "founding": ["Founding", "warn", "making the roster's keys"],
+  "joining": ["Joining", "warn", "confirming its disk with peers"],
+  "active": ["Catching up", "warn", "voting, and still fetching"],
+  "caught-up": ["Ready", "good", "holds all that it should"],
+};
+const HANDOVER = {
+  "proposed": "This bank has approved it, and awaits a quorum and the open sessions.",
+  "needs-roster": "A quorum has signed it. Approve that roster here, so that this node can follow.",
+  "certified": "A quorum has signed it. This node switches when its grace is over.",
+};
+
+const byId = (id) => document.getElementById(id);
+const count = (number) => number.toLocaleString("en");
+const utc = (ms) => `${new Date(ms).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+const capital = (word) => word[0].toUpperCase() + word.slice(1).replaceAll("-", " ");
+
+function span(ms) {
+  if (ms < 1000) return `${Math.round(ms)} ms`;
+  if (ms < 120_000) return `${Math.round(ms / 1000)} s`;
+  return ms < 7_200_000 ? `${Math.round(ms / 60_000)} min` : `${Math.round(ms / 3_600_000)} h`;
+}
+
+function size(bytes) {
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(bytes, 1)) / 3));
+  return `${(bytes / 1000 ** power).toFixed(power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+// `name` is a tag followed by classes, such as "p.notice.bad". Falsy children are left out.
+function make(name, ...children) {
+  const [tag, ...classes] = name.split(".");
+  const element = document.createElement(tag);
+  element.classList.add(...classes);
+  element.append(...children.flat().filter(Boolean));
+  return element;
+}
+
+// Leaves an unchanged part alone, so that text in it can be selected and copied.
+function fill(id, children, otherwise) {
+  const [target, present] = [byId(id), children.filter(Boolean)];
+  const fresh = target.cloneNode();
+  fresh.append(...(present.length || !otherwise ? present : [make("p.card.faint", otherwise)]));
+  if (!fresh.isEqualNode(target)) target.replaceWith(fresh);
+}
+
+function chips(names, tone) {
+  return names.length > 0 && make("ul.chips", names.map((name) => make(`li.${tone}`, name)));
+}
+
+function meter(label, have, need) {
+  const bar = Object.assign(make("progress"), { max: need, value: Math.min(have, need) });
+  bar.ariaLabel = label;
+  return make("div.meter", make("span", label), bar, make("span", `${count(have)} of ${count(need)}`));
+}
+
+function stallNotice(subject, stall) {
+  if (!stall) return null;
+  const who = stall.waiting_for.length ? ` Waiting for ${stall.waiting_for.join(", ")}.` : "";
+  const title = make("strong", `${subject} has been stalled for ${span(stall.seconds * 1000)}: `);
+  return make("p.notice.bad", title, `${stall.reason}.${who}`);
+}
+
+function notices({ stall, sessions, handover, scheduled, margin }) {
+  return [
+    stallNotice("The log", stall),
+    ...sessions.map((session) => stallNotice(`Session ${session.name}`, session.stall)),
+    margin < 0 && make("p.notice.bad", `This node is ${-margin} short of a quorum of sound links.`),
+    handover && make("p.notice.warn",
+      `Handover to roster ${handover.successor.slice(0, 16)}. ${HANDOVER[handover.stage]}`),
+    scheduled?.error && make("p.notice.bad", `The schedule cannot approve ${scheduled.name}: ${scheduled.error}.`),
+  ];
+}
+
+function tiles(status) {
+  const tile = (label, figure, tone, note) =>
+    make("div.card", make("p.faint", label), make(`p.figure.${tone}`, figure), make("p.faint", note));
+  const { margin, quorum, peers } = status;
+  const linked = peers.filter((peer) => peer.up).length;
+  return [
+    tile("This node", ...READINESS[status.readiness]),
+    tile("Margin above quorum", margin > 0 ? `+${margin}` : `${margin}`,
+      margin > 0 ? "good" : margin < 0 ? "bad" : "warn", `${margin + quorum} sound, ${quorum} needed`),
+    tile("Members linked", `${linked} of ${peers.length}`, linked === peers.length ? "good" : "warn",
+      `log at round ${count(status.round)}`),
+    tile("Results delivered", count(status.results), "plain", `${size(status.bytes_sent)} sent since start`),
+  ];
+}
+
+function steps(phase) {
+  return make("ol.steps", PHASES.map((name, index) => {
+    const step = make(index < PHASES.indexOf(phase) ? "li.done" : "li", capital(name));
+    if (name === phase) step.ariaCurrent = "step";
+    return step;
+  }));
+}
+
+function sessionCard(session, { peers, now_unix_ms }) {
+  const cutoff = session.cutoff_unix_s * 1000;
+  const left = cutoff > now_unix_ms ? `, in ${span(cutoff - now_unix_ms)}` : "";
+  const missing = peers.map((peer) => peer.name).filter((name) => !session.filed.includes(name));
+  const kinds = Object.keys(session.demand).filter((kind) => session.demand[kind] > 0);
+  const sealed = PHASES.indexOf(session.phase) > PHASES.indexOf("open");
+  return make("article.card",
+    make("div.row", make("h3", session.name),
+      make("span.faint", cutoff ? `cut-off ${utc(cutoff)}${left}` : "manual cut-off")),
+    steps(session.phase),
+    !session.approved && make("p.notice.warn", "This bank has not approved it, so it cannot file."),
+    sealed && make("p.faint", `Attempt ${session.attempt + 1}, ${count(session.step)} openings done`),
+    kinds.map((kind) => meter(capital(kind), session.stock[kind], session.demand[kind])),
+    meter("Filed", session.filed.length, peers.length),
+    chips(session.filed, "good"),
+    missing.length > 0 && make("p.faint", sealed ? "Did not file" : "Yet to file"),
+    chips(missing, "faint"));
+}
+
+function scheduledCard({ scheduled, sessions }) {
+  return scheduled && !sessions.some((session) => session.name === scheduled.name) && make("p.card.faint",
+    `Next on the schedule: ${scheduled.name}, with its cut-off at ${utc(scheduled.cutoff_unix_s * 1000)}.`);
+}
+
+function resultCard({ summary, counted, out_of_range, absent, alerts }) {
+  const excluded = (label, names) => names.length > 0 && make("p.warn", `${label}: ${names.join(", ")}`);
+  const alert = ({ output, raised, checked, first }) => [
+    make("div.row", make("strong", output),
+      make(raised ? "span.bad" : "span.good", `${count(raised)} of ${count(checked)} raised`)),
+    chips(raised > first.length ? [...first, `and ${count(raised - first.length)} more`] : first, "bad"),
+  ];
+  return make("article.card",
+    make("div.row", make("h3", summary.name), make("span.faint", `delivered ${utc(summary.delivered_unix_ms)}`)),
+    make("p", `Counted: ${counted.length} of ${counted.length + out_of_range.length + absent.length} banks`),
+    excluded("Out of range", out_of_range),
+    excluded("Absent", absent),
+    alerts.flatMap(alert));
+}
+
+function liarCard({ bank, offence, evidence }) {
+  return make("article.card",
+    make("div.row", make("h3.bad", bank), make("span.bad", capital(offence))), make("p.faint", evidence));
+}
+
+function peerState(peer, { bank, liars }) {
+  if (peer.name === bank) return make("td.faint", "this node");
+  if (liars.some((liar) => liar.bank === peer.name)) return make("td.bad", peer.up ? "liar" : "liar, down");
+  if (!peer.up) return make("td.warn", "down", peer.last_error && make("p.faint", peer.last_error));
+  return peer.lag_ms >= SLOW_MS ? make("td.warn", "slow") : make("td.good", "up");
+}
+
+function peerTable(status) {
+  const head = ["Member", "State", "Round trip", "Lag", "Rounds behind"];
+  const row = (peer) => make("tr",
+    make("td", peer.name),
+    peerState(peer, status),
+    make("td", peer.rtt_ms === null ? "–" : span(peer.rtt_ms)),
+    make("td", peer.lag_ms ? span(peer.lag_ms) : "–"),
+    make("td", peer.rounds_behind ? count(peer.rounds_behind) : "–"));
+  return make("table",
+    make("thead", make("tr", head.map((title) => make("th", title)))), make("tbody", status.peers.map(row)));
+}
+
+function show(status, overview) {
+  document.title = `${status.bank} · Tidewater`;
+  fill("who", [make("strong", status.bank), ` in ${status.consortium} `,
+    make("span.faint", `· roster ${status.roster.slice(0, 16)}`)]);
+  fill("clock", [utc(status.now_unix_ms)]);
+  fill("notices", notices(status));
+  fill("tiles", tiles(status));
+  fill("sessions", [...status.sessions.map((session) => sessionCard(session, status)), scheduledCard(status)],
+    "No session is under way.");
+  fill("result", [overview && resultCard(overview)], "No result yet.");
+  fill("liars", status.liars.map(liarCard), "None. A slow or absent member is never listed here.");
+  fill("peers", [peerTable(status)]);
+}
+
+async function ask(path) {
+  const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(30_000) });
+  const body = await response.json();
+  if (response.status === 401) sessionStorage.removeItem("token");
+  if (!response.ok) throw new Error(response.status === 401 ? "the token is wrong" : body.message);
+  return body;
+}
+
+let overview = null;
+
+async function refresh() {
+  let fault = null;
+  try {
+    if (sessionStorage.getItem("token")) {
+      const status = await ask("v1/status");
+      const name = status.last_result?.name;
+      if (name !== overview?.summary.name) {
+        overview = name ? await ask(`v1/results/${encodeURIComponent(name)}`).catch(() => null) : null;
+      }
+      show(status, overview);
+    }
+  } catch (error) {
+    fault = `No status from the node: ${error.message}.`;
+  }
+  const signedIn = sessionStorage.getItem("token") !== null;
+  Object.assign(byId("fault"), { hidden: !fault, textContent: fault });
+  byId("status").classList.toggle("stale", fault !== null);
+  byId("status").hidden = !signedIn;
+  byId("sign-in").hidden = signedIn;
+  if (signedIn) setTimeout(refresh, REFRESH_MS);
+}
+
+byId("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  // A header can hold only ASCII, and so does a token.
+  sessionStorage.setItem("token", byId("token").value.replace(/[^!-~]/g, "") || "?");
+  byId("token").value = "";
+  byId("sign-in").hidden = true;
+  refresh();
+});
+
+refresh();

@@ -1,0 +1,73 @@
+//! The requests and answers of the HTTP API, shared by the server and the [`Client`](crate::Client).
+//!
+//! Banks are named as on their cards. Amounts are decimal text, never floating point.
+
+mod results;
+mod rosters;
+mod sessions;
+mod status;
+
+pub use results::*;
+pub use rosters::*;
+pub use sessions::*;
+pub use status::*;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The largest request body, in bytes.
+pub const MAX_BODY: usize = 256 << 20;
+/// The longest that one request may wait, in seconds.
+pub const MAX_WAIT_S: u64 = 300;
+
+/// The body of every refusal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    /// The kind of refusal, for programs.
+    pub code: Code,
+    /// The cause and what to do about it, for people.
+    pub message: String,
+}
+
+/// The kinds of refusal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Code {
+    /// The request, or a file in it, is malformed (400).
+    Invalid,
+    /// The token is missing or wrong (401).
+    Unauthorized,
+    /// There is no such thing, or not yet (404).
+    NotFound,
+    /// The request clashes with what is already recorded (409).
+    Conflict,
+    /// The session is sealed, cancelled or finished (409).
+    Closed,
+    /// The body is over the limit (413).
+    TooLarge,
+    /// The node is catching up, changing roster or stopping. Send the request again (503).
+    Unavailable,
+}
+
+impl Problem {
+    pub(crate) fn new(code: Code, message: impl ToString) -> Self {
+        Self { code, message: message.to_string() }
+    }
+
+    pub(crate) fn invalid(message: impl ToString) -> Self {
+        Self::new(Code::Invalid, message)
+    }
+
+    pub(crate) fn too_large() -> Self {
+        Self::new(Code::TooLarge, format_args!("a request may hold {} MiB at most", MAX_BODY >> 20))
+    }
+}
+
+/// How the API spells a variant that has no fields, such as `caught-up`.
+pub fn word(variant: impl Serialize) -> String {
+    match serde_json::to_value(variant) {
+        Ok(serde_json::Value::String(word)) => word,
+        _ => String::new(),
+    }
+}

@@ -1,0 +1,85 @@
+//! Results, and the evidence for them.
+
+use crate::{RosterFile, files};
+use serde::{Deserialize, Serialize};
+use tidewater_base::{Digest, Roster};
+use tidewater_program::Outcome;
+use tidewater_protocol::{Certificate, Proposal};
+use utoipa::ToSchema;
+
+/// A delivered result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ResultSummary {
+    /// The session's name.
+    pub name: String,
+    /// Its place in this node's delivery order, from 0 and across rosters.
+    pub index: u64,
+    /// The fingerprint of the roster that certified it.
+    #[schema(value_type = String)]
+    pub roster: Digest,
+    /// When it became durable on this node, in milliseconds since the Unix epoch.
+    pub delivered_unix_ms: u64,
+}
+
+/// A result in brief.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Overview {
+    /// Which result it is.
+    pub summary: ResultSummary,
+    /// The names of its tables: `contributors`, then the program's own.
+    pub tables: Vec<String>,
+    /// The banks whose input was counted.
+    pub counted: Vec<String>,
+    /// The banks whose input was out of range.
+    pub out_of_range: Vec<String>,
+    /// The banks with no input.
+    pub absent: Vec<String>,
+    /// Its outputs that are named `alert` or `concentrated`.
+    pub alerts: Vec<Alerts>,
+}
+
+/// The alerts that a result raised, in brief.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Alerts {
+    /// The output, such as `groups.alert`.
+    pub output: String,
+    /// How many values it has.
+    pub checked: u64,
+    /// How many of them are raised.
+    pub raised: u64,
+    /// The identifiers of the first 50 that are.
+    pub first: Vec<String>,
+}
+
+/// A result with everything needed to verify it offline.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Evidence {
+    /// The version of this format.
+    pub format: u32,
+    /// The signers.
+    pub roster: RosterFile,
+    /// Their signatures, on the digests of the proposal and the outcome.
+    #[schema(value_type = Object)]
+    pub certificate: Certificate,
+    /// The program, its parameters and the cut-off.
+    #[schema(value_type = Object)]
+    pub proposal: Proposal,
+    /// The result as certified: private outputs are under their pads.
+    #[schema(value_type = Object)]
+    pub outcome: Outcome,
+}
+
+impl Evidence {
+    /// Checks that a quorum of the enclosed roster certified this outcome for this proposal.
+    ///
+    /// Anyone can make up a roster, so the caller must check that it trusts the one returned.
+    pub fn verify(&self) -> Result<Roster, String> {
+        files::check_format(self.format)?;
+        let roster = self.roster.roster()?;
+        self.certificate.verify(&roster).map_err(|cause| cause.to_string())?;
+        if !self.certificate.statement.covers(&self.proposal, &self.outcome) {
+            return Err("the certificate is for another proposal or outcome".to_owned());
+        }
+        Ok(roster)
+    }
+}

@@ -1,0 +1,72 @@
+//! Changes of roster.
+
+use crate::RosterFile;
+use serde::{Deserialize, Serialize};
+use tidewater_base::Digest;
+use tidewater_protocol::Succession;
+use utoipa::ToSchema;
+
+/// A roster, with the proof that its predecessor handed over to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Term {
+    /// The roster.
+    pub roster: RosterFile,
+    /// The predecessor's signatures. The first roster that a node served has none.
+    #[schema(value_type = Option<Object>)]
+    pub succession: Option<Succession>,
+}
+
+/// A change of roster that is under way.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HandoverStatus {
+    /// The fingerprint of the new roster.
+    #[schema(value_type = String)]
+    pub successor: Digest,
+    /// How far the change has come.
+    pub stage: HandoverStage,
+}
+
+/// How far a change of roster has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum HandoverStage {
+    /// This bank has voted for it, and awaits a quorum or the open sessions.
+    Proposed,
+    /// A quorum has signed it, but this node lacks the new roster. Approve that roster here.
+    NeedsRoster,
+    /// A quorum has signed it. The node switches when its grace is over.
+    Certified,
+}
+
+/// What a new roster changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RosterChange {
+    /// Its fingerprint.
+    #[schema(value_type = String)]
+    pub successor: Digest,
+    /// Members that join.
+    pub added: Vec<String>,
+    /// Members that leave.
+    pub removed: Vec<String>,
+    /// Members with a new key or address.
+    pub changed: Vec<String>,
+    /// Whether this bank holds a key of the new roster. If not, its node stops at the handover.
+    pub stays: bool,
+}
+
+/// Checks that each roster was handed over to by the one before it, and returns their fingerprints.
+///
+/// Each fingerprint covers its predecessor's, so whoever trusts one of them can trust them all.
+pub fn verify_lineage(terms: &[Term]) -> Result<Vec<Digest>, String> {
+    let rosters: Vec<_> =
+        terms.iter().map(|term| term.roster.roster()).collect::<Result<_, _>>()?;
+    for ((old, new), term) in rosters.iter().zip(rosters.iter().skip(1)).zip(terms.iter().skip(1)) {
+        let succession = term.succession.as_ref().ok_or("a roster lacks its succession")?;
+        succession.verify(old).map_err(|cause| format!("the succession is invalid: {cause}"))?;
+        if new.predecessor() != Some(old.id()) || succession.statement.successor != new.id() {
+            return Err(format!("roster {} did not hand over to roster {}", old.id(), new.id()));
+        }
+    }
+    Ok(rosters.iter().map(|roster| roster.id()).collect())
+}

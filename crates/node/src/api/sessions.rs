@@ -1,0 +1,301 @@
+//! Approving sessions and filing books.
+
+use serde::{Deserialize, Serialize};
+use tidewater_base::Digest;
+use tidewater_program::{Job, library::Disclosure};
+use tidewater_protocol::Receipt;
+use tidewater_tables::{DecimalMark, Totals};
+use utoipa::ToSchema;
+
+/// A text file in a request. It has no `Debug`, since it may be a book.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TextFile {
+    /// Its name, which errors quote.
+    pub name: String,
+    /// Its contents.
+    pub text: String,
+    /// `point` or `comma`, for a file whose decimal mark is ambiguous.
+    #[schema(value_type = Option<String>)]
+    pub decimal: Option<DecimalMark>,
+}
+
+impl TextFile {
+    /// A file whose decimal mark is plain from its contents.
+    pub fn new(name: impl Into<String>, text: impl Into<String>) -> Self {
+        Self { name: name.into(), text: text.into(), decimal: None }
+    }
+}
+
+/// What a session computes.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+pub enum Program {
+    /// The clearing job.
+    Clearing {
+        /// The catalogue, with columns `cell,group,limit`.
+        catalogue: TextFile,
+        /// `alerts`, `groups` (the default) or `cells`.
+        #[serde(default)]
+        #[schema(value_type = String)]
+        disclose: Disclosure,
+    },
+    /// Any program.
+    Custom {
+        /// Its source.
+        source: TextFile,
+        /// CSV tables with its axes, maps and parameters.
+        #[serde(default)]
+        tables: Vec<TextFile>,
+    },
+    /// A program whose tables are already read, as in a result's evidence.
+    #[schema(value_type = Object)]
+    Job(Job),
+}
+
+/// A session to preview or approve. It opens when a quorum has approved exactly the same.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SessionRequest {
+    /// Its name, which a consortium can use only once.
+    pub name: String,
+    /// What it computes.
+    pub program: Program,
+    /// When inputs close, in seconds since the Unix epoch. Without it, the cut-off is manual.
+    pub cutoff_unix_s: Option<u64>,
+    /// Make stock only a bounded window ahead of evaluation, rather than all before the cut-off.
+    #[serde(default)]
+    pub cold: bool,
+}
+
+/// What a session reveals and costs.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Preview {
+    /// The session's name.
+    pub name: String,
+    /// The digest of the proposal. Banks that approve the same session see the same digest.
+    #[schema(value_type = String)]
+    pub proposal: Digest,
+    /// When inputs close, in seconds since the Unix epoch, unless the cut-off is manual.
+    pub cutoff_unix_s: Option<u64>,
+    /// The program's source.
+    pub source: String,
+    /// What it takes in, reveals and costs, in words.
+    pub explanation: String,
+    /// What it costs, in numbers.
+    pub cost: Cost,
+}
+
+/// What a program costs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Cost {
+    /// The size of its field's elements, in bits.
+    pub field_bits: u32,
+    /// The figures that each bank shares.
+    pub figures: u64,
+    /// The preprocessed items that it uses.
+    pub demand: Stock,
+    /// The rounds of openings that depend on one another.
+    pub layers: u64,
+    /// The field elements that it opens, masked ones included.
+    pub opened: u64,
+}
+
+/// Counts of preprocessed items.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Stock {
+    /// Multiplication triples.
+    pub triples: u64,
+    /// Random squares.
+    pub squares: u64,
+    /// Random bits.
+    pub bits: u64,
+}
+
+impl Stock {
+    /// All items together.
+    pub fn total(self) -> u64 {
+        self.triples + self.squares + self.bits
+    }
+
+    /// Whether there is enough of each kind.
+    pub fn covers(self, demand: Self) -> bool {
+        self.triples >= demand.triples && self.squares >= demand.squares && self.bits >= demand.bits
+    }
+}
+
+/// How far a session has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Phase {
+    /// It awaits a quorum of approvals.
+    Approving,
+    /// It takes inputs, and makes stock.
+    Open,
+    /// The contributors are fixed, and the program runs.
+    Evaluating,
+    /// The result is computed, and awaits a quorum of signatures.
+    Certifying,
+}
+
+/// A point in a session's life that a request can wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Milestone {
+    /// A quorum has approved it.
+    Open,
+    /// It is open and its stock is full, or it is past its cut-off.
+    Stocked,
+    /// Its contributors are fixed.
+    Evaluating,
+    /// Its result is computed.
+    Certifying,
+    /// Its certified result is on this node's disk.
+    Delivered,
+}
+
+/// An unfinished session.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Session {
+    /// Its name.
+    pub name: String,
+    /// The digest of its proposal.
+    #[schema(value_type = String)]
+    pub proposal: Digest,
+    /// When inputs close, in seconds since the Unix epoch, unless the cut-off is manual.
+    pub cutoff_unix_s: Option<u64>,
+    /// How far it has come.
+    pub phase: Phase,
+    /// Whether this bank approved it.
+    pub approved: bool,
+    /// The banks with an accepted input.
+    pub filed: Vec<String>,
+    /// The checked items made so far for this attempt.
+    pub stock: Stock,
+    /// The items that the program needs.
+    pub demand: Stock,
+    /// The lots of items being made now.
+    pub lots: usize,
+    /// The attempt, from 0.
+    pub attempt: u32,
+    /// The openings of the evaluation that this node has finished.
+    pub step: u64,
+    /// Present when nothing has moved for a while.
+    pub stall: Option<super::Stall>,
+}
+
+/// Where a session stands.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Progress {
+    /// It is unfinished.
+    Running(Session),
+    /// Its result is here.
+    Delivered(super::ResultSummary),
+}
+
+impl Progress {
+    /// Whether the session has come at least this far.
+    pub fn has_reached(&self, milestone: Milestone) -> bool {
+        let Self::Running(Session { phase, stock, demand, .. }) = self else { return true };
+        match milestone {
+            Milestone::Open => *phase >= Phase::Open,
+            Milestone::Stocked => {
+                *phase > Phase::Open || (*phase == Phase::Open && stock.covers(*demand))
+            }
+            Milestone::Evaluating => *phase >= Phase::Evaluating,
+            Milestone::Certifying => *phase >= Phase::Certifying,
+            Milestone::Delivered => false,
+        }
+    }
+}
+
+/// A bank's input as JSON. A single file can also be sent as it is, as `text/csv`.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Book {
+    /// CSV files that together hold the program's inputs.
+    Files(Vec<TextFile>),
+    /// Every figure as a scaled integer, with the inputs in the order of their declarations.
+    Figures(Vec<i128>),
+}
+
+/// What the node read in a book. It is told only to the bank that sent it.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct BookCheck {
+    /// For each input: `input`, `rows`, `entries`, `net` and `gross`. Empty for bare figures.
+    #[schema(value_type = Vec<Object>)]
+    pub totals: Vec<Totals>,
+}
+
+/// A book that the node has saved and will deal.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct Submitted {
+    /// Its version. Of a bank's accepted versions, the highest counts.
+    pub version: u32,
+    /// What the node read in it.
+    pub book: BookCheck,
+}
+
+/// One of this bank's submissions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Submission {
+    /// Its version.
+    pub version: u32,
+    /// Where it stands.
+    pub state: SubmissionState,
+    /// A quorum's signatures on its acceptance.
+    #[schema(value_type = Option<Object>)]
+    pub receipt: Option<Receipt>,
+}
+
+/// Where a submission stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum SubmissionState {
+    /// It is being dealt.
+    Dealing,
+    /// It has a receipt. It counts unless a later version has one too.
+    Accepted,
+    /// A later version took its place before it got a receipt.
+    Replaced,
+    /// The session closed first.
+    Late,
+}
+
+/// A standing order to approve one session each night.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ScheduleRequest {
+    /// When the sessions are.
+    pub timetable: Timetable,
+    /// What they compute.
+    pub program: Program,
+    /// Make stock only a bounded window ahead of evaluation.
+    #[serde(default)]
+    pub cold: bool,
+}
+
+/// When scheduled sessions are. Banks with the same prefix and cut-off derive the same sessions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Timetable {
+    /// Sessions are named `<prefix>-<YYYY-MM-DD>`, by the UTC date of their cut-off.
+    pub prefix: String,
+    /// The cut-off in UTC, as `HH:MM` or `HH:MM:SS`.
+    pub cutoff_utc: String,
+    /// The days that have a cut-off, from `mon` to `sun`. An empty list means every day.
+    #[serde(default)]
+    pub days: Vec<String>,
+    /// How many minutes before its cut-off a session is approved: 1 to 1440, and 720 by default.
+    pub lead_minutes: Option<u32>,
+}
+
+/// The standing schedule.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Schedule {
+    /// When its sessions are.
+    pub timetable: Timetable,
+    /// The session with the next cut-off.
+    pub next: Preview,
+}

@@ -1,0 +1,132 @@
+//! What a node says about itself and its peers.
+
+use super::{HandoverStatus, ResultSummary, Session};
+use serde::{Deserialize, Serialize};
+use tidewater_base::Digest;
+use tidewater_protocol::Offence;
+use utoipa::ToSchema;
+
+/// A node's view of the consortium.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The node's release.
+    pub release: String,
+    /// Its clock, in milliseconds since the Unix epoch.
+    pub now_unix_ms: u64,
+    /// The consortium's name.
+    pub consortium: String,
+    /// The fingerprint of the roster in service.
+    #[schema(value_type = String)]
+    pub roster: Digest,
+    /// This bank's name.
+    pub bank: String,
+    /// How ready it is.
+    pub readiness: Readiness,
+    /// The members needed to make progress.
+    pub quorum: usize,
+    /// Linked members not proven to lie, this one included, less the quorum.
+    pub margin: i64,
+    /// The log's round.
+    pub round: u64,
+    /// Present when the log waits for peers, which holds up every session.
+    pub stall: Option<Stall>,
+    /// The unfinished sessions.
+    pub sessions: Vec<Session>,
+    /// Every member in roster order, this one included.
+    pub peers: Vec<Peer>,
+    /// Proven lies. Nobody is here for being slow.
+    pub liars: Vec<Liar>,
+    /// Members seen with two blocks in one round. A restored node can do that innocently.
+    pub forkers: Vec<String>,
+    /// UDP payload sent since the node started, resends included.
+    pub bytes_sent: u64,
+    /// The size of the UDP socket's receive buffer, which `net.core.rmem_max` caps on Linux.
+    pub receive_buffer_bytes: u64,
+    /// The size of its send buffer, which `net.core.wmem_max` caps.
+    pub send_buffer_bytes: u64,
+    /// The number of delivered results, under all rosters.
+    pub results: u64,
+    /// The newest of them.
+    pub last_result: Option<ResultSummary>,
+    /// The next scheduled session, if there is a schedule.
+    pub scheduled: Option<Scheduled>,
+    /// A change of roster, if one is under way.
+    pub handover: Option<HandoverStatus>,
+}
+
+/// How ready a node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Readiness {
+    /// The roster's key generation is not finished here.
+    Founding,
+    /// It has not yet confirmed that its disk is current, so it refuses commands.
+    Joining,
+    /// It votes and takes commands, and is still fetching something that it should hold.
+    Active,
+    /// It holds every result and share that it should.
+    CaughtUp,
+}
+
+/// Why something is not moving.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Stall {
+    /// For how long.
+    pub seconds: u64,
+    /// What is missing, in words.
+    pub reason: String,
+    /// Who could supply it.
+    pub waiting_for: Vec<String>,
+}
+
+/// One member, as this node sees it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Peer {
+    /// Its name.
+    pub name: String,
+    /// The address that this node dials.
+    pub address: String,
+    /// Whether the link is up. This node's own entry always is.
+    pub up: bool,
+    /// The link's round trip in milliseconds, while it is up.
+    pub rtt_ms: Option<f64>,
+    /// How far its clock was ahead of this node's when the link came up.
+    pub clock_skew_ms: Option<i64>,
+    /// Packets sent to it on the present link.
+    pub packets_sent: u64,
+    /// Those of them that were lost.
+    pub packets_lost: u64,
+    /// Why the link last failed.
+    pub last_error: Option<String>,
+    /// Bytes queued for it.
+    pub backlog_bytes: u64,
+    /// How long the oldest request that it owes this node has waited.
+    pub lag_ms: u64,
+    /// How many rounds its newest block is behind this node's log.
+    pub rounds_behind: u64,
+}
+
+/// A proven lie.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Liar {
+    /// Who lied.
+    pub bank: String,
+    /// How.
+    #[schema(value_type = String)]
+    pub offence: Offence,
+    /// Where, and what shows it. It holds digests and identifiers, never shares.
+    pub evidence: String,
+}
+
+/// The next session of the standing schedule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Scheduled {
+    /// Its name.
+    pub name: String,
+    /// When this node approves it, in seconds since the Unix epoch.
+    pub approval_unix_s: u64,
+    /// When its inputs close, in seconds since the Unix epoch.
+    pub cutoff_unix_s: u64,
+    /// Why the node could not approve it.
+    pub error: Option<String>,
+}

@@ -1,0 +1,302 @@
+//! A blocking client for the HTTP API.
+
+use crate::{Error, Folder, api::*};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{fmt::Display, time::Duration};
+use tidewater_program::Outcome;
+use tidewater_protocol::Certificate;
+use tidewater_tables::Source;
+use ureq::http::{Method, Request, request::Builder};
+
+/// How long an answer may take, beyond any wait that the request asks for.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Why a request failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// No answer came. The request may have taken effect, and is safe to send again.
+    #[error("no answer from the node at {url}: {cause}; check that it is running")]
+    Unreachable {
+        /// Where the client looked.
+        url: String,
+        /// What went wrong.
+        cause: String,
+    },
+    /// The node refused.
+    #[error(transparent)]
+    Refused(Problem),
+    /// The answer is not of this API.
+    #[error("the answer is not that of a Tidewater node of this release: {0}")]
+    Malformed(String),
+}
+
+impl ClientError {
+    /// The kind of refusal, if the node refused.
+    pub fn code(&self) -> Option<Code> {
+        if let Self::Refused(problem) = self { Some(problem.code) } else { None }
+    }
+
+    /// Whether the same request may succeed if it is sent again later.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unreachable { .. }) || self.code() == Some(Code::Unavailable)
+    }
+}
+
+type Result<T> = std::result::Result<T, ClientError>;
+
+/// A blocking client. Every request is safe to repeat.
+///
+/// A method with a `wait` is one long poll of at most [`MAX_WAIT_S`] seconds. It returns as soon as
+/// its condition holds, and otherwise with the state at the end of the wait.
+#[derive(Clone)]
+pub struct Client {
+    agent: ureq::Agent,
+    url: String,
+    token: String,
+}
+
+impl Client {
+    /// A client for the node at `url`, such as `http://127.0.0.1:7401`.
+    pub fn new(url: &str, token: &str) -> Self {
+        // Books and the token go to the node alone: never through a proxy, nor after a redirect.
+        let config = ureq::Agent::config_builder()
+            .proxy(None)
+            .max_redirects(0)
+            .http_status_as_error(false)
+            .timeout_connect(Some(Duration::from_secs(10)))
+            .build();
+        Self { agent: config.into(), url: url.trim_end_matches('/').into(), token: token.into() }
+    }
+
+    /// A client for the node of a folder on this host.
+    pub fn for_folder(folder: &Folder) -> std::result::Result<Self, Error> {
+        Ok(Self::new(&format!("http://{}", folder.endpoint()?), &folder.token()?))
+    }
+
+    /// The node's address, which is also that of its status page.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// The node's status.
+    pub fn status(&self) -> Result<Status> {
+        self.get("/v1/status")
+    }
+
+    /// The node's status, once it is at least this ready.
+    pub fn wait_status(&self, until: Readiness, wait: Duration) -> Result<Status> {
+        self.poll(&format!("/v1/status?until={}&", word(until)), wait)
+    }
+
+    /// What a session would reveal and cost. Nothing is approved.
+    pub fn preview(&self, request: &SessionRequest) -> Result<Preview> {
+        self.send_json(self.request(Method::POST, "/v1/preview"), request)
+    }
+
+    /// Approves a session.
+    pub fn approve(&self, request: &SessionRequest) -> Result<Preview> {
+        self.send_json(self.request(Method::POST, "/v1/sessions"), request)
+    }
+
+    /// Where a session stands.
+    pub fn session(&self, name: &str) -> Result<Progress> {
+        self.get(&session(name, ""))
+    }
+
+    /// Where a session stands, once it has reached a milestone. See [`Progress::has_reached`].
+    pub fn wait_session(&self, name: &str, until: Milestone, wait: Duration) -> Result<Progress> {
+        self.poll(&session(name, format_args!("?until={}&", word(until))), wait)
+    }
+
+    /// Checks a book in one CSV file. Nothing is saved or shared.
+    pub fn check_csv(&self, name: &str, file: &Source) -> Result<BookCheck> {
+        let path = session(name, format_args!("/check?{}", describe(file)));
+        self.send_csv(self.request(Method::POST, &path), &file.bytes)
+    }
+
+    /// Checks a book. Nothing is saved or shared.
+    pub fn check(&self, name: &str, book: &Book) -> Result<BookCheck> {
+        self.send_json(self.request(Method::POST, &session(name, "/check")), book)
+    }
+
+    /// Submits or corrects a book in one CSV file. A repeated `key` names the earlier submission.
+    pub fn submit_csv(&self, name: &str, file: &Source, key: Option<&str>) -> Result<Submitted> {
+        let path = session(name, format_args!("/submissions?{}", describe(file)));
+        self.send_csv(keyed(self.request(Method::POST, &path), key), &file.bytes)
+    }
+
+    /// Submits or corrects a book. A repeated `key` names the earlier submission.
+    pub fn submit(&self, name: &str, book: &Book, key: Option<&str>) -> Result<Submitted> {
+        self.send_json(keyed(self.request(Method::POST, &session(name, "/submissions")), key), book)
+    }
+
+    /// This bank's submissions to a session, oldest first.
+    pub fn submissions(&self, name: &str) -> Result<Vec<Submission>> {
+        self.get(&session(name, "/submissions"))
+    }
+
+    /// A submission, once it is no longer being dealt.
+    pub fn wait_submission(&self, name: &str, version: u32, wait: Duration) -> Result<Submission> {
+        self.poll(&session(name, format_args!("/submissions/{version}?")), wait)
+    }
+
+    /// Gives this bank's word that a session's manual cut-off has come.
+    pub fn cut_off(&self, name: &str) -> Result<()> {
+        self.act(Method::POST, &session(name, "/cutoff"))
+    }
+
+    /// Votes to cancel a session that is not sealed.
+    pub fn cancel(&self, name: &str) -> Result<()> {
+        self.act(Method::POST, &session(name, "/cancel"))
+    }
+
+    /// The standing schedule, if there is one.
+    pub fn schedule(&self) -> Result<Option<Schedule>> {
+        self.get("/v1/schedule")
+    }
+
+    /// Sets the standing schedule.
+    pub fn set_schedule(&self, request: &ScheduleRequest) -> Result<Schedule> {
+        self.send_json(self.request(Method::PUT, "/v1/schedule"), request)
+    }
+
+    /// Ends the standing schedule. Sessions that it has approved go on.
+    pub fn clear_schedule(&self) -> Result<()> {
+        self.act(Method::DELETE, "/v1/schedule")
+    }
+
+    /// The results in delivery order from index `from` on, once there is one.
+    pub fn results(&self, from: u64, wait: Duration) -> Result<Vec<ResultSummary>> {
+        self.poll(&format!("/v1/results?from={from}&"), wait)
+    }
+
+    /// A result in brief: its contributors, its alerts and the names of its tables.
+    pub fn overview(&self, name: &str) -> Result<Overview> {
+        self.get(&result(name, ""))
+    }
+
+    /// All tables of a result, as JSON.
+    pub fn tables_json(&self, name: &str) -> Result<Vec<u8>> {
+        self.send(self.request(Method::GET, &result(name, "/tables")), &[], Duration::ZERO)
+    }
+
+    /// One table of a result, such as `cells`, as CSV.
+    pub fn table_csv(&self, name: &str, table: &str) -> Result<Vec<u8>> {
+        let path = result(name, format_args!("/tables/{}", escape(table)));
+        self.send(self.request(Method::GET, &path), &[], Duration::ZERO)
+    }
+
+    /// A result as scaled integers, with this bank's private outputs in clear.
+    pub fn outcome(&self, name: &str) -> Result<Outcome> {
+        self.get(&result(name, "/outcome"))
+    }
+
+    /// A result's certificate.
+    pub fn certificate(&self, name: &str) -> Result<Certificate> {
+        self.get(&result(name, "/certificate"))
+    }
+
+    /// A result with everything needed to verify it offline.
+    pub fn evidence(&self, name: &str) -> Result<Evidence> {
+        self.get(&result(name, "/evidence"))
+    }
+
+    /// The rosters that this node has served, oldest first. See [`verify_lineage`].
+    pub fn rosters(&self) -> Result<Vec<Term>> {
+        self.get("/v1/rosters")
+    }
+
+    /// Approves the next roster. With its succession, as another member's [`Client::rosters`] lists
+    /// it, a node that missed the handover follows it.
+    pub fn hand_over(&self, next: &Term) -> Result<RosterChange> {
+        self.send_json(self.request(Method::POST, "/v1/rosters"), next)
+    }
+
+    /// The metrics, in the text format of Prometheus.
+    pub fn metrics(&self) -> Result<String> {
+        let body = self.send(self.request(Method::GET, "/metrics"), &[], Duration::ZERO)?;
+        String::from_utf8(body).map_err(|cause| ClientError::Malformed(cause.to_string()))
+    }
+
+    fn request(&self, method: Method, path: &str) -> Builder {
+        Request::builder()
+            .method(method)
+            .uri(format!("{}{path}", self.url))
+            .header("authorization", format!("Bearer {}", self.token))
+    }
+
+    fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        parse(&self.send(self.request(Method::GET, path), &[], Duration::ZERO)?)
+    }
+
+    /// `path` ends where a query parameter may start.
+    fn poll<T: DeserializeOwned>(&self, path: &str, wait: Duration) -> Result<T> {
+        let wait = wait.min(Duration::from_secs(MAX_WAIT_S));
+        let path = format!("{path}wait_s={}", wait.as_secs_f64());
+        parse(&self.send(self.request(Method::GET, &path), &[], wait)?)
+    }
+
+    fn act(&self, method: Method, path: &str) -> Result<()> {
+        self.send(self.request(method, path), &[], Duration::ZERO).map(drop)
+    }
+
+    fn send_json<T: DeserializeOwned>(&self, request: Builder, body: &impl Serialize) -> Result<T> {
+        let body = serde_json::to_vec(body).expect("requests have text keys");
+        let request = request.header("content-type", "application/json");
+        parse(&self.send(request, &body, Duration::ZERO)?)
+    }
+
+    fn send_csv<T: DeserializeOwned>(&self, request: Builder, csv: &[u8]) -> Result<T> {
+        parse(&self.send(request.header("content-type", "text/csv"), csv, Duration::ZERO)?)
+    }
+
+    fn send(&self, request: Builder, body: &[u8], wait: Duration) -> Result<Vec<u8>> {
+        if body.len() > MAX_BODY {
+            return Err(ClientError::Refused(Problem::too_large()));
+        }
+        let request = request.body(body).map_err(|cause| {
+            let message = format!("the address, token or key cannot go in a request: {cause}");
+            ClientError::Refused(Problem::new(Code::Invalid, message))
+        })?;
+        let unreachable = |cause: ureq::Error| ClientError::Unreachable {
+            url: self.url.clone(),
+            cause: cause.to_string(),
+        };
+        let request = self.agent.configure_request(request).timeout_global(Some(wait + PATIENCE));
+        let mut response = self.agent.run(request.build()).map_err(unreachable)?;
+        let body = response.body_mut().with_config().read_to_vec().map_err(unreachable)?;
+        if response.status().is_success() {
+            return Ok(body);
+        }
+        Err(ClientError::Refused(parse(&body)?))
+    }
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    serde_json::from_slice(body).map_err(|cause| ClientError::Malformed(cause.to_string()))
+}
+
+fn keyed(request: Builder, key: Option<&str>) -> Builder {
+    match key {
+        Some(key) => request.header("idempotency-key", key),
+        None => request,
+    }
+}
+
+fn describe(file: &Source) -> String {
+    let decimal = file.decimal.map(|mark| format!("&decimal={}", word(mark)));
+    format!("file={}{}", escape(&file.name), decimal.unwrap_or_default())
+}
+
+fn escape(text: &str) -> impl Display {
+    utf8_percent_encode(text, NON_ALPHANUMERIC)
+}
+
+fn session(name: &str, rest: impl Display) -> String {
+    format!("/v1/sessions/{}{rest}", escape(name))
+}
+
+fn result(name: &str, rest: impl Display) -> String {
+    format!("/v1/results/{}{rest}", escape(name))
+}

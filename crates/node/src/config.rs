@@ -1,0 +1,52 @@
+//! The configuration file, `node.toml`.
+
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, net::SocketAddr};
+
+/// A node's settings. They are its own: members need not agree on any of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The UDP socket for peers. The address that they dial is on the bank's card.
+    pub listen: SocketAddr,
+    /// The TCP socket of the HTTP API. With port 0 the node picks one, and notes it in its folder.
+    pub api: SocketAddr,
+    /// The rate, in Mbit/s, that this node may send to all its peers together.
+    pub mbit_s: u32,
+    /// The largest packet on the path, in bytes. Without it, each link discovers its own.
+    pub mtu: Option<u16>,
+    /// Threads for field arithmetic, the engine's own included. 0 means one for each core.
+    pub compute_threads: usize,
+    /// Seconds to keep serving a roster after its handover, so that slower members learn of it.
+    pub handover_grace_s: u64,
+    /// Addresses to dial instead of those on the cards, by member's name.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub addresses: BTreeMap<String, String>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            listen: ([0, 0, 0, 0], 7400).into(),
+            api: ([127, 0, 0, 1], 7401).into(),
+            mbit_s: 1000,
+            mtu: None,
+            compute_threads: 0,
+            handover_grace_s: 120,
+            addresses: BTreeMap::new(),
+        }
+    }
+}
+
+impl Config {
+    /// Says what is wrong with the settings, if anything is.
+    pub(crate) fn check(&self) -> Result<(), &'static str> {
+        if self.mbit_s == 0 {
+            return Err("mbit_s must be at least 1");
+        }
+        if self.compute_threads > 256 {
+            return Err("compute_threads must be 0 to 256");
+        }
+        Ok(())
+    }
+}

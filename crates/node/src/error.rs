@@ -1,0 +1,37 @@
+//! Why a node cannot start, or had to stop.
+
+use std::{fmt::Display, path::PathBuf};
+
+/// Why a node cannot start, or had to stop. Each message says what to do.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// A file of the bank's folder is missing, malformed or unsafe.
+    #[error("{}: {cause}", path.display())]
+    File {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        cause: String,
+    },
+    /// The node could not get a socket, a thread or its data folder.
+    #[error("{0}")]
+    Start(String),
+    /// The disk failed. The node sent nothing that depends on what it could not save.
+    #[error(
+        "the disk failed: {0}. Nothing unsaved was sent; free or repair the disk, then restart"
+    )]
+    Disk(#[from] tidewater_base::DiskError),
+    /// One of the node's threads broke an invariant.
+    #[error("the {0} thread panicked; this is a bug, and a restart resumes from the last commit")]
+    Panic(&'static str),
+}
+
+impl Error {
+    pub(crate) fn start(cause: impl Display) -> Self {
+        Self::Start(cause.to_string())
+    }
+
+    pub(crate) fn file(path: impl Into<PathBuf>, cause: impl Display) -> Self {
+        Self::File { path: path.into(), cause: cause.to_string() }
+    }
+}

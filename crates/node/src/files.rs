@@ -1,0 +1,110 @@
+//! The public files that members exchange: cards and rosters.
+
+use crate::Error;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{fs, io::Write, path::Path};
+use tidewater_base::{Card, Digest, Roster};
+use utoipa::ToSchema;
+
+/// The version of every file format in this crate.
+pub(crate) const FORMAT: u32 = 1;
+
+/// A file's contents with the version of their format.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Versioned<T> {
+    pub format: u32,
+    #[serde(flatten)]
+    pub body: T,
+}
+
+/// Refuses a format that this release does not know.
+pub(crate) fn check_format(format: u32) -> Result<(), String> {
+    if format == FORMAT {
+        return Ok(());
+    }
+    Err(format!("it has format {format}, and this release reads only format {FORMAT}"))
+}
+
+/// A roster as it is written down and sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RosterFile {
+    /// The version of this format.
+    pub format: u32,
+    /// The consortium's name.
+    pub name: String,
+    /// The fingerprint of the roster that this one replaces.
+    #[schema(value_type = Option<String>)]
+    pub predecessor: Option<Digest>,
+    /// The members' cards, in party order.
+    #[schema(value_type = Vec<Object>)]
+    pub members: Vec<Card>,
+}
+
+impl RosterFile {
+    /// Validates the format, the names and the keys.
+    pub fn roster(&self) -> Result<Roster, String> {
+        check_format(self.format)?;
+        Roster::new(&self.name, self.predecessor, self.members.clone()).map_err(|e| e.to_string())
+    }
+}
+
+impl From<&Roster> for RosterFile {
+    fn from(roster: &Roster) -> Self {
+        Self {
+            format: FORMAT,
+            name: roster.name().to_owned(),
+            predecessor: roster.predecessor(),
+            members: roster.cards().to_vec(),
+        }
+    }
+}
+
+/// Reads a card file.
+pub fn read_card(path: &Path) -> Result<Card, Error> {
+    Ok(read_json::<Versioned<Card>>(path)?.body)
+}
+
+/// Reads and validates a roster file.
+pub fn read_roster(path: &Path) -> Result<Roster, Error> {
+    read_json::<RosterFile>(path)?.roster().map_err(|cause| Error::file(path, cause))
+}
+
+/// Writes a roster file.
+pub fn write_roster(path: &Path, roster: &Roster) -> Result<(), Error> {
+    write_json(path, &RosterFile::from(roster))
+}
+
+pub(crate) fn read_text(path: &Path) -> Result<String, Error> {
+    fs::read_to_string(path).map_err(|cause| Error::file(path, cause))
+}
+
+/// Looks at the version first, so that a newer file is not reported as a malformed one.
+fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    #[derive(Deserialize)]
+    struct Head {
+        format: u32,
+    }
+    let text = read_text(path)?;
+    let head: Head = serde_json::from_str(&text).map_err(|cause| Error::file(path, cause))?;
+    check_format(head.format).map_err(|cause| Error::file(path, cause))?;
+    serde_json::from_str(&text).map_err(|cause| Error::file(path, cause))
+}
+
+pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<(), Error> {
+    let text = serde_json::to_string_pretty(value).expect("our files have text keys");
+    write_text(path, &(text + "\n"))
+}
+
+/// Replaces a file atomically and durably. Only its owner may read it.
+pub(crate) fn write_text(path: &Path, text: &str) -> Result<(), Error> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    let parent = parent.unwrap_or(Path::new("."));
+    let write = || {
+        let mut file = tempfile::NamedTempFile::new_in(parent)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        fs::File::open(parent)?.sync_all()
+    };
+    write().map_err(|cause| Error::file(path, cause))
+}

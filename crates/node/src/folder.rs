@@ -1,0 +1,259 @@
+//! A bank's folder: everything that its node reads and writes.
+//!
+//! | Path | Holds |
+//! | --- | --- |
+//! | `node.toml` | The [`Config`]. |
+//! | `keys/*.key` | Secret keys: the one in use and, during a rotation, the next. |
+//! | `card.json` | The public card of the newest key. |
+//! | `roster.json` | The roster in service. The node replaces it at a handover. |
+//! | `token` | The API's bearer token. |
+//! | `endpoint` | The address that the API last listened on. |
+//! | `data/archive/` | The schedule, past rosters and their results. |
+//! | `data/<fingerprint>/` | The log and the engine of the roster in service. |
+
+use crate::{
+    Config, Error,
+    files::{self, FORMAT, Versioned},
+};
+use std::{
+    fs,
+    net::SocketAddr,
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use tidewater_base::{Card, Digest, Identity, Roster, Secrets, fresh_entropy};
+use zeroize::Zeroizing;
+
+/// What a key file starts with. The digit is the version of its format.
+const KEY_PREFIX: &str = "tidewater-secret-key-1-";
+/// What a token starts with. The digit is the version of its format.
+const TOKEN_PREFIX: &str = "tw1_";
+
+/// A bank's folder.
+#[derive(Clone, Debug)]
+pub struct Folder {
+    path: PathBuf,
+}
+
+impl Folder {
+    /// Names an existing folder. Its files are read when they are needed.
+    pub fn at(path: impl Into<PathBuf>) -> Self {
+        Self { path: path.into() }
+    }
+
+    /// Makes a new bank's folder, with a fresh key, card and token. It still lacks a roster.
+    ///
+    /// `address` is the `host:port` that peers dial.
+    pub fn create(
+        path: impl Into<PathBuf>,
+        name: &str,
+        address: &str,
+        config: &Config,
+    ) -> Result<Self, Error> {
+        let folder = Self::at(path);
+        if folder.keys_path().exists() {
+            return Err(Error::file(&folder.path, "it already holds a bank; name a new folder"));
+        }
+        private_folder(&folder.path)?;
+        folder.set_config(config)?;
+        let token = format!("{TOKEN_PREFIX}{}\n", hex::encode(fresh_entropy()));
+        files::write_text(&folder.token_path(), &token)?;
+        folder.new_key(name, address)?;
+        Ok(folder)
+    }
+
+    /// Makes a fresh key and puts its card in `card.json`. The node keeps its present key until a
+    /// roster with the new card takes over.
+    pub fn new_key(&self, name: &str, address: &str) -> Result<Card, Error> {
+        let secrets = Secrets::from_seed(fresh_entropy());
+        let seed = Zeroizing::new(hex::encode(secrets.seed()));
+        private_folder(&self.keys_path())?;
+        let text = Zeroizing::new([KEY_PREFIX, &seed, "\n"].concat());
+        files::write_text(&self.key_path(&secrets), &text)?;
+        let card = secrets.card(name, address);
+        files::write_json(&self.card_path(), &Versioned { format: FORMAT, body: &card })?;
+        Ok(card)
+    }
+
+    /// The folder itself.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The card file, which the bank sends to the other members.
+    pub fn card_path(&self) -> PathBuf {
+        self.path.join("card.json")
+    }
+
+    /// The roster file.
+    pub fn roster_path(&self) -> PathBuf {
+        self.path.join("roster.json")
+    }
+
+    /// The token file.
+    pub fn token_path(&self) -> PathBuf {
+        self.path.join("token")
+    }
+
+    /// The data folder. A node that loses it catches up from its peers.
+    pub fn data_path(&self) -> PathBuf {
+        self.path.join("data")
+    }
+
+    /// The settings.
+    pub fn config(&self) -> Result<Config, Error> {
+        let path = self.config_path();
+        if !path.exists() {
+            return Err(Error::file(&self.path, "it has no node.toml, so it is no bank's folder"));
+        }
+        parse_config(&files::read_text(&path)?).map_err(|cause| Error::file(path, cause))
+    }
+
+    /// Replaces the settings. A running node reads them at its next start.
+    pub fn set_config(&self, config: &Config) -> Result<(), Error> {
+        config.check().map_err(|cause| Error::file(self.config_path(), cause))?;
+        let body = toml::to_string(config).expect("settings are plain values");
+        files::write_text(&self.config_path(), &format!("format = {FORMAT}\n{body}"))
+    }
+
+    /// The card of the newest key.
+    pub fn card(&self) -> Result<Card, Error> {
+        files::read_card(&self.card_path())
+    }
+
+    /// The roster in service.
+    pub fn roster(&self) -> Result<Roster, Error> {
+        if !self.roster_path().exists() {
+            return Err(Error::file(&self.path, "it has no roster.json; make one from the cards"));
+        }
+        files::read_roster(&self.roster_path())
+    }
+
+    /// Installs the first roster. Later ones come through a handover.
+    pub fn set_roster(&self, roster: &Roster) -> Result<(), Error> {
+        files::write_roster(&self.roster_path(), roster)
+    }
+
+    /// This bank's place in the roster in service.
+    pub fn identity(&self) -> Result<Identity, Error> {
+        self.identity_in(Arc::new(self.roster()?))?.ok_or_else(|| {
+            Error::file(self.roster_path(), "no card in it matches a key in this bank's folder")
+        })
+    }
+
+    /// This bank's place in a roster, if one of its keys has one.
+    pub fn identity_in(&self, roster: Arc<Roster>) -> Result<Option<Identity>, Error> {
+        let unreadable = |cause| Error::file(self.keys_path(), cause);
+        for entry in fs::read_dir(self.keys_path()).map_err(unreadable)? {
+            let path = entry.map_err(unreadable)?.path();
+            if path.extension().is_some_and(|extension| extension == "key")
+                && let Some(identity) = Identity::new(roster.clone(), read_key(&path)?)
+            {
+                return Ok(Some(identity));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The API's bearer token.
+    pub fn token(&self) -> Result<String, Error> {
+        let token = read_secret(&self.token_path())?.trim().to_owned();
+        if token.len() < 32 {
+            return Err(Error::file(self.token_path(), "a token needs at least 32 characters"));
+        }
+        Ok(token)
+    }
+
+    /// Where a client on this host reaches the API.
+    pub fn endpoint(&self) -> Result<SocketAddr, Error> {
+        let mut address = self.config()?.api;
+        if address.port() == 0 {
+            let path = self.endpoint_path();
+            let text = fs::read_to_string(&path).unwrap_or_default();
+            address = text.trim().parse().map_err(|_| Error::file(path, "start the node first"))?;
+        }
+        if address.ip().is_unspecified() {
+            address.set_ip(match address {
+                SocketAddr::V4(_) => std::net::Ipv4Addr::LOCALHOST.into(),
+                SocketAddr::V6(_) => std::net::Ipv6Addr::LOCALHOST.into(),
+            });
+        }
+        Ok(address)
+    }
+
+    pub(crate) fn archive_path(&self) -> PathBuf {
+        self.data_path().join("archive")
+    }
+
+    pub(crate) fn store_path(&self, roster: Digest) -> PathBuf {
+        self.data_path().join(roster.to_string())
+    }
+
+    pub(crate) fn set_endpoint(&self, address: SocketAddr) -> Result<(), Error> {
+        files::write_text(&self.endpoint_path(), &format!("{address}\n"))
+    }
+
+    /// Erases a key that a rotation has retired.
+    pub(crate) fn erase_key(&self, secrets: &Secrets) -> Result<(), Error> {
+        let path = self.key_path(secrets);
+        match fs::remove_file(&path) {
+            Err(cause) if cause.kind() != std::io::ErrorKind::NotFound => {
+                Err(Error::file(path, cause))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn config_path(&self) -> PathBuf {
+        self.path.join("node.toml")
+    }
+
+    fn endpoint_path(&self) -> PathBuf {
+        self.path.join("endpoint")
+    }
+
+    fn keys_path(&self) -> PathBuf {
+        self.path.join("keys")
+    }
+
+    fn key_path(&self, secrets: &Secrets) -> PathBuf {
+        let public = secrets.card("", "").signing_key;
+        self.keys_path().join(format!("{}.key", hex::encode(&public.0[..8])))
+    }
+}
+
+/// Makes a folder, and any missing parents, for its owner alone.
+pub(crate) fn private_folder(path: &Path) -> Result<(), Error> {
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
+    made.map_err(|cause| Error::file(path, cause))
+}
+
+fn parse_config(text: &str) -> Result<Config, String> {
+    let mut table: toml::Table = text.parse().map_err(|cause| format!("{cause}"))?;
+    let format = table.remove("format").and_then(|format| format.as_integer()?.try_into().ok());
+    files::check_format(format.ok_or("it must start with `format = 1`")?)?;
+    let config: Config = table.try_into().map_err(|cause| format!("{cause}"))?;
+    config.check()?;
+    Ok(config)
+}
+
+fn read_secret(path: &Path) -> Result<Zeroizing<String>, Error> {
+    let metadata = fs::metadata(path).map_err(|cause| Error::file(path, cause))?;
+    if metadata.permissions().mode() & 0o077 != 0 {
+        return Err(Error::file(path, "other users have access to it; run chmod 600 on it"));
+    }
+    files::read_text(path).map(Zeroizing::new)
+}
+
+/// No error quotes the file, since any part of it may be secret.
+fn read_key(path: &Path) -> Result<Secrets, Error> {
+    let (text, mut seed) = (read_secret(path)?, Zeroizing::new([0; 32]));
+    text.trim()
+        .strip_prefix(KEY_PREFIX)
+        .and_then(|digits| hex::decode_to_slice(digits, &mut *seed).ok())
+        .ok_or_else(|| {
+            Error::file(path, "it is no key file of format 1; restore it from backup")
+        })?;
+    Ok(Secrets::from_seed(*seed))
+}

@@ -1,0 +1,26 @@
+//! Where a test harness may interfere with a node.
+
+use bytes::Bytes;
+use tidewater_base::{Identity, PartySet};
+use tidewater_net::Impairment;
+use tidewater_protocol::{Conduct, Engine};
+
+/// Rewrites what a log is about to send.
+pub type LogFilter = Box<dyn FnMut(Vec<(PartySet, Bytes)>) -> Vec<(PartySet, Bytes)> + Send>;
+/// Makes a roster's [`LogFilter`].
+pub type LogFilterFactory = Box<dyn FnMut(&Identity) -> LogFilter + Send>;
+/// Wraps a roster's honest engine.
+pub type ConductFactory = Box<dyn FnMut(Engine, &Identity) -> Box<dyn Conduct + Send> + Send>;
+
+/// Faults for a test harness to inject. The default injects none.
+///
+/// No file, flag or request can set these, so a real consortium cannot switch them on.
+#[derive(Default)]
+pub struct Hooks {
+    /// Delays and drops this node's packets.
+    pub impairment: Option<Impairment>,
+    /// Changes what its engine does.
+    pub conduct: Option<ConductFactory>,
+    /// Changes what its log sends.
+    pub log_filter: Option<LogFilterFactory>,
+}

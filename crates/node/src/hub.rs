@@ -1,0 +1,153 @@
+//! What the node's threads, its schedule and its API share.
+
+use crate::{
+    Error, Folder,
+    api::{Code, Problem, ResultSummary, Term},
+    archive::Archive,
+    schedule::Standing,
+    service::Service,
+};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, SystemTime},
+};
+use tidewater_base::{Digest, DiskError};
+use tidewater_program::Plan;
+use tidewater_protocol::{Refusal, SessionStatus, Status};
+use tokio::sync::watch;
+
+/// The published state of the node. It holds only what is durable, and is cheap to clone.
+#[derive(Clone, Default)]
+pub(crate) struct View {
+    /// The roster in service, except during a switch.
+    pub service: Option<Arc<Service>>,
+    pub engine: Arc<Status>,
+    /// The plans of the sessions that this bank approved, so that checking a book needs no engine.
+    pub plans: Arc<BTreeMap<String, Plan>>,
+    pub results: Arc<Vec<ResultSummary>>,
+    pub schedule: Option<Arc<Standing>>,
+    /// The session that the schedule last failed to approve, and why.
+    pub schedule_refusal: Option<(String, String)>,
+    /// The approved successor of the roster in service, and its fingerprint.
+    pub successor: Option<Arc<(Digest, Term)>>,
+}
+
+impl View {
+    pub fn service(&self) -> Result<&Arc<Service>, Problem> {
+        self.service.as_ref().ok_or_else(Problem::interrupted)
+    }
+
+    pub fn session(&self, name: &str) -> Option<&SessionStatus> {
+        self.engine.sessions.iter().find(|session| session.name == name)
+    }
+
+    pub fn result(&self, name: &str) -> Option<&ResultSummary> {
+        self.results.iter().rfind(|result| result.name == name)
+    }
+
+    /// The refusal for a session that is not here. A node that is catching up cannot yet be sure.
+    pub fn missing(&self, name: &str) -> Problem {
+        if self.engine.active { Refusal::Unknown(name.to_owned()) } else { Refusal::CatchingUp }
+            .into()
+    }
+}
+
+/// The part of a node that outlives rosters.
+pub(crate) struct Hub {
+    pub folder: Folder,
+    pub archive: Archive,
+    writing: Mutex<()>,
+    view: watch::Sender<View>,
+    /// Set once, when the node must stop.
+    end: watch::Sender<Option<Result<(), Error>>>,
+}
+
+impl Hub {
+    pub fn new(folder: Folder, archive: Archive) -> Result<Self, Error> {
+        let view = View {
+            results: archive.summaries()?.into(),
+            schedule: archive.schedule()?.map(Arc::new),
+            ..View::default()
+        };
+        let (view, end) = (watch::Sender::new(view), watch::Sender::new(None));
+        Ok(Self { folder, archive, writing: Mutex::default(), view, end })
+    }
+
+    pub fn view(&self) -> View {
+        self.view.borrow().clone()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<View> {
+        self.view.subscribe()
+    }
+
+    pub fn update(&self, change: impl FnOnce(&mut View)) {
+        self.view.send_modify(change);
+    }
+
+    /// The first view that satisfies `ready`, or the one at the end of the wait.
+    pub async fn view_when(&self, wait: Duration, ready: impl FnMut(&View) -> bool) -> View {
+        let mut views = self.watch();
+        match tokio::time::timeout(wait, views.wait_for(ready)).await {
+            Ok(Ok(view)) => view.clone(),
+            _ => self.view(),
+        }
+    }
+
+    /// Stops the node. The first failure is the one reported, even if a stop was asked for.
+    pub fn end(&self, outcome: Result<(), Error>) {
+        self.end.send_modify(|end| {
+            if !matches!(end, Some(Err(_))) {
+                *end = Some(outcome);
+            }
+        });
+    }
+
+    /// Waits until the node must stop.
+    pub async fn ended(&self) {
+        // The sender is in `self`, so the wait cannot fail.
+        let _ = self.end.subscribe().wait_for(Option::is_some).await;
+    }
+
+    pub fn failure(&self) -> Option<Error> {
+        self.end.borrow().clone()?.err()
+    }
+
+    /// Uses the archive for a request, off the runtime's threads.
+    pub async fn with_archive<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> Result<T, DiskError> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let hub = self.clone();
+        blocking(move || work(&hub).map_err(|cause| hub.disk_failed(cause))).await
+    }
+
+    /// Hold this to change both the archive and the view, so that they agree.
+    pub fn writing(&self) -> MutexGuard<'_, ()> {
+        self.writing.lock().expect("the lock is not poisoned")
+    }
+
+    /// Stops the node after a request met a failed disk, and gives that request's refusal.
+    pub fn disk_failed(&self, cause: DiskError) -> Problem {
+        self.end(Err(cause.into()));
+        Problem::interrupted()
+    }
+}
+
+impl Problem {
+    pub(crate) fn interrupted() -> Self {
+        Self::new(Code::Unavailable, "the node is stopping or changing roster; try again shortly")
+    }
+}
+
+/// Runs work whose cost grows with its input, so that it never holds up other requests.
+pub(crate) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
+    tokio::task::spawn_blocking(work).await.unwrap_or_else(|_| Err(Problem::interrupted()))
+}
+
+pub(crate) fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

@@ -1,0 +1,169 @@
+//! Starting, supervising and stopping a node.
+
+use crate::{
+    Config, Error, Folder, Hooks, archive::Archive, folder::private_folder, hub::Hub, lineage,
+    schedule, server, service::Running,
+};
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+use tidewater_base::Identity;
+use tokio::{
+    net::TcpListener,
+    runtime::{self, Runtime},
+    signal::unix::{SignalKind, signal},
+};
+
+/// Why a node ended without a failure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// It was asked to stop.
+    Stopped,
+    /// The consortium handed over to a roster without this bank.
+    Removed,
+}
+
+/// Runs a bank's node until SIGTERM or SIGINT, its removal from the roster, or a failure.
+pub fn run(folder: &Folder, hooks: Hooks) -> Result<Exit, Error> {
+    Node::launch(folder, hooks, true)?.wait()
+}
+
+/// A node that runs in the background of this process. Dropping it stops it.
+pub struct Node {
+    hub: Arc<Hub>,
+    api_address: SocketAddr,
+    supervisor: Option<JoinHandle<Result<Exit, Error>>>,
+}
+
+impl Node {
+    /// Starts a bank's node. It returns once both sockets are open, without waiting for peers.
+    pub fn start(folder: &Folder, hooks: Hooks) -> Result<Self, Error> {
+        Self::launch(folder, hooks, false)
+    }
+
+    /// Where its API listens.
+    pub fn api_address(&self) -> SocketAddr {
+        self.api_address
+    }
+
+    /// Stops it after the turns that are under way.
+    pub fn stop(self) -> Result<Exit, Error> {
+        self.hub.end(Ok(()));
+        self.wait()
+    }
+
+    /// Waits until it ends by itself.
+    pub fn wait(mut self) -> Result<Exit, Error> {
+        let supervisor = self.supervisor.take().expect("only this and drop take it");
+        supervisor.join().unwrap_or(Err(Error::Panic("supervisor")))
+    }
+
+    fn launch(folder: &Folder, mut hooks: Hooks, obey_signals: bool) -> Result<Self, Error> {
+        let (config, token) = (folder.config()?, folder.token()?);
+        private_folder(&folder.data_path())?;
+        let hub = Arc::new(Hub::new(folder.clone(), Archive::open(&folder.archive_path())?)?);
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("api")
+            .enable_all()
+            .build()
+            .map_err(Error::start)?;
+        if obey_signals {
+            stop_on_signals(&runtime, &hub).map_err(Error::start)?;
+        }
+        let identity = lineage::settle(&hub)?.map_or_else(|| folder.identity(), Ok)?;
+        let (listener, api_address) = listen(&runtime, config.api)?;
+        folder.set_endpoint(api_address)?;
+        let running = serve(&hub, &config, identity, &mut hooks)?;
+        tracing::info!(api = %api_address, "listening");
+        runtime.spawn(server::serve(listener, hub.clone(), token));
+        runtime.spawn(schedule::keep(hub.clone()));
+
+        let shared = hub.clone();
+        let supervisor = thread::Builder::new().name("supervisor".to_owned()).spawn(move || {
+            let exit = supervise(&shared, &config, running, hooks, &runtime);
+            runtime.shutdown_timeout(Duration::from_secs(2));
+            tracing::info!(exit = ?exit.as_ref().map_err(ToString::to_string), "stopped");
+            exit
+        });
+        Ok(Self { hub, api_address, supervisor: Some(supervisor.map_err(Error::start)?) })
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        if let Some(supervisor) = self.supervisor.take() {
+            self.hub.end(Ok(()));
+            drop(supervisor.join());
+        }
+    }
+}
+
+/// Serves one roster after another.
+fn supervise(
+    hub: &Arc<Hub>,
+    config: &Config,
+    mut running: Running,
+    mut hooks: Hooks,
+    runtime: &Runtime,
+) -> Result<Exit, Error> {
+    let grace = Duration::from_secs(config.handover_grace_s);
+    loop {
+        let roster = running.service.identity.roster.id();
+        let next = runtime.block_on(async {
+            tokio::select! {
+                () = hub.ended() => None,
+                term = lineage::next_term(hub, roster, grace) => Some(term),
+            }
+        });
+        let seat = running.stop(hub, runtime.handle());
+        if let Some(failure) = hub.failure() {
+            return Err(failure);
+        }
+        let Some((next, seat)) = next.zip(seat) else { return Ok(Exit::Stopped) };
+        lineage::switch(hub, roster, seat, next)?;
+        let Some(identity) = lineage::settle(hub)? else { return Ok(Exit::Removed) };
+        running = serve(hub, config, identity, &mut hooks)?;
+    }
+}
+
+fn serve(
+    hub: &Arc<Hub>,
+    config: &Config,
+    identity: Identity,
+    hooks: &mut Hooks,
+) -> Result<Running, Error> {
+    let roster = &identity.roster;
+    let (bank, members) = (&roster.cards()[identity.me].name, roster.cards().len());
+    tracing::info!(bank, roster = %roster.id(), members, udp = %config.listen, "serving");
+    Running::start(hub, config, identity, hooks)
+}
+
+fn listen(runtime: &Runtime, address: SocketAddr) -> Result<(TcpListener, SocketAddr), Error> {
+    if !address.ip().is_loopback() {
+        tracing::warn!(%address, "the API is plain HTTP beyond loopback; put TLS in front of it");
+    }
+    let bound = runtime.block_on(TcpListener::bind(address));
+    bound.and_then(|listener| listener.local_addr().map(|bound| (listener, bound))).map_err(
+        |cause| {
+            Error::Start(format!(
+                "cannot listen on TCP {address}: {cause}; change `api` in node.toml"
+            ))
+        },
+    )
+}
+
+fn stop_on_signals(runtime: &Runtime, hub: &Arc<Hub>) -> std::io::Result<()> {
+    let _context = runtime.enter();
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, hub) = (signal(kind)?, hub.clone());
+        runtime.spawn(async move {
+            signals.recv().await;
+            hub.end(Ok(()));
+        });
+    }
+    Ok(())
+}

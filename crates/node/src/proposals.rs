@@ -1,0 +1,84 @@
+//! From a client's request to a proposal, its preview and its approval.
+
+use crate::{
+    api::{Code, Cost, Preview, Problem, Program, Stock, TextFile},
+    hub::Hub,
+};
+use std::sync::Arc;
+use tidewater_program::{Demand, Job, compile};
+use tidewater_protocol::{Command, Cutoff, Proposal};
+use tidewater_tables::{Source, read_catalogue, read_job};
+
+/// Names go into URLs and file names as they are.
+pub(crate) fn check_name(name: &str) -> Result<(), String> {
+    let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    if plain && name.len() <= 64 && name.starts_with(|first: char| first.is_ascii_alphanumeric()) {
+        return Ok(());
+    }
+    Err("a session's name is 1 to 64 letters, digits, dots, dashes and underscores, and starts \
+         with a letter or digit"
+        .to_owned())
+}
+
+/// Reads a program's tables.
+pub(crate) fn job(program: Program, banks: &[String]) -> Result<Arc<Job>, Problem> {
+    let job = match program {
+        Program::Clearing { catalogue, disclose } => read_catalogue(&catalogue.into(), disclose),
+        Program::Custom { source, tables } => {
+            read_job(&source.text, banks, &tables.into_iter().map(Source::from).collect::<Vec<_>>())
+        }
+        Program::Job(job) => Ok(job),
+    };
+    job.map(Arc::new).map_err(Problem::invalid)
+}
+
+/// Compiles a proposal, and says what it reveals and costs.
+pub(crate) fn preview(proposal: &Proposal, banks: usize) -> Result<Preview, Problem> {
+    check_name(&proposal.name).map_err(Problem::invalid)?;
+    let plan = compile(proposal.job.clone(), banks)
+        .map_err(|cause| Problem::invalid(format_args!("the program, {cause}")))?;
+    let cost = plan.cost();
+    Ok(Preview {
+        name: proposal.name.clone(),
+        proposal: proposal.digest(),
+        cutoff_unix_s: cutoff_unix_s(proposal.cutoff),
+        source: proposal.job.source.clone(),
+        explanation: plan.explain(),
+        cost: Cost {
+            field_bits: plan.field().bits(),
+            figures: plan.input_len() as u64,
+            demand: cost.demand.into(),
+            layers: cost.layers,
+            opened: cost.opened,
+        },
+    })
+}
+
+/// Approves a proposal, unless an earlier roster used its name: the engine knows only its own.
+pub(crate) async fn approve(hub: &Hub, proposal: Proposal) -> Result<(), Problem> {
+    let view = hub.view();
+    let (service, name) = (view.service()?, proposal.name.clone());
+    if view.result(&name).is_some_and(|result| result.roster != service.identity.roster.id()) {
+        let message = format!("an earlier roster ran a session named {name:?}; pick a new name");
+        return Err(Problem::new(Code::Conflict, message));
+    }
+    service.command(Command::Approve(proposal)).await?;
+    tracing::info!(session = name, "approved");
+    Ok(())
+}
+
+pub(crate) fn cutoff_unix_s(cutoff: Cutoff) -> Option<u64> {
+    if let Cutoff::At(unix_s) = cutoff { Some(unix_s) } else { None }
+}
+
+impl From<Demand> for Stock {
+    fn from([triples, squares, bits]: Demand) -> Self {
+        Self { triples, squares, bits }
+    }
+}
+
+impl From<TextFile> for Source {
+    fn from(file: TextFile) -> Self {
+        Self { name: file.name, bytes: file.text.into_bytes(), decimal: file.decimal }
+    }
+}

@@ -1,0 +1,143 @@
+//! The status that operators see, put together from the engine, the log and the network.
+
+use crate::{
+    api::{Liar, Peer, Phase, Problem, Readiness, Session, Stall, Status},
+    hub::{View, unix_ms},
+    lineage,
+    proposals::cutoff_unix_s,
+    service::{LogView, Service},
+};
+use tidewater_base::{Party, PartySet};
+use tidewater_net::{LinkError, PeerStatus};
+use tidewater_protocol::{self as protocol, SessionStatus};
+
+/// A log that waits this many seconds for one round is reported as stalled.
+const LOG_STALL_S: u64 = 10;
+
+pub(crate) fn status(view: &View) -> Result<Status, Problem> {
+    let service = view.service()?;
+    let (roster, me) = (&service.identity.roster, service.identity.me);
+    let (log, links) = (service.log_view().clone(), service.network.peers());
+    let (quorum, readiness) = (roster.committee().quorum(), readiness(service, view));
+    let peers: Vec<_> = (links.iter().enumerate())
+        .map(|(party, link)| peer(view, service, &log, party, link))
+        .collect();
+    let up: PartySet = (0..peers.len()).filter(|party| peers[*party].up).collect();
+    let liars: PartySet = view.engine.liars.iter().map(|lie| lie.party).collect();
+    let liar = |lie: &protocol::Accusation| Liar {
+        bank: roster.cards()[lie.party].name.clone(),
+        offence: lie.offence,
+        evidence: lie.evidence.clone(),
+    };
+    let now_unix_ms = unix_ms();
+    let scheduled = view.schedule.as_ref().map(|standing| {
+        let mut night = standing.next(now_unix_ms / 1000);
+        let refusal = view.schedule_refusal.clone().filter(|(name, _)| *name == night.name);
+        night.error = refusal.map(|(_, cause)| cause);
+        night
+    });
+    Ok(Status {
+        release: env!("CARGO_PKG_VERSION").to_owned(),
+        now_unix_ms,
+        consortium: roster.name().to_owned(),
+        roster: roster.id(),
+        bank: roster.cards()[me].name.clone(),
+        readiness,
+        quorum,
+        margin: (up - liars).len() as i64 - quorum as i64,
+        round: log.status.round,
+        stall: log_stall(service, &log, readiness, &links),
+        sessions: view.engine.sessions.iter().map(|status| session(service, status)).collect(),
+        peers,
+        liars: view.engine.liars.iter().map(liar).collect(),
+        forkers: names(service, log.status.forkers.iter()),
+        bytes_sent: service.network.bytes_sent(),
+        receive_buffer_bytes: service.network.socket_buffers().receive as u64,
+        send_buffer_bytes: service.network.socket_buffers().send as u64,
+        results: view.results.len() as u64,
+        last_result: view.results.last().cloned(),
+        scheduled,
+        handover: lineage::status(view),
+    })
+}
+
+pub(crate) fn readiness(service: &Service, view: &View) -> Readiness {
+    match (view.engine.active, view.engine.caught_up) {
+        (true, true) => Readiness::CaughtUp,
+        (true, false) => Readiness::Active,
+        _ if service.log_view().status.founded => Readiness::Joining,
+        _ => Readiness::Founding,
+    }
+}
+
+pub(crate) fn session(service: &Service, status: &SessionStatus) -> Session {
+    Session {
+        name: status.name.clone(),
+        proposal: status.proposal,
+        cutoff_unix_s: cutoff_unix_s(status.cutoff),
+        phase: match status.phase {
+            protocol::Phase::Approving => Phase::Approving,
+            protocol::Phase::Open => Phase::Open,
+            protocol::Phase::Evaluating => Phase::Evaluating,
+            protocol::Phase::Certifying => Phase::Certifying,
+        },
+        approved: status.approved,
+        filed: names(service, status.filed.iter().copied()),
+        stock: status.stock.into(),
+        demand: status.demand.into(),
+        lots: status.lots,
+        attempt: status.attempt,
+        step: status.step,
+        stall: status.stall.as_ref().map(|stall| Stall {
+            seconds: stall.seconds,
+            reason: stall.reason.clone(),
+            waiting_for: names(service, stall.waiting_for.iter().copied()),
+        }),
+    }
+}
+
+fn peer(view: &View, service: &Service, log: &LogView, party: Party, link: &PeerStatus) -> Peer {
+    let round = log.status.rounds.get(party).copied().unwrap_or_default();
+    Peer {
+        name: service.identity.roster.cards()[party].name.clone(),
+        address: service.addresses[party].clone(),
+        up: link.up || party == service.identity.me,
+        rtt_ms: link.rtt.map(|rtt| rtt.as_micros() as f64 / 1000.0),
+        clock_skew_ms: link.clock_skew_ms,
+        packets_sent: link.packets_sent,
+        packets_lost: link.packets_lost,
+        last_error: link.last_error.as_ref().map(ToString::to_string),
+        backlog_bytes: service.network.backlog(party) as u64,
+        lag_ms: view.engine.lag_ms.get(party).copied().unwrap_or_default(),
+        rounds_behind: log.status.round.saturating_sub(round),
+    }
+}
+
+fn log_stall(
+    service: &Service,
+    log: &LogView,
+    readiness: Readiness,
+    links: &[PeerStatus],
+) -> Option<Stall> {
+    let seconds = log.waiting_since?.elapsed().as_secs();
+    let strangers = links.iter().filter(|link| link.last_error == Some(LinkError::WrongRoster));
+    let reason = match readiness {
+        _ if strangers.count() > service.identity.committee().t() => {
+            "too many members have another roster. Compare fingerprints; if this node missed a \
+             handover, approve the new roster here with its succession"
+        }
+        Readiness::Founding => "the roster's key generation needs more members",
+        Readiness::Joining => "a quorum has yet to confirm that this node's disk is current",
+        _ => "the log needs blocks from a quorum to finish its round",
+    };
+    (seconds >= LOG_STALL_S).then(|| Stall {
+        seconds,
+        reason: reason.to_owned(),
+        waiting_for: names(service, log.status.waiting_for.iter()),
+    })
+}
+
+fn names(service: &Service, parties: impl Iterator<Item = Party>) -> Vec<String> {
+    let cards = service.identity.roster.cards();
+    parties.filter_map(|party| Some(cards.get(party)?.name.clone())).collect()
+}

@@ -1,0 +1,180 @@
+//! Endpoints that check and submit books, and give their receipts.
+
+use super::wire::Wait;
+use crate::{
+    api::*,
+    hub::{Hub, View, blocking},
+};
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+    http::{HeaderMap, header::CONTENT_TYPE},
+};
+use bytes::Bytes;
+use serde::Deserialize;
+use std::sync::Arc;
+use tidewater_program::Plan;
+use tidewater_protocol::{Command, Reply};
+use tidewater_tables::{self as tables, DecimalMark, Source, read_book};
+use tokio::time::{Instant, timeout_at};
+use utoipa::IntoParams;
+
+const MAX_KEY: usize = 128;
+
+/// Describes a body that is one CSV file.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Upload {
+    /// What errors call the file.
+    file: Option<String>,
+    /// `point` or `comma`, if the file's decimal mark is ambiguous.
+    #[param(value_type = Option<String>)]
+    decimal: Option<DecimalMark>,
+}
+
+/// Check a book against a session that this bank approved. Nothing is saved or shared.
+#[utoipa::path(post, path = "/v1/sessions/{name}/check", params(("name" = String, Path), Upload),
+    request_body(content((String = "text/csv"), (Book = "application/json"))),
+    responses((status = OK, body = BookCheck, description = "The book is good.")))]
+pub(super) async fn check(
+    State(hub): State<Arc<Hub>>,
+    Path(name): Path<String>,
+    Query(upload): Query<Upload>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Json<BookCheck>, Problem> {
+    let book = read(&hub.view(), &name, upload, &headers, body).await?;
+    Ok(Json(BookCheck { totals: book.totals }))
+}
+
+/// Submit or correct this bank's book. A bad one is refused before anything is shared.
+#[utoipa::path(post, path = "/v1/sessions/{name}/submissions",
+    params(("name" = String, Path), Upload, ("Idempotency-Key" = Option<String>, Header,
+        description = "A repeated key names the earlier submission, even after a correction.")),
+    request_body(content((String = "text/csv"), (Book = "application/json"))),
+    responses((status = OK, body = Submitted, description = "It is on disk. Its receipt comes later.")))]
+pub(super) async fn submit(
+    State(hub): State<Arc<Hub>>,
+    Path(session): Path<String>,
+    Query(upload): Query<Upload>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Json<Submitted>, Problem> {
+    let (view, key) = (hub.view(), idempotency_key(&headers)?);
+    let tables::Book { figures, totals } = read(&view, &session, upload, &headers, body).await?;
+    let command = Command::Submit { session: session.clone(), key, figures };
+    let Reply::Submitted(version) = view.service()?.command(command).await? else {
+        unreachable!("the engine answers a submission with its version");
+    };
+    tracing::info!(session, version, "book submitted");
+    Ok(Json(Submitted { version, book: BookCheck { totals } }))
+}
+
+/// List this bank's submissions to a session, oldest first.
+#[utoipa::path(get, path = "/v1/sessions/{name}/submissions", params(("name" = String, Path)),
+    responses((status = OK, body = Vec<Submission>, description = "With their receipts.")))]
+pub(super) async fn submissions(
+    State(hub): State<Arc<Hub>>,
+    Path(name): Path<String>,
+) -> Result<Json<Vec<Submission>>, Problem> {
+    list(&hub, &name).await.map(Json)
+}
+
+/// Show a submission, once it is no longer being dealt or the wait is over.
+#[utoipa::path(get, path = "/v1/sessions/{name}/submissions/{version}",
+    params(("name" = String, Path), ("version" = u32, Path), Wait),
+    responses((status = OK, body = Submission, description = "With its receipt, if it has one.")))]
+pub(super) async fn submission(
+    State(hub): State<Arc<Hub>>,
+    Path((name, version)): Path<(String, u32)>,
+    Query(wait): Query<Wait>,
+) -> Result<Json<Submission>, Problem> {
+    let (deadline, mut views) = (Instant::now() + wait.duration()?, hub.watch());
+    loop {
+        let found = list(&hub, &name).await?.into_iter().find(|found| found.version == version);
+        let found = found.ok_or_else(|| {
+            Problem::new(
+                Code::NotFound,
+                format_args!("there is no version {version}; submit again"),
+            )
+        })?;
+        if found.state != SubmissionState::Dealing
+            || Instant::now() >= deadline
+            || timeout_at(deadline, views.changed()).await.is_err()
+        {
+            return Ok(Json(found));
+        }
+    }
+}
+
+async fn list(hub: &Arc<Hub>, name: &str) -> Result<Vec<Submission>, Problem> {
+    let view = hub.view();
+    let service = view.service()?;
+    if view.result(name).is_some_and(|result| result.roster != service.identity.roster.id()) {
+        return Ok(super::results::load(hub, name).await?.record.submissions);
+    }
+    let session = name.to_owned();
+    let found = service.query(move |seat| seat.submissions(&session)).await?;
+    let known = !found.is_empty() || view.session(name).is_some() || view.result(name).is_some();
+    if known { Ok(found) } else { Err(view.missing(name)) }
+}
+
+fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
+    let Some(key) = headers.get("idempotency-key") else { return Ok(None) };
+    match key.to_str() {
+        Ok(key) if (1..=MAX_KEY).contains(&key.len()) => Ok(Some(key.to_owned())),
+        _ => Err(Problem::invalid(format_args!("a key is 1 to {MAX_KEY} ASCII characters"))),
+    }
+}
+
+/// Parses and checks a book, on a thread of its own.
+async fn read(
+    view: &View,
+    name: &str,
+    upload: Upload,
+    headers: &HeaderMap,
+    body: Bytes,
+) -> Result<tables::Book, Problem> {
+    let (plan, banks) = (plan(view, name)?, view.service()?.banks());
+    let kind = headers.get(CONTENT_TYPE).map(|kind| kind.as_bytes().to_ascii_lowercase());
+    let is_json = kind.is_some_and(|kind| kind.starts_with(b"application/json"));
+    blocking(move || {
+        let files = if is_json {
+            match parse_secret(&body)? {
+                Book::Files(files) => files.into_iter().map(Source::from).collect(),
+                Book::Figures(figures) => {
+                    let refuse = |cause| Problem::invalid(format_args!("the program, {cause}"));
+                    plan.check_figures(&figures).map_err(refuse)?;
+                    return Ok(tables::Book { figures, totals: Vec::new() });
+                }
+            }
+        } else {
+            let name = upload.file.unwrap_or_else(|| "the book".to_owned());
+            vec![Source { name, bytes: body.into(), decimal: upload.decimal }]
+        };
+        read_book(&plan, &banks, &files).map_err(Problem::invalid)
+    })
+    .await
+}
+
+fn plan(view: &View, name: &str) -> Result<Plan, Problem> {
+    view.plans.get(name).cloned().ok_or_else(|| match view.result(name) {
+        Some(_) => Problem::new(
+            Code::Closed,
+            format_args!("session {name:?} is finished; its submissions show what was counted"),
+        ),
+        None => view.missing(name),
+    })
+}
+
+/// The parser's own message may quote a figure, so only the place is given.
+fn parse_secret(body: &[u8]) -> Result<Book, Problem> {
+    serde_json::from_slice(body).map_err(|cause| {
+        Problem::invalid(format_args!(
+            "the body, line {} column {}: expected {{\"files\": [...]}} or {{\"figures\": [integers]}}",
+            cause.line(),
+            cause.column()
+        ))
+    })
+}

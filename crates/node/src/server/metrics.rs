@@ -1,0 +1,146 @@
+//! Metrics in Prometheus's text format. They restate the status, so the two cannot disagree.
+
+use crate::{
+    api::{Peer, Problem, Readiness, Session, Status, Stock, word},
+    hub::Hub,
+    report,
+    service::{Meter, Service},
+};
+use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use std::sync::Arc;
+
+type Labels = Vec<(&'static str, String)>;
+
+/// Give the metrics, for Prometheus.
+#[utoipa::path(get, path = "/metrics",
+    responses((status = OK, body = String, content_type = "text/plain", description = "Format 0.0.4.")))]
+pub(super) async fn metrics(State(hub): State<Arc<Hub>>) -> Result<impl IntoResponse, Problem> {
+    let view = hub.view();
+    let (status, mut page) = (report::status(&view)?, Page::default());
+    node(&mut page, &status);
+    sessions(&mut page, &status.sessions);
+    peers(&mut page, &status);
+    threads(&mut page, view.service()?);
+    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], page.0))
+}
+
+fn node(page: &mut Page, status: &Status) {
+    let about = vec![
+        ("bank", status.bank.clone()),
+        ("roster", status.roster.to_string()),
+        ("release", status.release.clone()),
+    ];
+    page.family("info", "Which node this is.", [(about, 1.0)]);
+    let mut one = |name, help, value| page.family(name, help, [(Labels::new(), value)]);
+    let at_least = |readiness| f64::from(status.readiness >= readiness);
+    one("active", "1 if the node votes and takes commands.", at_least(Readiness::Active));
+    one("caught_up", "1 if it holds all that it should.", at_least(Readiness::CaughtUp));
+    one(
+        "quorum_margin",
+        "Linked members not proven to lie, less the quorum.",
+        status.margin as f64,
+    );
+    one("log_round", "The round of its newest block.", status.round as f64);
+    let stall_s = status.stall.as_ref().map_or(0, |stall| stall.seconds);
+    one("log_stall_seconds", "How long the log has been stalled.", stall_s as f64);
+    one("sent_bytes_total", "UDP payload sent, resends included.", status.bytes_sent as f64);
+    one("results_total", "Results delivered.", status.results as f64);
+    let last_ms = status.last_result.as_ref().map_or(0, |last| last.delivered_unix_ms);
+    one("last_result_timestamp_seconds", "When the newest was delivered.", last_ms as f64 / 1000.0);
+    let refused = status.scheduled.as_ref().is_some_and(|night| night.error.is_some());
+    one("schedule_refused", "1 if the schedule cannot approve its session.", refused.into());
+}
+
+fn sessions(page: &mut Page, sessions: &[Session]) {
+    let label = |session: &Session| ("session", session.name.clone());
+    let phases = sessions.iter().map(|one| (vec![label(one), ("phase", word(one.phase))], 1.0));
+    page.family("session_phase", "Each unfinished session's phase.", phases);
+    let mut each = |name, help, value: fn(&Session) -> u64| {
+        page.family(name, help, sessions.iter().map(|one| (vec![label(one)], value(one) as f64)));
+    };
+    each("session_filed", "Banks with an accepted input.", |one| one.filed.len() as u64);
+    each("session_attempt", "The attempt, from 0.", |one| one.attempt.into());
+    each("session_step", "Openings finished in this attempt.", |one| one.step);
+    each("session_stall_seconds", "How long the session has been stalled.", |one| {
+        one.stall.as_ref().map_or(0, |stall| stall.seconds)
+    });
+    let mut items = |name, help, stock: fn(&Session) -> Stock| {
+        let samples = sessions.iter().flat_map(|one| {
+            let Stock { triples, squares, bits } = stock(one);
+            [("triple", triples), ("square", squares), ("bit", bits)]
+                .map(|(kind, count)| (vec![label(one), ("kind", kind.to_owned())], count as f64))
+        });
+        page.family(name, help, samples);
+    };
+    items("session_stock", "Checked items made for this attempt.", |one| one.stock);
+    items("session_demand", "Items that the program needs.", |one| one.demand);
+}
+
+fn peers(page: &mut Page, status: &Status) {
+    let mut each = |name, help, value: &dyn Fn(&Peer) -> Option<f64>| {
+        let others = status.peers.iter().filter(|peer| peer.name != status.bank);
+        let samples =
+            others.filter_map(|one| Some((vec![("peer", one.name.clone())], value(one)?)));
+        page.family(name, help, samples);
+    };
+    each("peer_up", "1 if the link is up.", &|one| Some(one.up.into()));
+    each("peer_rtt_seconds", "The link's round trip.", &|one| Some(one.rtt_ms? / 1000.0));
+    each("peer_lag_seconds", "The age of the oldest request that the peer owes.", &|one| {
+        Some(one.lag_ms as f64 / 1000.0)
+    });
+    each("peer_rounds_behind", "How far its log trails.", &|one| Some(one.rounds_behind as f64));
+    each("peer_backlog_bytes", "Bytes queued for it.", &|one| Some(one.backlog_bytes as f64));
+    each("peer_clock_skew_seconds", "How far its clock is ahead.", &|one| {
+        Some(one.clock_skew_ms? as f64 / 1000.0)
+    });
+    each("peer_proven_lies", "Lies proven against it.", &|one| {
+        Some(status.liars.iter().filter(|lie| lie.bank == one.name).count() as f64)
+    });
+}
+
+fn threads(page: &mut Page, service: &Service) {
+    let mut each = |name, help, value: fn(&Meter) -> f64| {
+        let meters = [("engine", &service.engine_meter), ("log", &service.log_meter)];
+        let samples = meters.map(|(thread, one)| (vec![("thread", thread.to_owned())], value(one)));
+        page.family(name, help, samples);
+    };
+    each("turns_total", "Turns taken.", |one| one.turns() as f64);
+    each("compute_seconds_total", "Time in turns.", |one| one.computing().as_secs_f64());
+    each("commit_seconds_total", "Time in commits.", |one| one.committing().as_secs_f64());
+}
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    fn family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (Labels, f64)>) {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        self.0 += &format!("# HELP tidewater_{name} {help}\n# TYPE tidewater_{name} {kind}\n");
+        for (labels, value) in samples {
+            let labels: Vec<_> = labels
+                .iter()
+                .map(|(label, text)| format!("{label}=\"{}\"", escape(text)))
+                .collect();
+            let labels =
+                if labels.is_empty() { String::new() } else { format!("{{{}}}", labels.join(",")) };
+            self.0 += &format!("tidewater_{name}{labels} {value}\n");
+        }
+    }
+}
+
+fn escape(text: &str) -> String {
+    text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_cannot_forge_a_sample() {
+        let mut page = Page::default();
+        page.family("peer_up", "Help.", [(vec![("peer", "a\\\"} 1\nforged".to_owned())], 0.0)]);
+        assert_eq!(page.0.lines().nth(2), Some(r#"tidewater_peer_up{peer="a\\\"} 1\nforged"} 0"#));
+        assert_eq!(page.0.lines().count(), 3);
+    }
+}

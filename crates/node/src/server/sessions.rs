@@ -1,0 +1,178 @@
+//! Endpoints that approve, follow and close sessions.
+
+use super::wire::{Wait, parse};
+use crate::{
+    api::*,
+    hub::{Hub, View, blocking, unix_ms},
+    proposals, report,
+    schedule::Standing,
+};
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+    http::StatusCode,
+};
+use bytes::Bytes;
+use serde::Deserialize;
+use std::sync::Arc;
+use tidewater_protocol::{Command, Cutoff, Proposal};
+use utoipa::IntoParams;
+
+/// A later cut-off is almost surely in milliseconds by mistake.
+const FARTHEST_CUTOFF_S: u64 = 366 * 86_400;
+
+/// Say what a session would reveal and cost, without approving it.
+#[utoipa::path(post, path = "/v1/preview", request_body = SessionRequest,
+    responses((status = OK, body = Preview, description = "What it reveals and costs.")))]
+pub(super) async fn preview(
+    State(hub): State<Arc<Hub>>,
+    body: Bytes,
+) -> Result<Json<Preview>, Problem> {
+    Ok(Json(propose(&hub, body).await?.1))
+}
+
+/// Approve a session. This replaces the bank's approval of an unopened one of the same name.
+#[utoipa::path(post, path = "/v1/sessions", request_body = SessionRequest,
+    responses((status = OK, body = Preview, description = "The approval is on disk.")))]
+pub(super) async fn approve(
+    State(hub): State<Arc<Hub>>,
+    body: Bytes,
+) -> Result<Json<Preview>, Problem> {
+    let (proposal, preview) = propose(&hub, body).await?;
+    proposals::approve(&hub, proposal).await?;
+    Ok(Json(preview))
+}
+
+async fn propose(hub: &Hub, body: Bytes) -> Result<(Proposal, Preview), Problem> {
+    let view = hub.view();
+    blocking(move || {
+        let SessionRequest { name, program, cutoff_unix_s, cold } = parse(&body)?;
+        // A session that exists may be approved late, and a lost answer asked for again.
+        let known = view.session(&name).is_some() || view.result(&name).is_some();
+        let now = unix_ms() / 1000;
+        if !known && cutoff_unix_s.is_some_and(|at| at <= now || at - now > FARTHEST_CUTOFF_S) {
+            return Err(Problem::invalid(format_args!(
+                "the cut-off must be within the next year, in seconds since 1970; it is now {now}"
+            )));
+        }
+        let banks = view.service()?.banks();
+        let cutoff = cutoff_unix_s.map_or(Cutoff::Manual, Cutoff::At);
+        let proposal = Proposal { name, job: proposals::job(program, &banks)?, cutoff, cold };
+        let preview = proposals::preview(&proposal, banks.len())?;
+        Ok((proposal, preview))
+    })
+    .await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Until {
+    /// The milestone to wait for. Without one, the wait is for the session to exist.
+    until: Option<Milestone>,
+}
+
+/// Say where a session stands, once it has reached a milestone or the wait is over.
+#[utoipa::path(get, path = "/v1/sessions/{name}", params(("name" = String, Path), Until, Wait),
+    responses((status = OK, body = Progress, description = "Where it stands.")))]
+pub(super) async fn progress(
+    State(hub): State<Arc<Hub>>,
+    Path(name): Path<String>,
+    Query(Until { until }): Query<Until>,
+    Query(wait): Query<Wait>,
+) -> Result<Json<Progress>, Problem> {
+    let find = |view: &View| match view.result(&name) {
+        Some(summary) => Some(Progress::Delivered(summary.clone())),
+        None => {
+            Some(Progress::Running(report::session(view.service.as_ref()?, view.session(&name)?)))
+        }
+    };
+    let mut seen = false;
+    let ready = |view: &View| match find(view) {
+        Some(progress) => {
+            seen = true;
+            until.is_none_or(|milestone| progress.has_reached(milestone))
+        }
+        // It was cancelled during the wait.
+        None => seen,
+    };
+    let view = hub.view_when(wait.duration()?, ready).await;
+    find(&view).map(Json).ok_or_else(|| view.missing(&name))
+}
+
+/// Give this bank's word that a session's manual cut-off has come.
+#[utoipa::path(post, path = "/v1/sessions/{name}/cutoff", params(("name" = String, Path)),
+    responses((status = NO_CONTENT, description = "The word is on disk.")))]
+pub(super) async fn cut_off(
+    State(hub): State<Arc<Hub>>,
+    Path(name): Path<String>,
+) -> Result<StatusCode, Problem> {
+    hub.view().service()?.command(Command::CutOff(name)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Vote to cancel a session that is not sealed.
+#[utoipa::path(post, path = "/v1/sessions/{name}/cancel", params(("name" = String, Path)),
+    responses((status = NO_CONTENT, description = "The vote is on disk.")))]
+pub(super) async fn cancel(
+    State(hub): State<Arc<Hub>>,
+    Path(name): Path<String>,
+) -> Result<StatusCode, Problem> {
+    hub.view().service()?.command(Command::Cancel(name)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Show the standing schedule and its next session.
+#[utoipa::path(get, path = "/v1/schedule",
+    responses((status = OK, body = Option<Schedule>, description = "The schedule, or null.")))]
+pub(super) async fn schedule(
+    State(hub): State<Arc<Hub>>,
+) -> Result<Json<Option<Schedule>>, Problem> {
+    let view = hub.view();
+    let banks = view.service()?.identity.committee().n;
+    blocking(move || view.schedule.map(|own| describe(&own, banks)).transpose().map(Json)).await
+}
+
+/// Set the standing schedule. It applies to sessions that this bank has not yet approved.
+#[utoipa::path(put, path = "/v1/schedule", request_body = ScheduleRequest,
+    responses((status = OK, body = Schedule, description = "The schedule is on disk.")))]
+pub(super) async fn set_schedule(
+    State(hub): State<Arc<Hub>>,
+    body: Bytes,
+) -> Result<Json<Schedule>, Problem> {
+    let banks = hub.view().service()?.banks();
+    let (standing, schedule) = blocking(move || {
+        let ScheduleRequest { timetable, program, cold } = parse(&body)?;
+        let job = proposals::job(program, &banks)?;
+        let standing = Standing::new(timetable, job, cold).map_err(Problem::invalid)?;
+        describe(&standing, banks.len()).map(|schedule| (standing, schedule))
+    })
+    .await?;
+    store(&hub, Some(standing)).await?;
+    Ok(Json(schedule))
+}
+
+/// End the standing schedule. Sessions that it has approved go on.
+#[utoipa::path(delete, path = "/v1/schedule",
+    responses((status = NO_CONTENT, description = "There is no schedule now.")))]
+pub(super) async fn clear_schedule(State(hub): State<Arc<Hub>>) -> Result<StatusCode, Problem> {
+    store(&hub, None).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn describe(standing: &Standing, banks: usize) -> Result<Schedule, Problem> {
+    let proposal = standing.proposal(&standing.next(unix_ms() / 1000));
+    Ok(Schedule {
+        timetable: standing.timetable.clone(),
+        next: proposals::preview(&proposal, banks)?,
+    })
+}
+
+async fn store(hub: &Arc<Hub>, standing: Option<Standing>) -> Result<(), Problem> {
+    hub.with_archive(move |hub| {
+        let _writing = hub.writing();
+        hub.archive.set_schedule(standing.as_ref())?;
+        hub.update(|view| (view.schedule, view.schedule_refusal) = (standing.map(Arc::new), None));
+        Ok(())
+    })
+    .await
+}

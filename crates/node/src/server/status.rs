@@ -1,0 +1,54 @@
+//! Endpoints about the node and its rosters.
+
+use super::wire::{Wait, parse};
+use crate::{
+    api::*,
+    hub::{Hub, View, blocking},
+    lineage, report,
+};
+use axum::{
+    Json,
+    extract::{Query, State},
+};
+use bytes::Bytes;
+use serde::Deserialize;
+use std::sync::Arc;
+use utoipa::IntoParams;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Until {
+    /// The readiness to wait for.
+    until: Option<Readiness>,
+}
+
+/// Show the node's view of the consortium, once it is ready enough or the wait is over.
+#[utoipa::path(get, path = "/v1/status", params(Until, Wait),
+    responses((status = OK, body = Status, description = "The status.")))]
+pub(super) async fn status(
+    State(hub): State<Arc<Hub>>,
+    Query(Until { until }): Query<Until>,
+    Query(wait): Query<Wait>,
+) -> Result<Json<Status>, Problem> {
+    let ready = |view: &View| {
+        view.service.as_ref().is_some_and(|service| Some(report::readiness(service, view)) >= until)
+    };
+    report::status(&hub.view_when(wait.duration()?, ready).await).map(Json)
+}
+
+/// List the rosters that this node has served, oldest first.
+#[utoipa::path(get, path = "/v1/rosters",
+    responses((status = OK, body = Vec<Term>, description = "The last is in service.")))]
+pub(super) async fn rosters(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Term>>, Problem> {
+    hub.with_archive(|hub| hub.archive.terms()).await.map(Json)
+}
+
+/// Approve the next roster. With its succession, a node that missed the handover follows it.
+#[utoipa::path(post, path = "/v1/rosters", request_body = Term,
+    responses((status = OK, body = RosterChange, description = "The approval is on disk.")))]
+pub(super) async fn hand_over(
+    State(hub): State<Arc<Hub>>,
+    body: Bytes,
+) -> Result<Json<RosterChange>, Problem> {
+    lineage::approve(&hub, blocking(move || parse(&body)).await?).await.map(Json)
+}

@@ -1,0 +1,129 @@
+//! What all endpoints share: the token, limits, JSON and the form of refusals.
+
+use crate::api::{Code, MAX_BODY, MAX_WAIT_S, Problem};
+use axum::{
+    Json,
+    body::to_bytes,
+    extract::{Request, State},
+    http::{HeaderValue, StatusCode, header},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::time::Duration;
+use subtle::ConstantTimeEq;
+use tidewater_base::Digest;
+use utoipa::IntoParams;
+
+/// The page may load its own script and style and call its own node, and nothing else. With
+/// trusted types required and no policy allowed, no string can become markup.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
+    base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'; trusted-types 'none'";
+
+/// A token's hash, so that a comparison takes the same time whatever the lengths.
+#[derive(Clone)]
+pub(super) struct Token(Digest);
+
+impl Token {
+    pub fn new(token: &str) -> Self {
+        Self(Digest::of("tidewater 1 api token", token))
+    }
+
+    fn admits(&self, request: &Request) -> bool {
+        let offered = request.headers().get(header::AUTHORIZATION);
+        let offered = offered.and_then(|value| value.to_str().ok()?.split_once(' '));
+        offered.is_some_and(|(scheme, token)| {
+            scheme.eq_ignore_ascii_case("bearer") && Self::new(token).0.0.ct_eq(&self.0.0).into()
+        })
+    }
+}
+
+/// Refuses a stranger or an oversized request before its body is read.
+pub(super) async fn guard(State(token): State<Token>, request: Request, next: Next) -> Response {
+    if !token.admits(&request) {
+        let message = "send `Authorization: Bearer <token>`, with the token in the bank's folder";
+        let challenge = [(header::WWW_AUTHENTICATE, "Bearer")];
+        return (challenge, Problem::new(Code::Unauthorized, message)).into_response();
+    }
+    let length = request.headers().get(header::CONTENT_LENGTH);
+    if length.and_then(|value| value.to_str().ok()?.parse().ok()) > Some(MAX_BODY as u64) {
+        return Problem::too_large().into_response();
+    }
+    next.run(request).await
+}
+
+/// Gives the framework's own refusals our form, and every answer its protective headers.
+pub(super) async fn finish(mut response: Response) -> Response {
+    let kind = response.headers().get(header::CONTENT_TYPE);
+    if response.status().is_client_error() && kind.is_none_or(|kind| kind != "application/json") {
+        let (mut head, body) = response.into_parts();
+        let problem = match head.status {
+            StatusCode::PAYLOAD_TOO_LARGE => Problem::too_large(),
+            StatusCode::NOT_FOUND | StatusCode::METHOD_NOT_ALLOWED => {
+                Problem::new(Code::NotFound, "there is no such endpoint; see /v1/openapi.json")
+            }
+            _ => Problem::invalid(String::from_utf8_lossy(
+                &to_bytes(body, 1 << 16).await.unwrap_or_default(),
+            )),
+        };
+        head.headers.remove(header::CONTENT_TYPE);
+        head.headers.remove(header::CONTENT_LENGTH);
+        response = (head.status, head.headers, Json(problem)).into_response();
+    }
+    for (name, value) in [
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::CACHE_CONTROL, "no-store"),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "no-referrer"),
+    ] {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = match self.code {
+            Code::Invalid => StatusCode::BAD_REQUEST,
+            Code::Unauthorized => StatusCode::UNAUTHORIZED,
+            Code::NotFound => StatusCode::NOT_FOUND,
+            Code::Conflict | Code::Closed => StatusCode::CONFLICT,
+            Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        let retry = (self.code == Code::Unavailable).then_some([(header::RETRY_AFTER, "1")]);
+        (status, retry, Json(self)).into_response()
+    }
+}
+
+/// The length of a long poll.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Wait {
+    /// How long to wait, in seconds: 0 by default, and 300 at most.
+    wait_s: Option<f64>,
+}
+
+impl Wait {
+    pub fn duration(&self) -> Result<Duration, Problem> {
+        match self.wait_s.unwrap_or_default() {
+            seconds if (0.0..=MAX_WAIT_S as f64).contains(&seconds) => {
+                Ok(Duration::from_secs_f64(seconds))
+            }
+            _ => Err(Problem::invalid(format_args!("wait_s must be 0 to {MAX_WAIT_S}"))),
+        }
+    }
+}
+
+/// Parses a request that holds no secret.
+pub(super) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
+    serde_json::from_slice(body).map_err(|cause| {
+        Problem::invalid(format_args!("the body is not as /v1/openapi.json describes it: {cause}"))
+    })
+}
+
+/// Encodes an answer now, on the caller's thread.
+pub(super) fn json(value: &impl Serialize) -> Response {
+    Json(value).into_response()
+}

@@ -1,0 +1,214 @@
+//! One roster's network, log and engine, running.
+//!
+//! The log and the engine each have a thread and a disk. Both loops drain a batch of inputs, take a
+//! turn, commit, and only then release what the turn produced. So nothing is sent, and no request
+//! is answered, on the strength of state that a power loss could undo.
+
+mod engine;
+mod log;
+mod pace;
+
+pub(crate) use self::{engine::Seat, log::LogView, pace::Meter};
+
+use crate::{
+    Config, Error, Hooks,
+    api::{Code, Problem},
+    hub::Hub,
+};
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, Mutex, mpsc},
+    thread::{self, JoinHandle},
+};
+use tidewater_base::{Disk, DiskError, Identity};
+use tidewater_net::{Event, Lane, Network};
+use tidewater_protocol::{Command, Input, Refusal, Reply};
+use tidewater_store::Store;
+use tokio::{runtime::Handle, sync::oneshot};
+
+/// A handle on a running roster.
+pub(crate) struct Service {
+    pub identity: Identity,
+    /// The address dialled for each member.
+    pub addresses: Vec<String>,
+    pub network: Network,
+    pub engine_meter: Meter,
+    pub log_meter: Meter,
+    log_view: Mutex<LogView>,
+    // The queues are unbounded, but the network's permits bound what peers can put in them.
+    engine: mpsc::Sender<engine::Work>,
+    log: mpsc::Sender<log::Work>,
+}
+
+/// A service with its threads.
+pub(crate) struct Running {
+    pub service: Arc<Service>,
+    engine: JoinHandle<Option<Seat>>,
+    log: JoinHandle<Option<()>>,
+}
+
+impl Running {
+    /// Opens the roster's store, joins its network and starts both threads.
+    pub fn start(
+        hub: &Arc<Hub>,
+        config: &Config,
+        identity: Identity,
+        hooks: &mut Hooks,
+    ) -> Result<Self, Error> {
+        let roster = identity.roster.id();
+        let store = Store::open(&hub.folder.store_path(roster), roster, identity.me)
+            .map_err(Error::start)?;
+        let (mut engine_disk, mut log_disk) = (store.disk("engine"), store.disk("log"));
+        // A disk that did not open says so at its first commit.
+        engine_disk.commit().and(log_disk.commit())?;
+        let compute = rayon::ThreadPoolBuilder::new()
+            .num_threads(config.compute_threads)
+            .thread_name(|index| format!("compute-{index}"))
+            .build()
+            .map_err(Error::start)?;
+        let seat = compute.install(|| Seat::new(&identity, Box::new(engine_disk), hooks));
+        let (to_engine, engine_inbox) = mpsc::channel();
+        let (to_log, log_inbox) = mpsc::channel();
+        let service = Arc::new(Service::connect(identity, config, hooks, to_engine, to_log)?);
+        hub.update(|view| view.service = Some(service.clone()));
+
+        let filter = hooks.log_filter.as_mut().map(|make| make(&service.identity));
+        let shared = service.clone();
+        let log = spawn("log", hub, move || log::drive(&shared, log_disk, filter, &log_inbox))?;
+        let (shared, own_hub) = (service.clone(), hub.clone());
+        // The loop runs on the pool itself, so that a pool of one thread costs no hand-offs.
+        let engine = spawn("engine", hub, move || {
+            compute.install(move || engine::drive(&own_hub, &shared, seat, &engine_inbox))
+        })?;
+        Ok(Self { service, engine, log })
+    }
+
+    /// Lets both threads finish their turn, then closes the links. Returns the engine unless it
+    /// failed.
+    pub fn stop(self, hub: &Hub, runtime: &Handle) -> Option<Seat> {
+        hub.update(|view| view.service = None);
+        self.service.tell_log(log::Work::Stop);
+        self.service.tell_engine(engine::Work::Stop);
+        let (_, seat) = (self.log.join(), self.engine.join());
+        runtime.block_on(self.service.network.close());
+        hub.update(|view| (view.engine, view.plans) = Default::default());
+        seat.ok().flatten()
+    }
+}
+
+impl Service {
+    fn connect(
+        identity: Identity,
+        config: &Config,
+        hooks: &Hooks,
+        engine: mpsc::Sender<engine::Work>,
+        log: mpsc::Sender<log::Work>,
+    ) -> Result<Self, Error> {
+        let addresses: Vec<_> = (identity.roster.cards().iter())
+            .map(|card| config.addresses.get(&card.name).unwrap_or(&card.address).clone())
+            .collect();
+        let settings = tidewater_net::Config {
+            listen: config.listen,
+            addresses: addresses.clone(),
+            mbit_s: config.mbit_s,
+            mtu: config.mtu,
+            impairment: hooks.impairment.clone(),
+        };
+        let (own, to_engine, to_log) = (identity.clone(), engine.clone(), log.clone());
+        let sink = move |event| route(&own, &to_engine, &to_log, event);
+        let network = Network::start(identity.clone(), settings, sink).map_err(Error::start)?;
+        let (engine_meter, log_meter, log_view) = Default::default();
+        Ok(Self { identity, addresses, network, engine_meter, log_meter, log_view, engine, log })
+    }
+
+    /// The members' names.
+    pub fn banks(&self) -> Vec<String> {
+        self.identity.roster.cards().iter().map(|card| card.name.clone()).collect()
+    }
+
+    /// Gives the engine a command. The answer comes once its effect is on disk.
+    pub async fn command(&self, command: Command) -> Result<Reply, Problem> {
+        let (answer, answered) = oneshot::channel();
+        self.tell_engine(engine::Work::Command(command, answer));
+        answered.await.map_err(|_| Problem::interrupted())?.map_err(Problem::from)
+    }
+
+    /// Reads the engine's committed state, between two turns.
+    pub async fn query<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&mut Seat) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let (answer, answered) = oneshot::channel();
+        self.tell_engine(engine::Work::Query(Box::new(move |seat| drop(answer.send(read(seat))))));
+        answered.await.map_err(|_| Problem::interrupted())
+    }
+
+    pub fn log_view(&self) -> std::sync::MutexGuard<'_, LogView> {
+        self.log_view.lock().expect("the view's lock is not poisoned")
+    }
+
+    // A thread that has ended has also ended the node, so work for it may be dropped.
+    fn tell_engine(&self, work: engine::Work) {
+        drop(self.engine.send(work));
+    }
+
+    fn tell_log(&self, work: log::Work) {
+        drop(self.log.send(work));
+    }
+}
+
+/// Hands a network event to the thread that it concerns.
+fn route(
+    identity: &Identity,
+    engine: &mpsc::Sender<engine::Work>,
+    log: &mpsc::Sender<log::Work>,
+    event: Event,
+) {
+    let to_engine = |input, permit| drop(engine.send(engine::Work::Input(input, permit)));
+    let to_log = |input, permit| drop(log.send(log::Work::Input(input, permit)));
+    let name = |party: usize| identity.roster.cards()[party].name.as_str();
+    match event {
+        Event::Up(party) => {
+            tracing::info!(peer = name(party), "link up");
+            to_log(tidewater_log::Input::LinkUp(party), None);
+            to_engine(Input::LinkUp(party), None);
+        }
+        Event::Down(party) => {
+            tracing::info!(peer = name(party), "link down");
+            to_engine(Input::LinkDown(party), None);
+        }
+        Event::Message { from, lane: Lane::Log, bytes, permit } => {
+            to_log(tidewater_log::Input::Message { from, bytes }, Some(permit));
+        }
+        Event::Message { from, bytes, permit, .. } => {
+            to_engine(Input::Message { from, bytes }, Some(permit));
+        }
+    }
+}
+
+/// Starts a thread whose failure ends the node.
+fn spawn<T: Send + 'static>(
+    name: &'static str,
+    hub: &Arc<Hub>,
+    body: impl FnOnce() -> Result<T, DiskError> + Send + 'static,
+) -> Result<JoinHandle<Option<T>>, Error> {
+    let hub = hub.clone();
+    let guarded = move || {
+        let ended = catch_unwind(AssertUnwindSafe(body)).map_err(|_| Error::Panic(name));
+        ended.and_then(|ended| Ok(ended?)).map_err(|failure| hub.end(Err(failure))).ok()
+    };
+    thread::Builder::new().name(name.to_owned()).spawn(guarded).map_err(Error::start)
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        let code = match refusal {
+            Refusal::CatchingUp => Code::Unavailable,
+            Refusal::Unknown(_) => Code::NotFound,
+            Refusal::Closed(_) => Code::Closed,
+            Refusal::Conflict(_) => Code::Conflict,
+            Refusal::Invalid(_) => Code::Invalid,
+        };
+        Self::new(code, refusal)
+    }
+}

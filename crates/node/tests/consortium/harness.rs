@@ -1,0 +1,163 @@
+//! A consortium in a temporary folder.
+
+use std::{net::UdpSocket, time::Duration};
+use tempfile::TempDir;
+use tidewater_base::Roster;
+use tidewater_node::{Client, ClientError, Config, Exit, Folder, Hooks, Node, api::*};
+use tidewater_program::library::Disclosure;
+use tidewater_tables::Source;
+
+/// Far longer than anything here should take.
+pub const WAIT: Duration = Duration::from_secs(60);
+pub const CATALOGUE: &str =
+    "cell,group,limit\nacme-fx,acme,100.00\nacme-rates,acme,50\nbolt-fx,bolt,10\n";
+
+pub struct Bank {
+    pub folder: Folder,
+    pub node: Option<Node>,
+}
+
+impl Bank {
+    pub fn create(root: &TempDir, name: &str) -> Self {
+        let listen = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let config = Config {
+            listen,
+            api: "127.0.0.1:0".parse().unwrap(),
+            compute_threads: 1,
+            handover_grace_s: 2,
+            ..Config::default()
+        };
+        let folder = Folder::create(root.path().join(name), name, &listen.to_string(), &config);
+        Self { folder: folder.unwrap(), node: None }
+    }
+
+    pub fn start(&mut self) {
+        self.start_with(Hooks::default());
+    }
+
+    pub fn start_with(&mut self, hooks: Hooks) {
+        self.node = Some(Node::start(&self.folder, hooks).unwrap());
+    }
+
+    pub fn stop(&mut self) {
+        assert_eq!(self.node.take().unwrap().stop().unwrap(), Exit::Stopped);
+    }
+
+    pub fn client(&self) -> Client {
+        Client::for_folder(&self.folder).unwrap()
+    }
+
+    pub fn ready(&self) {
+        let status = self.client().wait_status(Readiness::CaughtUp, WAIT).unwrap();
+        assert_eq!(status.readiness, Readiness::CaughtUp, "{status:#?}");
+    }
+
+    /// Submits a book and waits for its receipt.
+    pub fn file(&self, session: &str, rows: &str) -> Submission {
+        let version = self.client().submit_csv(session, &book(rows), None).unwrap().version;
+        let submission = self.client().wait_submission(session, version, WAIT).unwrap();
+        assert_eq!(submission.state, SubmissionState::Accepted, "{:#?}", self.client().status());
+        submission
+    }
+
+    pub fn reach(&self, session: &str, milestone: Milestone) -> Progress {
+        let progress = self.client().wait_session(session, milestone, WAIT).unwrap();
+        assert!(progress.has_reached(milestone), "{:#?}", self.client().status());
+        progress
+    }
+
+    pub fn table(&self, session: &str, table: &str) -> String {
+        String::from_utf8(self.client().table_csv(session, table).unwrap()).unwrap()
+    }
+}
+
+pub struct Consortium {
+    // Before the root, so that the nodes stop before their folders go.
+    pub banks: Vec<Bank>,
+    pub roster: Roster,
+    pub root: TempDir,
+}
+
+impl Consortium {
+    /// Makes the folders and the roster, and starts nothing.
+    pub fn create(n: usize) -> Self {
+        if std::env::var_os("TIDEWATER_LOG").is_some() {
+            tidewater_node::init_logs(false);
+        }
+        let root = TempDir::new().unwrap();
+        let banks: Vec<_> = (0..n).map(|i| Bank::create(&root, &format!("bank-{i:03}"))).collect();
+        let cards = banks.iter().map(|bank| bank.folder.card().unwrap()).collect();
+        let roster = Roster::new("harbour", None, cards).unwrap();
+        banks.iter().for_each(|bank| bank.folder.set_roster(&roster).unwrap());
+        Self { banks, roster, root }
+    }
+
+    pub fn found(n: usize) -> Self {
+        let mut consortium = Self::create(n);
+        consortium.banks.iter_mut().for_each(Bank::start);
+        consortium.banks.iter().for_each(Bank::ready);
+        consortium
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = &Bank> {
+        self.banks.iter().filter(|bank| bank.node.is_some())
+    }
+
+    pub fn approve(&self, request: &SessionRequest) {
+        self.running().for_each(|bank| drop(bank.client().approve(request).unwrap()));
+    }
+
+    /// Gives every running bank's word for the cut-off, and waits until each has the result.
+    pub fn finish(&self, session: &str) {
+        for bank in self.running() {
+            // A quorum's word is enough, so the last banks may find the session closed.
+            let said = bank.client().cut_off(session);
+            assert!(said.is_ok() || code(said) == Code::Closed);
+        }
+        self.running().for_each(|bank| drop(bank.reach(session, Milestone::Delivered)));
+    }
+
+    /// Runs a night in which every running bank files the same book.
+    pub fn night(&self, request: &SessionRequest, rows: &str) {
+        self.approve(request);
+        self.running().for_each(|bank| drop(bank.file(&request.name, rows)));
+        self.finish(&request.name);
+    }
+}
+
+pub fn clearing(name: &str, catalogue: &str) -> SessionRequest {
+    let catalogue = TextFile::new("catalogue.csv", catalogue);
+    let program = Program::Clearing { catalogue, disclose: Disclosure::Cells };
+    SessionRequest { name: name.to_owned(), program, cutoff_unix_s: None, cold: false }
+}
+
+pub fn book(rows: &str) -> Source {
+    Source::new("book.csv", format!("cell,amount\n{rows}"))
+}
+
+pub fn refusal<T>(answer: Result<T, ClientError>) -> Problem {
+    match answer {
+        Err(ClientError::Refused(problem)) => problem,
+        Err(other) => panic!("expected a refusal, and got: {other}"),
+        Ok(_) => panic!("expected a refusal, and got none"),
+    }
+}
+
+pub fn code<T>(answer: Result<T, ClientError>) -> Code {
+    refusal(answer).code
+}
+
+/// Polls for a state that has no long poll.
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = std::time::Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < WAIT, "this never happened: {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// A plain HTTP client that shows refusals as they are.
+pub fn agent() -> ureq::Agent {
+    let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+    config.timeout_global(Some(WAIT)).build().into()
+}

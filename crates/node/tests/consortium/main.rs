@@ -1,0 +1,8 @@
+//! Real nodes, with real sockets and disks, on loopback.
+
+mod folders;
+mod guards;
+mod handover;
+mod harness;
+mod night;
+mod page;

@@ -1,0 +1,137 @@
+//! Sessions from approval to certificate.
+
+use crate::harness::*;
+use std::{
+    fs,
+    time::{Duration, SystemTime},
+};
+use tidewater_node::{Error, api::*};
+use tidewater_program::library::Disclosure;
+
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+#[test]
+fn a_night_is_exact_through_a_correction_a_restart_and_an_absence() {
+    let mut consortium = Consortium::found(4);
+    let (request, client) = (clearing("night", CATALOGUE), consortium.banks[0].client());
+    let preview = client.preview(&request).unwrap();
+    assert_eq!(preview.cost.figures, 3);
+    assert_eq!(code(client.check_csv("night", &book(""))), Code::NotFound);
+    consortium.banks[3].stop();
+    consortium.approve(&request);
+
+    let bad = refusal(client.submit_csv("night", &book("acme-fx,1\nacme-fx,7654.321\n"), None));
+    assert!(bad.message.starts_with("book.csv, line 3") && !bad.message.contains("7654"), "{bad}");
+    let totals = client.check_csv("night", &book("acme-fx,5\nbolt-fx,-2.5\n")).unwrap().totals;
+    assert_eq!((totals[0].rows, &*totals[0].net, &*totals[0].gross), (2, "2.50", "7.50"));
+    assert_eq!(client.submissions("night").unwrap(), []);
+
+    let draft =
+        || client.submit_csv("night", &book("acme-fx,999\n"), Some("draft")).unwrap().version;
+    let first = draft();
+    let correction = consortium.banks[0].file("night", "acme-fx,60\nbolt-fx,10\n");
+    assert!(correction.version > first && draft() == first);
+    let receipt = correction.receipt.unwrap();
+    receipt.verify(&consortium.roster).unwrap();
+    consortium.banks[1].file("night", "acme-fx,40.01\nacme-rates,-20\n");
+    consortium.banks[2].file("night", "");
+
+    // With one bank away, nothing finishes unless the restarted one is useful again.
+    consortium.banks[1].stop();
+    consortium.banks[1].start();
+    consortium.banks[1].ready();
+    assert_eq!(code(client.overview("night")), Code::NotFound);
+    let before = unix_ms();
+    consortium.finish("night");
+    let results = client.results(0, Duration::ZERO).unwrap();
+    assert!(results.len() == 1 && (before..=unix_ms()).contains(&results[0].delivered_unix_ms));
+
+    consortium.banks[3].start();
+    consortium.banks[3].reach("night", Milestone::Delivered);
+    for bank in &consortium.banks {
+        let cells = "cell,alert,net,sum_squares\nacme-fx,1,100.01,5200.8001\n\
+                     acme-rates,0,-20.00,400.0000\nbolt-fx,0,10.00,100.0000\n";
+        assert_eq!(bank.table("night", "cells"), cells);
+    }
+    let overview = client.overview("night").unwrap();
+    assert_eq!(overview.tables, ["contributors", "cells", "groups"]);
+    assert_eq!(overview.absent, ["bank-003"]);
+    assert_eq!((overview.alerts[0].raised, &*overview.alerts[0].first[0]), (1, "acme-fx"));
+    assert_eq!(code(client.submit_csv("night", &book(""), None)), Code::Closed);
+    assert!(client.metrics().unwrap().contains("\ntidewater_results_total 1\n"));
+    assert_eq!(client.status().unwrap().liars, []);
+
+    let mut evidence = client.evidence("night").unwrap();
+    assert_eq!(evidence.verify().unwrap().id(), consortium.roster.id());
+    assert_eq!(evidence.certificate.statement.proposal, preview.proposal);
+    assert_eq!(evidence.certificate.statement.inputs[0], Some(receipt.statement.input));
+    evidence.outcome.outputs[0].values[0] = Some(0);
+    assert!(evidence.verify().is_err());
+
+    consortium.banks[0].stop();
+    consortium.banks[0].start();
+    assert_eq!(consortium.banks[0].client().results(0, Duration::ZERO).unwrap(), results);
+}
+
+#[test]
+fn a_schedule_survives_a_restart_and_runs_its_night_alone() {
+    let mut consortium = Consortium::found(4);
+    let cutoff = unix_ms() / 1000 + 12;
+    let timetable = Timetable {
+        prefix: "clearing".into(),
+        cutoff_utc: format!("{:02}:{:02}:{:02}", cutoff / 3600 % 24, cutoff / 60 % 60, cutoff % 60),
+        days: Vec::new(),
+        lead_minutes: None,
+    };
+    let catalogue = TextFile::new("catalogue.csv", CATALOGUE);
+    let program = Program::Clearing { catalogue, disclose: Disclosure::Alerts };
+    let request = ScheduleRequest { timetable, program, cold: false };
+    let nexts: Vec<_> = consortium
+        .running()
+        .map(|bank| bank.client().set_schedule(&request).unwrap().next)
+        .collect();
+    assert!(nexts.iter().all(|next| next.proposal == nexts[0].proposal));
+    assert_eq!(nexts[0].cutoff_unix_s, Some(cutoff));
+    consortium.banks[0].stop();
+    consortium.banks[0].start();
+
+    let (bank, name) = (&consortium.banks[0], &nexts[0].name);
+    eventually("the schedule approves", || bank.client().check_csv(name, &book("")).is_ok());
+    bank.ready();
+    bank.file(name, "bolt-fx,-10.01\n");
+    let Progress::Delivered(result) = bank.reach(name, Milestone::Delivered) else {
+        unreachable!()
+    };
+    assert!(result.delivered_unix_ms >= cutoff * 1000);
+    assert_eq!(bank.table(name, "cells"), "cell,alert\nacme-fx,0\nacme-rates,0\nbolt-fx,1\n");
+    let scheduled = || bank.client().status().unwrap().scheduled.map(|night| night.cutoff_unix_s);
+    assert_eq!(scheduled(), Some(cutoff + 86_400));
+    bank.client().clear_schedule().unwrap();
+    assert_eq!(scheduled(), None);
+}
+
+#[test]
+fn a_quorum_cancels_a_session() {
+    let consortium = Consortium::found(4);
+    consortium.approve(&clearing("doomed", CATALOGUE));
+    let client = consortium.banks[3].client();
+    consortium.running().for_each(|bank| drop(bank.reach("doomed", Milestone::Open)));
+    consortium.running().take(3).for_each(|bank| bank.client().cancel("doomed").unwrap());
+    eventually("it is gone", || client.status().unwrap().sessions.is_empty());
+    assert_eq!(code(client.session("doomed")), Code::NotFound);
+    assert_eq!(client.results(0, Duration::from_millis(100)).unwrap(), []);
+}
+
+#[test]
+fn a_node_whose_disk_fails_stops_without_answering() {
+    let mut consortium = Consortium::found(4);
+    let rows: String = (0..20_000).map(|cell| format!("c{cell},g,1\n")).collect();
+    let bank = &mut consortium.banks[0];
+    // The store can no longer make the file that so large a proposal needs.
+    fs::remove_dir_all(bank.folder.data_path().join(consortium.roster.id().to_string())).unwrap();
+    let answer = bank.client().approve(&clearing("night", &format!("cell,group,limit\n{rows}")));
+    assert!(answer.is_err_and(|error| error.is_transient()));
+    assert!(matches!(bank.node.take().unwrap().wait(), Err(Error::Disk(_))));
+}
