@@ -1,3 +1,127 @@
 //! The `tidewater` command line.
 
-fn main() {}
+mod approve;
+mod books;
+mod context;
+mod doctor;
+mod failure;
+mod founding;
+mod job;
+mod program;
+mod progress;
+mod results;
+mod roster;
+mod verify;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use context::Context;
+use failure::Kind;
+use std::process::ExitCode;
+
+/// The system allocator hands large buffers back to the kernel, and a night would then spend much
+/// of its time faulting the same pages in again.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(version, about, after_help = failure::EXIT_CODES)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    context: Context,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a small consortium through one night on this machine
+    Demo(tidewater_lab::DemoArgs),
+    /// Make a bank's folder, with its secret key and public card
+    Init(founding::Init),
+    /// Make, show and change rosters
+    #[command(subcommand)]
+    Roster(roster::Command),
+    /// Install the roster that this bank will serve
+    Join(founding::Join),
+    /// Make a new key and card, which a change of roster then puts into service
+    RotateKey(founding::RotateKey),
+    /// Run this bank's node until SIGTERM or Ctrl-C
+    Node,
+    /// Check this bank's folder, node and links, and say what to fix
+    Doctor,
+    /// Show the node's view of the consortium
+    Status(progress::ShowStatus),
+    /// Show what a session reveals and costs, and approve it
+    Approve(approve::Approve),
+    /// Approve one session each night, as a standing order
+    #[command(subcommand)]
+    Schedule(approve::Schedule),
+    /// Check a book and print its control totals; nothing is shared
+    Check(books::Check),
+    /// Submit a book, or correct it by submitting again, and wait for the receipt
+    #[command(visible_alias = "correct")]
+    Submit(books::Submit),
+    /// Fetch the receipt of the submission that counts
+    Receipt(books::ShowReceipt),
+    /// Say that a session's manual cut-off has come
+    Cutoff(approve::Named),
+    /// Vote to cancel a session before its cut-off
+    Cancel(approve::Named),
+    /// Follow a session's progress
+    Watch(progress::Watch),
+    /// Fetch a session's result as CSV or JSON
+    Result(results::Fetch),
+    /// List the delivered results
+    Results,
+    /// Verify a receipt, a certificate or a fetched result, offline
+    Verify(verify::Verify),
+    /// Check, explain and try your own programs
+    #[command(subcommand)]
+    Program(program::Command),
+    /// Run whole consortia under injected delay, loss and faults
+    #[command(subcommand)]
+    Lab(tidewater_lab::Command),
+}
+
+fn main() -> ExitCode {
+    let Cli { command, context } = Cli::parse();
+    match run(command, &context) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => failure::report(&error, &context),
+    }
+}
+
+fn run(command: Command, context: &Context) -> Result<()> {
+    match command {
+        Command::Demo(args) => in_lab(context, || tidewater_lab::demo(args)),
+        Command::Init(args) => args.run(context),
+        Command::Roster(command) => command.run(context),
+        Command::Join(args) => args.run(context),
+        Command::RotateKey(args) => args.run(context),
+        Command::Node => founding::run_node(context),
+        Command::Doctor => doctor::run(context),
+        Command::Status(args) => args.run(context),
+        Command::Approve(args) => args.run(context),
+        Command::Schedule(command) => command.run(context),
+        Command::Check(args) => args.run(context),
+        Command::Submit(args) => args.run(context),
+        Command::Receipt(args) => args.run(context),
+        Command::Cutoff(session) => session.cut_off(context),
+        Command::Cancel(session) => session.cancel(context),
+        Command::Watch(args) => args.run(context),
+        Command::Result(args) => args.run(context),
+        Command::Results => results::list(context),
+        Command::Verify(args) => args.run(context),
+        Command::Program(command) => command.run(context),
+        Command::Lab(command) => in_lab(context, || tidewater_lab::run(command)),
+    }
+}
+
+/// The lab narrates to people, and leaves its JSON in a file.
+fn in_lab(context: &Context, run: impl FnOnce() -> Result<()>) -> Result<()> {
+    if context.json {
+        return Err(Kind::Invalid.because("the lab takes no --json; read its report.json instead"));
+    }
+    run()
+}

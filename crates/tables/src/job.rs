@@ -65,18 +65,22 @@ pub(crate) fn columns(array: &ArrayDeclaration) -> Vec<&str> {
     array.axes.iter().chain([&array.name]).map(String::as_str).collect()
 }
 
+/// The columns of a map: its two axes, or its own name for the second if that would be ambiguous.
+fn map_columns<'a>(map: &'a MapDeclaration, declared: &Declarations) -> [&'a str; 2] {
+    let alike = declared.maps.iter().filter(|other| other.from == map.from && other.to == map.to);
+    [&map.from, if map.from == map.to || alike.count() > 1 { &map.name } else { &map.to }]
+}
+
 fn read_axis(axis: &str, declared: &Declarations, texts: &[Text]) -> Result<Vec<String>, Error> {
     // Asking for a whole header keeps a title that merely mentions the axis from passing for one.
-    let ends = |map: &'_ MapDeclaration| [map.from.clone(), map.to.clone()];
-    let maps: Vec<_> = declared.maps.iter().map(ends).collect();
-    let as_columns = |end: usize| {
-        let maps = maps.iter().filter(move |map| map[end] == axis);
-        maps.map(|map| map.iter().map(String::as_str).collect::<Vec<_>>())
-    };
-    let params = declared.params.iter().filter(|param| param.axes.iter().any(|own| own == axis));
-    let mut headers = as_columns(0).chain(params.map(columns)).chain(as_columns(1));
-    let header = headers.next().unwrap_or_else(|| vec![axis]);
-    let column = header.iter().position(|name| *name == axis).unwrap_or(0);
+    let maps = || declared.maps.iter().map(|map| (map, map_columns(map, declared).to_vec()));
+    let sources = maps().filter(|(map, _)| map.from == axis).map(|(_, header)| (header, 0));
+    let params = declared
+        .params
+        .iter()
+        .filter_map(|param| Some((columns(param), param.axes.iter().position(|own| own == axis)?)));
+    let targets = maps().filter(|(map, _)| map.to == axis).map(|(_, header)| (header, 1));
+    let (header, column) = sources.chain(params).chain(targets).next().unwrap_or((vec![axis], 0));
 
     let sheet = find(texts, &header)?;
     let (mut rows, mut seen, mut labels) = (sheet.rows(), HashSet::default(), Vec::new());
@@ -98,7 +102,7 @@ fn read_axis(axis: &str, declared: &Declarations, texts: &[Text]) -> Result<Vec<
 }
 
 fn read_map(map: &MapDeclaration, labels: &Labels, texts: &[Text]) -> Result<Vec<u32>, Error> {
-    let sheet = find(texts, &[&map.from, &map.to])?;
+    let sheet = find(texts, &map_columns(map, labels.declared))?;
     let keys = Keys::new(slice::from_ref(&map.from), labels, &sheet, 0)?;
     let targets = Keys::new(slice::from_ref(&map.to), labels, &sheet, 1)?;
     read_each_once(&sheet, &keys, &map.to, |rows| Ok(targets.read(rows)? as u32))

@@ -1,0 +1,149 @@
+//! Checking and submitting a bank's book.
+
+use crate::{
+    context::{Context, Patience, write_json},
+    failure::Kind,
+    job::{Format, JobArgs, Members},
+};
+use anyhow::Result;
+use clap::Args;
+use serde_json::json;
+use std::path::{Path, PathBuf};
+use tidewater_node::api::{Book, Submission, SubmissionState, Submitted, TextFile};
+use tidewater_tables::{Source, Totals, read_book};
+
+/// The arguments of `check`.
+#[derive(Args)]
+pub struct Check {
+    /// The book. A program with inputs over different axes takes one file for each
+    #[arg(required = true, value_name = "BOOK")]
+    files: Vec<PathBuf>,
+    /// Check against a session that the node has approved
+    #[arg(long, group = "job", conflicts_with_all = ["disclose", "tables", "banks"])]
+    session: Option<String>,
+    #[command(flatten)]
+    job: JobArgs,
+    #[command(flatten)]
+    members: Members,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Check {
+    /// Reads the book, here or on the bank's own node.
+    pub fn run(self, context: &Context) -> Result<()> {
+        let files = self.format.open_all(&self.files)?;
+        let totals = match (&self.session, &files[..]) {
+            (Some(name), [file]) => context.ask(|node| node.check_csv(name, file))?.totals,
+            (Some(name), _) => {
+                let book = as_book(&files)?;
+                context.ask(|node| node.check(name, &book))?.totals
+            }
+            (None, _) => {
+                let banks = self.members.names(context)?;
+                read_book(&self.job.plan(&banks, &Format::EVIDENT)?, &banks, &files)?.totals
+            }
+        };
+        context.print(&json!({ "totals": totals }), describe(&totals))
+    }
+}
+
+fn as_book(files: &[Source]) -> Result<Book> {
+    let text = |file: &Source| {
+        Ok(TextFile { decimal: file.decimal, ..TextFile::new(&file.name, file.text()?) })
+    };
+    Ok(Book::Files(files.iter().map(text).collect::<Result<_>>()?))
+}
+
+fn describe(totals: &[Totals]) -> String {
+    totals.iter().map(|totals| format!("{totals}\n")).collect()
+}
+
+/// The arguments of `submit`.
+#[derive(Args)]
+pub struct Submit {
+    /// The session's name
+    session: String,
+    /// The book. A program with inputs over different axes takes one file for each
+    #[arg(required = true, value_name = "BOOK")]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    format: Format,
+    /// A name for this submission. Repeating it never undoes a later correction
+    #[arg(long)]
+    key: Option<String>,
+    /// Save the receipt in this file
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+    /// Return once the node has saved the book, before it is accepted
+    #[arg(long, conflicts_with_all = ["receipt", "timeout"])]
+    no_wait: bool,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Submit {
+    /// Hands the book to the node, and waits for its receipt.
+    pub fn run(self, context: &Context) -> Result<()> {
+        let (name, key) = (&self.session, self.key.as_deref());
+        let Submitted { version, book } = match &self.format.open_all(&self.files)?[..] {
+            [file] => context.ask(|node| node.submit_csv(name, file, key))?,
+            files => {
+                let book = as_book(files)?;
+                context.ask(|node| node.submit(name, &book, key))?
+            }
+        };
+        let submission = match self.no_wait {
+            true => Submission { version, state: SubmissionState::Dealing, receipt: None },
+            false => context.wait(&self.patience, "the receipt", |node, wait| {
+                let submission = node.wait_submission(name, version, wait)?;
+                Ok((submission.state != SubmissionState::Dealing).then_some(submission))
+            })?,
+        };
+        let text = conclude(name, &submission, self.receipt.as_deref())?;
+        let Submission { state, receipt, .. } = submission;
+        context.print(
+            &json!({ "version": version, "state": state, "totals": book.totals, "receipt": receipt }),
+            describe(&book.totals) + &text,
+        )
+    }
+}
+
+/// Saves any receipt, and says where a submission stands.
+fn conclude(session: &str, submission: &Submission, out: Option<&Path>) -> Result<String> {
+    if let (Some(receipt), Some(path)) = (&submission.receipt, out) {
+        write_json(path, receipt)?;
+    }
+    let subject = format!("Version {} of the book for {session}", submission.version);
+    match submission.state {
+        SubmissionState::Accepted => Ok(format!("{subject} is accepted.")),
+        SubmissionState::Dealing => Ok(format!("{subject} is saved, and not yet accepted.")),
+        SubmissionState::Replaced => {
+            Err(Kind::Refused.because(format!("{subject} was replaced by a later one")))
+        }
+        SubmissionState::Late => Err(Kind::Refused.because(format!(
+            "{subject} missed the cut-off; `tidewater receipt` shows if an earlier one counts"
+        ))),
+    }
+}
+
+/// The arguments of `receipt`.
+#[derive(Args)]
+pub struct ShowReceipt {
+    /// The session's name
+    session: String,
+    /// Save the receipt in this file
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+impl ShowReceipt {
+    /// Finds the newest accepted submission.
+    pub fn run(self, context: &Context) -> Result<()> {
+        let all = context.ask(|node| node.submissions(&self.session))?;
+        let none = format!("this bank has no accepted book for {}", self.session);
+        let counted = all.iter().rfind(|submission| submission.receipt.is_some());
+        let counted = counted.ok_or_else(|| Kind::Refused.because(none))?;
+        context.print(counted, conclude(&self.session, counted, self.out.as_deref())?)
+    }
+}

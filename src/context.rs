@@ -1,0 +1,174 @@
+//! What every command shares: the bank's folder, the way to its node, and the output.
+
+use crate::failure::Kind;
+use anyhow::{Context as _, Result};
+use clap::Args;
+use serde::{Serialize, de::DeserializeOwned};
+use std::{
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+use tidewater_base::Roster;
+use tidewater_node::{Client, ClientError, Folder, api::Code};
+use tidewater_tables::Source;
+
+/// How long a single request bears with a node that is catching up.
+const CATCH_UP: Duration = Duration::from_secs(30);
+/// The longest single poll, and so how stale a progress line can be.
+const POLL: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// The options of every command.
+#[derive(Args)]
+#[command(next_help_heading = "Common options")]
+pub struct Context {
+    /// The bank's folder
+    #[arg(short = 'C', long, global = true, value_name = "DIR")]
+    #[arg(env = "TIDEWATER_FOLDER", default_value = ".")]
+    folder: PathBuf,
+    /// Print JSON, one value a line, and any error as JSON on standard error
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+/// The option of every command that waits.
+#[derive(Args)]
+pub struct Patience {
+    /// Stop waiting after this long [default: never]
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u32>,
+}
+
+impl Context {
+    /// The bank's folder.
+    pub fn folder(&self) -> Folder {
+        Folder::at(&self.folder)
+    }
+
+    /// Prints a command's answer in the form that was asked for.
+    pub fn print(&self, value: &impl Serialize, text: impl AsRef<str>) -> Result<()> {
+        let text = match self.json {
+            true => serde_json::to_string(value)?,
+            false => printable(text.as_ref().trim_end()),
+        };
+        write_out((text + "\n").as_bytes())
+    }
+
+    /// Sends one request to the bank's node.
+    pub fn ask<T>(&self, request: impl Fn(&Client) -> Result<T, ClientError>) -> Result<T> {
+        let start = Instant::now();
+        loop {
+            match request(&self.client()?) {
+                Err(error)
+                    if error.code() == Some(Code::Unavailable) && start.elapsed() < CATCH_UP =>
+                {
+                    thread::sleep(RETRY_PAUSE);
+                }
+                answer => return Ok(answer?),
+            }
+        }
+    }
+
+    /// Repeats a long poll until it gives a value, also across restarts of the node.
+    pub fn wait<T>(
+        &self,
+        patience: &Patience,
+        goal: &str,
+        mut poll: impl FnMut(&Client, Duration) -> Result<Option<T>>,
+    ) -> Result<T> {
+        let timeout = patience.timeout.map_or(Duration::MAX, |s| Duration::from_secs(s.into()));
+        let (start, mut warned) = (Instant::now(), false);
+        loop {
+            let left = timeout.saturating_sub(start.elapsed());
+            match self.client().and_then(|client| poll(&client, left.min(POLL))) {
+                Ok(Some(value)) => return Ok(value),
+                Ok(None) if left.is_zero() => {
+                    let message = format!("still waiting for {goal}; `tidewater status` says why");
+                    return Err(Kind::Timeout.because(message));
+                }
+                Ok(None) => {}
+                Err(error) if left.is_zero() || Kind::of(&error) != Kind::Unavailable => {
+                    return Err(error);
+                }
+                Err(error) => {
+                    if !warned && !self.json && start.elapsed() > 2 * POLL {
+                        eprintln!("still trying: {}", printable(&error.to_string()));
+                        warned = true;
+                    }
+                    thread::sleep(RETRY_PAUSE);
+                }
+            }
+        }
+    }
+
+    /// Made anew for each request, since a restarted node may listen elsewhere.
+    fn client(&self) -> Result<Client> {
+        let folder = self.folder();
+        folder.config().context("name the bank's folder with --folder")?;
+        folder.endpoint().map_err(|error| Kind::Unavailable.because(error))?;
+        Ok(Client::for_folder(&folder)?)
+    }
+}
+
+/// Names and reasons come from other banks, and must not be able to steer a terminal.
+pub fn printable(text: &str) -> String {
+    text.replace(|c: char| c.is_control() && !matches!(c, '\n' | '\t'), "\u{fffd}")
+}
+
+/// Writes to standard output. A reader such as `head` may stop early.
+pub fn write_out(bytes: &[u8]) -> Result<()> {
+    match io::stdout().write_all(bytes).and_then(|()| io::stdout().flush()) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Writes a file, and makes its folder if need be.
+pub fn write_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    let folder = path.parent().map_or(Ok(()), fs::create_dir_all);
+    let written = folder.and_then(|()| fs::write(path, bytes));
+    written.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Writes a small value as JSON that people can read.
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    write_file(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
+}
+
+/// Reads a file that should hold `what`.
+pub fn parse_json<T: DeserializeOwned>(file: &Source, what: &str) -> Result<T> {
+    serde_json::from_str(&file.text()?)
+        .map_err(|error| Kind::Invalid.because(format!("{} is not {what}: {error}", file.name)))
+}
+
+/// The members' names, in party order.
+pub fn names(roster: &Roster) -> Vec<String> {
+    roster.cards().iter().map(|card| card.name.clone()).collect()
+}
+
+/// A list for people.
+pub fn listed(names: &[String]) -> String {
+    if names.is_empty() { "none".into() } else { names.join(", ") }
+}
+
+/// A moment in UTC, for people.
+pub fn utc(unix_s: u64) -> String {
+    let moment = i64::try_from(unix_s).ok().and_then(|s| jiff::Timestamp::from_second(s).ok());
+    moment.map_or_else(|| format!("Unix time {unix_s}"), |moment| moment.to_string())
+}
+
+/// Rows as aligned columns.
+pub fn aligned(rows: &[Vec<String>]) -> String {
+    let columns = rows.iter().map(Vec::len).max().unwrap_or(0);
+    let width = |column| rows.iter().filter_map(move |row| row.get(column));
+    let width = |column: usize| width(column).map(|field: &String| field.chars().count()).max();
+    let widths: Vec<_> = (0..columns).filter_map(width).collect();
+    let line = |row: &Vec<String>| {
+        let fields = row.iter().zip(&widths).map(|(field, width)| format!("{field:width$}  "));
+        format!("{}\n", fields.collect::<String>().trim_end())
+    };
+    rows.iter().map(line).collect()
+}

@@ -1,0 +1,198 @@
+//! Looks for what would keep a bank from finishing a night.
+
+use crate::{
+    context::{Context, aligned, listed},
+    failure::Kind,
+    progress::describe_stall,
+};
+use anyhow::Result;
+use serde::Serialize;
+use serde_json::json;
+use std::{fs, os::unix::fs::PermissionsExt};
+use tidewater_net::SocketBuffers;
+use tidewater_node::{
+    Folder,
+    api::{HandoverStage, Peer, Readiness, Status, word},
+};
+
+/// Clocks decide only when cut-offs come, so this much skew does no harm.
+const TOLERATED_SKEW_MS: u64 = 2000;
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Level {
+    Ok,
+    /// Nights finish, but more slowly or less safely than they could.
+    Warning,
+    Problem,
+}
+
+#[derive(Serialize)]
+struct Finding {
+    level: Level,
+    subject: String,
+    message: String,
+}
+
+#[derive(Default)]
+struct Findings(Vec<Finding>);
+
+/// Prints every finding, and fails if one is a problem.
+pub fn run(context: &Context) -> Result<()> {
+    let mut found = Findings::default();
+    match found.folder(&context.folder()) {
+        Err(error) => found.add(Level::Problem, "folder", error),
+        Ok(()) => match context.ask(|node| node.status()) {
+            Err(error) => found.add(Level::Problem, "node", error),
+            Ok(status) => {
+                found.node(&status);
+                found.links(&status);
+                found.clocks(&status.peers);
+                found.buffers(&status);
+            }
+        },
+    }
+    let row = |f: &Finding| vec![word(f.level), f.subject.clone(), f.message.clone()];
+    let text = aligned(&found.0.iter().map(row).collect::<Vec<_>>());
+    context.print(&json!({ "findings": found.0 }), text)?;
+    let problems = found.0.into_iter().filter(|finding| finding.level == Level::Problem);
+    let mut subjects: Vec<_> = problems.map(|finding| finding.subject).collect();
+    subjects.dedup();
+    match subjects.is_empty() {
+        true => Ok(()),
+        false => {
+            Err(Kind::Unsound.because(format!("there are problems with {}", listed(&subjects))))
+        }
+    }
+}
+
+impl Findings {
+    fn add(&mut self, level: Level, subject: &str, message: impl ToString) {
+        self.0.push(Finding { level, subject: subject.into(), message: message.to_string() });
+    }
+
+    fn folder(&mut self, folder: &Folder) -> Result<()> {
+        let (config, identity) = (folder.config()?, folder.identity()?);
+        folder.token()?;
+        let (bank, roster) = (&identity.roster.cards()[identity.me].name, identity.roster.id());
+        self.add(Level::Ok, "folder", format!("holds the key of {bank} in roster {roster}"));
+        let data = folder.data_path();
+        if fs::metadata(&data).is_ok_and(|data| data.permissions().mode() & 0o077 != 0) {
+            let advice = format!("other users have access to shares; chmod 700 {}", data.display());
+            self.add(Level::Problem, "folder", advice);
+        }
+        if !config.api.ip().is_loopback() {
+            let advice = "is plain HTTP and not on loopback; keep it there, behind a TLS proxy";
+            self.add(Level::Warning, "api", advice);
+        }
+        Ok(())
+    }
+
+    fn node(&mut self, status: &Status) {
+        let (level, state) = match status.readiness {
+            Readiness::Founding => (Level::Problem, "is not founded yet; start the other nodes"),
+            Readiness::Joining => (Level::Problem, "waits to hear from a quorum; see the links"),
+            Readiness::Active => (Level::Warning, "runs, and is still fetching what it missed"),
+            Readiness::CaughtUp => (Level::Ok, "runs, and has caught up"),
+        };
+        self.add(level, "node", state);
+        if let Some(stall) = &status.stall {
+            self.add(Level::Problem, "log", describe_stall(stall));
+        }
+        for session in &status.sessions {
+            if let Some(stall) = &session.stall {
+                self.add(Level::Warning, &session.name, describe_stall(stall));
+            }
+        }
+        if let Some(error) = status.scheduled.as_ref().and_then(|next| next.error.as_ref()) {
+            self.add(Level::Problem, "schedule", error);
+        }
+        if status.handover.as_ref().is_some_and(|next| next.stage == HandoverStage::NeedsRoster) {
+            let advice = "has been replaced; get the new one and run `tidewater roster approve`";
+            self.add(Level::Problem, "roster", advice);
+        }
+        for liar in &status.liars {
+            let proof = format!("has lied: {} ({})", word(liar.offence), liar.evidence);
+            self.add(Level::Warning, &liar.bank, proof);
+        }
+        for bank in &status.forkers {
+            self.add(Level::Warning, bank, "has signed two blocks for one round of the log");
+        }
+    }
+
+    fn links(&mut self, status: &Status) {
+        for peer in status.peers.iter().filter(|peer| !peer.up) {
+            let cause = peer.last_error.as_deref().unwrap_or("it has not answered yet");
+            self.add(Level::Problem, &peer.name, format!("no link to {}: {cause}", peer.address));
+        }
+        let up = status.peers.iter().filter(|peer| peer.up).count();
+        let (level, verdict) = match status.margin {
+            ..0 => (Level::Problem, "sessions stall until more are"),
+            0 => (Level::Warning, "one more fault stalls the sessions"),
+            1.. => (Level::Ok, "there is room for a fault"),
+        };
+        let (all, quorum) = (status.peers.len(), status.quorum);
+        self.add(level, "quorum", format!("{up} of {all} are linked, {quorum} needed; {verdict}"));
+    }
+
+    fn clocks(&mut self, peers: &[Peer]) {
+        let known: Vec<_> = peers.iter().filter_map(|p| Some((p, p.clock_skew_ms?))).collect();
+        let skewed: Vec<_> =
+            known.iter().filter(|(_, skew)| skew.unsigned_abs() > TOLERATED_SKEW_MS).collect();
+        if skewed.len() > 1 && 2 * skewed.len() > known.len() {
+            let advice = "differs from most of the others; synchronise this host with NTP";
+            return self.add(Level::Problem, "clock", advice);
+        }
+        for (peer, skew) in &skewed {
+            let (seconds, side) =
+                (skew.unsigned_abs() / 1000, if *skew > 0 { "ahead of" } else { "behind" });
+            self.add(
+                Level::Warning,
+                &peer.name,
+                format!("its clock is {seconds} s {side} this one"),
+            );
+        }
+        if skewed.is_empty() && !known.is_empty() {
+            self.add(Level::Ok, "clock", format!("agrees with {} others", known.len()));
+        }
+    }
+
+    fn buffers(&mut self, status: &Status) {
+        let wanted = SocketBuffers::RECOMMENDED as u64;
+        let smaller = status.receive_buffer_bytes.min(status.send_buffer_bytes);
+        if smaller >= wanted {
+            return self.add(Level::Ok, "socket", format!("buffers of {} KiB", smaller >> 10));
+        }
+        let advice = format!(
+            "buffers of {} KiB will drop packets; run `sysctl -w net.core.rmem_max={wanted} \
+             net.core.wmem_max={wanted}` and restart the node",
+            smaller >> 10
+        );
+        self.add(Level::Warning, "socket", advice);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn clock_findings(skews: [i64; 3]) -> Vec<(String, String)> {
+        let peer = |(bank, skew)| {
+            let peer = json!({
+                "name": format!("bank-{bank}"), "address": "", "up": true, "clock_skew_ms": skew,
+                "backlog_bytes": 0, "lag_ms": 0, "rounds_behind": 0,
+            });
+            serde_json::from_value(peer).unwrap()
+        };
+        let mut found = Findings::default();
+        found.clocks(&skews.into_iter().enumerate().map(peer).collect::<Vec<_>>());
+        found.0.into_iter().map(|finding| (word(finding.level), finding.subject)).collect()
+    }
+
+    #[test]
+    fn the_odd_clock_out_is_blamed() {
+        assert_eq!(clock_findings([5, -900, 0]), [("ok".into(), "clock".into())]);
+        assert_eq!(clock_findings([5, -9000, 0]), [("warning".into(), "bank-1".into())]);
+        assert_eq!(clock_findings([9000, 9100, 8900]), [("problem".into(), "clock".into())]);
+    }
+}

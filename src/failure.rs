@@ -1,0 +1,75 @@
+//! How a command fails: a kind, which is also its exit code, and a message that says what to do.
+
+use crate::context::{Context, printable};
+use serde::Serialize;
+use serde_json::json;
+use std::process::ExitCode;
+use tidewater_node::{ClientError, api::Code};
+
+/// The end of `--help`.
+pub const EXIT_CODES: &str = "\
+Exit codes:
+  0  done
+  1  failed for a reason not listed here
+  2  an argument or file is invalid
+  3  the node is not running or not ready; try again
+  4  the node refused, or the book came too late
+  5  --timeout passed first
+  6  a verification or a check by doctor failed";
+
+/// The kinds of failure, numbered by exit code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Kind {
+    Failed = 1,
+    Invalid,
+    Unavailable,
+    Refused,
+    Timeout,
+    Unsound,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{1}")]
+struct Failure(Kind, String);
+
+impl Kind {
+    /// An error of this kind.
+    pub fn because(self, message: impl ToString) -> anyhow::Error {
+        Failure(self, message.to_string()).into()
+    }
+
+    /// The kind of any error.
+    pub fn of(error: &anyhow::Error) -> Self {
+        if let Some(Failure(kind, _)) = error.downcast_ref() {
+            *kind
+        } else if let Some(error) = error.downcast_ref::<ClientError>() {
+            match error.code() {
+                _ if error.is_transient() => Self::Unavailable,
+                Some(Code::Invalid | Code::TooLarge) => Self::Invalid,
+                Some(_) => Self::Refused,
+                None => Self::Failed,
+            }
+        } else if error.is::<tidewater_tables::Error>()
+            || error.is::<tidewater_program::Error>()
+            || matches!(error.downcast_ref(), Some(tidewater_node::Error::File { .. }))
+        {
+            Self::Invalid
+        } else {
+            Self::Failed
+        }
+    }
+}
+
+/// Tells the user of an error, and gives its exit code.
+pub fn report(error: &anyhow::Error, context: &Context) -> ExitCode {
+    let (kind, message) = (Kind::of(error), format!("{error:#}"));
+    if context.json {
+        let file = error.downcast_ref::<tidewater_tables::Error>();
+        let (file, line) = (file.map(|at| &at.file), file.and_then(|at| at.line));
+        eprintln!("{}", json!({ "error": kind, "message": message, "file": file, "line": line }));
+    } else {
+        eprintln!("error: {}", printable(&message));
+    }
+    ExitCode::from(kind as u8)
+}

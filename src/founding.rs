@@ -1,0 +1,149 @@
+//! A bank's own folder: making it, joining a roster, rotating its key and running its node.
+
+use crate::{context::Context, failure::Kind, roster};
+use anyhow::Result;
+use clap::Args;
+use serde_json::json;
+use std::{
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::PathBuf,
+    sync::Arc,
+};
+use tidewater_node::{Config, Exit, Folder, Hooks};
+
+/// The arguments of `init`.
+#[derive(Args)]
+pub struct Init {
+    /// The bank's name, as results will show it
+    #[arg(long, value_parser = name)]
+    name: String,
+    /// The UDP address that the other banks dial
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    address: Address,
+    /// The UDP socket to listen on [default: every interface, at the port of --address]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The TCP socket of the HTTP API and the status page
+    #[arg(long, value_name = "IP:PORT", default_value_t = Config::default().api)]
+    api: SocketAddr,
+}
+
+impl Init {
+    /// Makes the folder.
+    pub fn run(self, context: &Context) -> Result<()> {
+        let anywhere: IpAddr = match self.address.text.starts_with('[') {
+            true => Ipv6Addr::UNSPECIFIED.into(),
+            false => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        let listen = self.listen.unwrap_or(SocketAddr::new(anywhere, self.address.port));
+        let config = Config { listen, api: self.api, ..Config::default() };
+        let folder =
+            Folder::create(context.folder().path(), &self.name, &self.address.text, &config)?;
+        print_card(
+            context,
+            &folder,
+            "Send it to the other banks. All else in the folder is secret.",
+        )
+    }
+}
+
+/// The arguments of `rotate-key`.
+#[derive(Args)]
+pub struct RotateKey {
+    /// A new address for the other banks to dial [default: the present one]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    address: Option<Address>,
+}
+
+impl RotateKey {
+    /// Makes the key and the card.
+    pub fn run(self, context: &Context) -> Result<()> {
+        let folder = context.folder();
+        let old = folder.card()?;
+        folder.new_key(&old.name, &self.address.map_or(old.address, |address| address.text))?;
+        let next = "The old key serves until the banks approve a roster made with \
+                    `tidewater roster change --replace CARD`.";
+        print_card(context, &folder, next)
+    }
+}
+
+fn print_card(context: &Context, folder: &Folder, next: &str) -> Result<()> {
+    let (card, path) = (folder.card()?, folder.card_path());
+    let text =
+        format!("Made a key for {}. Its public card is {}.\n{next}", card.name, path.display());
+    context.print(&json!({ "card": card, "path": path.display().to_string() }), text)
+}
+
+/// The arguments of `join`.
+#[derive(Args)]
+pub struct Join {
+    /// The roster file
+    roster: PathBuf,
+    /// Its fingerprint, as the other banks have confirmed it over another channel
+    #[arg(long)]
+    fingerprint: String,
+}
+
+impl Join {
+    /// Installs the roster.
+    pub fn run(self, context: &Context) -> Result<()> {
+        let folder = context.folder();
+        let roster = Arc::new(roster::read_confirmed(&self.roster, &self.fingerprint)?);
+        let Some(identity) = folder.identity_in(roster.clone())? else {
+            let (path, card) = (self.roster.display(), folder.card_path());
+            let message = format!("{path} lacks this bank; have it made with {}", card.display());
+            return Err(Kind::Invalid.because(message));
+        };
+        if folder.roster_path().exists() && folder.roster()?.id() != roster.id() {
+            // Leaving a roster in service would abandon inputs that this node has vouched for.
+            return Err(Kind::Refused.because(format!(
+                "this bank has joined another roster; change it with `tidewater roster approve`, \
+                 or delete {} if that consortium was never founded",
+                folder.roster_path().display()
+            )));
+        }
+        folder.set_roster(&roster)?;
+        let bank = &roster.cards()[identity.me].name;
+        context.print(
+            &json!({ "bank": bank, "consortium": roster.name(), "fingerprint": roster.id() }),
+            format!("{bank} has joined {}. Start it with `tidewater node`.", roster.name()),
+        )
+    }
+}
+
+/// Runs the node. With `--json` its log is JSON.
+pub fn run_node(context: &Context) -> Result<()> {
+    tidewater_node::init_logs(context.json);
+    match tidewater_node::run(&context.folder(), Hooks::default())? {
+        Exit::Stopped => context.print(&json!({ "exit": "stopped" }), "Stopped."),
+        Exit::Removed => {
+            context.print(&json!({ "exit": "removed" }), "This bank has left the roster.")
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Address {
+    text: String,
+    port: u16,
+}
+
+fn address(text: &str) -> Result<Address, &'static str> {
+    let is_host = |host: &str| match host.parse::<IpAddr>() {
+        Ok(ip) => ip.is_ipv4() && !ip.is_unspecified(),
+        Err(_) if host.starts_with('[') => text.parse::<SocketAddr>().is_ok(),
+        Err(_) => host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c)),
+    };
+    let split = text.rsplit_once(':').filter(|(host, _)| !host.is_empty() && is_host(host));
+    let port = split.and_then(|(_, port)| port.parse().ok()).filter(|port| *port != 0);
+    port.map(|port| Address { text: text.into(), port })
+        .ok_or("give a host and port that other banks can dial, such as mpc.bank.example:7400")
+}
+
+/// Parses the name of a bank or a consortium. Names are labels in CSV files, which are trimmed.
+pub fn name(text: &str) -> Result<String, &'static str> {
+    let fits = (1..=64).contains(&text.chars().count());
+    (fits && text.trim() == text && !text.contains(char::is_control))
+        .then(|| text.into())
+        .ok_or("a name has 1 to 64 printable characters, and no space at either end")
+}

@@ -1,0 +1,132 @@
+//! Working on a program of your own.
+
+use crate::{
+    context::{Context, aligned, write_out},
+    failure::Kind,
+    in_lab,
+    job::{Format, Members, plan_program},
+};
+use anyhow::{Context as _, Result};
+use clap::{Args, Subcommand};
+use serde_json::json;
+use std::path::PathBuf;
+use tidewater_program::{Plan, library::EXAMPLES};
+use tidewater_tables::{Table, tabulate, to_json, write_tables};
+
+/// How many rows of each table a dry run prints.
+const SHOWN_ROWS: usize = 20;
+
+/// The `program` commands.
+#[derive(Subcommand)]
+pub enum Command {
+    /// Compile a program, and refuse it if any value could overflow
+    Check(Compile),
+    /// Say what a program takes in, reveals and costs
+    Explain(Compile),
+    /// Evaluate a program in cleartext, on a folder of every bank's inputs
+    DryRun(DryRun),
+    /// Run a program in the lab with one node process per bank, and check every result
+    Run(tidewater_lab::ProgramArgs),
+    /// Print an example program
+    Example {
+        /// Which one
+        #[arg(value_parser = EXAMPLES.map(|(name, _)| name))]
+        name: String,
+    },
+}
+
+/// A program with its public data.
+#[derive(Args)]
+pub struct Compile {
+    /// The program's source
+    program: PathBuf,
+    /// A CSV file with its axes, maps or parameters; may be repeated
+    #[arg(long = "table", value_name = "FILE")]
+    tables: Vec<PathBuf>,
+    #[command(flatten)]
+    members: Members,
+    #[command(flatten)]
+    format: Format,
+}
+
+/// The arguments of `program dry-run`.
+#[derive(Args)]
+pub struct DryRun {
+    /// The program's source
+    program: PathBuf,
+    /// A folder with the public tables (*.csv) and each bank's input (bank-NNN.csv or bank-NNN/*.csv)
+    dir: PathBuf,
+    /// Also write every table as CSV into this folder
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+}
+
+impl Command {
+    /// Runs the command.
+    pub fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Check(args) => args.run(context, |plan| {
+                let (banks, bits) = (plan.banks(), plan.field().bits());
+                let items: u64 = plan.cost().demand.iter().sum();
+                format!(
+                    "The program is valid for {banks} banks. Every value fits the {bits}-bit \
+                     field, and it takes at most {items} multiplications."
+                )
+            }),
+            Self::Explain(args) => args.run(context, Plan::explain),
+            Self::DryRun(args) => args.run(context),
+            Self::Run(args) => {
+                in_lab(context, || tidewater_lab::run(tidewater_lab::Command::Program(args)))
+            }
+            Self::Example { name } => {
+                let found = EXAMPLES.iter().find(|(known, _)| *known == name);
+                let (_, source) = found.ok_or_else(|| Kind::Invalid.because("no such example"))?;
+                context.print(&json!({ "name": name, "source": source }), source)
+            }
+        }
+    }
+}
+
+impl Compile {
+    fn run(self, context: &Context, describe: impl Fn(&Plan) -> String) -> Result<()> {
+        let (tables, banks) = (self.format.open_all(&self.tables)?, self.members.names(context)?);
+        let plan = plan_program(&self.program, &tables, &banks)?;
+        let facts = json!({
+            "banks": plan.banks(),
+            "field_bits": plan.field().bits(),
+            "figures": plan.input_len(),
+            "cost": plan.cost(),
+            "explanation": plan.explain(),
+        });
+        context.print(&facts, describe(&plan))
+    }
+}
+
+impl DryRun {
+    fn run(self, context: &Context) -> Result<()> {
+        let (plan, banks, books) = tidewater_lab::read_program(&self.program, &self.dir)?;
+        let outcome = plan.evaluate(&books.into_iter().map(Some).collect::<Vec<_>>());
+        let tables = tabulate(plan.job(), &outcome, &banks);
+        if let Some(out) = &self.out {
+            write_tables(out, &tables)
+                .with_context(|| format!("cannot write {}", out.display()))?;
+        }
+        match context.json {
+            true => write_out(&[&to_json(&tables)[..], b"\n"].concat()),
+            false => context.print(&(), tables.iter().map(describe).collect::<String>()),
+        }
+    }
+}
+
+fn describe(table: &Table) -> String {
+    let text = |row: &[Option<String>]| row.iter().map(|f| f.clone().unwrap_or_default()).collect();
+    let mut rows = vec![table.header().to_vec()];
+    rows.extend(table.rows().take(SHOWN_ROWS).map(text));
+    let privacy =
+        if table.private { " (in a real run, each bank sees only its own rows)" } else { "" };
+    let more = match table.rows().len().saturating_sub(SHOWN_ROWS) {
+        0 => String::new(),
+        count => format!("and {count} more rows; --out writes them all\n"),
+    };
+    format!("{}.csv{privacy}\n{}{more}\n", table.name, aligned(&rows))
+}

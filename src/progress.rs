@@ -1,0 +1,134 @@
+//! Seeing how the node and its sessions are doing.
+
+use crate::context::{Context, Patience, aligned, listed, utc};
+use anyhow::Result;
+use clap::{
+    Args,
+    builder::{PossibleValuesParser, TypedValueParser},
+};
+use tidewater_node::api::{
+    Milestone, Peer, Phase, Progress, Readiness, Session, Stall, Status, word,
+};
+
+/// The arguments of `status`.
+#[derive(Args)]
+pub struct ShowStatus {
+    /// First wait until the node is founded and takes commands
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl ShowStatus {
+    /// Prints the status.
+    pub fn run(self, context: &Context) -> Result<()> {
+        let status = match self.wait {
+            false => context.ask(|node| node.status())?,
+            true => context.wait(&self.patience, "the node to be ready", |node, wait| {
+                let status = node.wait_status(Readiness::Active, wait)?;
+                Ok((status.readiness >= Readiness::Active).then_some(status))
+            })?,
+        };
+        context.print(&status, describe_status(&status))
+    }
+}
+
+fn describe_status(status: &Status) -> String {
+    let Status { bank, consortium, roster, margin, quorum, .. } = status;
+    let mut facts = vec![
+        ("Bank", format!("{bank} in {consortium}: {}", word(status.readiness))),
+        ("Roster", roster.to_string()),
+        ("Margin", format!("{margin} above the quorum of {quorum}")),
+    ];
+    facts.extend(status.stall.iter().map(|stall| ("Log", describe_stall(stall))));
+    facts.extend(status.sessions.iter().map(|session| ("Session", describe_session(session))));
+    facts.extend(status.scheduled.iter().map(|next| {
+        let error = next.error.as_ref().map(|error| format!("; {error}")).unwrap_or_default();
+        ("Scheduled", format!("{}, cut-off {}{error}", next.name, utc(next.cutoff_unix_s)))
+    }));
+    facts.extend(status.last_result.iter().map(|last| ("Last result", last.name.clone())));
+    facts.extend(status.handover.iter().map(|handover| {
+        ("Handover", format!("{} to {}", word(handover.stage), handover.successor))
+    }));
+    facts.extend(status.liars.iter().map(|liar| {
+        ("Liar", format!("{}: {} ({})", liar.bank, word(liar.offence), liar.evidence))
+    }));
+    facts.extend(status.forkers.iter().map(|bank| ("Liar", format!("{bank}: forked the log"))));
+    let facts: Vec<_> = facts.into_iter().map(|(name, fact)| vec![name.into(), fact]).collect();
+    let peers = status.peers.iter().filter(|peer| peer.name != *bank);
+    format!("{}\n{}", aligned(&facts), aligned(&peers.map(describe_peer).collect::<Vec<_>>()))
+}
+
+fn describe_peer(peer: &Peer) -> Vec<String> {
+    let link = match (peer.up, &peer.last_error) {
+        (true, _) => {
+            format!("up, round trip {:.0} ms, lag {} ms", peer.rtt_ms.unwrap_or(0.), peer.lag_ms)
+        }
+        (false, Some(error)) => format!("down: {error}"),
+        (false, None) => "down".into(),
+    };
+    vec![peer.name.clone(), peer.address.clone(), link]
+}
+
+fn describe_session(session: &Session) -> String {
+    let stock = (100 * session.stock.total()).checked_div(session.demand.total()).unwrap_or(100);
+    let (filed, stock) = (session.filed.len(), stock.min(100));
+    let state = match session.phase {
+        Phase::Approving => "awaits a quorum of approvals".into(),
+        Phase::Open => format!("open, {filed} filed, stock {stock}%"),
+        Phase::Evaluating => format!("evaluating, step {}, stock {stock}%", session.step),
+        Phase::Certifying => "awaits a quorum of signatures".into(),
+    };
+    let stall = session.stall.as_ref().map(|stall| format!("; {}", describe_stall(stall)));
+    format!("{}: {state}{}", session.name, stall.unwrap_or_default())
+}
+
+/// A stall, for people.
+pub fn describe_stall(Stall { reason, waiting_for, .. }: &Stall) -> String {
+    format!("stalled: {reason} (waiting for {})", listed(waiting_for))
+}
+
+const MILESTONES: [(&str, Milestone); 4] = [
+    ("open", Milestone::Open),
+    ("stocked", Milestone::Stocked),
+    ("evaluating", Milestone::Evaluating),
+    ("delivered", Milestone::Delivered),
+];
+
+fn milestone() -> impl TypedValueParser<Value = Milestone> {
+    PossibleValuesParser::new(MILESTONES.map(|(name, _)| name)).map(|given| {
+        MILESTONES.iter().find(|(name, _)| *name == given).expect("a possible value").1
+    })
+}
+
+/// The arguments of `watch`.
+#[derive(Args)]
+pub struct Watch {
+    /// The session's name
+    session: String,
+    /// Return when the session has come this far
+    #[arg(long, value_name = "MILESTONE", default_value = "delivered", value_parser = milestone())]
+    until: Milestone,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Watch {
+    /// Prints a line whenever the session moves.
+    pub fn run(self, context: &Context) -> Result<()> {
+        let mut shown = String::new();
+        context.wait(&self.patience, &self.session, |node, wait| {
+            let progress = node.wait_session(&self.session, self.until, wait)?;
+            let line = match &progress {
+                Progress::Running(session) => describe_session(session),
+                Progress::Delivered(result) => format!("{}: delivered", result.name),
+            };
+            if line != shown {
+                context.print(&progress, &line)?;
+                shown = line;
+            }
+            Ok(progress.has_reached(self.until).then_some(()))
+        })
+    }
+}

@@ -1,0 +1,104 @@
+//! Fetching results.
+
+use crate::{
+    context::{Context, Patience, aligned, listed, utc, write_file, write_json, write_out},
+    verify::{CERTIFICATE, EVIDENCE},
+};
+use anyhow::Result;
+use clap::Args;
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+use tidewater_node::api::{Alerts, Milestone, Overview, ResultSummary};
+
+/// How many raised alerts of each kind the summary names.
+const NAMED_ALERTS: usize = 5;
+
+/// The arguments of `result`.
+#[derive(Args)]
+pub struct Fetch {
+    /// The session's name
+    session: String,
+    /// Write every table as CSV into this folder, with the certificate and the evidence for it
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// Print one table, such as groups, as CSV
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["out", "json"])]
+    table: Option<String>,
+    /// First wait until the result is delivered
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Fetch {
+    /// Prints or saves the result. Plain `--json` prints all its tables.
+    pub fn run(self, context: &Context) -> Result<()> {
+        let name = &self.session;
+        if self.wait {
+            context.wait(&self.patience, "the result", |node, wait| {
+                let progress = node.wait_session(name, Milestone::Delivered, wait)?;
+                Ok(progress.has_reached(Milestone::Delivered).then_some(()))
+            })?;
+        }
+        if let Some(table) = &self.table {
+            return write_out(&context.ask(|node| node.table_csv(name, table))?);
+        }
+        if context.json && self.out.is_none() {
+            write_out(&context.ask(|node| node.tables_json(name))?)?;
+            return write_out(b"\n");
+        }
+        let overview = context.ask(|node| node.overview(name))?;
+        if let Some(folder) = &self.out {
+            save(context, &overview, folder)?;
+        }
+        context.print(&overview, describe(&overview))
+    }
+}
+
+fn save(context: &Context, overview: &Overview, folder: &Path) -> Result<()> {
+    let name = &overview.summary.name;
+    for table in &overview.tables {
+        let csv = context.ask(|node| node.table_csv(name, table))?;
+        write_file(&folder.join(format!("{table}.csv")), &csv)?;
+    }
+    let evidence = context.ask(|node| node.evidence(name))?;
+    write_json(&folder.join(CERTIFICATE), &evidence.certificate)?;
+    write_file(&folder.join(EVIDENCE), &serde_json::to_vec(&evidence)?)
+}
+
+fn describe(overview: &Overview) -> String {
+    let mut rows = vec![
+        vec!["Session".into(), overview.summary.name.clone()],
+        vec!["Counted".into(), format!("{} banks", overview.counted.len())],
+        vec!["Out of range".into(), listed(&overview.out_of_range)],
+        vec!["Absent".into(), listed(&overview.absent)],
+        vec!["Tables".into(), listed(&overview.tables)],
+    ];
+    rows.extend(overview.alerts.iter().map(|Alerts { output, checked, raised, first }| {
+        let named = &first[..first.len().min(NAMED_ALERTS)];
+        let more = if *raised > named.len() as u64 { ", ..." } else { "" };
+        let which = if named.is_empty() { "".into() } else { format!(": {}{more}", listed(named)) };
+        vec![output.clone(), format!("{raised} of {checked} raised{which}")]
+    }));
+    aligned(&rows)
+}
+
+/// Lists the delivered results, oldest first.
+pub fn list(context: &Context) -> Result<()> {
+    let mut all: Vec<ResultSummary> = Vec::new();
+    loop {
+        let from = all.last().map_or(0, |last| last.index + 1);
+        let page = context.ask(|node| node.results(from, Duration::ZERO))?;
+        if page.is_empty() {
+            break;
+        }
+        all.extend(page);
+    }
+    let row =
+        |result: &ResultSummary| vec![utc(result.delivered_unix_ms / 1000), result.name.clone()];
+    let text = aligned(&all.iter().map(row).collect::<Vec<_>>());
+    context.print(&all, if all.is_empty() { "No result has been delivered yet." } else { &text })
+}

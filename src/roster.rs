@@ -1,0 +1,249 @@
+//! Making rosters, and changing the one in service.
+
+use crate::{
+    context::{Context, Patience, aligned, listed, parse_json, write_json},
+    failure::Kind,
+    founding,
+};
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use serde_json::json;
+use std::{
+    path::{Path, PathBuf},
+    thread,
+};
+use tidewater_base::{Card, Digest, Roster};
+use tidewater_node::{
+    RosterFile,
+    api::{Readiness, Term, verify_lineage},
+    read_card, read_roster, write_roster,
+};
+use tidewater_tables::Source;
+
+/// The `roster` commands.
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make a consortium's first roster from its members' cards, in any order
+    New {
+        /// The cards
+        #[arg(required = true)]
+        cards: Vec<PathBuf>,
+        /// The consortium's name
+        #[arg(long, value_parser = founding::name)]
+        name: String,
+        /// The roster file to write
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Show a roster's members and fingerprint
+    Show(Which),
+    /// Print only a roster's fingerprint
+    Fingerprint(Which),
+    /// Make the roster that follows the one in service
+    Change(Change),
+    /// Vote to hand the consortium over to the next roster
+    Approve {
+        /// The next roster's file
+        roster: PathBuf,
+        /// Its fingerprint, as the other banks have confirmed it over another channel
+        #[arg(long)]
+        fingerprint: String,
+    },
+    /// Wait until the node serves a roster
+    Wait {
+        /// The roster's file
+        roster: PathBuf,
+        #[command(flatten)]
+        patience: Patience,
+    },
+    /// Save every roster that this node has served, with the proof of each handover
+    History {
+        /// The file to write
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Follow a handover that this node missed, from another member's history
+    Follow {
+        /// The file that the other member's `roster history` wrote
+        history: PathBuf,
+    },
+}
+
+/// A roster file, or the roster in service.
+#[derive(Args)]
+pub struct Which {
+    /// The roster file [default: the roster in service]
+    roster: Option<PathBuf>,
+}
+
+/// The arguments of `roster change`.
+#[derive(Args)]
+pub struct Change {
+    /// The card of a new member
+    #[arg(long, value_name = "CARD")]
+    add: Vec<PathBuf>,
+    /// The name of a member that leaves
+    #[arg(long, value_name = "NAME")]
+    remove: Vec<String>,
+    /// The new card of a member that stays
+    #[arg(long, value_name = "CARD")]
+    replace: Vec<PathBuf>,
+    /// The roster file to write
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+impl Command {
+    /// Runs the command.
+    pub fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::New { cards, name, out } => save(context, &name, None, read_cards(&cards)?, &out),
+            Self::Show(which) => show(context, &read_or_own(context, which.roster.as_deref())?),
+            Self::Fingerprint(which) => {
+                let id = read_or_own(context, which.roster.as_deref())?.id();
+                context.print(&json!({ "fingerprint": id }), id.to_string())
+            }
+            Self::Change(change) => change.run(context),
+            Self::Approve { roster, fingerprint } => {
+                let roster = RosterFile::from(&read_confirmed(&roster, &fingerprint)?);
+                hand_over(context, &Term { roster, succession: None })
+            }
+            Self::Wait { roster, patience } => wait(context, read_roster(&roster)?.id(), &patience),
+            Self::History { out } => {
+                let terms = context.ask(|node| node.rosters())?;
+                let ids = verify_lineage(&terms).map_err(|cause| Kind::Unsound.because(cause))?;
+                write_json(&out, &terms)?;
+                let text = format!("Wrote {} rosters to {}.", ids.len(), out.display());
+                context.print(&json!({ "fingerprints": ids }), text)
+            }
+            Self::Follow { history } => {
+                let own = context.folder().roster()?.id();
+                let terms = read_history(&history, own)?;
+                let next = terms.iter().find(|term| term.roster.predecessor == Some(own));
+                let current =
+                    || Kind::Refused.because("this node serves that history's last roster");
+                hand_over(context, next.ok_or_else(current)?)
+            }
+        }
+    }
+}
+
+impl Change {
+    fn run(self, context: &Context) -> Result<()> {
+        let old = context.folder().roster()?;
+        let (mut cards, replacements) = (old.cards().to_vec(), read_cards(&self.replace)?);
+        for name in self.remove.iter().chain(replacements.iter().map(|card| &card.name)) {
+            let stranger = format!("{name:?} is no member; `tidewater roster show` lists them");
+            let place = cards.iter().position(|card| card.name == *name);
+            cards.remove(place.ok_or_else(|| Kind::Invalid.because(stranger))?);
+        }
+        cards.extend(replacements.into_iter().chain(read_cards(&self.add)?));
+        if cards.len() == old.cards().len() && cards.iter().all(|card| old.cards().contains(card)) {
+            return Err(Kind::Invalid.because("nothing changes; give --add, --remove or --replace"));
+        }
+        save(context, old.name(), Some(old.id()), cards, &self.out)
+    }
+}
+
+fn read_cards(paths: &[PathBuf]) -> Result<Vec<Card>> {
+    let read = |path: &PathBuf| {
+        let card = read_card(path)?;
+        let refuse = |cause| Kind::Invalid.because(format!("{}: {cause}", path.display()));
+        founding::name(&card.name).map_err(refuse)?;
+        Ok(card)
+    };
+    paths.iter().map(read).collect()
+}
+
+/// Sorts the cards, so that every bank that holds them makes the same roster.
+fn save(
+    context: &Context,
+    name: &str,
+    predecessor: Option<Digest>,
+    mut cards: Vec<Card>,
+    out: &Path,
+) -> Result<()> {
+    cards.sort_by(|a, b| a.name.cmp(&b.name));
+    let roster = Roster::new(name, predecessor, cards).map_err(|e| Kind::Invalid.because(e))?;
+    if out.exists() && !read_roster(out).is_ok_and(|there| there.id() == roster.id()) {
+        // It could be the roster in service, or the only copy of an old one.
+        return Err(Kind::Invalid.because(format!("{} exists; name a new file", out.display())));
+    }
+    write_roster(out, &roster)?;
+    show(context, &roster)
+}
+
+fn show(context: &Context, roster: &Roster) -> Result<()> {
+    let (committee, id) = (roster.committee(), roster.id());
+    let row = |card: &Card| vec![format!("  {}", card.name), card.address.clone()];
+    let members = aligned(&roster.cards().iter().map(row).collect::<Vec<_>>());
+    let follows = roster.predecessor().map(|id| format!("Follows      {id}\n")).unwrap_or_default();
+    let (name, n, t, quorum) = (roster.name(), committee.n, committee.t(), committee.quorum());
+    context.print(
+        &json!({
+            "fingerprint": id,
+            "tolerates": t,
+            "quorum": quorum,
+            "roster": RosterFile::from(roster),
+        }),
+        format!(
+            "{name}: {n} members, of which {t} may fail or lie; a quorum is {quorum}\n\
+             {members}{follows}Fingerprint  {id}"
+        ),
+    )
+}
+
+fn hand_over(context: &Context, next: &Term) -> Result<()> {
+    let change = context.ask(|node| node.hand_over(next))?;
+    let then = if change.stays { "switches to it" } else { "stops, as it holds no key in it," };
+    let text = format!(
+        "Approved roster {}.\nJoining: {}\nLeaving: {}\nNew card: {}\n\
+         This node {then} once a quorum has approved and the open sessions have ended.",
+        change.successor,
+        listed(&change.added),
+        listed(&change.removed),
+        listed(&change.changed),
+    );
+    context.print(&change, text)
+}
+
+fn wait(context: &Context, id: Digest, patience: &Patience) -> Result<()> {
+    context.wait(patience, "the handover", |node, wait| {
+        let status = node.status()?;
+        let serving = status.roster == id && status.readiness >= Readiness::Active;
+        if !serving {
+            thread::sleep(wait / 4);
+        }
+        Ok(serving.then_some(()))
+    })?;
+    context.print(&json!({ "fingerprint": id }), format!("This node serves roster {id}."))
+}
+
+/// A roster file, or else the roster in service.
+pub fn read_or_own(context: &Context, path: Option<&Path>) -> Result<Roster> {
+    Ok(path.map_or_else(|| context.folder().roster(), read_roster)?)
+}
+
+/// Reads a roster that must have a given fingerprint, in which case and spaces do not matter.
+pub fn read_confirmed(path: &Path, fingerprint: &str) -> Result<Roster> {
+    let roster = read_roster(path)?;
+    let given: String = fingerprint.split_whitespace().collect();
+    if !given.eq_ignore_ascii_case(&roster.id().to_string()) {
+        return Err(Kind::Unsound.because(format!(
+            "{} has the fingerprint {}, not {given}; find out why before you use it",
+            path.display(),
+            roster.id()
+        )));
+    }
+    Ok(roster)
+}
+
+/// Reads a history in which every handover is proven, and which passes through a trusted roster.
+pub fn read_history(path: &Path, trusted: Digest) -> Result<Vec<Term>> {
+    let terms: Vec<Term> = parse_json(&Source::open(path)?, "a history of rosters")?;
+    let unsound = |cause: String| Kind::Unsound.because(format!("{}: {cause}", path.display()));
+    if !verify_lineage(&terms).map_err(unsound)?.contains(&trusted) {
+        return Err(unsound(format!("this history does not include the trusted roster {trusted}")));
+    }
+    Ok(terms)
+}
