@@ -1,0 +1,80 @@
+//! What a behaviour can see and do.
+
+use crate::Switch;
+use bytes::Bytes;
+use tidewater_base::{Disk, Identity, Party, PartySet};
+use tidewater_protocol::{Clock, Command, Effects, Engine, Request, Vote};
+
+/// A liar's surroundings.
+pub(crate) struct Scene<'a> {
+    pub clock: Clock,
+    pub identity: &'a Identity,
+    pub engine: &'a Engine,
+    pub disk: &'a mut dyn Disk,
+    pub cast: Cast,
+    pub switch: &'a Switch,
+}
+
+/// Who is on which side.
+#[derive(Clone, Copy)]
+pub(crate) struct Cast {
+    /// The liars, with this one.
+    pub coalition: PartySet,
+    /// The party to cheat, where there is a choice.
+    pub victim: Option<Party>,
+}
+
+/// One behaviour. Each hook is honest by default, and only `submitted` is called before the switch
+/// is on. A hook fires the switch when what it returns is a lie.
+pub(crate) trait Lie: Send {
+    /// Sees the figures that the bank submitted to a session.
+    fn submitted(&mut self, _session: &str, _figures: &[i128]) {}
+
+    /// May change a command before the engine sees it.
+    fn command(&mut self, _: &mut Scene, _: &mut Command) {}
+
+    /// May change the start of a peer's answer before the engine sees it.
+    fn hear(&mut self, _ticket: u64, _: &Request, _first_part: &mut Bytes) {}
+
+    /// May answer a waiting request in the engine's place. It is called on every turn.
+    fn serve(&mut self, _: &mut Scene, _asker: Party, _: &Request) -> Option<Bytes> {
+        None
+    }
+
+    /// What to send, if anything, in place of the engine's answer.
+    fn answer(&mut self, _: &mut Scene, _asker: Party, _: &Request, truth: Bytes) -> Option<Bytes> {
+        Some(truth)
+    }
+
+    /// What to cast, if anything, in place of the engine's vote.
+    fn vote(&mut self, _: &mut Scene, vote: Vote) -> Option<Vote> {
+        Some(vote)
+    }
+
+    /// May add to the effects of a turn.
+    fn act(&mut self, _: &mut Scene, _: &mut Effects) {}
+}
+
+impl Scene<'_> {
+    /// Fires the switch, for a lie that is about to leave.
+    pub fn lie<T>(&self, lie: T) -> T {
+        self.switch.fire();
+        lie
+    }
+
+    /// Sends [`spoil`]t bytes. Nothing can be wrong with an empty answer.
+    pub fn spoilt(&self, truth: Bytes, salt: usize) -> Option<Bytes> {
+        Some(if truth.is_empty() { truth } else { self.lie(spoil(&truth, salt)) })
+    }
+}
+
+/// Changes one field element, or a digest, and keeps the length: the least that is still a lie.
+/// Each party's number as `salt` gives another result.
+pub(crate) fn spoil(truth: &[u8], salt: usize) -> Bytes {
+    // Every 16th byte is the low byte of an element in both fields.
+    let place = truth.len() / 32 * 16;
+    let mut bytes = truth.to_vec();
+    let change = (salt as u16 + 1).to_le_bytes();
+    bytes[place..].iter_mut().zip(change).for_each(|(byte, change)| *byte ^= change);
+    bytes.into()
+}
