@@ -9,6 +9,9 @@ use tidewater_algebra::{F61, F127, Field, Prg};
 use tidewater_program::library::{Disclosure, clearing, yardstick};
 use tidewater_program::{Contributor, Demand, Job, Machine, Prover, Step, Stock, compile};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const BANKS: usize = 100;
 const CELLS: u32 = 200_000;
 const STEP_BYTES: usize = 32 << 20;

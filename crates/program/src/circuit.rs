@@ -82,6 +82,8 @@ pub(crate) enum Op {
     Combine(NodeId),
     /// Each entry's absolute value, in the clear.
     Magnitude(NodeId),
+    /// Each entry's square root, rounded down, in the clear.
+    Root(NodeId),
     /// Each entry's inverse in the field, or zero, in the clear.
     Inverse(NodeId),
 }
@@ -93,7 +95,7 @@ impl Op {
             Constant(_) | Param(_) | Index | Counted | Input(_) | Pad(_) => [None, None],
             Add(a, b) | Subtract(a, b) | Multiply(a, b) | Quotient(a, b) => [Some(a), Some(b)],
             Floor { source, offset, .. } => [Some(source), Some(offset)],
-            Stack(a) | Total(a) | Open(a) | Combine(a) | Magnitude(a) | Inverse(a) => {
+            Stack(a) | Total(a) | Open(a) | Combine(a) | Magnitude(a) | Root(a) | Inverse(a) => {
                 [Some(a), None]
             }
             View { source, .. } | Scatter { source, .. } | Bits { source, .. } => {

@@ -54,6 +54,7 @@ pub(crate) fn compute<'a, F: Field>(
         Op::Bits { source, max } => bits(wire(source), max),
         Op::Compose { bits, max, shift } => compose(wire(bits), max, shift, node.len),
         Op::Magnitude(source) => map(wire(source), |v| F::from_u128(v.to_i128().unsigned_abs())),
+        Op::Root(source) => map(wire(source), |v| F::from_u128(v.to_u128().isqrt())),
         Op::Inverse(source) => inverses(wire(source)),
         Op::Counted | Op::Input(_) | Op::Pad(_) | Op::Stack(_) | Op::Total(_) | Op::Combine(_) => {
             unreachable!("the caller fills in what depends on the banks")

@@ -117,8 +117,8 @@ impl Plan {
         self.0.field
     }
 
-    /// The number of whole-array operations. It does not depend on the arrays' lengths, except
-    /// that a `min` or `max` along an axis grows with the logarithm of that axis's.
+    /// The number of whole-array operations. It does not grow with the arrays, except that a
+    /// `min` or `max` along an axis grows with the logarithm of its length.
     pub fn operations(&self) -> usize {
         self.layout().live.len()
     }

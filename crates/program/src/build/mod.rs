@@ -16,6 +16,7 @@ use crate::limits::{MAX_ARRAY_LEN, MAX_OPERATIONS};
 use range::Overflow;
 use std::collections::HashMap;
 use std::num::NonZeroUsize;
+use tidewater_algebra::FieldKind;
 
 pub(crate) type Built = Result<NodeId, Error>;
 
@@ -122,6 +123,13 @@ impl Builder {
         let range = self.facts[node].range.get_or_insert(to);
         *range = Range { low: range.low.max(to.low), high: range.high.min(to.high) };
         node
+    }
+
+    /// The bits of the narrowest field that holds every range so far.
+    fn field_bits(&self) -> usize {
+        let mut ranges = self.facts.iter().filter_map(|facts| facts.range);
+        let wide = ranges.any(|range| range.bits() >= FieldKind::F61.bits());
+        (if wide { FieldKind::F127 } else { FieldKind::F61 }).bits() as usize
     }
 
     pub fn finish(mut self) -> Circuit {

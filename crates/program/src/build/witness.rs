@@ -6,6 +6,9 @@ use super::{Builder, Built, Range};
 use crate::Error;
 use crate::circuit::{COMBINATIONS, Claim, NodeId, Op, weights};
 
+/// A root is worth its two dealt values and its own proof when it saves this many digits.
+const LEAST_DIGITS_SAVED: usize = 6;
+
 impl Builder {
     /// Requires the claim if `user` is used.
     fn claim(&mut self, user: NodeId, claim: Claim) {
@@ -86,21 +89,41 @@ impl Builder {
         Ok(())
     }
 
-    /// The absolute value is the number with digits whose square is the same.
+    /// The absolute value is the non-negative number whose square is the same.
     pub(super) fn supplied_abs(&mut self, value: NodeId) -> Built {
-        let widest = self.range(value)?.magnitude();
-        let max = self.facts[value].gross.map_or(widest, |gross| gross.min(widest)) as u128;
-        let len = self.len(value);
+        let (len, widest) = (self.len(value), self.range(value)?.magnitude());
+        let gross = self.facts[value].gross;
         let hint = self.node(Op::Magnitude(value), len, None)?;
-        let bits = self.bits(hint, max)?;
-        let magnitude = self.compose(bits, max, 0)?;
+        let magnitude = self.non_negative(hint, gross.map_or(widest, |gross| gross.min(widest)))?;
         let sum = self.node(Op::Add(value, magnitude), len, None)?;
         let difference = self.node(Op::Subtract(value, magnitude), len, None)?;
         let zero = self.constant(0)?;
         let zeros = self.expand(zero, len)?;
-        self.claim(bits, Claim::Product([sum, difference, zeros]));
-        self.facts[magnitude].gross = self.facts[value].gross;
-        Ok(magnitude)
+        self.claim(magnitude, Claim::Product([sum, difference, zeros]));
+        self.facts[magnitude].gross = gross;
+        Ok(self.narrow(magnitude, Range { low: 0, high: widest }))
+    }
+
+    /// An array that cannot be negative, and is `hint` when that lies in 0..=max.
+    ///
+    /// Digits alone would do. But taking out the greatest square first halves their number, for two
+    /// dealt values an entry and a proof that the roots are too small for their squares to wrap.
+    fn non_negative(&mut self, hint: NodeId, max: i128) -> Built {
+        let len = self.len(hint);
+        let (rest_max, roots_gross) = (2 * max.isqrt(), max.isqrt() * len as i128);
+        let digits = |max: i128| weights(max as u128).len();
+        let saves_little = digits(max) < digits(rest_max) + LEAST_DIGITS_SAVED;
+        if saves_little || 2 * digits(2 * roots_gross) + 2 > self.field_bits() {
+            let bits = self.bits(hint, max as u128)?;
+            return self.compose(bits, max as u128, 0);
+        }
+        let root = self.node(Op::Root(hint), len, None)?;
+        self.supply(root);
+        self.prove_gross(root, roots_gross)?;
+        let square = self.multiply(root, root)?;
+        let rest = self.node(Op::Subtract(hint, square), len, None)?;
+        let rest = self.non_negative(rest, rest_max)?;
+        self.add(square, rest)
     }
 
     /// value·inverse = flag forces the flag to 0 at zero, and value·flag = value to 1 elsewhere.

@@ -2,7 +2,7 @@
 
 use crate::compute::GRAIN;
 use rayon::prelude::*;
-use tidewater_algebra::Field;
+use tidewater_algebra::{Field, vector};
 
 /// Appends shares of `values` − `masks`.
 pub(super) fn mask<F: Field>(values: &[F], masks: &[F], shares: &mut Vec<F>) {
@@ -12,12 +12,16 @@ pub(super) fn mask<F: Field>(values: &[F], masks: &[F], shares: &mut Vec<F>) {
 }
 
 /// x·y = ab + d·(b + e) + e·a, where d = x − a and e = y − b were opened in that order.
-pub(super) fn products<F: Field>(a: &[F], b: &[F], mut ab: Vec<F>, opened: &[F]) -> Vec<F> {
+pub(super) fn products<F: Field>(a: &[F], mut b: Vec<F>, mut ab: Vec<F>, opened: &[F]) -> Vec<F> {
     let (d, e) = opened.split_at(a.len());
-    (&mut ab, a, b, d, e)
-        .into_par_iter()
-        .with_min_len(GRAIN)
-        .for_each(|(ab, &a, &b, &d, &e)| *ab += d * (b + e) + e * a);
+    let [a, d, e] = [a, d, e].map(|values| values.par_chunks(GRAIN));
+    (ab.par_chunks_mut(GRAIN), a, b.par_chunks_mut(GRAIN), d, e).into_par_iter().for_each(
+        |(ab, a, b, d, e)| {
+            vector::add(b, e);
+            vector::mul_add(ab, d, b);
+            vector::mul_add(ab, e, a);
+        },
+    );
     ab
 }
 

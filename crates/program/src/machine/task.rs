@@ -85,7 +85,7 @@ impl<F: Field> Task<F> {
             std::mem::take(&mut self.held).try_into().expect("the round was begun");
         match gate.kind {
             GateKind::Open(_) => Some(vec![opened.to_vec()]),
-            GateKind::Multiply(..) => Some(vec![beaver::products(&first, &second, last, opened)]),
+            GateKind::Multiply(..) => Some(vec![beaver::products(&first, second, last, opened)]),
             GateKind::Square(_) => Some(vec![beaver::squares(&first, last, opened)]),
             GateKind::Floors(..) => {
                 let (differences, opened) = opened.split_at(first.len());

@@ -12,6 +12,8 @@
 //!
 //! All of it lies in the check field, so a false claim passes with a chance of about 2m / 2^122.
 
+#[cfg(test)]
+mod forgeries;
 mod prover;
 mod verifier;
 

@@ -15,7 +15,7 @@ use tidewater_base::Digest;
 /// always for a bound on each entry, and for a gross bound when an entry is past twice the bound.
 pub struct Prover<F: Field> {
     plan: Plan,
-    wires: Wires<'static, F>,
+    pub(super) wires: Wires<'static, F>,
     blinding_seed: [u8; 32],
     next: usize,
 }

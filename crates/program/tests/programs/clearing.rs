@@ -220,7 +220,7 @@ fn one_cent_over_the_gross_bound_is_refused_without_quoting_the_book() {
     let plan = Night::random(4, 2, 1, 6).plan(Disclosure::Groups);
     assert_eq!(plan.check_figures(&[GROSS_BOUND - 5, -5]), Ok(()));
     let error = plan.check_figures(&[GROSS_BOUND - 5, -6]).unwrap_err();
-    assert_eq!(error.to_string(), "line 8: the gross of `book` is over 90000000000000.00");
+    assert_eq!(error.to_string(), "line 8: the gross of `amount` is over 90000000000000.00");
     assert!(plan.check_figures(&[i128::MIN, i128::MAX]).is_err());
     assert!(plan.check_figures(&[0]).is_err());
 }
