@@ -1,7 +1,7 @@
 //! The standing schedule, which approves each night's session.
 
 use crate::{
-    api::{Code, Scheduled, Timetable},
+    api::{Code, Problem, Scheduled, Timetable},
     hub::{Hub, unix_ms},
     proposals::{approve, check_name},
 };
@@ -16,13 +16,15 @@ const DAY_S: u64 = 86_400;
 const DEFAULT_LEAD_MINUTES: u32 = 720;
 
 /// A schedule whose timetable is valid.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub timetable: Timetable,
     /// The cut-off, in seconds after midnight.
     time_s: u64,
     job: Arc<Job>,
     cold: bool,
+    /// A session that this bank cancelled, which the schedule must not approve again.
+    skipped: Option<String>,
 }
 
 impl Standing {
@@ -39,7 +41,7 @@ impl Standing {
             return Err("lead_minutes must be 1 to 1440".to_owned());
         }
         let time_s = time.duration_since(Time::midnight()).as_secs() as u64;
-        Ok(Self { timetable, time_s, job, cold })
+        Ok(Self { timetable, time_s, job, cold, skipped: None })
     }
 
     /// The session with the first cut-off after `unix_s`. It is in UTC because every bank must
@@ -53,13 +55,14 @@ impl Standing {
             let day = DAYS[date(at).weekday().to_monday_zero_offset() as usize];
             days.is_empty() || days.iter().any(|listed| listed == day)
         };
+        let name = |at: u64| format!("{prefix}-{}", date(at));
         let cutoff_unix_s = (unix_s / DAY_S..)
             .map(|day| day * DAY_S + self.time_s)
-            .find(|at| *at > unix_s && on_a_listed_day(*at))
+            .find(|at| *at > unix_s && on_a_listed_day(*at) && self.skipped != Some(name(*at)))
             .expect("a valid timetable has a day in every week");
         let lead_s = 60 * u64::from(lead_minutes.unwrap_or(DEFAULT_LEAD_MINUTES));
         Scheduled {
-            name: format!("{prefix}-{}", date(cutoff_unix_s)),
+            name: name(cutoff_unix_s),
             approval_unix_s: cutoff_unix_s.saturating_sub(lead_s),
             cutoff_unix_s,
             error: None,
@@ -74,6 +77,31 @@ impl Standing {
             cold: self.cold,
         }
     }
+}
+
+/// Replaces the schedule, durably, if `change` gives a replacement for the present one.
+pub(crate) async fn change(
+    hub: &Arc<Hub>,
+    change: impl FnOnce(Option<&Standing>) -> Option<Option<Standing>> + Send + 'static,
+) -> Result<(), Problem> {
+    hub.with_archive(move |hub| {
+        let _writing = hub.writing();
+        if let Some(new) = change(hub.view().schedule.as_deref()) {
+            hub.archive.set_schedule(new.as_ref())?;
+            hub.update(|view| (view.schedule, view.schedule_refusal) = (new.map(Arc::new), None));
+        }
+        Ok(())
+    })
+    .await
+}
+
+/// Makes the schedule pass over its next session, if that has this name.
+pub(crate) async fn skip(hub: &Arc<Hub>, name: String) -> Result<(), Problem> {
+    change(hub, |standing| {
+        let standing = standing.filter(|own| own.next(unix_ms() / 1000).name == name)?;
+        Some(Some(Standing { skipped: Some(name), ..standing.clone() }))
+    })
+    .await
 }
 
 /// Approves each session when it is due. It keeps no record of its own: the engine's status says
@@ -135,6 +163,7 @@ mod tests {
         let monday = weekdays.next(cutoff);
         assert_eq!(monday.name, "night-2027-01-04");
         assert_eq!(monday.cutoff_unix_s, cutoff + 3 * DAY_S);
+        assert_eq!(Standing { skipped: Some(friday.name), ..weekdays }.next(NEW_YEAR), monday);
     }
 
     #[test]

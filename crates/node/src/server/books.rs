@@ -1,9 +1,9 @@
 //! Endpoints that check and submit books, and give their receipts.
 
-use super::wire::Wait;
+use super::{results::load, wire::Wait};
 use crate::{
     api::*,
-    hub::{Hub, View, blocking},
+    hub::{Hub, blocking},
 };
 use axum::{
     Json,
@@ -13,8 +13,8 @@ use axum::{
 use bytes::Bytes;
 use serde::Deserialize;
 use std::sync::Arc;
-use tidewater_program::Plan;
-use tidewater_protocol::{Command, Reply};
+use tidewater_program::{Plan, compile};
+use tidewater_protocol::{Command, Refusal, Reply};
 use tidewater_tables::{self as tables, DecimalMark, Source, read_book};
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
@@ -44,7 +44,7 @@ pub(super) async fn check(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Json<BookCheck>, Problem> {
-    let book = read(&hub.view(), &name, upload, &headers, body).await?;
+    let book = read(&hub, &name, upload, &headers, body).await?;
     Ok(Json(BookCheck { totals: book.totals }))
 }
 
@@ -61,10 +61,10 @@ pub(super) async fn submit(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Json<Submitted>, Problem> {
-    let (view, key) = (hub.view(), idempotency_key(&headers)?);
-    let tables::Book { figures, totals } = read(&view, &session, upload, &headers, body).await?;
+    let key = idempotency_key(&headers)?;
+    let tables::Book { figures, totals } = read(&hub, &session, upload, &headers, body).await?;
     let command = Command::Submit { session: session.clone(), key, figures };
-    let Reply::Submitted(version) = view.service()?.command(command).await? else {
+    let Reply::Submitted(version) = hub.view().service()?.command(command).await? else {
         unreachable!("the engine answers a submission with its version");
     };
     tracing::info!(session, version, "book submitted");
@@ -112,7 +112,7 @@ async fn list(hub: &Arc<Hub>, name: &str) -> Result<Vec<Submission>, Problem> {
     let view = hub.view();
     let service = view.service()?;
     if view.result(name).is_some_and(|result| result.roster != service.identity.roster.id()) {
-        return Ok(super::results::load(hub, name).await?.record.submissions);
+        return Ok(load(hub, name).await?.record.submissions);
     }
     let session = name.to_owned();
     let found = service.query(move |seat| seat.submissions(&session)).await?;
@@ -130,13 +130,13 @@ fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
 
 /// Parses and checks a book, on a thread of its own.
 async fn read(
-    view: &View,
+    hub: &Arc<Hub>,
     name: &str,
     upload: Upload,
     headers: &HeaderMap,
     body: Bytes,
 ) -> Result<tables::Book, Problem> {
-    let (plan, banks) = (plan(view, name)?, view.service()?.banks());
+    let (plan, banks) = (plan(hub, name).await?, hub.view().service()?.banks());
     let kind = headers.get(CONTENT_TYPE).map(|kind| kind.as_bytes().to_ascii_lowercase());
     let is_json = kind.is_some_and(|kind| kind.starts_with(b"application/json"));
     blocking(move || {
@@ -158,14 +158,19 @@ async fn read(
     .await
 }
 
-fn plan(view: &View, name: &str) -> Result<Plan, Problem> {
-    view.plans.get(name).cloned().ok_or_else(|| match view.result(name) {
-        Some(_) => Problem::new(
-            Code::Closed,
-            format_args!("session {name:?} is finished; its submissions show what was counted"),
-        ),
-        None => view.missing(name),
-    })
+async fn plan(hub: &Arc<Hub>, name: &str) -> Result<Plan, Problem> {
+    let view = hub.view();
+    let roster = &view.service()?.identity.roster;
+    match (view.plans.get(name), view.result(name)) {
+        (Some(plan), _) => Ok(plan.clone()),
+        // A client that lost its answer may repeat a submission after the session has finished.
+        (None, Some(result)) if result.roster == roster.id() => {
+            let (job, banks) = (load(hub, name).await?.record.proposal.job, roster.committee().n);
+            blocking(move || compile(job, banks).map_err(Problem::invalid)).await
+        }
+        (None, Some(_)) => Err(Refusal::Closed(name.to_owned()).into()),
+        (None, None) => Err(view.missing(name)),
+    }
 }
 
 /// The parser's own message may quote a figure, so only the place is given.

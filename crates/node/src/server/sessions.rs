@@ -5,7 +5,7 @@ use crate::{
     api::*,
     hub::{Hub, View, blocking, unix_ms},
     proposals, report,
-    schedule::Standing,
+    schedule::{Standing, change, skip},
 };
 use axum::{
     Json,
@@ -117,7 +117,12 @@ pub(super) async fn cancel(
     State(hub): State<Arc<Hub>>,
     Path(name): Path<String>,
 ) -> Result<StatusCode, Problem> {
-    hub.view().service()?.command(Command::Cancel(name)).await?;
+    let view = hub.view();
+    // First, or the schedule could approve the session again in between.
+    if view.session(&name).is_some() {
+        skip(&hub, name.clone()).await?;
+    }
+    view.service()?.command(Command::Cancel(name)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -147,7 +152,7 @@ pub(super) async fn set_schedule(
         describe(&standing, banks.len()).map(|schedule| (standing, schedule))
     })
     .await?;
-    store(&hub, Some(standing)).await?;
+    change(&hub, |_| Some(Some(standing))).await?;
     Ok(Json(schedule))
 }
 
@@ -155,7 +160,7 @@ pub(super) async fn set_schedule(
 #[utoipa::path(delete, path = "/v1/schedule",
     responses((status = NO_CONTENT, description = "There is no schedule now.")))]
 pub(super) async fn clear_schedule(State(hub): State<Arc<Hub>>) -> Result<StatusCode, Problem> {
-    store(&hub, None).await?;
+    change(&hub, |_| Some(None)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -165,14 +170,4 @@ fn describe(standing: &Standing, banks: usize) -> Result<Schedule, Problem> {
         timetable: standing.timetable.clone(),
         next: proposals::preview(&proposal, banks)?,
     })
-}
-
-async fn store(hub: &Arc<Hub>, standing: Option<Standing>) -> Result<(), Problem> {
-    hub.with_archive(move |hub| {
-        let _writing = hub.writing();
-        hub.archive.set_schedule(standing.as_ref())?;
-        hub.update(|view| (view.schedule, view.schedule_refusal) = (standing.map(Arc::new), None));
-        Ok(())
-    })
-    .await
 }

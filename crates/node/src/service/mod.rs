@@ -56,7 +56,7 @@ impl Running {
         hooks: &mut Hooks,
     ) -> Result<Self, Error> {
         let roster = identity.roster.id();
-        let store = Store::open(&hub.folder.store_path(roster), roster, identity.me)
+        let store = Store::open(hub.folder.store_path(roster), roster, identity.me)
             .map_err(Error::start)?;
         let (mut engine_disk, mut log_disk) = (store.disk("engine"), store.disk("log"));
         // A disk that did not open says so at its first commit.

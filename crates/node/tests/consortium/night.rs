@@ -12,6 +12,19 @@ fn unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
 }
 
+/// A schedule whose next cut-off is at this time.
+fn daily(cutoff: u64) -> ScheduleRequest {
+    let timetable = Timetable {
+        prefix: "clearing".into(),
+        cutoff_utc: format!("{:02}:{:02}:{:02}", cutoff / 3600 % 24, cutoff / 60 % 60, cutoff % 60),
+        days: Vec::new(),
+        lead_minutes: None,
+    };
+    let catalogue = TextFile::new("catalogue.csv", CATALOGUE);
+    let program = Program::Clearing { catalogue, disclose: Disclosure::Alerts };
+    ScheduleRequest { timetable, program, cold: false }
+}
+
 #[test]
 fn a_night_is_exact_through_a_correction_a_restart_and_an_absence() {
     let mut consortium = Consortium::found(4);
@@ -60,6 +73,7 @@ fn a_night_is_exact_through_a_correction_a_restart_and_an_absence() {
     assert_eq!(overview.absent, ["bank-003"]);
     assert_eq!((overview.alerts[0].raised, &*overview.alerts[0].first[0]), (1, "acme-fx"));
     assert_eq!(code(client.submit_csv("night", &book(""), None)), Code::Closed);
+    assert_eq!(draft(), first);
     assert!(client.metrics().unwrap().contains("\ntidewater_results_total 1\n"));
     assert_eq!(client.status().unwrap().liars, []);
 
@@ -79,15 +93,7 @@ fn a_night_is_exact_through_a_correction_a_restart_and_an_absence() {
 fn a_schedule_survives_a_restart_and_runs_its_night_alone() {
     let mut consortium = Consortium::found(4);
     let cutoff = unix_ms() / 1000 + 12;
-    let timetable = Timetable {
-        prefix: "clearing".into(),
-        cutoff_utc: format!("{:02}:{:02}:{:02}", cutoff / 3600 % 24, cutoff / 60 % 60, cutoff % 60),
-        days: Vec::new(),
-        lead_minutes: None,
-    };
-    let catalogue = TextFile::new("catalogue.csv", CATALOGUE);
-    let program = Program::Clearing { catalogue, disclose: Disclosure::Alerts };
-    let request = ScheduleRequest { timetable, program, cold: false };
+    let request = daily(cutoff);
     let nexts: Vec<_> = consortium
         .running()
         .map(|bank| bank.client().set_schedule(&request).unwrap().next)
@@ -98,9 +104,11 @@ fn a_schedule_survives_a_restart_and_runs_its_night_alone() {
     consortium.banks[0].start();
 
     let (bank, name) = (&consortium.banks[0], &nexts[0].name);
-    eventually("the schedule approves", || bank.client().check_csv(name, &book("")).is_ok());
-    bank.ready();
-    bank.file(name, "bolt-fx,-10.01\n");
+    for bank in consortium.running() {
+        eventually("the schedule approves", || bank.client().check_csv(name, &book("")).is_ok());
+        bank.ready();
+        bank.file(name, "bolt-fx,-2.51\n");
+    }
     let Progress::Delivered(result) = bank.reach(name, Milestone::Delivered) else {
         unreachable!()
     };
@@ -122,6 +130,15 @@ fn a_quorum_cancels_a_session() {
     eventually("it is gone", || client.status().unwrap().sessions.is_empty());
     assert_eq!(code(client.session("doomed")), Code::NotFound);
     assert_eq!(client.results(0, Duration::from_millis(100)).unwrap(), []);
+
+    // A schedule must not undo its own bank's cancellation.
+    let name = client.set_schedule(&daily(unix_ms() / 1000 + 3600)).unwrap().next.name;
+    client.wait_session(&name, Milestone::Open, Duration::from_secs(2)).unwrap();
+    client.cancel(&name).unwrap();
+    assert_eq!(
+        code(client.wait_session(&name, Milestone::Open, Duration::from_secs(2))),
+        Code::NotFound
+    );
 }
 
 #[test]
