@@ -9,7 +9,9 @@ use std::{
 };
 use tidewater_base::{MAX_PARTIES, MIN_PARTIES};
 use tidewater_program::{Job, Plan, library::Disclosure};
-use tidewater_tables::{DecimalMark, Source, read_catalogue, read_job};
+use tidewater_tables::{DecimalMark, Source, lookalikes, read_catalogue, read_job};
+
+const MAX_WARNINGS: usize = 10;
 
 /// The clearing job over a catalogue, or any program with its tables.
 #[derive(Args)]
@@ -54,7 +56,15 @@ pub fn plan_program(path: &Path, tables: &[Source], banks: &[String]) -> Result<
 }
 
 fn compile(job: Job, banks: &[String], path: &Path) -> Result<Plan, tidewater_tables::Error> {
-    tidewater_program::compile(Arc::new(job), banks.len()).map_err(|error| locate(error, path))
+    let plan = tidewater_program::compile(Arc::new(job), banks.len());
+    plan.map_err(|error| locate(error, path)).inspect(warn_of_lookalikes)
+}
+
+/// Points out identifiers that are probably meant to be one.
+pub fn warn_of_lookalikes(plan: &Plan) {
+    for warning in lookalikes(plan).iter().take(MAX_WARNINGS) {
+        eprintln!("warning: {warning}");
+    }
 }
 
 fn locate(error: tidewater_program::Error, path: &Path) -> tidewater_tables::Error {

@@ -4,7 +4,7 @@ use crate::{
     context::{Context, aligned, write_out},
     failure::Kind,
     in_lab,
-    job::{Format, Members, plan_program},
+    job::{Format, Members, plan_program, warn_of_lookalikes},
 };
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
@@ -105,6 +105,7 @@ impl Compile {
 impl DryRun {
     fn run(self, context: &Context) -> Result<()> {
         let (plan, banks, books) = tidewater_lab::read_program(&self.program, &self.dir)?;
+        warn_of_lookalikes(&plan);
         let outcome = plan.evaluate(&books.into_iter().map(Some).collect::<Vec<_>>());
         let tables = tabulate(plan.job(), &outcome, &banks);
         if let Some(out) = &self.out {

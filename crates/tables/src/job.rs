@@ -5,12 +5,13 @@ use crate::{
     column::{Keys, Numbers, new_label},
     sheet::{Rows, Sheet, Text, find},
 };
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use std::slice;
 use tidewater_program::{
-    ArrayDeclaration, Declarations, Job, MapDeclaration, declarations,
+    ArrayDeclaration, Declarations, Job, MapDeclaration, Plan, declarations,
     library::{self, Disclosure},
 };
+use unicode_normalization::UnicodeNormalization;
 
 /// The most entries in one axis, map or parameter, and so the most cells in a catalogue.
 pub const MAX_ENTRIES: usize = 1 << 22;
@@ -30,6 +31,30 @@ pub fn read_catalogue(catalogue: &Source, disclosure: Disclosure) -> Result<Job,
 pub fn read_job(program: &str, banks: &[String], tables: &[Source]) -> Result<Job, Error> {
     let texts = tables.iter().map(Text::decode).collect::<Result<Vec<_>, _>>()?;
     read(program.into(), banks, &texts, Sign::Any)
+}
+
+/// Warnings of groups that differ only in case, in a final period or in how Unicode spells them.
+///
+/// Identifiers are opaque, so such a job is valid. But a group is made by merely naming it, so a
+/// slip of the keyboard splits one in two and hides its breach.
+pub fn lookalikes(plan: &Plan) -> Vec<String> {
+    let mut warnings = Vec::new();
+    for (axis, labels) in &plan.job().axes {
+        if !plan.declarations().maps.iter().any(|map| map.to == *axis) {
+            continue;
+        }
+        let mut seen = HashMap::default();
+        for label in labels {
+            let look: String =
+                label.trim_end_matches('.').nfkc().flat_map(char::to_lowercase).collect();
+            if let Some(twin) = seen.insert(look, label) {
+                warnings.push(format!(
+                    "{axis} {twin:?} and {axis} {label:?} look alike, but count as two"
+                ));
+            }
+        }
+    }
+    warnings
 }
 
 #[derive(Clone, Copy, PartialEq)]
