@@ -21,7 +21,7 @@ const utc = (ms) => `${new Date(ms).toISOString().slice(0, 19).replace("T", " ")
 const capital = (word) => word[0].toUpperCase() + word.slice(1).replaceAll("-", " ");
 
 function span(ms) {
-  if (ms < 1000) return `${Math.round(ms)} ms`;
+  if (ms < 1000) return `${ms.toFixed(ms < 10 ? 1 : 0)} ms`;
   if (ms < 120_000) return `${Math.round(ms / 1000)} s`;
   return ms < 7_200_000 ? `${Math.round(ms / 60_000)} min` : `${Math.round(ms / 3_600_000)} h`;
 }

@@ -37,7 +37,7 @@ impl Browser {
             "--disable-background-networking",
             "--disable-component-update",
             "--hide-scrollbars",
-            "--window-size=1280,1100",
+            "--window-size=1280,950",
             &profile,
         ];
         // Chromium's sandbox refuses to run as root.
