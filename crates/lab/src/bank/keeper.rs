@@ -9,7 +9,7 @@ use super::{
 use crate::{
     bank_name,
     board::{lock, now},
-    child::{Notice, Order, Path, Wire, Wires},
+    child::{Lie, Notice, Order, Path, Wire, Wires},
     run::{Run, session_name},
     scenario::{DiskState, Kind, Restart, Slowness, When},
     site::Place,
@@ -138,12 +138,18 @@ impl<'a> Keeper<'a> {
         // A node that nothing will ever impair sends straight to its socket.
         let path =
             Some(self.path).filter(|path| *path != Path::default() || scenario.may_impair(bank));
-        self.order(Order::Start {
-            path,
-            lie: scenario.lie(bank).map(str::to_owned),
-            lying: self.lying,
-            wires: self.wires(),
-        })
+        let coalition = self
+            .run
+            .committee()
+            .all()
+            .iter()
+            .filter(|bank| scenario.lie(*bank).is_some())
+            .collect();
+        let lie = scenario.lie(bank).map(|how| Lie { how: how.to_owned(), coalition });
+        if self.lying {
+            self.order(Order::Lie)?;
+        }
+        self.order(Order::Start { path, lie, wires: self.wires() })
     }
 
     /// An order to a node that is down is dropped: its successor starts in the present state.

@@ -18,9 +18,11 @@ use std::{
     thread,
     time::Duration,
 };
-use tidewater_base::Card;
+use tidewater_base::{Card, Identity, PartySet};
+use tidewater_lies::{How, Liar, log_filter};
 use tidewater_net::{Conditions, Impairment};
-use tidewater_node::{Config, Folder, Hooks, Node};
+use tidewater_node::{Config, Folder, Hooks, LogFilter, Node};
+use tidewater_protocol::{Conduct, Engine};
 use watch::{Trap, Watch};
 
 /// One line from the lab. Each is answered with [`Notice::Done`].
@@ -32,11 +34,10 @@ pub(crate) enum Order {
         address: String,
         config: Config,
     },
-    /// Start the node. The lie is ready, and off until [`Order::Lie`] unless it has begun already.
+    /// Start the node. Its lie, if it has one, is off until [`Order::Lie`].
     Start {
         path: Option<Path>,
-        lie: Option<String>,
-        lying: bool,
+        lie: Option<Lie>,
         wires: Wires,
     },
     Impair(Path),
@@ -45,6 +46,14 @@ pub(crate) enum Order {
     Arm(Wires),
     /// Go on after [`Notice::Reached`].
     Resume,
+}
+
+/// How a node is going to misbehave.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Lie {
+    pub how: String,
+    /// All liars. They do not pick each other as victims.
+    pub coalition: PartySet,
 }
 
 /// One line to the lab.
@@ -109,32 +118,49 @@ impl Child {
                 let folder = Folder::create(self.folder.path(), &name, &address, &config)?;
                 notify(&Notice::Created(folder.card()?));
             }
-            Order::Start { path, lie, lying, wires } => {
+            Order::Start { path, lie, wires } => {
                 self.impairment = path.map(|path| Impairment::new(path.into()));
                 self.trap.arm(wires);
-                let _ = lying;
                 self.start(lie)?;
             }
             Order::Impair(path) => {
                 self.impairment.iter().for_each(|impairment| impairment.set(path.into()))
             }
-            Order::Lie => bail!("no lies yet"),
+            Order::Lie => self.trap.lie.turn_on(),
             Order::Arm(wires) => self.trap.arm(wires),
             Order::Resume => self.trap.release(),
         }
         Ok(())
     }
 
-    fn start(&self, _lie: Option<String>) -> Result<()> {
+    fn hooks(&self, lie: Option<Lie>) -> Result<Hooks> {
+        let lie =
+            lie.map(|lie| lie.how.parse::<How>().map(|how| (how, lie.coalition))).transpose()?;
         let trap = self.trap.clone();
-        let hooks = Hooks {
+        let conduct = move |engine: Engine, identity: &Identity| -> Box<dyn Conduct + Send> {
+            let inner: Box<dyn Conduct + Send> = match lie {
+                None => Box::new(engine),
+                Some((how, coalition)) => Box::new(
+                    Liar::new(engine, identity.clone(), how, trap.lie.clone()).among(coalition),
+                ),
+            };
+            Box::new(Watch::new(inner, identity, trap.clone()))
+        };
+        let mut hooks = Hooks {
             impairment: self.impairment.clone(),
-            conduct: Some(Box::new(move |engine, identity| {
-                Box::new(Watch::new(Box::new(engine), identity, trap.clone()))
-            })),
+            conduct: Some(Box::new(conduct)),
             log_filter: None,
         };
-        let node = Node::start(&self.folder, hooks)?;
+        if let Some((how, _)) = lie {
+            let trap = self.trap.clone();
+            hooks.log_filter =
+                Some(Box::new(move |identity| lying_log(identity, how, trap.clone())));
+        }
+        Ok(hooks)
+    }
+
+    fn start(&self, lie: Option<Lie>) -> Result<()> {
+        let node = Node::start(&self.folder, self.hooks(lie)?)?;
         notify(&Notice::Listening(node.api_address()));
         thread::spawn(move || {
             if let Err(error) = node.wait() {
@@ -144,4 +170,13 @@ impl Child {
         });
         Ok(())
     }
+}
+
+fn lying_log(identity: &Identity, how: How, trap: Arc<Trap>) -> LogFilter {
+    let mut filter = log_filter(identity.clone(), how, trap.lie.clone());
+    Box::new(move |sends| {
+        let sends = filter(sends);
+        trap.confess();
+        sends
+    })
 }

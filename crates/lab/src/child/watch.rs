@@ -8,9 +8,10 @@ use crate::board::lock;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, Condvar, Mutex},
+    sync::{Arc, Condvar, Mutex, OnceLock},
 };
 use tidewater_base::{Committee, Disk, Identity, Party, PartySet};
+use tidewater_lies::Switch;
 use tidewater_protocol::{
     Clock, Command, Conduct, Effects, Engine, Id, Input, Message, Phase, Purpose, Refusal, Reply,
     Request, SessionStatus, Topic,
@@ -39,12 +40,14 @@ pub(crate) struct Wires {
     pub wires: BTreeSet<Wire>,
 }
 
-/// The wires, shared between the engine's thread and the one that takes orders.
+/// What the node's threads share with the one that takes orders.
 #[derive(Default)]
 pub(super) struct Trap {
     armed: Mutex<Wires>,
     holding: Mutex<bool>,
     released: Condvar,
+    pub lie: Switch,
+    confessed: OnceLock<()>,
 }
 
 impl Trap {
@@ -55,6 +58,13 @@ impl Trap {
     pub fn release(&self) {
         *lock(&self.holding) = false;
         self.released.notify_all();
+    }
+
+    /// Tells the lab of the first lie, before any peer can hear it.
+    pub fn confess(&self) {
+        if self.lie.fired() {
+            self.confessed.get_or_init(|| notify(&Notice::Lied));
+        }
     }
 
     fn spring(&self, wires: Vec<Wire>) {
@@ -167,6 +177,7 @@ impl Conduct for Watch {
 
     fn turn(&mut self, clock: Clock, disk: &mut dyn Disk, backlog: &[usize]) -> Effects {
         let effects = self.inner.turn(clock, disk, backlog);
+        self.trap.confess();
         let wires = self.tripped(clock, &effects);
         if !wires.is_empty() {
             self.trap.spring(wires);

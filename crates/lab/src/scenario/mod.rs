@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use std::{fs, time::Duration};
 use tidewater_base::{Committee, Party};
+use tidewater_lies::How;
 
 /// No wait or delay in a scenario is longer than a day.
 const LONGEST_S: f64 = 86_400.0;
@@ -302,7 +303,7 @@ impl Kind {
                 );
                 rate(slowness.mbit_s)
             }
-            Self::Lying { .. } => Ok(()),
+            Self::Lying { how } => Ok(how.parse::<How>().map(drop)?),
         }
     }
 }
@@ -356,6 +357,7 @@ mod tests {
             (r#"{"faults": [{"bank": 4, "kind": "crashed"}]}"#, "no bank 4"),
             (r#"{"faults": [{"kind": "sleepy"}]}"#, "sleepy"),
             (r#"{"faults": [{"kind": "slow"}]}"#, "needs pause_s"),
+            (r#"{"faults": [{"kind": "lying", "how": "fibs"}]}"#, "wrong-openings"),
             (r#"{"outages": [{"down_s": -1}]}"#, "down_s"),
             (r#"{"banks": [{"loss_percent": 101}]}"#, "loss_percent"),
         ] {
