@@ -20,6 +20,10 @@ pub struct Config {
     pub chunk_bytes: usize,
     /// A block up to this size is sent twice, so that a lost packet does not hold up its round.
     pub repeat_bytes: usize,
+    /// If not 0, a round waits only for this many slots, which the coin elects.
+    pub leaders: usize,
+    /// Otherwise it waits for the authors with an ordered block in this many rounds, or 0 for all.
+    pub prompt_rounds: usize,
 }
 
 impl Default for Config {
@@ -29,6 +33,8 @@ impl Default for Config {
             snapshot_bytes: 16 << 20,
             chunk_bytes: 256 << 10,
             repeat_bytes: 16 << 10,
+            leaders: 0,
+            prompt_rounds: 3,
         }
     }
 }
@@ -41,6 +47,8 @@ impl Config {
             snapshot_bytes: 256 << 10,
             chunk_bytes: 4 << 10,
             repeat_bytes: 0,
+            leaders: 0,
+            prompt_rounds: 3,
         }
     }
 }

@@ -29,7 +29,8 @@ impl Node {
 struct Round {
     nodes: Vec<Node>,
     by_digest: BTreeMap<Digest, usize>,
-    first: Vec<Option<usize>>,
+    /// By author: the first block to arrive, with its digest at hand.
+    first: Vec<Option<(usize, Digest)>>,
     authors: PartySet,
     forkers: PartySet,
 }
@@ -100,7 +101,7 @@ impl Dag {
 
     /// The first block to arrive in a slot.
     pub fn first(&self, round: u64, author: Party) -> Option<Place> {
-        self.round(round)?.first[author].map(|index| Place { round, index })
+        self.round(round)?.first[author].map(|(index, _)| Place { round, index })
     }
 
     pub fn find(&self, round: u64, digest: &Digest) -> Option<Place> {
@@ -122,8 +123,8 @@ impl Dag {
     }
 
     fn first_digest(&self, round: u64, author: Party) -> Option<Digest> {
-        match self.first(round, author) {
-            Some(place) => Some(self.node(place).digest),
+        match self.round(round) {
+            Some(round) => round.first[author].map(|(_, digest)| digest),
             None => self.stumps.get(&(round, author)).copied(),
         }
     }
@@ -195,7 +196,7 @@ impl Dag {
         let place = Place { round, index: entry.nodes.len() };
         entry.nodes.push(Node { digest, stored });
         entry.by_digest.insert(digest, place.index);
-        entry.first[author].get_or_insert(place.index);
+        entry.first[author].get_or_insert((place.index, digest));
         if !entry.authors.insert(author) {
             entry.forkers.insert(author);
         }
@@ -235,8 +236,8 @@ impl Dag {
         for round in self.floor..floor {
             let Some(dropped) = self.rounds.pop_front() else { break };
             if round >= oldest_stump {
-                for (author, index) in dropped.first.iter().enumerate() {
-                    self.stumps.extend(index.map(|i| ((round, author), dropped.nodes[i].digest)));
+                for (author, first) in dropped.first.iter().enumerate() {
+                    self.stumps.extend(first.map(|(_, digest)| ((round, author), digest)));
                 }
             }
         }

@@ -148,6 +148,10 @@ impl Fetcher {
     pub fn take_ready(&mut self, dag: &Dag) -> Vec<(Party, Orphan)> {
         let mut ready = Vec::new();
         for (from, peer) in self.peers.iter_mut().enumerate() {
+            if peer.orphans.is_empty() {
+                peer.misses = 0;
+                continue;
+            }
             peer.orphans.retain(|(round, digest), _| !dag.covers(*round, digest));
             let filled = peer.orphans.extract_if(.., |_, (gap, orphan)| match *gap {
                 Gap::Parent(round, author) => match orphan.hinted.hints.get(&author) {
@@ -213,9 +217,6 @@ impl Fetcher {
                 }
                 _ => break,
             }
-        }
-        for peer in self.peers.iter_mut().filter(|peer| peer.orphans.is_empty()) {
-            peer.misses = 0;
         }
     }
 

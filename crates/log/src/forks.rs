@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_base::{Party, PartySet};
 
 /// How long the first fork is held against its author. It may have been restored from a backup.
-const FIRST_PERIOD: Duration = Duration::from_millis(500);
+const FIRST_PERIOD: Duration = Duration::from_secs(2);
 /// Forks that may pile up before an idle party runs rounds just to prune them.
 const LITTER_BYTES: usize = 8 << 20;
 
@@ -74,6 +74,23 @@ impl Forks {
     pub fn wake_on_pardon(&self, alarm: &mut Alarm) {
         for author in self.authors.iter() {
             alarm.is_due(self.periods[author].1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_period_doubles_with_each_new_offence() {
+        let (mut forks, mut now) = (Forks::new(4), Duration::ZERO);
+        for factor in [1, 2, 4, 8] {
+            forks.record(now, 0, 2, 1000);
+            forks.record(now + FIRST_PERIOD / 2, 1, 2, 1000);
+            now += FIRST_PERIOD * factor;
+            assert_eq!(forks.ignored(now - Duration::from_millis(1)), PartySet::from_iter([2]));
+            assert!(forks.ignored(now).is_empty());
         }
     }
 }

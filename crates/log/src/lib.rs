@@ -10,6 +10,7 @@
 //! [`Log::turn`], commits the disk, and only then releases the [`Effects`].
 
 mod api;
+mod bits;
 mod block;
 mod coin;
 mod dag;

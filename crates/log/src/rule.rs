@@ -18,8 +18,8 @@
 //! rounds. The honest ones among them are taken directly, so each election gives an anchor with
 //! probability over 1/3.
 
+use crate::bits::Bits;
 use crate::dag::{Dag, Place};
-use fixedbitset::FixedBitSet;
 use std::collections::BTreeMap;
 use tidewater_base::{Party, PartySet};
 
@@ -38,11 +38,11 @@ pub enum Fate {
 #[derive(Default)]
 struct View {
     /// `[d]`: its history in the round d+1 back.
-    seen: [FixedBitSet; REACH],
+    seen: [Bits; REACH],
     /// `[d]`: what it supports in the round d+1 back.
-    supports: [FixedBitSet; REACH],
+    supports: [Bits; REACH],
     /// `[d]`: what it certifies in the round d+2 back.
-    certifies: [FixedBitSet; REACH],
+    certifies: [Bits; REACH],
     /// `[d]`: the authors that certify it, d+2 rounds on.
     certifiers: [PartySet; REACH],
 }
@@ -103,15 +103,16 @@ impl Rule {
 
     fn view_of(&self, dag: &Dag, place: Place) -> View {
         let (mut view, mut previous) = (View::default(), Vec::new());
+        let open = REACH.min((place.round - self.closed - 1) as usize);
+        let earlier: Vec<_> =
+            (1..=open).map(|lag| &self.tallies[&(place.round - lag as u64)].views).collect();
         for (_, parent) in dag.parents(place) {
             let lag = (place.round - parent.round) as usize;
-            if lag > REACH || parent.round <= self.closed {
-                continue;
-            }
-            let theirs = self.view(parent);
-            view.seen[lag - 1].grow_and_insert(parent.index);
-            for (ours, theirs) in view.seen[lag..].iter_mut().zip(&theirs.seen) {
-                ours.union_with(theirs);
+            let Some(views) = earlier.get(lag - 1) else { continue };
+            let theirs = &views[parent.index];
+            view.seen[lag - 1].insert(parent.index);
+            for (ours, theirs) in view.seen[lag..open].iter_mut().zip(&theirs.seen) {
+                ours.add_all(theirs);
             }
             previous.extend((lag == 1).then_some(theirs));
         }
@@ -121,7 +122,7 @@ impl Rule {
             }
             if self.open_round(place, depth + 2).is_some() {
                 let supports: Vec<_> = previous.iter().map(|view| &view.supports[depth]).collect();
-                view.certifies[depth] = common_to(dag.committee().quorum(), &supports);
+                view.certifies[depth] = Bits::common_to(dag.committee().quorum(), &supports);
             }
         }
         view
@@ -133,7 +134,7 @@ impl Rule {
         for depth in 0..REACH {
             let Some(round) = self.open_round(place, depth + 2) else { break };
             let tally = self.tallies.get_mut(&round).expect("history has every round");
-            for index in view.certifies[depth].ones() {
+            for index in view.certifies[depth].iter() {
                 let certifiers = &mut tally.views[index].certifiers[depth];
                 if certifiers.insert(author) && certifiers.len() == committee.quorum() {
                     let taken = Place { round, index };
@@ -144,7 +145,7 @@ impl Rule {
         let Some(round) = self.open_round(place, REACH) else { return };
         let tally = self.tallies.get_mut(&round).expect("history has every round");
         let nodes = dag.nodes(round);
-        let seen = view.seen[REACH - 1].ones().map(|index| nodes[index].body().author).collect();
+        let seen = view.seen[REACH - 1].iter().map(|index| nodes[index].body().author).collect();
         for slot in (committee.all() - seen).iter() {
             tally.missed_by[slot].insert(author);
             if tally.missed_by[slot].len() >= committee.quorum() {
@@ -162,11 +163,15 @@ impl Rule {
         self.tallies[&round].fates[slot]
     }
 
+    pub fn leader(&mut self, round: u64, elect: &mut Elect) -> Option<Party> {
+        let tally = self.tallies.get_mut(&round)?;
+        tally.leader = tally.leader.or_else(|| elect(round));
+        tally.leader
+    }
+
     fn anchor(&mut self, dag: &Dag, round: u64, elect: &mut Elect) -> Option<Place> {
         for later in round + ANCHOR_GAP.. {
-            let tally = self.tallies.get_mut(&later)?;
-            tally.leader = tally.leader.or_else(|| elect(later));
-            let leader = tally.leader?;
+            let leader = self.leader(later, elect)?;
             if let Fate::Taken(anchor) = self.fate(dag, later, leader, elect)? {
                 return Some(anchor);
             }
@@ -176,14 +181,14 @@ impl Rule {
 
     /// Decides every slot of a round by what the anchor's history certifies.
     fn settle(&mut self, dag: &Dag, round: u64, anchor: Place) {
-        let mut certified = FixedBitSet::new();
+        let mut certified = Bits::default();
         for place in dag.history([anchor], round + 2) {
             if let Some(more) = self.view(place).certifies.get((place.round - round - 2) as usize) {
-                certified.union_with(more);
+                certified.add_all(more);
             }
         }
         let fates = &mut self.tallies.get_mut(&round).expect("an open round").fates;
-        for taken in certified.ones().map(|index| Place { round, index }) {
+        for taken in certified.iter().map(|index| Place { round, index }) {
             fates[dag.node(taken).body().author].get_or_insert(Fate::Taken(taken));
         }
         for fate in fates {
@@ -193,28 +198,12 @@ impl Rule {
 }
 
 /// The blocks in `seen` that are the only ones there by their authors.
-fn without_forks(dag: &Dag, round: u64, seen: &FixedBitSet) -> FixedBitSet {
-    let mut alone = seen.clone();
-    if !dag.forkers(round).is_empty() {
-        let author = |index: usize| dag.nodes(round)[index].body().author;
-        let mut once = PartySet::default();
-        let twice: PartySet = seen.ones().map(author).filter(|&a| !once.insert(a)).collect();
-        seen.ones().filter(|&index| twice.contains(author(index))).for_each(|i| alone.remove(i));
+fn without_forks(dag: &Dag, round: u64, seen: &Bits) -> Bits {
+    if dag.forkers(round).is_empty() {
+        return seen.clone();
     }
-    alone
-}
-
-/// What at least `threshold` of the sets hold.
-fn common_to(threshold: usize, sets: &[&FixedBitSet]) -> FixedBitSet {
-    let mut union = FixedBitSet::new();
-    sets.iter().for_each(|set| union.union_with(set));
-    // The sets are nearly equal, so counting what they lack is much the faster way.
-    let (mut holders, mut common) = (vec![sets.len(); union.len()], union.clone());
-    for index in sets.iter().flat_map(|set| union.difference(set)) {
-        holders[index] -= 1;
-        if holders[index] < threshold {
-            common.remove(index);
-        }
-    }
-    common
+    let author = |index: usize| dag.nodes(round)[index].body().author;
+    let mut once = PartySet::default();
+    let twice: PartySet = seen.iter().map(author).filter(|&author| !once.insert(author)).collect();
+    seen.iter().filter(|&index| !twice.contains(author(index))).collect()
 }

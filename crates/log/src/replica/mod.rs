@@ -170,11 +170,16 @@ impl Replica {
 
     fn decide(&mut self) -> Option<Vec<Place>> {
         let (dag, coin) = (&self.dag, &mut self.coin);
-        self.cursor.decide(dag, &mut self.rule, &mut |round| {
-            let round = round + REACH as u64;
-            let bodies = dag.nodes(round).iter().map(|node| node.body());
-            coin.toss(round, &bodies.map(|body| (body.author, body.share)).collect())
-        })
+        self.cursor.decide(
+            dag,
+            &mut self.rule,
+            &mut |round| {
+                let round = round + REACH as u64;
+                let bodies = dag.nodes(round).iter().map(|node| node.body());
+                coin.toss(round, &bodies.map(|body| (body.author, body.share)).collect())
+            },
+            &self.config,
+        )
     }
 
     fn after_ordering(&mut self) {

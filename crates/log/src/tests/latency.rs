@@ -28,9 +28,9 @@ fn measure(n: usize, dead: usize, twins: usize, vote_len: usize, config: Config)
     (0..dead).for_each(|node| cluster.crash(node));
     (0..twins).for_each(|node| _ = cluster.twin(node));
     let (voters, started, bytes) = (cluster.running(), Instant::now(), cluster.bytes_sent);
-    // Each party votes about once a second.
+    // About one vote a second for each process. Twins differ in their parents alone.
     for _ in 0..15 * voters.len() {
-        let voter = voters[cluster.rng.random_range(0..voters.len())];
+        let voter = cluster.rng.random_range(dead + twins..n);
         cluster.vote(voter, vote_len);
         cluster.run_for(ms(1000) / voters.len() as u32);
     }
@@ -60,14 +60,20 @@ fn votes_commit_within_the_target_on_a_lossy_wide_area_network() {
     assert!(measure(16, 5, 0, 100, Config::default()) < 2.5);
 }
 
+/// `LOG_CASE` is `parties,dead,twins,vote bytes,repeat bytes,leaders,prompt rounds`.
 #[test]
 #[ignore = "a benchmark: run it with --release -- --ignored --nocapture"]
-fn a_hundred_parties() {
-    std::thread::scope(|scope| {
-        for (dead, twins, vote_len) in
-            [(0, 0, 100), (33, 0, 100), (0, 0, 8000), (33, 0, 8000), (0, 33, 100)]
-        {
-            scope.spawn(move || measure(100, dead, twins, vote_len, Config::default()));
-        }
-    });
+fn benchmark() {
+    let case = std::env::var("LOG_CASE").unwrap_or("100,0,0,100,16384,0,3".to_owned());
+    let numbers: Vec<usize> = case.split(',').map(|number| number.parse().unwrap()).collect();
+    let [n, dead, twins, vote_len, repeat_bytes, leaders, prompt_rounds] = numbers[..] else {
+        panic!("LOG_CASE needs seven numbers")
+    };
+    measure(
+        n,
+        dead,
+        twins,
+        vote_len,
+        Config { repeat_bytes, leaders, prompt_rounds, ..Config::default() },
+    );
 }

@@ -1,5 +1,52 @@
-//! Whole clusters on a seeded, simulated network.
+//! Whole clusters on a seeded, simulated network, and hand-made lies.
 
 mod chaos;
 mod cluster;
+mod coin;
+mod floods;
+mod founding;
+mod graphs;
 mod latency;
+mod recovery;
+mod traps;
+
+use crate::dag::Dag;
+use crate::wire::{Block, Body, CoinShare, Hinted, parents_digest};
+use crate::{Log, Phase};
+use bytes::Bytes;
+use tidewater_base::Identity;
+
+fn dag(log: &Log) -> &Dag {
+    let Phase::Running(replica) = &log.phase else { panic!("not founded") };
+    replica.holdings().0
+}
+
+/// A signed block on any parents by distinct authors, with every hint and a bad coin share.
+fn forge(author: &Identity, round: u64, parents: &[&Block], vote: Option<Bytes>) -> Hinted {
+    let hints: std::collections::BTreeMap<_, _> =
+        parents.iter().map(|parent| (parent.body.author, parent.body.digest())).collect();
+    let mut lags = vec![0; author.committee().n];
+    for parent in parents {
+        lags[parent.body.author] = (round - parent.body.round) as u8;
+    }
+    let body = Body {
+        author: author.me,
+        round,
+        lags: lags.into(),
+        parents: parents_digest(&hints.values().copied().collect::<Vec<_>>()),
+        share: CoinShare([7; 48]),
+        votes: vote.into_iter().collect(),
+        bundle: None,
+    };
+    Hinted { block: body.sign(author), hints }
+}
+
+/// Copies of the blocks that a log holds in a round.
+fn blocks(log: &Log, round: u64) -> Vec<Block> {
+    dag(log).nodes(round).iter().map(|node| node.stored.block.clone()).collect()
+}
+
+/// A vote too short for the checker to read a number from.
+fn tag(number: usize) -> Option<Bytes> {
+    Some((number as u32).to_le_bytes().to_vec().into())
+}

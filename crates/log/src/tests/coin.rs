@@ -1,0 +1,170 @@
+//! The coin, and a scheduler that uses it against the commit rule.
+
+use super::cluster::{Cluster, Packet, ms};
+use crate::coin::Coin;
+use crate::rule::REACH;
+use crate::wire::{Body, Charter, CoinShare, Message};
+use crate::{Config, store};
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_base::Party;
+
+fn coins(cluster: &mut Cluster) -> Vec<Coin> {
+    let charter: Charter = store::load(&mut cluster.nodes[0].disk, store::CHARTER).unwrap();
+    cluster.nodes.iter().map(|node| charter.open(&node.identity).unwrap()).collect()
+}
+
+fn shares(
+    coins: &[Coin],
+    round: u64,
+    parties: impl Iterator<Item = Party>,
+) -> BTreeMap<Party, CoinShare> {
+    parties.map(|party| (party, coins[party].share(round))).collect()
+}
+
+#[test]
+fn any_t_plus_one_good_shares_elect_the_same_party_and_t_elect_nobody() {
+    let mut coins = coins(&mut Cluster::founded(7, 1, Config::tiny()));
+    let mut leaders = BTreeSet::new();
+    for round in 1..40 {
+        let [low, high, few] = [0..3, 4..7, 2..4].map(|parties| shares(&coins, round, parties));
+        let leader = coins[0].toss(round, &low).unwrap();
+        assert_eq!(coins[1].toss(round, &high), Some(leader));
+        assert_eq!(coins[2].toss(round, &few), None);
+        let mut mixed = high;
+        mixed.extend([(0, coins[0].share(round + 1)), (1, CoinShare([round as u8; 48]))]);
+        assert_eq!(coins[3].toss(round, &mixed), Some(leader));
+        leaders.insert(leader);
+    }
+    assert_eq!(leaders.len(), 7);
+}
+
+/// Each of these rounds holds the anchor of the one before, so they are the ones to attack.
+const STRIDE: u64 = 6;
+const ROUNDS: u64 = 40 * STRIDE;
+
+/// Delivers every message by hand. In each attacked round it shows t parties' blocks so late that
+/// their slots stay undecided, and starves t others so that it can still steer them. The moment
+/// that it learns the leader, it hides that block instead.
+struct Adversary {
+    coins: Vec<Coin>,
+    /// It learns round r's leader from the first honest block of round r + `notice`.
+    notice: u64,
+    leaders: BTreeMap<u64, Party>,
+    /// For each block, the newest round of each author in its history.
+    clocks: BTreeMap<(u64, Party), Vec<u64>>,
+}
+
+impl Adversary {
+    fn t(&self) -> usize {
+        (self.coins.len() - 1) / 3
+    }
+
+    fn top(&self) -> u64 {
+        self.clocks.keys().next_back().map_or(0, |(round, _)| *round)
+    }
+
+    fn observe(&mut self, body: &Body) {
+        let mut clock = vec![0; self.coins.len()];
+        for slot in body.parent_slots() {
+            clock.iter_mut().zip(&self.clocks[&slot]).for_each(|(a, b)| *a = *b.max(a));
+        }
+        clock[body.author] = body.round;
+        self.clocks.insert((body.round, body.author), clock);
+        let round = body.round.saturating_sub(self.notice);
+        if body.author >= self.t()
+            && round.is_multiple_of(STRIDE)
+            && !self.leaders.contains_key(&round)
+        {
+            let coin_round = round + REACH as u64;
+            let known = shares(&self.coins, coin_round, (0..self.t()).chain([body.author]));
+            assert!(body.round != coin_round || known[&body.author] == body.share);
+            self.leaders.insert(round, self.coins[0].toss(coin_round, &known).unwrap());
+        }
+    }
+
+    /// How much it would rather not deliver this now.
+    fn reluctance(&self, cluster: &Cluster, packet: &Packet) -> u32 {
+        let Message::Block(hinted) = packet.message() else { return u32::MAX };
+        let (body, n) = (&hinted.block.body, self.coins.len());
+        let at = cluster.log(packet.to).status().round;
+        let attacked = body.round / STRIDE * STRIDE;
+        // Half of the parties will support a hidden block, and half will not.
+        let deadline = attacked + 3 + (packet.to % 2) as u64;
+        let exposes = |party: Party| {
+            party != packet.to
+                && at < deadline
+                && self.clocks[&(body.round, body.author)][party] >= attacked
+        };
+        let group = |shift: usize| {
+            (0..self.t()).map(move |i| (i + shift + (attacked / STRIDE) as usize) % n)
+        };
+        let hides_leader = self.leaders.get(&attacked).is_some_and(|leader| exposes(*leader));
+        let starves = group(self.t()).any(|party| party == packet.to);
+        4 * u32::from(hides_leader) + 2 * u32::from(group(0).any(exposes)) + u32::from(starves)
+    }
+
+    /// The share of leaders in the history of every block in their last round of support.
+    fn hit_rate(&self) -> f64 {
+        let hits = self.leaders.range(1..=ROUNDS).filter(|&(&round, &leader)| {
+            let last = round + REACH as u64;
+            let mut clocks = self.clocks.range((last, 0)..(last + 1, 0));
+            self.clocks.contains_key(&(round, leader))
+                && clocks.all(|(_, clock)| clock[leader] >= round)
+        });
+        hits.count() as f64 / (ROUNDS / STRIDE) as f64
+    }
+}
+
+/// Returns the hit rate, the commits made under attack, and the most that one message released.
+fn attack(n: usize, notice: u64) -> (f64, u64, u64) {
+    let mut cluster = Cluster::founded(n, 6, Config { repeat_bytes: 0, ..Config::default() });
+    let (coins, (leaders, clocks)) = (coins(&mut cluster), Default::default());
+    let mut adversary = Adversary { coins, notice, leaders, clocks };
+    cluster.scheduler = Box::new(|_, _, _| None);
+    let (mut pool, mut voted, mut longest_burst) = (Vec::<(u64, Packet)>::new(), 0, 0);
+    while voted < ROUNDS + 10 {
+        if adversary.top() >= voted {
+            voted += 1;
+            (0..n).for_each(|node| _ = cluster.vote(node, 8));
+        }
+        cluster.run_for(ms(2 * n as u64));
+        for packet in std::mem::take(&mut cluster.held) {
+            if let Message::Block(hinted) = packet.message() {
+                adversary.observe(&hinted.block.body);
+            }
+            pool.push((voted, packet));
+        }
+        // Even this scheduler must deliver every message in the end.
+        let best = pool.iter().enumerate().min_by_key(|(_, (sent, packet))| {
+            (sent + STRIDE >= voted).then(|| adversary.reluctance(&cluster, packet))
+        });
+        let (_, packet) = pool.remove(best.expect("the cluster is stuck").0);
+        let (to, before) = (packet.to, cluster.nodes[packet.to].app.index);
+        cluster.deliver(packet);
+        longest_burst = longest_burst.max(cluster.nodes[to].app.index - before);
+    }
+    let commits = cluster.nodes.iter().map(|node| node.app.index).min().unwrap();
+    cluster.held.extend(pool.into_iter().map(|(_, packet)| packet));
+    cluster.heal();
+    cluster.finish();
+    let hit_rate = adversary.hit_rate();
+    println!(
+        "n {n}, coin known at +{notice}: {hit_rate:.2} held, {commits} commits, {longest_burst} at once"
+    );
+    (hit_rate, commits, longest_burst)
+}
+
+#[test]
+fn trap_a_scheduler_that_learns_the_coin_as_early_as_it_can_does_not_stop_the_order() {
+    for n in [4, 7] {
+        let (hit_rate, commits, burst) = attack(n, REACH as u64);
+        assert!(burst > STRIDE, "no round had to wait for its anchor");
+        assert!(hit_rate > 0.5 && commits > ROUNDS * 2 / 3);
+    }
+}
+
+/// Shows that the scheduler has teeth.
+#[test]
+fn the_same_scheduler_defeats_a_coin_that_leaks() {
+    assert!(attack(4, 0).0 < 0.5);
+}

@@ -1,0 +1,138 @@
+//! Floods and garbage from a liar.
+
+use super::cluster::{Cluster, ms};
+use super::{blocks, dag, forge, tag};
+use crate::fetch::MAX_ORPHANS;
+use crate::wire::{Hinted, Message, Pull};
+use crate::{Config, Input, MAX_VOTE, Phase};
+use rand::{Rng, seq::IndexedRandom};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use tidewater_base::MemoryDisk;
+
+/// An idle cluster with some history, whose party 0 is played by the test.
+fn with_liar(seed: u64, config: Config) -> Cluster {
+    let mut cluster = Cluster::founded(4, seed, config);
+    cluster.crash(0);
+    cluster.load(&[1], ms(400));
+    cluster.settle();
+    cluster
+}
+
+#[test]
+fn blocks_without_a_history_fill_only_a_small_buffer() {
+    let mut cluster = with_liar(1, Config::default());
+    let mut parents = blocks(cluster.log(1), 1);
+    for round in 1000..2000 {
+        parents.iter_mut().for_each(|parent| parent.body.round = round - 1);
+        let block = forge(&cluster.nodes[0].identity, round, &Vec::from_iter(&parents), None);
+        cluster.inject(0, 1, &Message::Block(block.into()));
+    }
+    let Phase::Running(replica) = &cluster.log(1).phase else { panic!("not founded") };
+    assert_eq!(replica.holdings().1, MAX_ORPHANS);
+    cluster.vote(1, 8);
+    cluster.finish();
+}
+
+#[test]
+fn a_block_that_breaks_a_rule_is_refused() {
+    let mut cluster = with_liar(2, Config::default());
+    let (liar, round) = (cluster.nodes[0].identity.clone(), dag(cluster.log(1)).top());
+    let parents = blocks(cluster.log(1), round - 1);
+    let good = forge(&liar, round, &Vec::from_iter(&parents), tag(0));
+    let with_votes = |count, len| {
+        let mut body = good.block.body.clone();
+        body.votes = vec![vec![0; len].into(); count];
+        Hinted { block: body.sign(&liar), ..good.clone() }
+    };
+    let mut unsigned = good.clone();
+    unsigned.block.signature.0[0] ^= 1;
+    let thin = forge(&liar, round, &Vec::from_iter(&parents[1..]), None);
+    for bad in
+        [with_votes(2, MAX_VOTE), with_votes(1, MAX_VOTE + 1), with_votes(9000, 0), unsigned, thin]
+    {
+        cluster.inject(0, 1, &Message::Block(bad.into()));
+        assert_eq!(cluster.log(1).status().rounds[0], 0);
+    }
+    cluster.inject(0, 1, &Message::Block(good.into()));
+    assert_eq!(cluster.log(1).status().rounds[0], round);
+}
+
+#[test]
+fn a_flood_of_requests_gets_bounded_answers_and_the_link_mends_afterwards() {
+    let mut cluster = Cluster::founded(4, 3, Config::default());
+    (0..10).for_each(|_| _ = cluster.vote(1, MAX_VOTE));
+    cluster.settle();
+    let (forkers, salt, held) = Default::default();
+    let pull = Message::Pull(Pull { first: 1, floor: 1, top: 0, forkers, salt, held });
+    cluster.scheduler = Box::new(|_, packet, _| (packet.bytes.len() < 100_000).then_some(ms(5)));
+    (0..5000).for_each(|_| cluster.inject(0, 1, &pull));
+    assert!((100..1000).contains(&cluster.held.len()));
+    // Party 1 now drops all that party 0 sends, yet the two need each other.
+    cluster.crash(3);
+    cluster.vote(0, 8);
+    cluster.finish();
+}
+
+#[test]
+fn an_idle_party_runs_rounds_to_prune_a_pile_of_forks() {
+    let mut cluster = with_liar(4, Config::tiny());
+    let (liar, round) = (cluster.nodes[0].identity.clone(), dag(cluster.log(1)).top());
+    let parents = blocks(cluster.log(1), round - 16);
+    let Hinted { block, hints } = forge(&liar, round - 15, &Vec::from_iter(&parents), None);
+    for variant in 0..160 {
+        let mut body = block.body.clone();
+        body.votes = vec![vec![variant; MAX_VOTE].into()];
+        cluster.inject(
+            0,
+            1,
+            &Message::Block(Hinted { block: body.sign(&liar), hints: hints.clone() }.into()),
+        );
+        cluster.run_for(ms(100));
+    }
+    cluster.finish();
+    assert!(dag(cluster.log(1)).floor() > round);
+}
+
+#[test]
+fn mutated_messages_of_every_kind_harm_nobody() {
+    let samples = Rc::new(RefCell::new(BTreeMap::<u8, Vec<_>>::new()));
+    let mut cluster = Cluster::stopped(4, 5, Config::tiny());
+    let recorder = samples.clone();
+    cluster.scheduler = Box::new(move |now, packet, _| {
+        recorder.borrow_mut().entry(packet.bytes[1]).or_default().push(packet.bytes.clone());
+        Some(ms(if packet.from == 0 && now > ms(500) { 500 } else { 5 }))
+    });
+    (0..4).for_each(|node| cluster.start(node));
+    cluster.load(&[0, 1], ms(1000));
+    let wipe = |cluster: &mut Cluster| {
+        cluster.crash(1);
+        cluster.nodes[1].disk = MemoryDisk::default();
+        cluster.start(1);
+    };
+    cluster.settle();
+    wipe(&mut cluster);
+    cluster.finish();
+    cluster.heal();
+    cluster.crash(0);
+    let samples: Vec<_> = samples.take().into_values().collect();
+    assert_eq!(samples.len(), 14, "a kind of message never occurred");
+    for step in 0..20_000 {
+        let rng = &mut cluster.rng;
+        let mut bytes = samples.choose(rng).unwrap().choose(rng).unwrap().to_vec();
+        let reach = *[8, 40, usize::MAX].choose(rng).unwrap();
+        let at = rng.random_range(0..bytes.len().min(reach));
+        match rng.random_range(0..4) {
+            0 => bytes.truncate(at),
+            1 => drop(bytes.splice(at..=at, [255, 255, 255, 255, 255, 255, 255, 255, 255, 1])),
+            _ => bytes[at] = rng.random(),
+        }
+        cluster.feed(1, Some(Input::Message { from: 0, bytes: bytes.into() }));
+        cluster.run_for(ms(2));
+        match step % 4000 {
+            0 => wipe(&mut cluster),
+            2000 => _ = cluster.vote(2, 8),
+            _ => {}
+        }
+    }
+    cluster.finish();
+}

@@ -1,0 +1,100 @@
+//! The commit rule alone, on random graphs in which t authors fork in every round.
+
+use super::{forge, tag};
+use crate::dag::Dag;
+use crate::rule::{Fate, Rule};
+use crate::wire::{Block, Hinted};
+use rand::{Rng, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeMap;
+use tidewater_base::{Digest, Identity};
+
+const ROUNDS: u64 = 24;
+
+/// Blocks favour their own camp, so that support for a slot often ends near a threshold.
+fn graph(members: &[Identity], rng: &mut ChaCha8Rng) -> Vec<Hinted> {
+    let committee = members[0].committee();
+    let (mut all, mut previous) = (Vec::new(), Vec::<Vec<Block>>::new());
+    let shunned_for = rng.random_range(2..6);
+    for round in 1..=ROUNDS {
+        let shunned =
+            |author: usize| (author + (round / shunned_for) as usize) % committee.n < committee.t();
+        let mut current = vec![Vec::new(); committee.n];
+        for member in members {
+            for variant in 0..if member.me < committee.t() { 2 } else { 1 } {
+                let mut slots: Vec<_> = previous.iter().collect();
+                slots.shuffle(rng);
+                let is_insider = shunned(member.me) || variant == 1 || rng.random_ratio(1, 8);
+                slots.sort_by_key(|slot| shunned(slot[0].body.author) != is_insider);
+                let parents: Vec<_> =
+                    (slots.iter().take(committee.quorum()))
+                        .map(|slot| {
+                            if rng.random_ratio(1, 4) {
+                                slot.choose(rng).unwrap()
+                            } else {
+                                &slot[0]
+                            }
+                        })
+                        .collect();
+                let hinted = forge(member, round, &parents, tag(variant));
+                current[member.me].push(hinted.block.clone());
+                all.push(hinted);
+            }
+        }
+        previous = current;
+    }
+    all
+}
+
+type Verdicts = BTreeMap<(u64, usize), Option<Digest>>;
+
+/// Feeds the graph to one party, in an order of its own, and compares every verdict on the way.
+fn view(
+    members: &[Identity],
+    mut blocks: Vec<Hinted>,
+    rng: &mut ChaCha8Rng,
+    verdicts: &mut Verdicts,
+    seed: u64,
+) {
+    let committee = members[0].committee();
+    let (mut dag, mut rule) = (Dag::new(committee, 1, [].into()), Rule::new(0));
+    let mut elect =
+        |round: u64| Some(usize::from(Digest::of("test", &(seed, round)).0[0]) % committee.n);
+    blocks.sort_by_cached_key(|hinted| hinted.block.body.round + rng.random_range(0..8));
+    while let Some((i, hints)) =
+        blocks.iter().enumerate().find_map(|(i, b)| Some((i, dag.resolve(b).ok()?)))
+    {
+        let block = blocks.remove(i).block;
+        let place = dag.insert(block.body.digest(), Hinted { block, hints });
+        rule.add(&dag, place);
+        for slot in
+            (1..=dag.top()).flat_map(|round| (0..committee.n).map(move |author| (round, author)))
+        {
+            let verdict = match rule.fate(&dag, slot.0, slot.1, &mut elect) {
+                Some(Fate::Taken(place)) => Some(dag.node(place).digest),
+                Some(Fate::Skipped) => None,
+                None => continue,
+            };
+            assert_eq!(
+                *verdicts.entry(slot).or_insert(verdict),
+                verdict,
+                "seed {seed}, slot {slot:?}"
+            );
+        }
+    }
+    assert!(blocks.is_empty());
+}
+
+#[test]
+fn every_view_of_a_forked_graph_gives_each_slot_the_same_fate() {
+    let (mut taken, mut skipped) = (0, 0);
+    for seed in 0..150 {
+        let members = Identity::for_tests([4, 4, 4, 5, 7][seed as usize % 5], seed);
+        let (mut rng, mut verdicts) = (ChaCha8Rng::seed_from_u64(seed), Verdicts::new());
+        let blocks = graph(&members, &mut rng);
+        (0..6).for_each(|_| view(&members, blocks.clone(), &mut rng, &mut verdicts, seed));
+        taken += verdicts.values().flatten().count();
+        skipped += verdicts.values().filter(|verdict| verdict.is_none()).count();
+    }
+    assert!(taken > 5000 && skipped > 500, "{taken} taken and {skipped} skipped");
+}
