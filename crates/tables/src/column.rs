@@ -6,6 +6,7 @@ use crate::{
     sheet::{Rows, Sheet},
 };
 use foldhash::HashMap;
+use std::cell::{Cell, OnceCell};
 
 /// The longest identifier, in bytes.
 pub const MAX_LABEL_BYTES: usize = 256;
@@ -107,21 +108,42 @@ struct Axis<'a> {
 enum Positions<'a> {
     /// An axis of fixed length, whose positions count from 0.
     Numbered(usize),
-    Labelled(&'a [String], HashMap<&'a str, u32>),
+    Labelled(Index<'a>),
+}
+
+/// Finds labels. Most files follow the catalogue's order, and then it never builds its hash table,
+/// in which nearly every lookup would miss the cache.
+#[derive(Default)]
+struct Index<'a> {
+    labels: &'a [String],
+    expected: Cell<usize>,
+    places: OnceCell<HashMap<&'a str, u32>>,
+}
+
+impl Index<'_> {
+    fn find(&self, label: &str) -> Option<usize> {
+        let mut place = self.expected.get();
+        if self.labels.get(place).is_none_or(|expected| expected != label) {
+            let build = || self.labels.iter().map(String::as_str).zip(0..).collect();
+            place = *self.places.get_or_init(build).get(label)? as usize;
+        }
+        self.expected.set(place + 1);
+        Some(place)
+    }
 }
 
 impl Axis<'_> {
     fn len(&self) -> usize {
         match &self.positions {
             Positions::Numbered(len) => *len,
-            Positions::Labelled(labels, _) => labels.len(),
+            Positions::Labelled(index) => index.labels.len(),
         }
     }
 
     fn find(&self, label: &str) -> Option<usize> {
         match &self.positions {
             Positions::Numbered(len) => label.parse().ok().filter(|place| place < len),
-            Positions::Labelled(_, places) => places.get(label).map(|place| *place as usize),
+            Positions::Labelled(index) => index.find(label),
         }
     }
 }
@@ -137,8 +159,7 @@ impl<'a> Keys<'a> {
             let positions = match labels.fixed_len(name) {
                 Some(len) => Positions::Numbered(len),
                 None => {
-                    let labels = labels.listed(name);
-                    Positions::Labelled(labels, labels.iter().map(|l| &**l).zip(0..).collect())
+                    Positions::Labelled(Index { labels: labels.listed(name), ..Index::default() })
                 }
             };
             Axis { name, positions }
@@ -174,7 +195,9 @@ impl<'a> Keys<'a> {
             position /= axis.len();
             match &axis.positions {
                 Positions::Numbered(_) => format!(" of {} {place}{rest}", axis.name),
-                Positions::Labelled(all, _) => format!(" of {} {:?}{rest}", axis.name, all[place]),
+                Positions::Labelled(index) => {
+                    format!(" of {} {:?}{rest}", axis.name, index.labels[place])
+                }
             }
         })
     }

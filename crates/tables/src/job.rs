@@ -5,7 +5,8 @@ use crate::{
     column::{Keys, Numbers, new_label},
     sheet::{Rows, Sheet, Text, find},
 };
-use foldhash::{HashMap, HashSet};
+use foldhash::{HashMap, fast::RandomState};
+use indexmap::IndexSet;
 use std::slice;
 use tidewater_program::{
     ArrayDeclaration, Declarations, Job, MapDeclaration, Plan, declarations,
@@ -108,22 +109,21 @@ fn read_axis(axis: &str, declared: &Declarations, texts: &[Text]) -> Result<Vec<
     let (header, column) = sources.chain(params).chain(targets).next().unwrap_or((vec![axis], 0));
 
     let sheet = find(texts, &header)?;
-    let (mut rows, mut seen, mut labels) = (sheet.rows(), HashSet::default(), Vec::new());
+    let (mut rows, mut labels) = (sheet.rows(), IndexSet::<String, RandomState>::default());
     while rows.advance()? {
         let label = new_label(&rows, column, axis)?;
-        if seen.contains(label) {
+        if labels.contains(label) {
             continue;
         }
         if labels.len() == MAX_ENTRIES {
             return Err(rows.error(format!("this {axis} is past the limit of {MAX_ENTRIES}")));
         }
-        seen.insert(label.to_owned());
-        labels.push(label.to_owned());
+        labels.insert(label.to_owned());
     }
     if labels.is_empty() {
         return Err(sheet.text.source.error(format!("has no rows; list at least one {axis}")));
     }
-    Ok(labels)
+    Ok(labels.into_iter().collect())
 }
 
 fn read_map(map: &MapDeclaration, labels: &Labels, texts: &[Text]) -> Result<Vec<u32>, Error> {
