@@ -44,7 +44,50 @@ behaviours! {
     WithheldAcks = "withheld-acks", None;
     /// Tells each party something different in every answer.
     TwoFaced = "two-faced", Some(Offence::WrongShare);
-    //MORE
+    /// Posts valid headers, of inputs and lots, under which one party's shares are bad. The victim
+    /// is seeded in about half of them.
+    InconsistentDealing = "inconsistent-dealing", Some(Offence::BadDealing);
+    /// Cheats one seeded party in its input alone. The input completes without the victim, so if
+    /// the victim's complaint comes after the seal, its shares must be exposed.
+    PoisonedInput = "poisoned-input", Some(Offence::BadDealing);
+    /// Withholds one party's Δ, then disperses other bytes, or fragments that are no codeword.
+    BadDispersal = "bad-dispersal", Some(Offence::BadDealing);
+    /// Complains about honest dealings.
+    FalseComplaint = "false-complaint", Some(Offence::FalseComplaint);
+    /// As king, publishes a wrong product or wrong values for its check. Its slices fail.
+    CheatingKing = "cheating-king", None;
+    /// Gives kings wrong answers only in its own turn, so that its coalition's bans come one by
+    /// one. A night may end before a liar's turn comes.
+    TakeTurns = "take-turns", Some(Offence::BadPreprocessing);
+    /// Signs two blocks in each round, and casts votes that contradict the honest ones. It shows
+    /// as a fork, which proves no lie: a restored party can fork too.
+    Equivocate = "equivocate", None;
+    /// Signs another outcome, and serves a wrong outcome and certificate.
+    WrongOutput = "wrong-output", Some(Offence::WrongOutput);
+    /// Submits a figure far past the program's bound. It cannot if the program sets none.
+    OutOfRange = "out-of-range", Some(Offence::OutOfRange);
+    /// Helps until about 99% of an evaluation, then says nothing more, in the log either.
+    LateSilence = "late-silence", None;
+    /// Sends requests, unasked parts, junk and votes at a high rate while a session is open.
+    Flood = "flood", None;
+    /// Sends well-formed votes and requests of every kind at random.
+    Garbage = "garbage", None;
+}
+
+impl How {
+    /// Whether the liar's input is sure to get a receipt, and to count after that.
+    pub fn files(self) -> bool {
+        use How::*;
+        !matches!(
+            self,
+            InconsistentDealing | PoisonedInput | BadDispersal | Stall | TwoFaced | LateSilence
+        )
+    }
+
+    /// Whether the lie can only be told while stock is made.
+    pub fn needs_lots(self) -> bool {
+        matches!(self, Self::BadPreprocessing | Self::CheatingKing | Self::TakeTurns)
+    }
 }
 
 /// A name that is no behaviour's.

@@ -59,7 +59,7 @@ impl Liar {
         let tickets = || Tickets(vec![BTreeMap::new(); identity.committee().n]);
         let cast = Cast { coalition: PartySet::from_iter([identity.me]), victim: None };
         Self {
-            lie: behaviours::start(how),
+            lie: behaviours::start(how, &identity),
             owed: tickets(),
             awaited: tickets(),
             host: Host { engine, identity, cast, switch },
@@ -83,15 +83,11 @@ impl Liar {
     fn overhear(&mut self, from: Party, bytes: &mut Bytes) -> Option<()> {
         match Message::decode(bytes.clone())? {
             Message::Ask(asks, drops) => self.owed.note(from, &asks, &drops),
-            Message::Part(part, mut body) => {
+            Message::Part(part, body) => {
                 (part.index == 0).then_some(())?;
-                let (request, heard) = (self.awaited.0[from].remove(&part.ticket)?, body.as_ptr());
-                if self.host.switch.is_on() {
-                    self.lie.hear(part.ticket, &request, &mut body);
-                }
-                if body.as_ptr() != heard {
-                    *bytes = whole(&Message::Part(part, body));
-                }
+                let request = self.awaited.0[from].remove(&part.ticket)?;
+                self.host.switch.is_on().then_some(())?;
+                *bytes = whole(&Message::Part(part, self.lie.hear(part.ticket, &request, &body)?));
             }
         }
         Some(())
@@ -149,7 +145,7 @@ impl Liar {
 }
 
 /// A message as it arrives.
-pub(crate) fn whole(message: &Message) -> Bytes {
+fn whole(message: &Message) -> Bytes {
     let (head, body) = message.encode();
     [head, body].concat().into()
 }

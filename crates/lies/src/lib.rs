@@ -6,6 +6,7 @@
 //!
 //! A liar has no clock or randomness of its own, so a simulation with liars replays exactly.
 
+pub mod arbitrary;
 mod behaviours;
 mod how;
 mod liar;

@@ -1,15 +1,71 @@
 //! Misbehaviour in the log, as a filter on what an honest log sends.
 
-use crate::{How, Switch};
+use crate::{How, Switch, arbitrary::dice, behaviours::contradiction};
 use bytes::Bytes;
+use rand::Rng;
 use tidewater_base::{Identity, PartySet};
+use tidewater_log::wire::{Block, Message};
+use tidewater_protocol::Vote;
+
+/// The length of a flood's junk message.
+const JUNK_BYTES: usize = 16 << 10;
 
 type Sends = Vec<(PartySet, Bytes)>;
 
 /// Rewrites the messages of one turn of a log.
 pub type LogFilter = Box<dyn FnMut(Sends) -> Sends + Send>;
 
-/// The part of a behaviour that concerns the log.
-pub fn log_filter(_identity: Identity, _how: How, _switch: Switch) -> LogFilter {
-    Box::new(|sends| sends)
+/// The part of a behaviour that concerns the log. Most have none.
+pub fn log_filter(identity: Identity, how: How, switch: Switch) -> LogFilter {
+    let mut dice = dice(&identity, "log");
+    Box::new(move |mut sends| {
+        let mut lies = Sends::new();
+        match how {
+            _ if !switch.is_on() => {}
+            How::LateSilence if switch.fired() => sends.clear(),
+            How::Equivocate => lies.extend(sends.iter_mut().filter_map(|s| fork(&identity, s))),
+            How::Garbage => lies.extend(sends.iter().map(|send| damage(&mut dice, send))),
+            How::Flood => {
+                // Junk rides on real messages, so an idle log stays idle.
+                let junk = |(to, _): &(_, _)| (*to, vec![dice.random(); JUNK_BYTES].into());
+                lies.extend(sends.first().map(junk));
+                lies.extend(sends.iter().cloned());
+            }
+            _ => {}
+        }
+        if !lies.is_empty() {
+            switch.fire();
+        }
+        sends.extend(lies);
+        sends
+    })
+}
+
+/// If this sends the party's own block, takes every other recipient off it, and sends them a twin.
+fn fork(identity: &Identity, (to, bytes): &mut (PartySet, Bytes)) -> Option<(PartySet, Bytes)> {
+    let Message::Block(mut hinted) = Message::decode(bytes)? else { return None };
+    let Block { body, .. } = &hinted.block;
+    let deceived: PartySet =
+        to.iter().filter(|p| (*p as u64 + body.round).is_multiple_of(2)).collect();
+    (body.author == identity.me && !deceived.is_empty()).then_some(())?;
+    let mut twin = body.clone();
+    for bytes in &mut twin.votes {
+        if let Some(vote) =
+            Vote::decode(bytes).and_then(|v| contradiction(identity.committee(), &v))
+        {
+            *bytes = vote.encode();
+        }
+    }
+    // The empty vote tells the two apart even if nothing was contradicted.
+    twin.votes.push(Bytes::new());
+    hinted.block = twin.sign(identity);
+    *to = *to - deceived;
+    Some((deceived, Message::Block(hinted).encode()))
+}
+
+/// A copy of a message with one byte changed.
+fn damage(dice: &mut impl Rng, (to, bytes): &(PartySet, Bytes)) -> (PartySet, Bytes) {
+    let mut damaged = bytes.to_vec();
+    damaged[dice.random_range(..bytes.len())] ^= dice.random_range(1..=u8::MAX);
+    (*to, damaged.into())
 }

@@ -3,7 +3,10 @@
 use crate::Switch;
 use bytes::Bytes;
 use tidewater_base::{Disk, Identity, Party, PartySet};
-use tidewater_protocol::{Clock, Command, Effects, Engine, Request, Vote};
+use tidewater_protocol::{
+    Clock, Command, Effects, Engine, Request, Vote,
+    ledger::{Dealing, Session},
+};
 
 /// A liar's surroundings.
 pub(crate) struct Scene<'a> {
@@ -33,8 +36,10 @@ pub(crate) trait Lie: Send {
     /// May change a command before the engine sees it.
     fn command(&mut self, _: &mut Scene, _: &mut Command) {}
 
-    /// May change the start of a peer's answer before the engine sees it.
-    fn hear(&mut self, _ticket: u64, _: &Request, _first_part: &mut Bytes) {}
+    /// May replace the first part of a peer's answer before the engine sees it.
+    fn hear(&mut self, _ticket: u64, _: &Request, _first_part: &[u8]) -> Option<Bytes> {
+        None
+    }
 
     /// May answer a waiting request in the engine's place. It is called on every turn.
     fn serve(&mut self, _: &mut Scene, _asker: Party, _: &Request) -> Option<Bytes> {
@@ -55,11 +60,25 @@ pub(crate) trait Lie: Send {
     fn act(&mut self, _: &mut Scene, _: &mut Effects) {}
 }
 
-impl Scene<'_> {
+impl<'a> Scene<'a> {
     /// Fires the switch, for a lie that is about to leave.
     pub fn lie<T>(&self, lie: T) -> T {
         self.switch.fire();
         lie
+    }
+
+    /// The party to cheat among `parties`: the named victim, or else the honest one that this
+    /// party has waited for longest, whose complaint is likely to come last.
+    pub fn victim(&self, parties: PartySet) -> Option<Party> {
+        let (honest, lag) = (parties - self.cast.coalition, self.engine.status(self.clock).lag_ms);
+        let named = self.cast.victim.filter(|victim| honest.contains(*victim));
+        named.or_else(|| honest.iter().max_by_key(|party| lag[*party]))
+    }
+
+    /// The live dealings of every open session.
+    pub fn dealings(&self) -> impl Iterator<Item = (&'a Session, &'a Dealing)> + use<'a> {
+        let sessions = self.engine.ledger().sessions.values();
+        sessions.flat_map(|session| session.dealings.values().map(move |d| (session, d)))
     }
 
     /// Sends [`spoil`]t bytes. Nothing can be wrong with an empty answer.

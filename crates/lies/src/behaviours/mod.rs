@@ -1,16 +1,41 @@
 //! The behaviours, one type each.
 
 mod answers;
+mod complaint;
+mod dealer;
+mod dispersal;
+mod equivocate;
+mod king;
+mod noise;
+mod output;
+mod range;
 mod silence;
 
 use crate::{How, scene::Lie};
+use dealer::CheatingDealer;
+use noise::Noise;
+use tidewater_base::Identity;
 
-pub(crate) fn start(how: How) -> Box<dyn Lie> {
+pub(crate) use equivocate::contradiction;
+
+pub(crate) fn start(how: How, identity: &Identity) -> Box<dyn Lie> {
     match how {
         How::WrongOpenings => Box::new(answers::WrongOpenings),
         How::BadPreprocessing => Box::new(answers::BadPreprocessing),
+        How::TakeTurns => Box::new(answers::TakeTurns),
+        How::TwoFaced => Box::new(answers::TwoFaced),
         How::Stall => Box::new(silence::Stall),
         How::WithheldAcks => Box::new(silence::WithheldAcks),
-        How::TwoFaced => Box::new(answers::TwoFaced),
+        How::LateSilence => Box::new(silence::LateSilence),
+        How::InconsistentDealing => Box::new(CheatingDealer::default()),
+        How::PoisonedInput => Box::new(CheatingDealer::of_inputs()),
+        How::BadDispersal => Box::new(dispersal::BadDispersal::default()),
+        How::FalseComplaint => Box::new(complaint::FalseComplaint::default()),
+        How::CheatingKing => Box::new(king::CheatingKing::default()),
+        How::Equivocate => Box::new(equivocate::Equivocate),
+        How::WrongOutput => Box::new(output::WrongOutput::default()),
+        How::OutOfRange => Box::new(range::OutOfRange::default()),
+        How::Flood => Box::new(Noise::new(noise::FLOOD, identity)),
+        How::Garbage => Box::new(Noise::new(noise::GARBAGE, identity)),
     }
 }

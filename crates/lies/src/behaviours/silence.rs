@@ -3,7 +3,7 @@
 use crate::scene::{Lie, Scene};
 use bytes::Bytes;
 use tidewater_base::Party;
-use tidewater_protocol::{Motion, Request, Topic, Vote};
+use tidewater_protocol::{Batch, Effects, Id, Motion, Request, Topic, Vote};
 
 /// Its headers, keys, products and readiness all make others wait for what never comes.
 pub(super) struct Stall;
@@ -23,4 +23,39 @@ impl Lie for WithheldAcks {
             _ => Some(vote),
         }
     }
+}
+
+/// The fired switch is its only state, and silences its log too.
+pub(super) struct LateSilence;
+
+impl Lie for LateSilence {
+    fn answer(&mut self, scene: &mut Scene, _: Party, of: &Request, truth: Bytes) -> Option<Bytes> {
+        let late = match *of {
+            Request::In(session, Topic::Opening { batch: Batch::Step(_, step), .. }) => {
+                steps(scene, session).is_some_and(|steps| 100 * (step + 1) >= 99 * steps)
+            }
+            // The estimate was too high.
+            Request::Signature(_) => true,
+            _ => false,
+        };
+        if late { scene.lie(None) } else { Some(truth) }
+    }
+
+    fn act(&mut self, scene: &mut Scene, effects: &mut Effects) {
+        if scene.switch.fired() {
+            effects.sends.clear();
+            effects.votes.clear();
+        }
+    }
+}
+
+/// Estimates an evaluation's steps. A wide layer takes several, which its checkpoints show.
+fn steps(scene: &Scene, session: Id) -> Option<u64> {
+    let session = scene.engine.ledger().sessions.get(&session)?;
+    let cost = scene.engine.plan(&session.terms.name)?.cost();
+    let extrapolated = session.attempt.checkpoints.last().and_then(|checkpoint| {
+        let [all, used] = [cost.demand, checkpoint.used].map(|items| items.iter().sum::<u64>());
+        (checkpoint.step * all).checked_div(used)
+    });
+    Some(cost.layers.max(extrapolated.unwrap_or(0)))
 }

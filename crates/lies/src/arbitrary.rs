@@ -1,0 +1,254 @@
+//! Well-formed votes and requests with arbitrary content, for noisy liars and fuzz targets.
+//!
+//! Most ids are drawn from the ledger, so that a message gets past the first look-up and reaches
+//! the rules behind it.
+
+use bytes::Bytes;
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_algebra::FieldKind;
+use tidewater_base::{Digest, Identity, Party, PartySet, PublicKey};
+use tidewater_protocol::{
+    Batch, Checkpoint, Cutoff, Id, Ledger, Message, Motion, Part, Purpose, Request, Terms, Topic,
+    Vote, ledger::Session,
+};
+use tidewater_sharing::{blob::Root, dealing::Reveal, opening::Hop, reduction::Stage};
+
+/// A liar's repeatable randomness.
+pub(crate) fn dice(identity: &Identity, purpose: &str) -> ChaCha8Rng {
+    ChaCha8Rng::from_seed(identity.secrets.derive("tidewater 1 liar's dice", purpose))
+}
+
+/// Draws messages that one party might send.
+pub struct Arbitrary<'a> {
+    dice: &'a mut dyn RngCore,
+    identity: &'a Identity,
+    ledger: &'a Ledger,
+}
+
+impl<'a> Arbitrary<'a> {
+    /// Each choice takes one `next_u32` from `dice`, so a fuzzer can supply them.
+    pub fn new(dice: &'a mut dyn RngCore, identity: &'a Identity, ledger: &'a Ledger) -> Self {
+        Self { dice, identity, ledger }
+    }
+
+    /// A vote of any kind.
+    pub fn vote(&mut self) -> Vote {
+        let in_session = self.session().filter(|_| self.below(8) != 7);
+        match in_session.and_then(|session| Some((session.id, self.motion(session)?))) {
+            Some((session, motion)) => Vote::In(session, motion),
+            None => match self.below(3) {
+                0 => Vote::Approve(self.terms()),
+                1 => Vote::Cancel(self.name()),
+                _ => Vote::HandOver(self.digest()),
+            },
+        }
+    }
+
+    /// A new vote that the log must order and the ledger must ignore.
+    pub(crate) fn idle_vote(&mut self) -> Vote {
+        let session = self.session().map_or(0, |session| session.id);
+        Vote::In(session, Motion::Proof(self.dice.next_u64() | 1 << 63, self.bytes(128)))
+    }
+
+    /// A request of any kind.
+    pub fn request(&mut self) -> Request {
+        if let Some(session) = self.session().filter(|_| self.below(4) != 3) {
+            return Request::In(session.id, self.topic(session));
+        }
+        match self.below(7) {
+            0 => Request::Proposal(self.session().map_or(Digest::default(), |s| s.terms.proposal)),
+            1 => Request::Receipt {
+                session: self.name(),
+                version: self.number() as u32,
+                header: self.digest(),
+            },
+            2 => Request::Signature(self.number()),
+            3 => Request::Outcome(self.number()),
+            4 => Request::Certificate(self.number()),
+            5 => Request::In(self.number(), Topic::Ready(self.number())),
+            _ => Request::Transfer,
+        }
+    }
+
+    /// A part of an answer, which may claim any place in an answer of any length.
+    pub fn part(&mut self, ticket: u64, body: Bytes) -> Message {
+        let (total, index) = self.mostly((body.len(), 0), |any| (any.size(), any.size()));
+        Message::Part(Part { ticket, total, index, bulk: self.flip() }, body)
+    }
+
+    fn motion(&mut self, session: &'a Session) -> Option<Motion> {
+        let (me, n) = (self.identity.me, self.identity.committee().n);
+        let known = self.one_of(session.dealings.values());
+        let dealing = self.near(known.map(|dealing| dealing.id));
+        let lot = self.id_in(session.lots.keys());
+        let attempt = self.near(Some(session.attempt.id));
+        let answer_bytes = |stage| {
+            let layout = session.lots.get(&lot)?.slices.get(&me)?.layout;
+            Some(layout.answer_len(stage) * layout.field.bytes())
+        };
+        Some(match self.below(21) {
+            0 => {
+                let input = Purpose::Input { version: self.number() as u32 };
+                let purposes = [known?.purpose, input, Purpose::Lot { lot, nonce: [0; 16] }];
+                Motion::Deal(self.one_of(purposes.into_iter())?, known?.header.clone())
+            }
+            1 => Motion::Ack(dealing),
+            2 => {
+                let length = session.shape_of(known?).delta_len(self.identity.committee());
+                Motion::Disperse { dealing, party: self.party(), root: self.root(Some(length)) }
+            }
+            3 => Motion::Hold(self.id_in(session.blobs.keys())),
+            4 => {
+                let reveal = Reveal::new(self.identity, &session.shape_of(known?), &known?.header);
+                Motion::Complain(dealing, Box::new(reveal))
+            }
+            5 => Motion::Judge { dealing, complainer: self.party(), upheld: self.flip() },
+            6 => Motion::Seal,
+            7 => {
+                let count = self.mostly(n, |any| any.below(2 * n));
+                Motion::Keys(lot, vec![PublicKey(self.digest().0); count].into())
+            }
+            8 => Motion::SealLot(lot),
+            9 => Motion::Product(lot, self.root(answer_bytes(Stage::Product))),
+            10 => {
+                let length = self.mostly(answer_bytes(Stage::Check)?, |any| any.below(64));
+                Motion::Proof(lot, self.bytes(length))
+            }
+            11 => Motion::CloseLot(lot),
+            12 => Motion::Verdict(lot, self.parties()),
+            13 => Motion::Audited(lot),
+            14 => {
+                let (step, used, opened) = (self.number(), self.numbers(), self.root(None));
+                Motion::Checkpoint(attempt, self.size(), Checkpoint { step, used, opened })
+            }
+            15 => Motion::Need(attempt, self.numbers()),
+            16 => Motion::DiskLoss(attempt),
+            17 => Motion::Stalled(attempt),
+            18 => {
+                let inputs = (0..self.below(3)).map(|_| self.id_in(session.dealings.keys()));
+                Motion::Repair(inputs.collect())
+            }
+            19 => Motion::Repaired(lot),
+            _ => Motion::Done,
+        })
+    }
+
+    fn topic(&mut self, session: &Session) -> Topic {
+        let (dealing, lot) = (self.id_in(session.dealings.keys()), self.id_in(session.lots.keys()));
+        match self.below(13) {
+            0 => Topic::Delta(dealing),
+            1 => Topic::Dispersal(self.id_in(session.blobs.keys())),
+            2 => Topic::Fragment(self.id_in(session.blobs.keys())),
+            3 => Topic::Blob(self.id_in(session.blobs.keys())),
+            4 => Topic::Evidence(dealing),
+            5 => Topic::Exposure(dealing),
+            6 => Topic::Repair(lot),
+            7 => Topic::Ready(lot),
+            8 => Topic::Secret(lot),
+            9 => Topic::Audit(lot),
+            10 => Topic::Answer {
+                lot,
+                king: self.mostly(self.identity.me, Self::party),
+                stage: if self.flip() { Stage::Product } else { Stage::Check },
+                members: self.parties(),
+            },
+            kind => Topic::Opening {
+                batch: match kind {
+                    11 => Batch::Check(lot, self.number() as u8),
+                    _ => Batch::Step(self.near(Some(session.attempt.id)), self.number()),
+                },
+                hop: if self.flip() { Hop::First } else { Hop::Second },
+                data: self.flip(),
+            },
+        }
+    }
+
+    fn terms(&mut self) -> Terms {
+        Terms {
+            name: self.name(),
+            proposal: self.digest(),
+            cutoff: Cutoff::At(self.number()),
+            cold: self.flip(),
+            field: if self.flip() { FieldKind::F61 } else { FieldKind::F127 },
+            sections: (0..self.below(6)).map(|_| self.size()).collect(),
+            demand: self.numbers(),
+        }
+    }
+
+    fn below(&mut self, bound: usize) -> usize {
+        self.dice.next_u32() as usize % bound
+    }
+
+    fn flip(&mut self) -> bool {
+        self.below(2) == 1
+    }
+
+    fn mostly<T>(&mut self, usual: T, odd: impl FnOnce(&mut Self) -> T) -> T {
+        if self.below(8) == 7 { odd(self) } else { usual }
+    }
+
+    fn one_of<T>(&mut self, mut choices: impl ExactSizeIterator<Item = T>) -> Option<T> {
+        choices.nth(self.below(choices.len().max(1)))
+    }
+
+    /// Mostly small, and otherwise where arithmetic overflows.
+    fn number(&mut self) -> u64 {
+        let small = self.below(4) as u64;
+        self.mostly(small, |any| (u64::MAX >> any.below(64)).wrapping_add(small).wrapping_sub(1))
+    }
+
+    fn size(&mut self) -> usize {
+        self.number() as usize
+    }
+
+    fn numbers(&mut self) -> [u64; 3] {
+        [(); 3].map(|()| self.number())
+    }
+
+    fn session(&mut self) -> Option<&'a Session> {
+        self.one_of(self.ledger.sessions.values())
+    }
+
+    fn name(&mut self) -> String {
+        let open = self.session().filter(|_| self.flip());
+        open.map_or_else(|| "x".repeat(self.below(200)), |session| session.terms.name.clone())
+    }
+
+    /// Mostly `id`, and otherwise one that is gone, of another kind, or yet to be given out.
+    fn near(&mut self, id: Option<Id>) -> Id {
+        let next = self.ledger.record.next_id;
+        self.mostly(id.unwrap_or(next), |any| (next + 2).wrapping_sub(any.number()))
+    }
+
+    fn id_in<'b>(&mut self, ids: impl ExactSizeIterator<Item = &'b Id>) -> Id {
+        let id = self.one_of(ids).copied();
+        self.near(id)
+    }
+
+    fn party(&mut self) -> Party {
+        let member = self.below(self.identity.committee().n);
+        self.mostly(member, Self::size)
+    }
+
+    /// Mostly 2t+1 members in a row, and otherwise any number, with strangers.
+    fn parties(&mut self) -> PartySet {
+        let committee = self.identity.committee();
+        let odd = |any: &mut Self| (any.below(committee.n + 2), tidewater_base::MAX_PARTIES);
+        let (count, wrap) = self.mostly((2 * committee.t() + 1, committee.n), odd);
+        let first = self.below(committee.n);
+        (first..first + count).map(|party| party % wrap).collect()
+    }
+
+    fn digest(&mut self) -> Digest {
+        Digest([self.below(256) as u8; 32])
+    }
+
+    fn bytes(&mut self, length: usize) -> Bytes {
+        vec![self.below(256) as u8; length].into()
+    }
+
+    fn root(&mut self, length: Option<usize>) -> Root {
+        Root { digest: self.digest(), len: self.mostly(length.unwrap_or(0) as u64, Self::number) }
+    }
+}

@@ -1,0 +1,197 @@
+//! A dealer whose header is valid, and whose shares are bad for one victim.
+//!
+//! It swaps the engine's header for its own, and then serves and disperses that dealing itself.
+//! With a single victim the dealing can still complete, so it races the complaint.
+
+use super::dispersal::Disperser;
+use crate::scene::{Lie, Scene};
+use bytes::Bytes;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+use tidewater_algebra::{F61, F127, Field, FieldKind};
+use tidewater_base::{Committee, Identity, Party, PartySet};
+use tidewater_program::{Plan, Prover};
+use tidewater_protocol::{
+    Effects, Id, Motion, Purpose, Request, Topic, Vote,
+    ledger::{Dealing, Session},
+};
+use tidewater_sharing::{
+    blob::Encoded,
+    dealing::{self, Dealer, Shape},
+};
+
+#[derive(Default)]
+pub(super) struct CheatingDealer {
+    /// It cheats only in inputs, and only a seeded party.
+    inputs_only: bool,
+    /// The newest figures for each session, until they are dealt.
+    figures: BTreeMap<String, Vec<i128>>,
+    /// The sessions in which its input is a forgery.
+    poisoned: BTreeSet<Id>,
+    /// Its dealings, by session and lot, with the input under `None`.
+    forgeries: BTreeMap<(Id, Option<Id>), dealing::Dealing>,
+    acked: BTreeSet<Id>,
+    disperser: Disperser,
+}
+
+fn lot_of(purpose: Purpose) -> Option<Id> {
+    match purpose {
+        Purpose::Input { .. } => None,
+        Purpose::Lot { lot, .. } => Some(lot),
+    }
+}
+
+impl CheatingDealer {
+    pub fn of_inputs() -> Self {
+        Self { inputs_only: true, ..Self::default() }
+    }
+
+    fn forge(&mut self, scene: &Scene, session: &Session, purpose: Purpose) -> Option<Motion> {
+        let (name, committee) = (&session.terms.name, scene.identity.committee());
+        let book = match purpose {
+            Purpose::Input { .. } => Some((scene.engine.plan(name)?, self.figures.remove(name)?)),
+            Purpose::Lot { .. } if self.inputs_only => return None,
+            Purpose::Lot { .. } => None,
+        };
+        let (shape, victim) =
+            (session.shape(scene.identity.me, purpose), scene.victim(committee.all())?);
+        let seed_victim = self.inputs_only || shape.context.0[0] < 128;
+        let seeded = choose_seeded(committee, &shape, victim, seed_victim);
+        let forgery = match shape.field {
+            FieldKind::F61 => cheat::<F61>(scene.identity, &shape, seeded, victim, book),
+            FieldKind::F127 => cheat::<F127>(scene.identity, &shape, seeded, victim, book),
+        };
+        let header = Arc::new(forgery.header.clone());
+        self.forgeries.insert((session.id, lot_of(purpose)), forgery);
+        self.poisoned.extend(lot_of(purpose).is_none().then_some(session.id));
+        Some(Motion::Deal(purpose, header))
+    }
+}
+
+/// The forgery that a posted dealing is, if it is one.
+fn behind<'a>(
+    forgeries: &'a BTreeMap<(Id, Option<Id>), dealing::Dealing>,
+    session: Id,
+    dealing: &Dealing,
+) -> Option<&'a dealing::Dealing> {
+    forgeries.get(&(session, lot_of(dealing.purpose))).filter(|own| own.header == *dealing.header)
+}
+
+impl Lie for CheatingDealer {
+    fn submitted(&mut self, session: &str, figures: &[i128]) {
+        self.figures.insert(session.to_owned(), figures.to_vec());
+    }
+
+    fn serve(&mut self, scene: &mut Scene, asker: Party, request: &Request) -> Option<Bytes> {
+        let Request::In(session, Topic::Delta(id)) = request else {
+            return self.disperser.serve(scene, asker, request);
+        };
+        let dealing = scene.engine.ledger().sessions.get(session)?.dealings.get(id)?;
+        behind(&self.forgeries, *session, dealing)?.deltas.get(&asker).cloned()
+    }
+
+    fn vote(&mut self, scene: &mut Scene, vote: Vote) -> Option<Vote> {
+        let Vote::In(id, motion) = &vote else { return Some(vote) };
+        let session = &scene.engine.ledger().sessions[id];
+        match *motion {
+            Motion::Deal(purpose, _) => match self.forge(scene, session, purpose) {
+                Some(forged) => scene.lie(Some(Vote::In(*id, forged))),
+                // The engine finds a stranger's input under its name, and would deal again.
+                None if lot_of(purpose).is_none() && self.poisoned.contains(id) => None,
+                None => Some(vote),
+            },
+            Motion::Disperse { dealing, .. } => {
+                behind(&self.forgeries, *id, &session.dealings[&dealing]).is_none().then_some(vote)
+            }
+            _ => Some(vote),
+        }
+    }
+
+    fn act(&mut self, scene: &mut Scene, effects: &mut Effects) {
+        let (committee, me) = (scene.identity.committee(), scene.identity.me);
+        for (session, dealing) in scene.dealings().filter(|(_, d)| d.dealer == me && !d.complete) {
+            let Some(forgery) = behind(&self.forgeries, session.id, dealing) else { continue };
+            if self.acked.insert(dealing.id) {
+                effects.votes.push(Vote::In(session.id, Motion::Ack(dealing.id)));
+            }
+            let due = dealing.acks.len() >= committee.quorum();
+            for party in dealing.unacked(committee).iter().filter(|_| due) {
+                let encode = || Encoded::new(committee, &forgery.deltas[&party]);
+                effects.votes.extend(self.disperser.disperse(
+                    (session.id, dealing.id),
+                    party,
+                    encode,
+                ));
+            }
+        }
+        self.disperser.advance(scene, effects);
+        let sessions = &scene.engine.ledger().sessions;
+        self.forgeries.retain(|(session, _), _| sessions.contains_key(session));
+    }
+}
+
+/// Seeds the dealer too where there is room, so that its engine needs no Δ and keeps taking part.
+fn choose_seeded(
+    committee: Committee,
+    shape: &Shape,
+    victim: Party,
+    seed_victim: bool,
+) -> PartySet {
+    let rest = (0..committee.n).filter(|party| ![victim, shape.dealer].contains(party));
+    let order = seed_victim.then_some(victim).into_iter().chain([shape.dealer]).chain(rest);
+    order.take(shape.seeded_count(committee)).collect()
+}
+
+/// Deals the book, or random values, with one share of the victim's off by one in each section.
+fn cheat<F: Field>(
+    identity: &Identity,
+    shape: &Shape,
+    seeded: PartySet,
+    victim: Party,
+    book: Option<(Plan, Vec<i128>)>,
+) -> dealing::Dealing {
+    let seed = |use_: &str| identity.secrets.derive("tidewater 1 liar's dealing", &(shape, use_));
+    let mut prover =
+        book.map(|(plan, figures)| Prover::<F>::new(&plan, &figures, seed("pads"), seed("proof")));
+    let mut dealer = Dealer::new(&identity.roster, shape, seeded, seed("shares"));
+    let spoil = |shares: &mut [F]| shares[0] += F::ONE;
+    for _ in &shape.sections {
+        let secrets = prover.as_mut().map(|prover| prover.section(dealer.challenge()));
+        let mut polynomials = dealer.polynomials(secrets);
+        polynomials.seeded_mut(victim).into_iter().for_each(spoil);
+        dealer.share(&polynomials);
+        dealer.delta_mut(victim).into_iter().for_each(spoil);
+        dealer.commit(&polynomials);
+    }
+    dealer.finish()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_base::Digest;
+    use tidewater_sharing::dealing::Key;
+
+    #[test]
+    fn only_the_victim_fails_the_check() {
+        let parties = Identity::for_tests(7, 1);
+        let (context, field, committee) =
+            (Digest::default(), FieldKind::F61, parties[0].committee());
+        let shape = Shape { context, dealer: 2, field, sections: vec![5], random: true };
+        for seed_victim in [false, true] {
+            let seeded = choose_seeded(committee, &shape, 4, seed_victim);
+            let forged = cheat::<F61>(&parties[2], &shape, seeded, 4, None);
+            assert_eq!(seeded.contains(4), seed_victim);
+            assert!(forged.header.is_well_formed(&parties[0].roster, &shape));
+            for party in &parties {
+                let delta = forged.deltas.get(&party.me).cloned().unwrap_or_default();
+                let key = Key::own(party, &shape, &forged.header);
+                assert!(forged.header.matches(&shape, committee, party.me, &delta));
+                let shares = key.check::<F61>(committee, &shape, &forged.header, &delta);
+                assert_eq!(shares.is_none(), party.me == 4);
+            }
+        }
+    }
+}

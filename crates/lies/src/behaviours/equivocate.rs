@@ -1,0 +1,31 @@
+//! A liar whose votes contradict the honest ones. Its log's filter makes the forks.
+
+use crate::scene::{Lie, Scene};
+use tidewater_base::{Committee, Digest};
+use tidewater_protocol::{Effects, Motion, Vote};
+
+pub(super) struct Equivocate;
+
+impl Lie for Equivocate {
+    /// The contradiction goes first, because the ledger often keeps an author's first word.
+    fn act(&mut self, scene: &mut Scene, effects: &mut Effects) {
+        let committee = scene.identity.committee();
+        let votes = effects.votes.iter().filter_map(|vote| contradiction(committee, vote));
+        let false_votes: Vec<_> = votes.map(|vote| scene.lie(vote)).collect();
+        effects.votes.splice(..0, false_votes);
+    }
+}
+
+/// A vote that cannot be true if `vote` is, where there is one.
+pub(crate) fn contradiction(committee: Committee, vote: &Vote) -> Option<Vote> {
+    let mut vote = vote.clone();
+    match &mut vote {
+        Vote::Approve(terms) => terms.proposal = Digest::default(),
+        Vote::HandOver(successor) => *successor = Digest::default(),
+        Vote::In(_, Motion::Judge { upheld, .. }) => *upheld = !*upheld,
+        Vote::In(_, Motion::Verdict(_, good)) => *good = committee.all() - *good,
+        Vote::In(_, Motion::Checkpoint(.., reached)) => reached.opened.digest = Digest::default(),
+        _ => return None,
+    }
+    Some(vote)
+}

@@ -1,0 +1,74 @@
+//! A liar that vouches for another result.
+
+use crate::scene::{Lie, Scene};
+use bytes::Bytes;
+use std::collections::{BTreeMap, btree_map::Entry};
+use tidewater_base::{Digest, Party, codec};
+use tidewater_protocol::{Certificate, Request, Statement, Verdict};
+
+/// What every such liar signs, so that a coalition's signatures add up.
+const OUTCOME: Digest = Digest([0xBA; 32]);
+
+#[derive(Default)]
+pub(super) struct WrongOutput {
+    /// Its answer to a request for a signature, by place in the delivery order.
+    signed: BTreeMap<u64, Bytes>,
+}
+
+impl Lie for WrongOutput {
+    /// It signs as soon as the session is sealed, so its signature is the first to arrive.
+    fn serve(&mut self, scene: &mut Scene, _: Party, request: &Request) -> Option<Bytes> {
+        let Request::Signature(sequence) = *request else { return None };
+        if let Entry::Vacant(entry) = self.signed.entry(sequence) {
+            let signature = scene.identity.sign(false_verdict(scene, sequence)?.digest());
+            entry.insert(codec::encode(&(OUTCOME, signature)).into());
+        }
+        scene.lie(self.signed.get(&sequence).cloned())
+    }
+
+    fn answer(
+        &mut self,
+        scene: &mut Scene,
+        to: Party,
+        of: &Request,
+        truth: Bytes,
+    ) -> Option<Bytes> {
+        match of {
+            Request::Signature(_) => self.serve(scene, to, of),
+            Request::Outcome(_) => scene.spoilt(truth, 0),
+            Request::Certificate(_) => {
+                let mut certificate: Certificate = codec::decode(&truth)?;
+                certificate.statement.outcome = OUTCOME;
+                scene.lie(Some(codec::encode(&certificate).into()))
+            }
+            _ => Some(truth),
+        }
+    }
+}
+
+/// The verdict at this place in the delivery order, true in all but its outcome.
+fn false_verdict(scene: &mut Scene, sequence: u64) -> Option<Verdict> {
+    let (engine, roster) = (scene.engine, &scene.identity.roster);
+    (sequence < engine.ledger().record.sealed).then_some(())?;
+    let names = engine.status(scene.clock).delivered;
+    let mut delivered = |sequence: u64| {
+        Some(engine.delivery(scene.disk, names.get(sequence as usize)?)?.certificate.statement)
+    };
+    if let Some(verdict) = delivered(sequence) {
+        return Some(Verdict { outcome: OUTCOME, ..verdict });
+    }
+    let previous = match sequence.checked_sub(1) {
+        Some(before) => delivered(before)?.digest(),
+        None => roster.id(),
+    };
+    let session = engine.ledger().sessions.values().find(|s| s.sequence == Some(sequence))?;
+    let input = |bank| session.inputs_of(bank)[0].map(|input| input.digest);
+    Some(Verdict {
+        session: session.terms.name.clone(),
+        proposal: session.terms.proposal,
+        sequence,
+        previous,
+        inputs: (0..roster.committee().n).map(input).collect(),
+        outcome: OUTCOME,
+    })
+}
