@@ -18,38 +18,18 @@ pub struct Config {
     pub snapshot_bytes: u64,
     /// A snapshot travels in chunks of this many bytes.
     pub chunk_bytes: usize,
-    /// A block up to this size is sent twice, so that a lost packet does not hold up its round.
-    pub repeat_bytes: usize,
-    /// If not 0, a round waits only for this many slots, which the coin elects.
-    pub leaders: usize,
-    /// Otherwise it waits for the authors with an ordered block in this many rounds, or 0 for all.
-    pub prompt_rounds: usize,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self {
-            snapshot_rounds: 128,
-            snapshot_bytes: 16 << 20,
-            chunk_bytes: 256 << 10,
-            repeat_bytes: 16 << 10,
-            leaders: 0,
-            prompt_rounds: 3,
-        }
+        Self { snapshot_rounds: 128, snapshot_bytes: 16 << 20, chunk_bytes: 256 << 10 }
     }
 }
 
 impl Config {
     /// Small values, so that a short simulation meets snapshots and pruning.
     pub fn tiny() -> Self {
-        Self {
-            snapshot_rounds: 16,
-            snapshot_bytes: 256 << 10,
-            chunk_bytes: 4 << 10,
-            repeat_bytes: 0,
-            leaders: 0,
-            prompt_rounds: 3,
-        }
+        Self { snapshot_rounds: 16, snapshot_bytes: 256 << 10, chunk_bytes: 4 << 10 }
     }
 }
 

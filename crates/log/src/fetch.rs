@@ -19,6 +19,8 @@ pub(crate) const MAX_ORPHANS: usize = 8;
 const PATIENCE: Duration = Duration::from_millis(100);
 /// With this many fingerprints a pull still fits a message.
 const MAX_HELD: usize = 100_000;
+/// How far back in the queue each strike puts a peer, and the most strikes that count.
+const STRIKE: (Duration, u32) = (Duration::from_secs(1), 8);
 /// What a block walked over to answer a pull costs, in bytes.
 const WALK_COST: usize = 128;
 
@@ -96,6 +98,8 @@ struct Peer {
     failures: u32,
     asked_from_floor: bool,
     not_before: Duration,
+    /// Pulls since its last useful answer. They lower its place in the queue, up to a point.
+    strikes: u32,
 }
 
 impl Peer {
@@ -189,7 +193,7 @@ impl Fetcher {
             return;
         }
         if outcome.added && !outcome.gaps {
-            (peer.misses, peer.failures) = (0, 0);
+            (peer.misses, peer.failures, peer.strikes) = (0, 0, 0);
             self.favourite = Some(from);
         } else if peer.asked_from_floor {
             peer.failures += u32::from(!outcome.added);
@@ -205,27 +209,28 @@ impl Fetcher {
         let favourite = self.favourite.take();
         if let Some(peer) = favourite.filter(|&p| self.peers[p].due().is_some_and(|due| due <= now))
         {
-            self.ask(peer, dag, forkers, out);
+            self.ask(now, peer, dag, forkers, out);
         }
-        loop {
-            let waiting =
-                self.peers.iter().enumerate().filter_map(|(p, peer)| Some((peer.due()?, p)));
-            match waiting.min() {
-                Some((due, peer)) if alarm.is_due(due.max(self.next_pull)) => {
-                    self.ask(peer, dag, forkers, out);
-                    self.next_pull = now + PATIENCE;
-                }
-                _ => break,
-            }
+        let due = self.peers.iter().enumerate().filter_map(|(party, peer)| {
+            let due = peer.due().filter(|due| alarm.is_due(*due))?;
+            Some((due + STRIKE.0 * peer.strikes, party))
+        });
+        if let Some((_, peer)) = due.min()
+            && alarm.is_due(self.next_pull)
+        {
+            self.ask(now, peer, dag, forkers, out);
+            self.next_pull = now + PATIENCE;
+            alarm.is_due(self.next_pull);
         }
     }
 
-    fn ask(&mut self, to: Party, dag: &Dag, forkers: PartySet, out: &mut Outbox) {
+    fn ask(&mut self, now: Duration, to: Party, dag: &Dag, forkers: PartySet, out: &mut Outbox) {
         self.salt = Digest::of("tidewater 1 pull state", &self.salt);
         let salt = Digest::of("tidewater 1 pull salt", &self.salt);
         let peer = &mut self.peers[to];
         let first = peer.first_wanted(dag);
         (peer.asked, peer.asked_from_floor) = (true, first == dag.floor());
+        (peer.not_before, peer.strikes) = (now, (peer.strikes + 1).min(STRIKE.1));
         out.send(to, &Message::Pull(Pull::new(dag, first, forkers, salt)));
     }
 }

@@ -11,6 +11,8 @@ use tidewater_base::{Committee, Digest, Party, PartySet, Roster};
 
 /// A block can be ordered with its own round or one of the next `WINDOW - 1`, and never after.
 const WINDOW: u64 = MAX_LAG + 1;
+/// A round waits for the slots of authors with an ordered block in this many rounds before it.
+const PROMPT_ROUNDS: usize = 3;
 
 /// The oldest round that matters once `round` is ordered.
 pub fn floor_after(round: u64) -> u64 {
@@ -83,29 +85,16 @@ impl Cursor {
     /// The slots that the next round waits for. Leaving out the dead and the very slow saves two
     /// rounds of waiting, and the blocks of the slow are still ordered as history. Any quorum of
     /// slots includes an honest one that is taken.
-    fn awaited(&self, committee: Committee, config: &Config) -> PartySet {
-        let recent = self.ordered.iter().take(config.prompt_rounds);
+    fn awaited(&self, committee: Committee) -> PartySet {
+        let recent = self.ordered.iter().take(PROMPT_ROUNDS);
         let prompt = recent.fold(PartySet::default(), |all, authors| all | *authors);
         if prompt.len() >= committee.quorum() { prompt } else { committee.all() }
     }
 
     /// The taken blocks of the next round, if it is decided.
-    pub fn decide(
-        &self,
-        dag: &Dag,
-        rule: &mut Rule,
-        elect: &mut Elect,
-        config: &Config,
-    ) -> Option<Vec<Place>> {
+    pub fn decide(&self, dag: &Dag, rule: &mut Rule, elect: &mut Elect) -> Option<Vec<Place>> {
         let mut taken = Vec::new();
-        let slots = match config.leaders {
-            0 => self.awaited(dag.committee(), config),
-            count => {
-                let first = rule.leader(self.round + 1, elect)?;
-                (first..first + count).map(|slot| slot % dag.committee().n).collect()
-            }
-        };
-        for slot in slots.iter() {
+        for slot in self.awaited(dag.committee()).iter() {
             if let Fate::Taken(place) = rule.fate(dag, self.round + 1, slot, elect)? {
                 taken.push(place);
             }

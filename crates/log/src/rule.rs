@@ -163,7 +163,7 @@ impl Rule {
         self.tallies[&round].fates[slot]
     }
 
-    pub fn leader(&mut self, round: u64, elect: &mut Elect) -> Option<Party> {
+    fn leader(&mut self, round: u64, elect: &mut Elect) -> Option<Party> {
         let tally = self.tallies.get_mut(&round)?;
         tally.leader = tally.leader.or_else(|| elect(round));
         tally.leader

@@ -102,9 +102,10 @@ impl Founding {
     /// Returns the work done, beyond that of any message.
     pub fn receive(&mut self, now: Duration, from: Party, message: Message) -> usize {
         let (committee, roster) = (self.identity.committee(), &self.identity.roster);
+        let wants_dealing = self.endorsed.is_none() && !self.dealings.contains_key(&from);
         match message {
-            Message::Dealing(dealing) if self.endorsed.is_none() && dealing.is_only_by(from) => {
-                self.dealings.entry(from).or_insert(dealing);
+            Message::Dealing(dealing) if wants_dealing && dealing.is_only_by(from) => {
+                self.dealings.insert(from, dealing);
                 return committee.t() * CHECK_COST;
             }
             Message::Endorsement(digest, signature) if roster.verify(from, digest, &signature) => {

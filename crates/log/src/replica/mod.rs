@@ -170,16 +170,11 @@ impl Replica {
 
     fn decide(&mut self) -> Option<Vec<Place>> {
         let (dag, coin) = (&self.dag, &mut self.coin);
-        self.cursor.decide(
-            dag,
-            &mut self.rule,
-            &mut |round| {
-                let round = round + REACH as u64;
-                let bodies = dag.nodes(round).iter().map(|node| node.body());
-                coin.toss(round, &bodies.map(|body| (body.author, body.share)).collect())
-            },
-            &self.config,
-        )
+        self.cursor.decide(dag, &mut self.rule, &mut |round| {
+            let round = round + REACH as u64;
+            let bodies = dag.nodes(round).iter().map(|node| node.body());
+            coin.toss(round, &bodies.map(|body| (body.author, body.share)).collect())
+        })
     }
 
     fn after_ordering(&mut self) {
@@ -211,15 +206,12 @@ impl Replica {
     pub fn status(&self) -> Status {
         let committee = self.identity.committee();
         let round = self.dag.newest_round(self.identity.me);
+        let authors = self.dag.authors(round);
+        let is_held_up = round > 0 && authors.len() < committee.quorum();
         let heard = match &self.joining {
             Some(joining) => joining.confirmed(&self.dag, self.identity.me),
-            None if round < self.dag.top()
-                || self.dag.authors(round).len() >= committee.quorum() =>
-            {
-                committee.all()
-            }
-            None if round == 0 => committee.all(),
-            None => self.dag.authors(round),
+            None if is_held_up => authors,
+            None => committee.all(),
         };
         Status {
             founded: true,
@@ -230,7 +222,7 @@ impl Replica {
         }
     }
 
-    /// The rounds and orphans held in memory.
+    /// The DAG, and the number of blocks that wait outside it.
     #[cfg(test)]
     pub fn holdings(&self) -> (&Dag, usize) {
         (&self.dag, self.fetcher.orphans())

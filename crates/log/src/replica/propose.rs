@@ -12,15 +12,12 @@ const PACE_PER_PARTY: Duration = Duration::from_millis(2);
 /// How long a party whose disk was behind keeps out of the rounds that it may have signed. It
 /// cannot wait for ever, because the others may need it.
 const CAUTION: Duration = Duration::from_secs(2);
-/// The time between the two copies of a block: enough for them to travel in different packets.
-const REPEAT_GAP: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Pace {
     /// The round of the last block of ours that we sent.
     pub announced: u64,
     next_block: Duration,
-    repeat: Option<(Duration, Message)>,
     /// The rounds up to this one are avoided until this time.
     caution: (u64, Duration),
     /// Rounds are made up to this one even without votes.
@@ -36,7 +33,7 @@ impl Replica {
         out: &mut Outbox,
     ) -> bool {
         self.finish_joining(alarm.now);
-        self.announce(alarm, disk, out);
+        self.announce(disk, out);
         if self.forks.take_litter() {
             self.pace.run_until = self.dag.top() + 2 * self.config.snapshot_rounds;
         }
@@ -58,21 +55,14 @@ impl Replica {
     }
 
     /// Sends our newest block, be it new or recovered from a peer, after saving its history.
-    fn announce(&mut self, alarm: &mut Alarm, disk: &mut dyn Disk, out: &mut Outbox) {
+    fn announce(&mut self, disk: &mut dyn Disk, out: &mut Outbox) {
         let me = self.identity.me;
         if self.dag.newest_round(me) > self.pace.announced
             && let Some(block) = self.newest_of(me)
         {
             self.archive.flush(disk, &self.dag);
             self.pace.announced = block.block.body.round;
-            // One lost packet holds up a whole round for a round trip, unless a copy follows.
-            let small = block.block.body.size() <= self.config.repeat_bytes;
-            let message = Message::Block(block);
-            out.multicast(others(&self.identity), &message);
-            self.pace.repeat = small.then_some((alarm.now + REPEAT_GAP, message));
-        }
-        if let Some((_, message)) = self.pace.repeat.take_if(|(time, _)| alarm.is_due(*time)) {
-            out.multicast(others(&self.identity), &message);
+            out.multicast(others(&self.identity), &Message::Block(block));
         }
     }
 

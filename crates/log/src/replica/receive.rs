@@ -62,7 +62,7 @@ impl Replica {
                 }
             }
             Message::Vouch(vouch) => self.snapshots.vouched(from, vouch),
-            Message::Offer(certificate) => return self.snapshots.offered(from, certificate),
+            Message::Offer(certificate) => return self.snapshots.offered(from, certificate, out),
             Message::WantChunk(digest) => self.snapshots.serve(disk, from, &digest, out),
             Message::Chunk(chunk) => self.snapshots.received(from, chunk),
             Message::Again

@@ -25,7 +25,7 @@ struct Source {
 pub struct Download {
     sources: BTreeMap<Party, Source>,
     chunks: BTreeMap<Digest, Bytes>,
-    /// Since when some offer has been ahead of our order.
+    /// Since when some offer has been worth fetching.
     behind_since: Option<Duration>,
 }
 
@@ -35,19 +35,26 @@ impl Download {
         certificates.find(|certificate| certificate.manifest == *manifest)
     }
 
+    pub fn rounds(&self) -> impl Iterator<Item = u64> {
+        self.sources.values().map(|source| source.certificate.manifest.round)
+    }
+
     /// Notes a valid certificate.
-    pub fn offered(&mut self, from: Party, certificate: Certificate) {
+    pub fn offered(&mut self, from: Party, certificate: Certificate, out: &mut Outbox) {
         let old = self.sources.get(&from).map(|source| source.certificate.manifest.round);
         if old < Some(certificate.manifest.round) {
             self.sources.insert(from, Source { certificate, asked: None });
             self.drop_unwanted();
+        } else if old == Some(certificate.manifest.round) {
+            self.ask_again(from, out);
         }
     }
 
-    /// The peer may have lost our request.
-    pub fn relink(&mut self, peer: Party) {
-        if let Some(source) = self.sources.get_mut(&peer) {
-            source.asked = None;
+    /// Repeats a request that may have been lost. It keeps its age, or a liar could hold a chunk
+    /// for ever by breaking its link now and then.
+    pub fn ask_again(&self, peer: Party, out: &mut Outbox) {
+        if let Some((digest, _)) = self.sources.get(&peer).and_then(|source| source.asked) {
+            out.send(peer, &Message::WantChunk(digest));
         }
     }
 
@@ -73,16 +80,15 @@ impl Download {
         }
     }
 
-    /// Returns a whole snapshot from after round `ordered`, or asks for more of one.
+    /// Returns a whole snapshot from after round `after`, or asks for more of one.
     pub fn advance(
         &mut self,
         alarm: &mut Alarm,
-        ordered: u64,
+        after: u64,
         top: u64,
         out: &mut Outbox,
     ) -> Option<Snapshot> {
-        let rounds = self.sources.values().map(|source| source.certificate.manifest.round);
-        let Some(newest) = rounds.filter(|round| *round > ordered).max() else {
+        let Some(newest) = self.rounds().filter(|round| *round > after).max() else {
             self.behind_since = None;
             return None;
         };
@@ -91,7 +97,7 @@ impl Download {
             return None;
         }
         let mut ahead =
-            self.sources.values().filter(|source| source.certificate.manifest.round > ordered);
+            self.sources.values().filter(|source| source.certificate.manifest.round > after);
         let whole = ahead.find_map(|Source { certificate, .. }| {
             let chunks =
                 certificate.manifest.chunks.iter().map(|chunk| self.chunks.get(chunk).cloned());
@@ -101,14 +107,14 @@ impl Download {
             })
         });
         if whole.is_none() {
-            self.ask(alarm, ordered, out);
+            self.ask(alarm, after, out);
         }
         whole
     }
 
     /// Asks for chunks of the newest snapshot that a responsive peer offers.
-    fn ask(&mut self, alarm: &mut Alarm, ordered: u64, out: &mut Outbox) {
-        let (mut target, mut in_flight) = (ordered + 1, BTreeSet::new());
+    fn ask(&mut self, alarm: &mut Alarm, after: u64, out: &mut Outbox) {
+        let (mut target, mut in_flight) = (after + 1, BTreeSet::new());
         for source in self.sources.values() {
             if source.asked.is_none_or(|(_, time)| !alarm.is_due(time + PATIENCE)) {
                 target = target.max(source.certificate.manifest.round);

@@ -161,7 +161,7 @@ impl Snapshots {
     }
 
     /// Notes what a peer serves, and returns the work done.
-    pub fn offered(&mut self, from: Party, certificate: Certificate) -> usize {
+    pub fn offered(&mut self, from: Party, certificate: Certificate, out: &mut Outbox) -> usize {
         if certificate.manifest.round <= self.base_round() {
             return 0;
         }
@@ -170,7 +170,7 @@ impl Snapshots {
         let valid =
             known.or_else(|| certificate.is_valid(&self.identity.roster).then_some(certificate));
         if let Some(certificate) = valid {
-            self.download.offered(from, certificate);
+            self.download.offered(from, certificate, out);
         }
         checks * CHECK_COST
     }
@@ -192,12 +192,12 @@ impl Snapshots {
         }
     }
 
-    pub fn greet(&mut self, to: PartySet, out: &mut Outbox) {
+    pub fn greet(&self, to: PartySet, out: &mut Outbox) {
         self.offer(to, out);
         for draft in self.drafts.values() {
             out.multicast(to, &Message::Vouch(draft.own.clone()));
         }
-        to.iter().for_each(|peer| self.download.relink(peer));
+        to.iter().for_each(|peer| self.download.ask_again(peer, out));
     }
 
     /// Returns a newer snapshot once one is certified and whole, after saving it. The order has
@@ -209,8 +209,10 @@ impl Snapshots {
         (ordered, top): (u64, u64),
         out: &mut Outbox,
     ) -> Option<Snapshot> {
-        let snapshot =
-            self.certify().or_else(|| self.download.advance(alarm, ordered, top, out))?;
+        // Without a snapshot that others rest on, we may be unable to take in their blocks.
+        let missed = self.download.rounds().any(|round| round <= ordered && !self.is_making(round));
+        let after = if missed { self.base_round() } else { ordered };
+        let snapshot = self.certify().or_else(|| self.download.advance(alarm, after, top, out))?;
         snapshot.save(disk);
         self.base = Some(snapshot.certificate.clone());
         self.drafts.retain(|round, _| *round > snapshot.round());
@@ -218,6 +220,10 @@ impl Snapshots {
         self.download.drop_through(snapshot.round());
         self.offer(others(&self.identity), out);
         Some(snapshot)
+    }
+
+    fn is_making(&self, round: u64) -> bool {
+        self.drafts.contains_key(&round) || self.requested.values().any(|at| at.round == round)
     }
 
     fn certify(&mut self) -> Option<Snapshot> {

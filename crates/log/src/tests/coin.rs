@@ -117,7 +117,7 @@ impl Adversary {
 
 /// Returns the hit rate, the commits made under attack, and the most that one message released.
 fn attack(n: usize, notice: u64) -> (f64, u64, u64) {
-    let mut cluster = Cluster::founded(n, 6, Config { repeat_bytes: 0, ..Config::default() });
+    let mut cluster = Cluster::founded(n, 6, Config::default());
     let (coins, (leaders, clocks)) = (coins(&mut cluster), Default::default());
     let mut adversary = Adversary { coins, notice, leaders, clocks };
     cluster.scheduler = Box::new(|_, _, _| None);

@@ -4,7 +4,7 @@ use super::cluster::{Cluster, ms};
 use super::{blocks, dag, forge, tag};
 use crate::fetch::MAX_ORPHANS;
 use crate::wire::{Hinted, Message, Pull};
-use crate::{Config, Input, MAX_VOTE, Phase};
+use crate::{Config, Input, MAX_VOTE, Phase, store};
 use rand::{Rng, seq::IndexedRandom};
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 use tidewater_base::MemoryDisk;
@@ -135,4 +135,39 @@ fn mutated_messages_of_every_kind_harm_nobody() {
         }
     }
     cluster.finish();
+}
+
+/// Party 0 never answers party 3, and every 50 ms claims to have lost the request.
+fn stall_party_three(cluster: &mut Cluster, bait: Message) {
+    cluster.scheduler = Box::new(|_, _, _| None);
+    cluster.start(3);
+    cluster.inject(0, 3, &bait);
+    cluster.run_for(ms(3000));
+    cluster.heal();
+    cluster.vote(3, 8);
+    for _ in 0..200 {
+        cluster.inject(0, 3, &Message::Again);
+        cluster.run_for(ms(50));
+    }
+    cluster.assert_complete(&[1, 2, 3]);
+}
+
+#[test]
+fn a_liar_cannot_keep_a_laggards_requests_to_itself() {
+    for config in [Config::default(), Config::tiny()] {
+        let mut cluster = Cluster::founded(4, 6, config);
+        cluster.crash(3);
+        cluster.load(&[1], ms(600));
+        cluster.settle();
+        let bait = match store::load(&mut cluster.nodes[0].disk, store::CERTIFICATE) {
+            Some(certificate) => Message::Offer(certificate),
+            None => {
+                let parents = blocks(cluster.log(0), 20);
+                let block = forge(&cluster.nodes[0].identity, 21, &Vec::from_iter(&parents), None);
+                Message::Block(block.into())
+            }
+        };
+        cluster.crash(0);
+        stall_party_three(&mut cluster, bait);
+    }
 }

@@ -6,20 +6,23 @@ use rand::{Rng, seq::SliceRandom};
 use std::time::{Duration, Instant};
 
 /// Each sender has its own delay, from 50 to 400 ms, and up to 10% of jitter. Packets hold 1,400
-/// bytes and 1% are lost. A loss costs a probe timeout of 1.5 round trips.
+/// bytes and 1% are lost. The transport adds two parity packets to a message, and a loss that they
+/// do not repair costs a probe timeout of 1.5 round trips.
 fn wide_area(delays: Vec<Duration>) -> Scheduler {
+    const PARITY: usize = 2;
     Box::new(move |_, packet, rng| {
         let (there, back) = (delays[packet.from], delays[packet.to]);
-        let tries = |_| (0..).take_while(|_| rng.random_ratio(1, 100)).count() as u32;
-        let losses = (0..packet.bytes.len().div_ceil(1400)).map(tries).max().unwrap_or(0);
-        Some(there.mul_f64(rng.random_range(1.0..1.1)) + (there + back).mul_f64(1.5) * losses)
+        let packets = packet.bytes.len().div_ceil(1400) + PARITY;
+        let is_late = (0..packets).filter(|_| rng.random_ratio(1, 100)).count() > PARITY;
+        let retry = (there + back).mul_f64(1.5) * u32::from(is_late);
+        Some(there.mul_f64(rng.random_range(1.0..1.1)) + retry)
     })
 }
 
 /// Returns the median seconds from a vote's submission to its commit, over all nodes.
-fn measure(n: usize, dead: usize, twins: usize, vote_len: usize, config: Config) -> f64 {
+fn measure(n: usize, dead: usize, twins: usize, vote_len: usize) -> f64 {
     let started = Instant::now();
-    let mut cluster = Cluster::founded(n, 1, config);
+    let mut cluster = Cluster::founded(n, 1, Config::default());
     let founding = started.elapsed() / n as u32;
     let mut delays: Vec<_> = (0..n).map(|i| ms(50 + 350 * i as u64 / (n as u64 - 1))).collect();
     delays.shuffle(&mut cluster.rng);
@@ -56,24 +59,16 @@ fn measure(n: usize, dead: usize, twins: usize, vote_len: usize, config: Config)
 
 #[test]
 fn votes_commit_within_the_target_on_a_lossy_wide_area_network() {
-    assert!(measure(16, 0, 0, 100, Config::default()) < 2.5);
-    assert!(measure(16, 5, 0, 100, Config::default()) < 2.5);
+    assert!(measure(16, 0, 0, 100) < 2.5);
+    assert!(measure(16, 5, 0, 100) < 2.5);
 }
 
-/// `LOG_CASE` is `parties,dead,twins,vote bytes,repeat bytes,leaders,prompt rounds`.
+/// `LOG_CASE` is `parties,dead,twins,vote bytes`.
 #[test]
 #[ignore = "a benchmark: run it with --release -- --ignored --nocapture"]
 fn benchmark() {
-    let case = std::env::var("LOG_CASE").unwrap_or("100,0,0,100,16384,0,3".to_owned());
+    let case = std::env::var("LOG_CASE").unwrap_or("100,0,0,100".to_owned());
     let numbers: Vec<usize> = case.split(',').map(|number| number.parse().unwrap()).collect();
-    let [n, dead, twins, vote_len, repeat_bytes, leaders, prompt_rounds] = numbers[..] else {
-        panic!("LOG_CASE needs seven numbers")
-    };
-    measure(
-        n,
-        dead,
-        twins,
-        vote_len,
-        Config { repeat_bytes, leaders, prompt_rounds, ..Config::default() },
-    );
+    let [n, dead, twins, vote_len] = numbers[..] else { panic!("LOG_CASE needs four numbers") };
+    measure(n, dead, twins, vote_len);
 }
