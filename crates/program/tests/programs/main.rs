@@ -5,4 +5,5 @@ mod clearing;
 mod examples;
 mod harness;
 mod operators;
+mod random;
 mod refusals;
