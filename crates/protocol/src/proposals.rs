@@ -6,7 +6,7 @@ use crate::{
     storage,
 };
 use bytes::Bytes;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use tidewater_base::{Digest, Disk};
 use tidewater_program::{Plan, compile};
 
@@ -58,10 +58,10 @@ impl Proposals {
 
     /// The plan of a proposal that is here.
     pub fn compile(&mut self, disk: &mut dyn Disk, digest: Digest, banks: usize) -> Option<&Plan> {
-        if !self.plans.contains_key(&digest) {
-            self.plans.insert(digest, compile(Self::load(disk, digest)?.job, banks).ok()?);
-        }
-        self.plan(digest)
+        Some(match self.plans.entry(digest) {
+            Entry::Occupied(plan) => plan.into_mut(),
+            Entry::Vacant(slot) => slot.insert(compile(Self::load(disk, digest)?.job, banks).ok()?),
+        })
     }
 
     pub fn plan(&self, digest: Digest) -> Option<&Plan> {

@@ -168,12 +168,18 @@ impl Session {
             self.blobs.retain(|_, blob| blob.kind != BlobKind::Opened);
             self.attempt = Attempt::new(env.record, self.attempt.number + 1);
         }
-        while self.lots_in_flight().count() < env.limits.lots_at_once
+        while self.has_room_for_lot(env.limits)
             && let Some((item, items)) = self.next_lot(env)
         {
             let length = self.lot_length(env, item, items);
             self.open_lot(env, LotUse::Stock(item, items), length);
         }
+    }
+
+    /// Only the lots being dealt fill memory. The later phases mostly wait for the log.
+    fn has_room_for_lot(&self, limits: &Limits) -> bool {
+        let dealing = self.lots_in_flight().filter(|lot| lot.phase == LotPhase::Dealing).count();
+        dealing < limits.lots_at_once && self.lots_in_flight().count() < 3 * limits.lots_at_once
     }
 
     /// The items on the tape, and those that the lots in flight will add if all goes well.

@@ -214,6 +214,7 @@ impl Session {
             };
             dealing.complete = dealing.acks.len() >= env.committee.quorum()
                 && dealing.unacked(env.committee).iter().all(covered);
+            self.attempt.moves += u64::from(dealing.complete);
             if dealing.complete && matches!(dealing.purpose, Purpose::Input { .. }) {
                 let filing = self.filings.entry(dealing.dealer).or_default();
                 replaced.extend(std::mem::replace(&mut filing.accepted, filing.pending.take()));

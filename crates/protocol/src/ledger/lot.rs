@@ -249,6 +249,7 @@ impl Session {
         let length = slice.layout.answer_len(Stage::Product) * slice.layout.field.bytes();
         (root.len == length as u64).then_some(())?;
         let blob = *slice.product.insert(env.record.take_id());
+        self.attempt.moves += 1;
         self.blobs.insert(
             blob,
             Blob { root, kind: BlobKind::Product(king), holders: PartySet::default() },

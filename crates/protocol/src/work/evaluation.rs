@@ -216,6 +216,7 @@ impl<F: Field> Evaluation<F> {
 
     fn resume(&mut self, cx: &mut Cx, session: &Session, mut opened: Vec<F>) -> Option<()> {
         let machine = self.machine.as_mut()?;
+        tracing::debug!(step = self.position.step, "opened");
         machine.resume(&opened);
         self.stretch.opened.append(&mut opened);
         self.awaited = None;

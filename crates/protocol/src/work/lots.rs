@@ -113,23 +113,21 @@ impl<F: Field> InFlight<F> {
     /// Once the lot could move on, gives stragglers a grace that grows with the phase's length.
     fn hurry(&mut self, cx: &mut Cx, session: &Session, lot: &Lot) {
         let grace = cx.graces(3) + (cx.now() - self.since) / 2;
-        match lot.phase {
-            LotPhase::Dealing if !lot.seals.contains(cx.me) => {
-                if session.complete_dealers(lot).len() >= cx.committee.quorum()
-                    && cx.after(&mut self.patience, grace)
-                {
-                    cx.motion(session, Motion::SealLot(lot.id));
-                }
-            }
-            LotPhase::Reducing if !lot.closes.contains(cx.me) => {
-                let grace = grace * (1 << cx.ledger.record.patience);
-                if session.ready_kings(cx.committee, lot).len() > cx.committee.t()
-                    && cx.after(&mut self.patience, grace)
-                {
-                    cx.motion(session, Motion::CloseLot(lot.id));
-                }
-            }
-            _ => {}
+        let (could_move, doublings, motion) = match lot.phase {
+            LotPhase::Dealing if !lot.seals.contains(cx.me) => (
+                session.complete_dealers(lot).len() >= cx.committee.quorum(),
+                0,
+                Motion::SealLot(lot.id),
+            ),
+            LotPhase::Reducing if !lot.closes.contains(cx.me) => (
+                session.ready_kings(cx.committee, lot).len() > cx.committee.t(),
+                cx.ledger.record.patience,
+                Motion::CloseLot(lot.id),
+            ),
+            _ => return,
+        };
+        if could_move && cx.after(&mut self.patience, grace * (1 << doublings)) {
+            cx.motion(session, motion);
         }
     }
 }

@@ -173,6 +173,7 @@ impl Senders {
         for (party, score) in reputation.late_shares.iter_mut().enumerate() {
             *score = 0.8 * *score + if self.heard.contains(party) { 0.0 } else { 0.5 };
         }
+        tracing::debug!(data = self.data.len(), waited = ?self.stuck.map(|since| cx.clock.now - since), "decoded a hop");
         if let Some(since) = self.stuck {
             reputation.data_wait =
                 (reputation.data_wait * 3 + (cx.clock.now - since).min(cx.limits.grace * 10)) / 4;
