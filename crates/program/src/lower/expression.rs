@@ -76,20 +76,19 @@ impl Lowering<'_> {
             Operator::Equal => Builder::equal,
             Operator::Unequal => Builder::unequal,
         };
-        let linear = matches!(operator, Operator::Add | Operator::Subtract);
-        let value = self.pairwise(pair, linear, operation)?;
-        Ok(if linear { value } else { Value { scale: 0, ..value } })
+        let keeps_scale = matches!(operator, Operator::Add | Operator::Subtract);
+        let value = self.pairwise(pair, operation)?;
+        Ok(if keeps_scale { value } else { Value { scale: 0, ..value } })
     }
 
-    fn pairwise(&mut self, pair: [Value; 2], linear: bool, operation: Pairwise) -> Lowered {
+    fn pairwise(&mut self, pair: [Value; 2], operation: Pairwise) -> Lowered {
         let pair = self.level(pair)?;
-        let [a, b] = self.align(pair, linear)?;
+        let [a, b] = self.align(pair)?;
         Ok(a.with(operation(&mut self.build, a.node, b.node)?, a.scale))
     }
 
     fn product(&mut self, pair: [Value; 2]) -> Lowered {
-        let linear = pair.iter().any(|value| !self.build.is_secret(value.node));
-        let [a, b] = self.align(pair, linear)?;
+        let [a, b] = self.align(pair)?;
         let scale = self.checked_scale(a.scale + b.scale)?;
         let node = self.build.multiply(a.node, b.node)?;
         if scale > 0 {
@@ -110,7 +109,6 @@ impl Lowering<'_> {
             }
             ("abs", [value]) => {
                 let value = self.expression(value)?;
-                let [value] = self.align([value], false)?;
                 Ok(value.with(self.build.abs(value.node)?, value.scale))
             }
             ("min", [a, b]) => self.extreme(a, b, Builder::min),
@@ -151,9 +149,8 @@ impl Lowering<'_> {
         let value = self.expression(a)?;
         let Ok(axis) = self.axis_argument(b) else {
             let other = self.expression(b)?;
-            return self.pairwise([value, other], false, pick);
+            return self.pairwise([value, other], pick);
         };
-        let [value] = self.align([value], false)?;
         let mut value = if axis == BANK { self.stacked(value)? } else { value };
         let (at, inner) = self.locate(&value, axis)?;
         value.node = self.build.knockout(value.node, [self.axes[axis].1, inner], pick)?;
@@ -165,7 +162,7 @@ impl Lowering<'_> {
         let condition = self.condition(condition)?;
         let pair = [self.expression(yes)?, self.expression(no)?];
         let [yes, no] = self.level(pair)?;
-        let [condition, yes, no] = self.align([condition, yes, no], false)?;
+        let [condition, yes, no] = self.align([condition, yes, no])?;
         Ok(yes.with(self.build.select(condition.node, yes.node, no.node)?, yes.scale))
     }
 
@@ -189,7 +186,7 @@ impl Lowering<'_> {
         let (a, b) = (self.expression(a)?, self.expression(b)?);
         let a = self.rescale(&a, b.scale + places)?;
         let b = self.rescale(&b, a.scale - places)?;
-        let [a, b] = self.align([a, b], false)?;
+        let [a, b] = self.align([a, b])?;
         Ok(a.with(self.build.divide(a.node, b.node, rounding)?, places))
     }
 

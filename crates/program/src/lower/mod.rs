@@ -12,9 +12,6 @@ use crate::syntax::{Input, Statement, StatementKind};
 use crate::{ArrayDeclaration, AxisDeclaration, Error, Job, MapDeclaration};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Whether a bank supplies and proves the non-linear functions of its own input.
-const BANKS_SUPPLY: bool = false;
-
 /// An index into [`Lowering::axes`].
 type Axis = usize;
 const BANK: Axis = 0;

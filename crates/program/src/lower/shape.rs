@@ -1,6 +1,6 @@
 //! Lines up axes and decimal places, and sums along axes.
 
-use super::{Axis, BANK, BANKS_SUPPLY, Binding, Lowering, Value};
+use super::{Axis, BANK, Binding, Lowering, Value};
 use crate::Error;
 use crate::circuit::{Class, NodeId};
 use crate::limits::MAX_SCALE;
@@ -72,18 +72,12 @@ impl Lowering<'_> {
 
     /// Gives operands the same axes, except that single numbers stay single. The result stays per
     /// bank if each bank could work it out alone.
-    pub fn align<const N: usize>(
-        &mut self,
-        mut values: [Value; N],
-        linear: bool,
-    ) -> Result<[Value; N], Error> {
+    pub fn align<const N: usize>(&mut self, mut values: [Value; N]) -> Result<[Value; N], Error> {
         let bank_knows = |value: &Value| {
             value.per_bank
                 || (self.build.class(value.node) == Class::Static && !value.axes.contains(&BANK))
         };
-        let per_bank = (linear || BANKS_SUPPLY)
-            && values.iter().any(|value| value.per_bank)
-            && values.iter().all(bank_knows);
+        let per_bank = values.iter().any(|value| value.per_bank) && values.iter().all(bank_knows);
         let mut axes = Vec::new();
         for value in &mut values {
             if !per_bank {

@@ -4,7 +4,7 @@ use super::{accepts, from_base, queries, to_base};
 use crate::circuit::Op;
 use crate::local::{in_clear, on_shares};
 use crate::{Job, Plan, Prover, compile};
-use tidewater_algebra::{F61, Field};
+use tidewater_algebra::{F61, F127, Field};
 
 fn plan(source: &str) -> Plan {
     compile(Job { source: source.into(), ..Job::default() }.into(), 1).unwrap()
@@ -68,4 +68,44 @@ fn bending_h_to_the_false_claims_fails_at_the_random_point() {
     proof[grid.polynomials() + 1] -= rho * F61::from_u64(100 * 100 - 100);
     dealt.extend(to_base::<F61>(proof));
     assert_eq!(judge(&plan, &dealt), (false, true));
+}
+
+#[test]
+fn a_bank_cannot_deny_a_holding_or_invent_one() {
+    let plan = plan("input x: integer in -9 .. 9  output o: integer = sum(x != 0)");
+    assert!(passes(&plan, &[1], |op| matches!(op, Op::Inverse(_)), &[F61::ONE]));
+    assert!(!passes(&plan, &[1], |op| matches!(op, Op::Inverse(_)), &[F61::ZERO]));
+    assert!(!passes(&plan, &[0], |op| matches!(op, Op::Multiply(..)), &[F61::ONE]));
+}
+
+#[test]
+fn a_false_square_or_absolute_value_fails() {
+    let plan = plan("input x: integer in -9 .. 9  output o: integer = sum(abs(x) + x * x)");
+    let is_magnitude = |op: &Op| matches!(op, Op::Magnitude(_));
+    assert!(passes(&plan, &[-3], is_magnitude, &[F61::from_u64(3)]));
+    assert!(!passes(&plan, &[-3], is_magnitude, &[F61::from_u64(2)]));
+    assert!(!passes(&plan, &[-3], |op| matches!(op, Op::Multiply(..)), &[F61::from_u64(8)]));
+}
+
+#[test]
+fn a_root_whose_square_wraps_to_a_negative_number_fails() {
+    let plan = plan(
+        "axis k = 1000  input x[k]: integer gross 10_000_000_000_000_000_000
+         output o[k]: integer = sum(abs(x), bank)",
+    );
+    // With -v as its square, the root makes every claim true but the one about its own size.
+    let (v, root) = (1..).find_map(|v| Some((v, F127::from_i128(-v).sqrt()?))).unwrap();
+    let figures = [vec![v], vec![0; 999]].concat();
+    let mut prover =
+        forger(&plan, &figures, |op| matches!(op, Op::Magnitude(_)), &[F127::from_i128(-v)]);
+    let first_root = plan.nodes().iter().position(|node| matches!(node.op, Op::Root(_))).unwrap();
+    prover.wires[first_root].to_mut()[0] = root;
+    let later = plan.layout().for_prover.iter().copied();
+    let later = later.filter(|&id| id > first_root && !plan.nodes()[id].challenged);
+    in_clear(&plan, later, None, [0; 32], &mut prover.wires);
+    for &[a, b, c] in plan.layout().products.iter().filter(|[a, ..]| !plan.nodes()[*a].challenged) {
+        assert_eq!(prover.wires[a][0] * prover.wires[b][0], prover.wires[c][0]);
+    }
+    assert!(!judge(&plan, &deal(&plan, &mut prover)).0);
+    assert!(passes::<F127>(&plan, &figures, is_bits, &[]));
 }

@@ -26,7 +26,7 @@ use tidewater_algebra::{Extension, Field, Prg, dot};
 use tidewater_base::Digest;
 
 /// More rows make fewer openings, but the prover's work grows with them.
-const MAX_ROWS: usize = 256;
+const MAX_ROWS: usize = 512;
 
 /// The dimensions of a proof, in elements of the check field.
 #[derive(Debug)]

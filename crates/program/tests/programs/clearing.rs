@@ -208,7 +208,7 @@ fn the_plan_does_not_grow_with_the_catalogue_and_is_shallow() {
         Night { group_of, limits: vec![1 << 40; cells], books: vec![None; 100] }
     };
     let (small, full) = (night(20_000), night(200_000));
-    for (level, most_layers) in Disclosure::ALL.into_iter().zip([17, 17, 9]) {
+    for (level, most_layers) in Disclosure::ALL.into_iter().zip([10, 10, 2]) {
         let plan = full.plan(level);
         assert_eq!(plan.operations(), small.plan(level).operations());
         assert!(plan.cost().layers <= most_layers, "{level}: {plan:?}");
@@ -223,4 +223,24 @@ fn one_cent_over_the_gross_bound_is_refused_without_quoting_the_book() {
     assert_eq!(error.to_string(), "line 8: the gross of `amount` is over 90000000000000.00");
     assert!(plan.check_figures(&[i128::MIN, i128::MAX]).is_err());
     assert!(plan.check_figures(&[0]).is_err());
+}
+
+#[test]
+fn level_cells_needs_no_preprocessing_and_deals_little_beyond_its_squares() {
+    let group_of = (0..200_000).map(|cell| cell / 100).collect();
+    let night = Night { group_of, limits: vec![0; 200_000], books: vec![None; 256] };
+    let plan = night.plan(Disclosure::Cells);
+    assert_eq!(plan.cost().demand, [0; 3]);
+    assert!(plan.sections().iter().sum::<usize>() < 460_000);
+}
+
+#[test]
+fn exact_with_enough_groups_that_absolute_values_are_proved_by_squares() {
+    let mut night = Night::random(4, 1000, 1000, 7);
+    for (book, figure) in
+        night.books.iter_mut().zip([GROSS_BOUND, -GROSS_BOUND, 94_868_329i128.pow(2) - 1])
+    {
+        *book = Some([vec![figure], vec![0; 999]].concat());
+    }
+    night.with_close_limits().check();
 }
