@@ -73,3 +73,28 @@ fn a_member_is_replaced_and_a_key_rotated_while_another_is_away() {
     }
     assert!(consortium.banks[3].table("second", "cells").contains("bolt-fx,1,12.00,36.0000"));
 }
+
+#[test]
+fn a_member_that_did_not_approve_is_told_to_and_then_follows() {
+    let consortium = Consortium::found(4);
+    let (old, last) = (&consortium.roster, consortium.banks[3].client());
+    let term = |name| {
+        let roster = Roster::new(name, Some(old.id()), old.cards().to_vec()).unwrap();
+        Term { roster: (&roster).into(), succession: None }
+    };
+    consortium
+        .running()
+        .take(3)
+        .for_each(|bank| drop(bank.client().hand_over(&term("new")).unwrap()));
+    eventually("it lacks the roster", || {
+        last.status().unwrap().handover.is_some_and(|own| own.stage == HandoverStage::NeedsRoster)
+    });
+    assert_eq!(code(last.hand_over(&term("other"))), Code::Conflict);
+    last.hand_over(&term("new")).unwrap();
+    for bank in consortium.running() {
+        eventually("the switch", || {
+            bank.client().status().is_ok_and(|own| own.consortium == "new")
+        });
+    }
+    consortium.running().for_each(Bank::ready);
+}

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 use tidewater_node::{Error, api::*};
-use tidewater_program::library::Disclosure;
+use tidewater_program::library::{Disclosure, EXAMPLES};
 
 fn unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
@@ -118,6 +118,48 @@ fn a_schedule_survives_a_restart_and_runs_its_night_alone() {
     assert_eq!(scheduled(), Some(cutoff + 86_400));
     bank.client().clear_schedule().unwrap();
     assert_eq!(scheduled(), None);
+}
+
+#[test]
+fn a_private_output_reaches_only_its_bank_even_after_a_lost_disk() {
+    let mut consortium = Consortium::found(4);
+    let (_, netting) = EXAMPLES.into_iter().find(|(name, _)| *name == "netting").unwrap();
+    let program = Program::Custom { source: TextFile::new("netting.tw", netting), tables: vec![] };
+    consortium.approve(&SessionRequest { program, ..clearing("netting", "") });
+    let owed = |text| Book::Files(vec![TextFile::new("owes.csv", text)]);
+    let books = [
+        owed("peer,owes\nbank-001,70.25\n"),
+        owed("peer,owes\nbank-000,20\n"),
+        Book::Figures(vec![0, 500, 0, 0]),
+        owed("peer,owes\n"),
+    ];
+    let negative = Book::Figures(vec![-1, 0, 0, 0]);
+    assert_eq!(
+        code(consortium.banks[2].client().submit("netting", &negative, None)),
+        Code::Invalid
+    );
+    for (client, book) in consortium.running().map(Bank::client).zip(&books) {
+        let version = client.submit("netting", book, None).unwrap().version;
+        assert!(client.wait_submission("netting", version, WAIT).unwrap().receipt.is_some());
+    }
+    consortium.finish("netting");
+
+    let wiped = &mut consortium.banks[1];
+    wiped.stop();
+    fs::remove_dir_all(wiped.folder.data_path()).unwrap();
+    wiped.start();
+    wiped.reach("netting", Milestone::Delivered);
+    for (index, net) in ["-50.25", "55.25", "-5.00", "0.00"].into_iter().enumerate() {
+        let own = format!("bank,net\nbank-00{index},{net}\n");
+        assert_eq!(consortium.banks[index].table("netting", "overall"), own);
+    }
+    let client = consortium.banks[0].client();
+    assert_eq!(
+        client.outcome("netting").unwrap().outputs[1].values,
+        [Some(-5025), None, None, None]
+    );
+    let evidence = client.evidence("netting").unwrap();
+    assert!(evidence.verify().is_ok() && evidence.outcome.outputs[1].values[0] != Some(-5025));
 }
 
 #[test]
