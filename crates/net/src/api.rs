@@ -27,7 +27,7 @@ impl Lane {
 /// How a node joins the network.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The address of the node's one UDP socket.
+    /// The address of the node's one UDP port.
     pub listen: SocketAddr,
     /// Each party's `host:port`, in roster order. Names are resolved on every dial.
     pub addresses: Vec<String>,
@@ -115,7 +115,7 @@ pub enum LinkError {
     Closed(String),
 }
 
-/// The socket's buffer sizes in bytes, as the kernel reports them.
+/// A socket's buffer sizes in bytes, as the kernel reports them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SocketBuffers {
     /// Capped by `net.core.rmem_max` on Linux.

@@ -73,6 +73,26 @@ impl Epoch {
     }
 }
 
+/// Losses are reported well after the acknowledgements around them, so a cut deepens as they come.
+#[derive(Clone, Copy)]
+struct Cut {
+    /// The epoch that it ended, and the rate in it.
+    epoch: Epoch,
+    rate: f64,
+    /// The epoch before ended in a cut too.
+    repeated: bool,
+}
+
+impl Cut {
+    /// One lossy epoch is often a stall at the receiver, and at most halves the rate.
+    fn new_rate(&self) -> f64 {
+        let pace = self.epoch.pace().map_or(self.rate, |pace| pace.min(self.rate));
+        let delivered = pace * self.epoch.acked / (self.epoch.acked + self.epoch.lost);
+        let floor = if self.repeated { 0.0 } else { self.rate / 2.0 };
+        (delivered * BACK_OFF).max(floor).max(MIN_RATE)
+    }
+}
+
 pub(crate) struct Congestion {
     /// Bytes a second.
     pub rate: f64,
@@ -83,9 +103,8 @@ pub(crate) struct Congestion {
     least_rtts: [Duration; 2],
     period: Instant,
     epoch: Epoch,
-    /// The epoch that ended in a cut, and its rate. Losses are reported well after the
-    /// acknowledgements around them, so the cut deepens as they come in.
-    cut: Option<(Epoch, f64)>,
+    /// The cut that began this epoch, if one did.
+    cut: Option<Cut>,
     /// The last burst, if it left data waiting.
     unfinished: Option<(Instant, usize)>,
     unanswered_since: Option<Instant>,
@@ -152,14 +171,13 @@ impl Congestion {
             if !self.epoch.is_lossier_than(tolerated, self.packet) {
                 return;
             }
-            (self.cut, self.epoch) = (Some((self.epoch, self.rate)), Epoch::new(now));
+            let cut = Cut { epoch: self.epoch, rate: self.rate, repeated: self.cut.is_some() };
+            (self.cut, self.epoch) = (Some(cut), Epoch::new(now));
         }
-        if let Some((epoch, rate)) = self.cut {
-            let pace = epoch.pace().map_or(rate, |pace| pace.min(rate));
-            let delivered = epoch.acked / (epoch.acked + epoch.lost);
-            self.rate = (pace * delivered * BACK_OFF).max(MIN_RATE);
-            // A deep cut is a poor estimate, and often follows a mere stall at the receiver.
-            self.calm_since = if self.rate < rate / 3.0 { long_before(now) } else { now };
+        if let Some(cut) = self.cut {
+            self.rate = cut.new_rate();
+            // A deep cut is a poor estimate, so the search for the true rate starts at once.
+            self.calm_since = if self.rate <= cut.rate / 2.0 { long_before(now) } else { now };
         }
     }
 
@@ -177,7 +195,7 @@ impl Congestion {
             let seconds = (now - self.epoch.start).as_secs_f64();
             let calm = (now - self.calm_since).saturating_sub(CALM).as_secs_f64();
             let rise = (RISE * self.rate.sqrt() + self.rate * calm / 2.0) * seconds;
-            self.rate = (self.rate + rise.min(self.rate)).min(self.budget);
+            self.rate = (self.rate + rise.min(self.rate * seconds.max(0.5) * 2.0)).min(self.budget);
         }
         (self.epoch, self.cut) = (Epoch::new(now), None);
     }
@@ -199,12 +217,12 @@ impl Congestion {
     }
 
     fn epoch_of(&mut self, sent: Instant) -> Option<&mut Epoch> {
-        let earlier = self.cut.as_mut().map(|(epoch, _)| epoch);
+        let earlier = self.cut.as_mut().map(|cut| &mut cut.epoch);
         [Some(&mut self.epoch), earlier].into_iter().flatten().find(|epoch| sent >= epoch.start)
     }
 }
 
-/// A start of calm from which the rate doubles in every epoch.
+/// A start of calm from which the rate rises as fast as it may.
 fn long_before(now: Instant) -> Instant {
     now.checked_sub(3 * CALM).unwrap_or(now)
 }

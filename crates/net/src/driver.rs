@@ -3,12 +3,13 @@
 use crate::{
     Config, LinkError,
     link::Wire,
-    network::{Command, SOCKET, Shared},
+    network::{Command, Shared},
     pacer::bytes_per_second,
     parity::Frame,
     peers::{Peers, Sink},
+    port::{Inbox, Port},
     scheduler::Scheduler,
-    socket::{Inbox, Route, Socket},
+    socket::{Route, Socket},
 };
 use bytes::BytesMut;
 use mio::{Events, Poll};
@@ -24,10 +25,13 @@ use tidewater_base::Identity;
 
 /// How often peers are dialled and their figures refreshed.
 const TICK: Duration = Duration::from_millis(250);
-/// Receiving gives way to sending after this many system calls.
-const MAX_RECEIVES: usize = 4;
+/// Receiving gives way to sending after this long.
+const MAX_RECEIVING: Duration = Duration::from_millis(10);
 /// Packets share allocations of this size. One that QUIC keeps holds all of it, so it is small.
 const SLAB: usize = 16 << 10;
+/// A nap must be too short to matter beside the nearest peer's round trip.
+const NAPS_PER_ROUND_TRIP: u32 = 32;
+const MAX_NAP: Duration = Duration::from_millis(3);
 /// How long farewells may wait in the imitated network.
 const LINGER: Duration = Duration::from_secs(1);
 
@@ -37,52 +41,69 @@ pub(crate) struct Driver {
     scheduler: Scheduler,
     shared: Arc<Shared>,
     next_tick: Instant,
+    last_wait: Instant,
+    nap: Duration,
 }
 
 impl Driver {
     pub fn new(
         identity: &Identity,
         config: &Config,
-        socket: Socket,
+        port: Port,
         shared: Arc<Shared>,
         sink: Sink,
     ) -> Self {
+        let socket = Socket::new(port, config.impairment.clone(), Instant::now());
         Self {
             peers: Peers::new(identity, config, shared.clone(), sink),
             wire: Wire { socket, scratch: Vec::new() },
             scheduler: Scheduler::new(bytes_per_second(config.mbit_s), Instant::now()),
             shared,
             next_tick: Instant::now(),
+            last_wait: Instant::now(),
+            nap: Duration::ZERO,
         }
     }
 
     pub fn run(mut self, mut poll: Poll) {
-        let (mut events, mut inbox) = (Events::with_capacity(4), Inbox::new());
-        let mut readable = true;
+        let (mut events, mut inbox) = (Events::with_capacity(32), Inbox::new());
         loop {
             self.wire.socket.advance(Instant::now());
-            for _ in 0..MAX_RECEIVES {
-                readable = readable && self.receive(&mut inbox);
+            let until = Instant::now() + MAX_RECEIVING;
+            while self.wire.socket.port.is_readable() && Instant::now() < until {
+                self.wire.socket.port.receive(&mut inbox);
+                if !self.wire.socket.is_cut_off() {
+                    self.dispatch(&inbox);
+                }
             }
             let now = Instant::now();
             self.wire.socket.advance(now);
             if self.obey(now).is_break() {
                 return self.close(now);
             }
-            let wake = if readable { self.turn(now).min(now) } else { self.turn(now) };
+            let wake = self.turn(now);
+            let wake = if self.wire.socket.port.is_readable() { now } else { wake };
+            self.nap(now, wake);
             // The only error is an interruption, after which the loop simply looks again.
             let _ = poll.poll(&mut events, Some(wake.saturating_duration_since(Instant::now())));
-            readable |= events.is_empty() || events.iter().any(|event| event.token() == SOCKET);
+            events.iter().for_each(|event| self.wire.socket.port.notify(event.token()));
         }
     }
 
-    /// Takes one batch from the socket, and says whether there may be more.
-    fn receive(&mut self, inbox: &mut Inbox) -> bool {
-        let more = self.wire.socket.receive(inbox);
+    /// Being woken for each packet costs more than the packet. So a busy thread takes a short nap
+    /// that nothing interrupts, and then deals with all that has gathered.
+    fn nap(&mut self, now: Instant, wake: Instant) {
+        if wake > now && now - mem::replace(&mut self.last_wait, now) < 2 * self.nap {
+            thread::sleep(self.nap.saturating_sub(now.elapsed()));
+        }
+    }
+
+    /// Takes packets through the parity layer to their connections.
+    fn dispatch(&mut self, inbox: &Inbox) {
         let (now, mut packets) = (Instant::now(), Vec::new());
         for (route, burst, datagrams) in inbox.bursts() {
             let chosen = self.peers.by_address.get(&route.remote);
-            let mut link = chosen.and_then(|&id| self.peers.links[id].as_mut());
+            let mut link = chosen.and_then(|&id| self.peers.links.get_mut(id));
             let mut slab = BytesMut::new();
             let mut keep = |packet: &[u8]| {
                 if slab.capacity() < packet.len() {
@@ -110,7 +131,6 @@ impl Driver {
                 self.attend(now, id);
             }
         }
-        more
     }
 
     /// Hands a packet to QUIC, and says which connection took it.
@@ -120,7 +140,7 @@ impl Driver {
         let endpoint = &mut self.peers.endpoint;
         let reply = match endpoint.handle(now, route.remote, route.local, None, packet, buffer)? {
             DatagramEvent::ConnectionEvent(handle, event) => {
-                let link = self.peers.links[handle.0].as_mut()?;
+                let link = self.peers.links.get_mut(handle.0)?;
                 link.connection.handle_event(event);
                 (link.heard, link.stirred) = (now, true);
                 return Some(handle.0);
@@ -133,7 +153,7 @@ impl Driver {
     }
 
     fn attend(&mut self, now: Instant, id: usize) {
-        if let Some(link) = &mut self.peers.links[id] {
+        if let Some(link) = self.peers.links.get_mut(id) {
             (link.stirred, link.has_chores) = (false, true);
             self.peers.attend(now, id, &mut self.wire);
         }
@@ -163,29 +183,23 @@ impl Driver {
         if self.next_tick <= now {
             self.next_tick = now + TICK;
             self.peers.tick(now, &mut self.wire);
+            let links = self.peers.links.iter().map(|(_, link)| link).filter(|link| link.up);
+            let nearest = links.map(|link| link.connection.min_rtt()).min().unwrap_or_default();
+            self.nap = (nearest / NAPS_PER_ROUND_TRIP).min(MAX_NAP);
         }
-        for id in 0..self.peers.links.len() {
-            let Some(link) = &mut self.peers.links[id] else { continue };
-            if link.timeout.is_some_and(|timeout| timeout <= now) {
-                link.connection.handle_timeout(now);
-                (link.timeout, link.stirred) = (link.connection.poll_timeout(), true);
-            }
-            if link.stirred || link.held_back {
-                self.attend(now, id);
-            }
+        self.peers.links.fire_timers(now);
+        for id in self.peers.links.find_busy(|link| link.stirred || link.held_back) {
+            self.attend(now, id);
         }
         let sending = self.scheduler.run(now, &mut self.peers.links, &mut self.wire);
         self.wire.socket.flush();
         self.shared.bytes_sent.store(self.wire.socket.bytes_sent, Ordering::Relaxed);
-        let timeouts = self.peers.links.iter().flatten().filter_map(|link| link.timeout);
-        timeouts
-            .chain(sending)
-            .chain(self.wire.socket.deadline())
-            .fold(self.next_tick, Instant::min)
+        let deadlines = [self.peers.links.settle(), sending, self.wire.socket.deadline()];
+        deadlines.into_iter().flatten().fold(self.next_tick, Instant::min)
     }
 
     fn close(mut self, now: Instant) {
-        for id in 0..self.peers.links.len() {
+        for id in self.peers.links.find(|_| true) {
             self.peers.end(now, id, LinkError::Closed("the node stopped".into()), &mut self.wire);
         }
         while let Some(due) = self.wire.socket.deadline().filter(|&due| due < now + LINGER) {

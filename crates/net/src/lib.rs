@@ -1,7 +1,7 @@
 //! QUIC links between the parties.
 //!
 //! A [`Network`] keeps one mutually authenticated connection to every other party, on one UDP
-//! socket and one thread. It carries whole, unordered messages. A message is lost only when its
+//! port and one thread. It carries whole, unordered messages. A message is lost only when its
 //! link breaks, and then both ends see [`Event::Up`] again before anything else flows.
 //!
 //! The thread drives `quinn-proto` itself, because three things must sit between QUIC and the
@@ -14,12 +14,14 @@ mod driver;
 mod impairment;
 mod incoming;
 mod link;
+mod links;
 mod meter;
 mod network;
 mod outgoing;
 mod pacer;
 mod parity;
 mod peers;
+mod port;
 mod scheduler;
 mod settings;
 mod socket;

@@ -23,6 +23,8 @@ use tidewater_base::Party;
 const BURST_TIME: f64 = 0.005;
 /// The most that QUIC's header, tag and stream frame take of a packet.
 const QUIC_OVERHEAD: usize = 40;
+/// A packet of acknowledgements is seldom longer.
+const LONGEST_ACK: usize = 300;
 /// On a slow link a block ends after this long, so that its repair still beats a round trip.
 const MAX_BLOCK_AGE: Duration = Duration::from_millis(250);
 
@@ -47,7 +49,6 @@ pub(crate) struct Link {
     pub held_back: bool,
     /// QUIC may have packets of its own to send: acknowledgements, repairs or the handshake.
     pub has_chores: bool,
-    pub timeout: Option<Instant>,
     pub pacer: Pacer,
     pub incoming: Incoming,
     /// Present once this end has chosen the connection.
@@ -72,7 +73,6 @@ impl Link {
             stirred: true,
             held_back: false,
             has_chores: true,
-            timeout: None,
             pacer: Pacer::new(now),
             incoming: Incoming::new(layout),
             outgoing: None,
@@ -114,6 +114,11 @@ impl Link {
         }
     }
 
+    /// Whether any lane has something to send.
+    pub fn has_data(&self) -> bool {
+        Lane::ALL.into_iter().any(|lane| self.wants(Some(lane)))
+    }
+
     /// Sends one burst, and returns its size on the wire.
     pub fn send(&mut self, now: Instant, lane: Option<Lane>, wire: &mut Wire) -> usize {
         let (rate, mtu) = (self.rate(), usize::from(self.connection.current_mtu()));
@@ -125,12 +130,10 @@ impl Link {
             outgoing.feed(&mut self.connection, lane, packets * (mtu - QUIC_OVERHEAD));
         }
         let before = wire.socket.wire_bytes();
-        let urgent = self.parity.is_open() || matches!(lane, Some(Lane::Log | Lane::Prompt));
-        // The greeting and the farewell are worth a repeat. A reply to an unproven address is not.
-        let may_repeat = self.connection.side().is_client() || !self.connection.is_handshaking();
-        self.transmit(now, packets + 2, urgent || (!self.up && may_repeat), wire);
-        let more = self.behind || Lane::ALL.into_iter().any(|lane| self.wants(Some(lane)));
-        let goes_on = self.wants(Some(Lane::Prompt)) && now - self.block_began < MAX_BLOCK_AGE;
+        self.transmit(now, packets + 2, lane, wire);
+        let more = self.behind || self.has_data();
+        let goes_on = (self.behind || self.wants(Some(Lane::Prompt)))
+            && now - self.block_began < MAX_BLOCK_AGE;
         if lane == Some(Lane::Log) || !goes_on {
             self.close_block(wire);
         }
@@ -141,17 +144,24 @@ impl Link {
             self.congestion.lock().sent(now, bytes, more);
         }
         self.has_chores = self.behind;
-        self.timeout = self.connection.poll_timeout();
         bytes
     }
 
+    /// Handshakes, greetings and farewells are worth repeating, but not to a peer that is most likely
+    /// down, nor to an address that the caller has not yet proved.
+    fn repeats_setup(&self) -> bool {
+        let answered = self.connection.side().is_client() && self.heard > self.began;
+        !self.up && (answered || !self.connection.is_handshaking())
+    }
+
     /// Moves up to `limit` packets from QUIC to the socket.
-    fn transmit(&mut self, now: Instant, mut limit: usize, protect: bool, wire: &mut Wire) {
+    fn transmit(&mut self, now: Instant, mut limit: usize, lane: Option<Lane>, wire: &mut Wire) {
         if !self.parity.is_open() {
             self.block_began = now;
             self.parity.set_loss(self.repairs.loss());
         }
         let mtu = usize::from(self.connection.current_mtu());
+        let urgent = matches!(lane, Some(Lane::Log | Lane::Prompt)) || self.repeats_setup();
         while limit > 0 {
             wire.scratch.clear();
             let Some(transmit) = self.connection.poll_transmit(now, limit, &mut wire.scratch)
@@ -162,9 +172,12 @@ impl Link {
                 |head: &[u8], body: &[u8]| wire.socket.push((&transmit).into(), head, body);
             let segment = transmit.segment_size.unwrap_or(transmit.size);
             for packet in wire.scratch[..transmit.size].chunks(segment) {
+                // A long packet among the chores is a resend with nothing behind it. Losing it again
+                // would cost another round trip, whatever its lane.
+                let resend = self.up && lane.is_none() && packet.len() > LONGEST_ACK;
                 if packet.len() > mtu {
                     self.parity.wrap(packet, &mut emit);
-                } else if !protect {
+                } else if !(urgent || resend || self.parity.is_open()) {
                     emit(&[], packet);
                 } else {
                     self.parity.protect(packet, &mut emit);

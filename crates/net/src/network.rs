@@ -5,11 +5,11 @@ use crate::{
     driver::Driver,
     meter::Meter,
     outgoing::Message,
+    port::Port,
     settings::{Layout, MIN_MTU},
-    socket::Socket,
 };
 use bytes::Bytes;
-use mio::{Interest, Poll, Token, Waker};
+use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 use std::{
     io,
@@ -19,7 +19,6 @@ use std::{
         atomic::{AtomicU64, Ordering},
     },
     thread,
-    time::Instant,
 };
 use tidewater_base::{Identity, Party};
 use tokio::sync::watch;
@@ -28,8 +27,7 @@ use tokio::sync::watch;
 /// the same data hold it only once.
 const MAX_BACKLOG: usize = 512 << 20;
 
-pub(crate) const SOCKET: Token = Token(0);
-const WAKER: Token = Token(1);
+const WAKER: Token = Token(usize::MAX);
 
 pub(crate) enum Command {
     Send(Party, Lane, Message),
@@ -101,13 +99,12 @@ impl Network {
     ) -> Result<Self, StartError> {
         let n = identity.committee().n;
         check(&config, n).map_err(StartError::Config)?;
-        let mut socket = Socket::bind(&config, Instant::now())
-            .map_err(|error| StartError::Listen(config.listen, error))?;
-        let (address, buffers) = (socket.udp.local_addr()?, socket.buffers()?);
         let poll = Poll::new()?;
-        poll.registry().register(&mut socket.udp, SOCKET, Interest::READABLE)?;
+        let port = Port::bind(config.listen, n - 1, poll.registry())
+            .map_err(|error| StartError::Listen(config.listen, error))?;
+        let (address, buffers) = (port.address()?, port.buffers()?);
         let shared = Arc::new(Shared::new(n, Arc::new(Waker::new(poll.registry(), WAKER)?)));
-        let driver = Driver::new(&identity, &config, socket, shared.clone(), Box::new(sink));
+        let driver = Driver::new(&identity, &config, port, shared.clone(), Box::new(sink));
         let (alive, running) = watch::channel(());
         thread::Builder::new().name("network".into()).spawn(move || {
             driver.run(poll);

@@ -7,6 +7,7 @@
 use crate::{
     Config, Event, LinkError, PeerStatus,
     link::{Link, Wire},
+    links::Links,
     network::{Command, Shared},
     outgoing::Outgoing,
     settings::{self, Layout},
@@ -26,8 +27,9 @@ use std::{
 };
 use tidewater_base::{Identity, Party};
 
-/// A further dial starts this often, while the earlier ones stay alive.
-const REDIAL: Duration = Duration::from_millis(1500);
+/// A further dial starts this often. The one before stays alive, and each tries again after 1 s and
+/// 3 s, so no gap is longer than 2 s.
+const REDIAL: Duration = Duration::from_secs(4);
 /// A connection that is not up by then is given up.
 const MAX_SETUP: Duration = Duration::from_secs(12);
 /// Connections for each member beyond which callers must prove their address, and are ignored.
@@ -48,8 +50,7 @@ struct Peer {
 
 pub(crate) struct Peers {
     pub endpoint: Endpoint,
-    /// Every connection, by its handle.
-    pub links: Vec<Option<Box<Link>>>,
+    pub links: Links,
     /// The chosen connections, by the peer's address.
     pub by_address: HashMap<SocketAddr, usize>,
     peers: Vec<Peer>,
@@ -76,7 +77,7 @@ impl Peers {
         };
         Self {
             endpoint: Endpoint::new(settings::endpoint(), Some(Arc::new(server)), true, None),
-            links: Vec::new(),
+            links: Links::default(),
             by_address: HashMap::new(),
             peers: config.addresses.iter().map(peer).collect(),
             me: identity.me,
@@ -92,18 +93,18 @@ impl Peers {
     /// The link to `party`, if it is up.
     pub fn link(&mut self, party: Party) -> Option<(usize, &mut Link)> {
         let id = self.peers[party].link?;
-        Some((id, self.links[id].as_deref_mut().filter(|link| link.up)?))
+        Some((id, self.links.get_mut(id).filter(|link| link.up)?))
     }
 
     /// Dials, gives up on stuck connections, and refreshes the figures.
     pub fn tick(&mut self, now: Instant, wire: &mut Wire) {
-        for id in 0..self.links.len() {
-            let Some(link) = &self.links[id] else { continue };
+        for (_, link) in self.links.iter() {
             if let Some(party) = link.party.filter(|_| link.up) {
                 measure(link, &mut self.shared.peers[party].status.lock());
-            } else if now - link.began > MAX_SETUP {
-                self.end(now, id, LinkError::Unreachable, wire);
             }
+        }
+        for id in self.links.find(|link| !link.up && now - link.began > MAX_SETUP) {
+            self.end(now, id, LinkError::Unreachable, wire);
         }
         for party in 0..self.peers.len() {
             let peer = &self.peers[party];
@@ -184,8 +185,7 @@ impl Peers {
 
     fn insert(&mut self, now: Instant, new: (ConnectionHandle, Connection), party: Option<Party>) {
         let (ConnectionHandle(id), connection) = new;
-        self.links.resize_with(self.links.len().max(id + 1), || None);
-        self.links[id] = Some(Box::new(Link::new(connection, party, self.layout, now)));
+        self.links.insert(id, Link::new(connection, party, self.layout, now));
     }
 
     /// Acts on everything that has happened to a connection.
@@ -196,7 +196,7 @@ impl Peers {
     }
 
     fn advance(&mut self, now: Instant, id: usize, wire: &mut Wire) -> Result<(), LinkError> {
-        let Some(link) = &mut self.links[id] else { return Ok(()) };
+        let Some(link) = self.links.get_mut(id) else { return Ok(()) };
         let connected = link.poll()?;
         while let Some(event) = link.connection.poll_endpoint_events() {
             if event.is_drained() {
@@ -230,9 +230,9 @@ impl Peers {
         party: Party,
         wire: &mut Wire,
     ) -> Result<(), LinkError> {
-        let rival = self.peers[party].link.and_then(|rival| self.links[rival].as_ref());
+        let rival = self.peers[party].link.and_then(|rival| self.links.get(rival));
         let rival_heard = rival.map(|rival| rival.heard);
-        let link = self.links[id].as_mut().expect("the caller has just used it");
+        let link = self.links.get_mut(id).expect("the caller has just used it");
         let greeting = link.incoming.greeting(&mut link.connection)?;
         if link.outgoing.is_none() {
             // A link that has been silent for a whole handshake belongs to a peer that restarted.
@@ -243,7 +243,9 @@ impl Peers {
                 self.choose(now, id, party, wire)?;
             }
         }
-        let (Some(greeting), Some(link)) = (greeting, &mut self.links[id]) else { return Ok(()) };
+        let (Some(greeting), Some(link)) = (greeting, self.links.get_mut(id)) else {
+            return Ok(());
+        };
         // This repeats our greeting, which must not be late: it carries the time.
         link.send(now, None, wire);
         link.up = true;
@@ -266,21 +268,14 @@ impl Peers {
         party: Party,
         wire: &mut Wire,
     ) -> Result<(), LinkError> {
-        for other in (0..self.links.len()).filter(|&other| other != id) {
-            let Some(link) = self.links[other].as_ref().filter(|link| link.party == Some(party))
-            else {
-                continue;
-            };
-            if link.outgoing.is_some() || link.connection.is_handshaking() {
-                self.end(
-                    now,
-                    other,
-                    LinkError::Closed("a new connection replaced it".into()),
-                    wire,
-                );
-            }
+        let superseded = |link: &Link| {
+            link.party == Some(party)
+                && (link.outgoing.is_some() || link.connection.is_handshaking())
+        };
+        for other in self.links.find(superseded) {
+            self.end(now, other, LinkError::Closed("a new connection replaced it".into()), wire);
         }
-        let link = self.links[id].as_mut().expect("only others were ended");
+        let link = self.links.get_mut(id).expect("only others were ended");
         let outgoing = Outgoing::open(&mut link.connection, self.layout, &unix_ms().to_le_bytes());
         link.outgoing =
             Some(outgoing.ok_or(LinkError::Closed("the peer allows no streams".into()))?);
@@ -291,7 +286,7 @@ impl Peers {
 
     /// Closes a connection and forgets it. Should the peer miss that, its next packet draws a reset.
     pub fn end(&mut self, now: Instant, id: usize, error: LinkError, wire: &mut Wire) {
-        let Some(mut link) = self.links[id].take() else { return };
+        let Some(mut link) = self.links.remove(id) else { return };
         let was_up = link.up;
         let reason = match &error {
             LinkError::Closed(reason) => reason,
@@ -308,6 +303,7 @@ impl Peers {
         }
         if was_up {
             tracing::debug!(party, %error, "link down");
+            self.peers[party].next_dial = now;
         }
         *self.shared.peers[party].status.lock() =
             PeerStatus { last_error: Some(error), ..PeerStatus::default() };

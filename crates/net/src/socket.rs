@@ -1,11 +1,9 @@
-//! The UDP socket. Packets go in one at a time and leave in as few system calls as possible.
+//! The way out. Packets go in one at a time and leave in as few system calls as possible.
 
-use crate::{Config, SocketBuffers, impairment::Imitation, pacer::PACKET_OVERHEAD};
-use mio::net::UdpSocket;
-use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use crate::{Impairment, impairment::Imitation, pacer::PACKET_OVERHEAD, port::Port};
+use quinn_udp::Transmit;
 use std::{
     collections::BTreeMap,
-    io::{self, IoSliceMut},
     mem,
     net::{IpAddr, SocketAddr},
     time::Instant,
@@ -13,9 +11,6 @@ use std::{
 
 /// The kernel refuses a longer send, however it is segmented.
 pub(crate) const MAX_BATCH: usize = 65_507;
-/// The kernel grants as much of this as it is set up to allow.
-const WANTED_BUFFER: usize = 32 << 20;
-const RECEIVE_SLOT: usize = 1 << 16;
 const SPARE_BUFFERS: usize = 64;
 
 /// Where a packet goes, and from which of this host's addresses.
@@ -39,8 +34,7 @@ struct Batch {
 }
 
 pub(crate) struct Socket {
-    pub udp: UdpSocket,
-    state: UdpSocketState,
+    pub port: Port,
     imitation: Option<Imitation>,
     open: Option<Batch>,
     /// Batches that the imitation holds back, by arrival time and serial number.
@@ -54,17 +48,10 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub fn bind(config: &Config, now: Instant) -> io::Result<Self> {
-        let udp = UdpSocket::bind(config.listen)?;
-        let state = UdpSocketState::new((&udp).into())?;
-        // Linux trims the request, whereas other systems refuse one that is too large.
-        let sizes = || (0..8).map(|halvings| WANTED_BUFFER >> halvings);
-        sizes().find(|&size| state.set_recv_buffer_size((&udp).into(), size).is_ok());
-        sizes().find(|&size| state.set_send_buffer_size((&udp).into(), size).is_ok());
-        Ok(Self {
-            udp,
-            state,
-            imitation: config.impairment.clone().map(|handle| Imitation::new(handle, now)),
+    pub fn new(port: Port, impairment: Option<Impairment>, now: Instant) -> Self {
+        Self {
+            port,
+            imitation: impairment.map(|handle| Imitation::new(handle, now)),
             open: None,
             delayed: BTreeMap::new(),
             serial: 0,
@@ -72,14 +59,7 @@ impl Socket {
             now,
             bytes_sent: 0,
             packets_sent: 0,
-        })
-    }
-
-    pub fn buffers(&self) -> io::Result<SocketBuffers> {
-        Ok(SocketBuffers {
-            receive: self.state.recv_buffer_size((&self.udp).into())?,
-            send: self.state.send_buffer_size((&self.udp).into())?,
-        })
+        }
     }
 
     /// Bytes sent so far, with IP and UDP headers.
@@ -114,7 +94,7 @@ impl Socket {
                 && len <= batch.segment
                 && batch.bytes.len().is_multiple_of(batch.segment)
                 && batch.bytes.len() + len <= MAX_BATCH
-                && batch.bytes.len() < batch.segment * self.state.max_gso_segments()
+                && batch.bytes.len() < batch.segment * self.port.max_segments()
         };
         if !self.open.as_ref().is_some_and(fits) {
             self.flush();
@@ -154,7 +134,7 @@ impl Socket {
             src_ip: batch.route.local,
         };
         // A full buffer or a missing route is a loss like any other, and is repaired the same way.
-        if let Err(error) = self.state.try_send((&self.udp).into(), &transmit) {
+        if let Err(error) = self.port.send(&transmit) {
             tracing::trace!(%error, to = %batch.route.remote, "the kernel refused a packet");
         }
         self.recycle(batch.bytes);
@@ -167,39 +147,8 @@ impl Socket {
         }
     }
 
-    /// Fills `inbox` with one system call, and says whether more may be waiting.
-    pub fn receive(&mut self, inbox: &mut Inbox) -> bool {
-        let mut slots = inbox.space.chunks_mut(RECEIVE_SLOT).map(IoSliceMut::new);
-        let mut slots: [_; BATCH_SIZE] =
-            std::array::from_fn(|_| slots.next().expect("space for every slot"));
-        let received = self.state.recv((&self.udp).into(), &mut slots, &mut inbox.meta);
-        let cut_off = self.imitation.as_ref().is_some_and(Imitation::is_cut_off);
-        inbox.filled = if cut_off { 0 } else { *received.as_ref().unwrap_or(&0) };
-        match received {
-            Ok(count) => count == BATCH_SIZE,
-            Err(error) => error.kind() != io::ErrorKind::WouldBlock,
-        }
-    }
-}
-
-/// Room for what one system call receives.
-pub(crate) struct Inbox {
-    space: Vec<u8>,
-    meta: [RecvMeta; BATCH_SIZE],
-    filled: usize,
-}
-
-impl Inbox {
-    pub fn new() -> Self {
-        let meta = [RecvMeta::default(); BATCH_SIZE];
-        Self { space: vec![0; BATCH_SIZE * RECEIVE_SLOT], meta, filled: 0 }
-    }
-
-    /// Each run of packets from one sender, with its length in bytes.
-    pub fn bursts(&self) -> impl Iterator<Item = (Route, usize, impl Iterator<Item = &[u8]>)> {
-        self.meta[..self.filled].iter().zip(self.space.chunks(RECEIVE_SLOT)).map(|(meta, slot)| {
-            let route = Route { remote: meta.addr, local: meta.dst_ip };
-            (route, meta.len, slot[..meta.len].chunks(meta.stride.max(1)))
-        })
+    /// Whether what arrives is to be dropped.
+    pub fn is_cut_off(&self) -> bool {
+        self.imitation.as_ref().is_some_and(Imitation::is_cut_off)
     }
 }

@@ -62,6 +62,7 @@ pub fn prompt(cluster: &Cluster, settings: &Settings) -> usize {
     let (start, last) = (Instant::now(), AtomicU64::new(u64::MAX));
     let results = cluster.each(|node| {
         let (mut counts, mut bytes, mut round) = (BTreeMap::new(), 0, 0);
+        let mut ends = vec![Duration::ZERO];
         while round <= last.load(Ordering::SeqCst) {
             // Nobody is more than one round ahead of this node.
             if start.elapsed().as_secs_f64() > settings["seconds"] {
@@ -77,11 +78,15 @@ pub fn prompt(cluster: &Cluster, settings: &Settings) -> usize {
                 bytes += arrival.len;
             }
             round += 1;
+            ends.push(start.elapsed());
         }
-        (round, bytes)
+        (ends, bytes)
     });
-    let (rounds, seconds) = (results[0].0, start.elapsed().as_secs_f64());
-    println!("{rounds} rounds, {:.3} s each", seconds / rounds as f64);
+    let end = |round: usize| results.iter().map(|(ends, _)| ends[round]).max().unwrap();
+    let rounds = results[0].0.len() - 1;
+    let times: Vec<_> =
+        (0..rounds).map(|round| (end(round + 1) - end(round)).as_millis()).collect();
+    println!("{} ms a round: {times:?}", end(rounds).as_millis() / rounds as u128);
     results.iter().map(|(_, bytes)| bytes).sum()
 }
 

@@ -63,18 +63,22 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Four members. Each cluster has its own loopback address, so that a port which a stopped node
-    /// has left cannot be taken by another test.
     pub fn new() -> Self {
-        static CLUSTERS: AtomicU8 = AtomicU8::new(1);
-        let [a, b, ..] = std::process::id().to_le_bytes();
-        Self::at(&format!("127.{}.{a}.{}", b | 1, CLUSTERS.fetch_add(1, Ordering::Relaxed)))
+        Self::of(4)
     }
 
-    pub fn at(host: &str) -> Self {
-        let sockets: Vec<_> = (0..4).map(|_| UdpSocket::bind((host, 0)).unwrap()).collect();
+    /// Each cluster has its own loopback address, so that a port which a stopped node
+    /// has left cannot be taken by another test.
+    pub fn of(n: usize) -> Self {
+        static CLUSTERS: AtomicU8 = AtomicU8::new(1);
+        let [a, b, ..] = std::process::id().to_le_bytes();
+        Self::at(&format!("127.{}.{a}.{}", b | 1, CLUSTERS.fetch_add(1, Ordering::Relaxed)), n)
+    }
+
+    pub fn at(host: &str, n: usize) -> Self {
+        let sockets: Vec<_> = (0..n).map(|_| UdpSocket::bind((host, 0)).unwrap()).collect();
         let addresses = sockets.iter().map(|udp| udp.local_addr().unwrap().to_string()).collect();
-        Self { identities: Identity::for_tests(4, 1), addresses, mtu: Some(1500) }
+        Self { identities: Identity::for_tests(n, 1), addresses, mtu: Some(1500) }
     }
 
     pub fn config(&self, party: Party) -> Config {

@@ -99,7 +99,7 @@ fn each_reason_for_a_missing_link_is_named() {
 
 #[test]
 fn one_resolvable_name_is_enough_for_a_link() {
-    let cluster = Cluster::at("127.0.0.1");
+    let cluster = Cluster::at("127.0.0.1", 4);
     let mut configs = [0, 1]
         .map(|party| Config { addresses: vec!["nowhere".into(); 4], ..cluster.config(party) });
     configs[1].addresses[0] = cluster.addresses[0].replace("127.0.0.1", "localhost");
@@ -119,6 +119,17 @@ fn a_peer_that_takes_nothing_is_reset_at_the_cap() {
     a.expect_up(1);
     assert_eq!(a.network.backlog(1), 0);
     while !matches!(b.event(), Event::Up(0)) {}
+}
+
+#[test]
+fn a_port_with_many_sockets_links_every_peer_and_admits_no_second_node() {
+    let cluster = Cluster::of(16);
+    let nodes: Vec<_> = (0..16).map(|party| cluster.start(party, Conditions::default())).collect();
+    for node in &nodes {
+        eventually("15 links", || node.network.peers().iter().filter(|peer| peer.up).count() == 15);
+    }
+    let second = Network::start(cluster.identities[0].clone(), cluster.config(0), drop);
+    assert!(matches!(second.err(), Some(StartError::Listen(..))));
 }
 
 #[test]

@@ -1,0 +1,131 @@
+//! The node's UDP port.
+//!
+//! The kernel caps each socket's buffer at what a busy node receives in a few dozen milliseconds,
+//! and a thread can stall for longer. So on Linux several sockets share the port, and the kernel
+//! spreads the peers over them.
+
+use crate::{SocketBuffers, socket::Route};
+use mio::{Interest, Registry, Token, net::UdpSocket};
+use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use socket2::{Domain, Type};
+use std::{
+    collections::VecDeque,
+    io::{self, IoSliceMut},
+    net::SocketAddr,
+};
+
+/// The kernel grants as much of this as it is set up to allow.
+const WANTED_BUFFER: usize = 32 << 20;
+const MAX_SOCKETS: usize = 12;
+const PEERS_PER_SOCKET: usize = 3;
+const RECEIVE_SLOT: usize = 1 << 16;
+
+struct Member {
+    udp: UdpSocket,
+    state: UdpSocketState,
+}
+
+impl Member {
+    fn bind(address: SocketAddr, shared: bool) -> io::Result<Self> {
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        #[cfg(target_os = "linux")]
+        socket.set_reuse_port(shared)?;
+        socket.bind(&address.into())?;
+        // Linux trims the request, whereas other systems refuse one that is too large.
+        let sizes = || (0..8).map(|halvings| WANTED_BUFFER >> halvings);
+        sizes().find(|&size| socket.set_recv_buffer_size(size).is_ok());
+        sizes().find(|&size| socket.set_send_buffer_size(size).is_ok());
+        // This also makes the socket non-blocking.
+        let state = UdpSocketState::new((&socket).into())?;
+        Ok(Self { udp: UdpSocket::from_std(socket.into()), state })
+    }
+}
+
+pub(crate) struct Port {
+    /// Each is registered under its position. The first does the sending.
+    members: Vec<Member>,
+    readable: VecDeque<usize>,
+}
+
+impl Port {
+    pub fn bind(address: SocketAddr, peers: usize, registry: &Registry) -> io::Result<Self> {
+        // An exclusive bind fails if another node holds the port, where a shared one would join it.
+        let mut members = vec![Member::bind(address, false)?];
+        let count = (peers / PEERS_PER_SOCKET).min(MAX_SOCKETS);
+        if cfg!(target_os = "linux") && count > 1 {
+            let address = members.remove(0).udp.local_addr()?;
+            members = (0..count).map(|_| Member::bind(address, true)).collect::<Result<_, _>>()?;
+        }
+        for (index, member) in members.iter_mut().enumerate() {
+            registry.register(&mut member.udp, Token(index), Interest::READABLE)?;
+        }
+        Ok(Self { members, readable: VecDeque::new() })
+    }
+
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.members[0].udp.local_addr()
+    }
+
+    pub fn buffers(&self) -> io::Result<SocketBuffers> {
+        let socket = socket2::SockRef::from(&self.members[0].udp);
+        Ok(SocketBuffers { receive: socket.recv_buffer_size()?, send: socket.send_buffer_size()? })
+    }
+
+    /// How many packets one send may hold.
+    pub fn max_segments(&self) -> usize {
+        self.members[0].state.max_gso_segments()
+    }
+
+    pub fn send(&self, transmit: &Transmit<'_>) -> io::Result<()> {
+        self.members[0].state.try_send((&self.members[0].udp).into(), transmit)
+    }
+
+    /// Notes an event, if it is for one of the sockets.
+    pub fn notify(&mut self, Token(index): Token) {
+        if index < self.members.len() && !self.readable.contains(&index) {
+            self.readable.push_back(index);
+        }
+    }
+
+    pub fn is_readable(&self) -> bool {
+        !self.readable.is_empty()
+    }
+
+    /// Fills `inbox` with one system call, from each readable socket in turn.
+    pub fn receive(&mut self, inbox: &mut Inbox) {
+        inbox.filled = 0;
+        let Some(index) = self.readable.pop_front() else { return };
+        let mut slots = inbox.space.chunks_mut(RECEIVE_SLOT).map(IoSliceMut::new);
+        let mut slots: [_; BATCH_SIZE] =
+            std::array::from_fn(|_| slots.next().expect("space for every slot"));
+        let Member { udp, state } = &self.members[index];
+        let received = state.recv(udp.into(), &mut slots, &mut inbox.meta);
+        inbox.filled = *received.as_ref().unwrap_or(&0);
+        let failed = received.is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock);
+        if inbox.filled == BATCH_SIZE || failed {
+            self.readable.push_back(index);
+        }
+    }
+}
+
+/// Room for what one system call receives.
+pub(crate) struct Inbox {
+    space: Vec<u8>,
+    meta: [RecvMeta; BATCH_SIZE],
+    filled: usize,
+}
+
+impl Inbox {
+    pub fn new() -> Self {
+        let meta = [RecvMeta::default(); BATCH_SIZE];
+        Self { space: vec![0; BATCH_SIZE * RECEIVE_SLOT], meta, filled: 0 }
+    }
+
+    /// Each run of packets from one sender, with its length in bytes.
+    pub fn bursts(&self) -> impl Iterator<Item = (Route, usize, impl Iterator<Item = &[u8]>)> {
+        self.meta[..self.filled].iter().zip(self.space.chunks(RECEIVE_SLOT)).map(|(meta, slot)| {
+            let route = Route { remote: meta.addr, local: meta.dst_ip };
+            (route, meta.len, slot[..meta.len].chunks(meta.stride.max(1)))
+        })
+    }
+}
