@@ -28,6 +28,17 @@ const LONGEST_ACK: usize = 300;
 /// On a slow link a block ends after this long, so that its repair still beats a round trip.
 const MAX_BLOCK_AGE: Duration = Duration::from_millis(250);
 
+/// What a link's turn to send is for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Turn {
+    /// New data.
+    Lane(Lane),
+    /// What QUIC could not fit in the last burst, which is mostly resends.
+    Arrears,
+    /// A few packets of QUIC's own: acknowledgements, the handshake, or the first resends.
+    Chores,
+}
+
 /// What links share in order to send.
 pub(crate) struct Wire {
     pub socket: Socket,
@@ -106,44 +117,43 @@ impl Link {
         Ok(connected)
     }
 
-    /// Whether there is something to send in a lane, or with `None`, a chore.
-    pub fn wants(&self, lane: Option<Lane>) -> bool {
-        match lane {
-            Some(lane) => self.outgoing.as_ref().is_some_and(|outgoing| outgoing.is_ready(lane)),
-            None => self.has_chores,
+    /// Whether the link may have something to send in such a turn.
+    pub fn wants(&self, turn: Turn) -> bool {
+        match turn {
+            Turn::Lane(lane) => self.outgoing.as_ref().is_some_and(|queues| queues.is_ready(lane)),
+            Turn::Arrears => self.behind,
+            Turn::Chores => self.has_chores,
         }
     }
 
-    /// Whether any lane has something to send.
+    /// Whether there are arrears or new data to send.
     pub fn has_data(&self) -> bool {
-        Lane::ALL.into_iter().any(|lane| self.wants(Some(lane)))
+        self.behind || Lane::ALL.into_iter().any(|lane| self.wants(Turn::Lane(lane)))
     }
 
     /// Sends one burst, and returns its size on the wire.
-    pub fn send(&mut self, now: Instant, lane: Option<Lane>, wire: &mut Wire) -> usize {
+    pub fn send(&mut self, now: Instant, turn: Turn, wire: &mut Wire) -> usize {
         let (rate, mtu) = (self.rate(), usize::from(self.connection.current_mtu()));
-        let packets = ((rate * BURST_TIME) as usize).min(MAX_BATCH) / (mtu + parity::HEADER);
-        let packets = packets.max(2);
-        if let (Some(lane), Some(outgoing)) = (lane, &mut self.outgoing)
+        let burst = if turn == Turn::Chores { 0 } else { (rate * BURST_TIME) as usize };
+        let packets = (burst.min(MAX_BATCH) / (mtu + parity::HEADER)).max(2);
+        if let (Turn::Lane(lane), Some(outgoing)) = (turn, &mut self.outgoing)
             && (lane == Lane::Log || !self.behind)
         {
             outgoing.feed(&mut self.connection, lane, packets * (mtu - QUIC_OVERHEAD));
         }
         let before = wire.socket.wire_bytes();
-        self.transmit(now, packets + 2, lane, wire);
-        let more = self.behind || self.has_data();
-        let goes_on = (self.behind || self.wants(Some(Lane::Prompt)))
-            && now - self.block_began < MAX_BLOCK_AGE;
-        if lane == Some(Lane::Log) || !goes_on {
+        self.transmit(now, packets + 2, turn, wire);
+        let goes_on = self.behind || self.wants(Turn::Lane(Lane::Prompt));
+        if turn == Turn::Lane(Lane::Log) || !goes_on || now - self.block_began > MAX_BLOCK_AGE {
             self.close_block(wire);
         }
         wire.socket.flush();
         let bytes = (wire.socket.wire_bytes() - before) as usize;
         self.pacer.pay(now, bytes, rate);
-        if lane.is_some() || self.behind {
-            self.congestion.lock().sent(now, bytes, more);
+        if turn != Turn::Chores {
+            self.congestion.lock().sent(now, bytes, self.has_data());
         }
-        self.has_chores = self.behind;
+        self.has_chores = false;
         bytes
     }
 
@@ -155,13 +165,15 @@ impl Link {
     }
 
     /// Moves up to `limit` packets from QUIC to the socket.
-    fn transmit(&mut self, now: Instant, mut limit: usize, lane: Option<Lane>, wire: &mut Wire) {
+    fn transmit(&mut self, now: Instant, mut limit: usize, turn: Turn, wire: &mut Wire) {
         if !self.parity.is_open() {
             self.block_began = now;
             self.parity.set_loss(self.repairs.loss());
         }
         let mtu = usize::from(self.connection.current_mtu());
-        let urgent = matches!(lane, Some(Lane::Log | Lane::Prompt)) || self.repeats_setup();
+        let urgent = matches!(turn, Turn::Lane(Lane::Log | Lane::Prompt)) || self.repeats_setup();
+        let at_tail =
+            self.up && !matches!(turn, Turn::Lane(_)) && !self.wants(Turn::Lane(Lane::Bulk));
         while limit > 0 {
             wire.scratch.clear();
             let Some(transmit) = self.connection.poll_transmit(now, limit, &mut wire.scratch)
@@ -172,9 +184,9 @@ impl Link {
                 |head: &[u8], body: &[u8]| wire.socket.push((&transmit).into(), head, body);
             let segment = transmit.segment_size.unwrap_or(transmit.size);
             for packet in wire.scratch[..transmit.size].chunks(segment) {
-                // A long packet among the chores is a resend with nothing behind it. Losing it again
+                // A long packet with no new data behind it is a resend. Losing it again
                 // would cost another round trip, whatever its lane.
-                let resend = self.up && lane.is_none() && packet.len() > LONGEST_ACK;
+                let resend = at_tail && packet.len() > LONGEST_ACK;
                 if packet.len() > mtu {
                     self.parity.wrap(packet, &mut emit);
                 } else if !(urgent || resend || self.parity.is_open()) {
@@ -204,7 +216,7 @@ impl Link {
         self.close_block(wire);
         self.up = false;
         self.connection.close(now, 0u32.into(), reason.as_bytes().to_vec().into());
-        self.send(now, None, wire);
+        self.send(now, Turn::Chores, wire);
     }
 }
 

@@ -6,7 +6,7 @@
 
 use crate::{
     Config, Event, LinkError, PeerStatus,
-    link::{Link, Wire},
+    link::{Link, Turn, Wire},
     links::Links,
     network::{Command, Shared},
     outgoing::Outgoing,
@@ -247,7 +247,7 @@ impl Peers {
             return Ok(());
         };
         // This repeats our greeting, which must not be late: it carries the time.
-        link.send(now, None, wire);
+        link.send(now, Turn::Chores, wire);
         link.up = true;
         let arrival = i64::from_le_bytes(greeting)
             .saturating_add(link.connection.min_rtt().as_millis() as i64 / 2);
@@ -276,6 +276,7 @@ impl Peers {
             self.end(now, other, LinkError::Closed("a new connection replaced it".into()), wire);
         }
         let link = self.links.get_mut(id).expect("only others were ended");
+        link.connection.set_receive_window(self.layout.window().into());
         let outgoing = Outgoing::open(&mut link.connection, self.layout, &unix_ms().to_le_bytes());
         link.outgoing =
             Some(outgoing.ok_or(LinkError::Closed("the peer allows no streams".into()))?);

@@ -1,18 +1,25 @@
 //! Spends the node's rate budget: the most urgent lane first, and within a lane each link in turn.
 
-use crate::{Lane, link::Wire, links::Links, pacer::Pacer};
+use crate::{
+    Lane,
+    link::{Turn, Wire},
+    links::Links,
+    pacer::Pacer,
+};
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
-/// Each lane and then the chores, with how far each may run ahead of the budget. The log and the
-/// acknowledgements are small, and should not wait for the debt of a bulk burst.
-const CLASSES: [(Option<Lane>, Duration); 4] = [
-    (Some(Lane::Log), Duration::from_millis(10)),
-    (Some(Lane::Prompt), Duration::ZERO),
-    (Some(Lane::Bulk), Duration::ZERO),
-    (None, Duration::from_millis(10)),
+/// The kinds of turn in order, with how far each may run ahead of the rates. The log and the
+/// acknowledgements are small, and should not wait for the debt of a bulk burst. Chores come last
+/// because most of them have left with the data by then.
+const CLASSES: [(Turn, Duration); 5] = [
+    (Turn::Lane(Lane::Log), Duration::from_millis(10)),
+    (Turn::Lane(Lane::Prompt), Duration::ZERO),
+    (Turn::Arrears, Duration::ZERO),
+    (Turn::Lane(Lane::Bulk), Duration::ZERO),
+    (Turn::Chores, Duration::from_millis(10)),
 ];
 
 /// The lanes send this much at most before the driver reads the socket again, and so do the chores.
@@ -34,19 +41,19 @@ impl Scheduler {
     pub fn run(&mut self, now: Instant, links: &mut Links, wire: &mut Wire) -> Option<Instant> {
         let mut wake = None;
         let mut sent = 0;
-        for (cursor, (lane, lead)) in self.cursors.iter_mut().zip(CLASSES) {
-            if lane.is_none() {
+        for (cursor, (turn, lead)) in self.cursors.iter_mut().zip(CLASSES) {
+            if turn == Turn::Chores {
                 sent = 0;
             }
-            let mut turns = VecDeque::from(links.find_busy(|link| link.wants(lane)));
+            let mut turns = VecDeque::from(links.find_busy(|link| link.wants(turn)));
             turns.rotate_left(turns.partition_point(|id| id <= cursor));
             while let Some(id) = turns.pop_front() {
-                let Some(link) = links.get_mut(id).filter(|link| link.wants(lane)) else {
+                let Some(link) = links.get_mut(id).filter(|link| link.wants(turn)) else {
                     continue;
                 };
                 let free_at = self.pacer.free_at.max(link.pacer.free_at);
                 if free_at <= now + lead && sent < MAX_RUN {
-                    let bytes = link.send(now, lane, wire);
+                    let bytes = link.send(now, turn, wire);
                     self.pacer.pay(now, bytes, self.budget);
                     sent += bytes;
                     *cursor = id;

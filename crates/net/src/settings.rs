@@ -51,6 +51,11 @@ impl Layout {
         3 + 2 * self.width
     }
 
+    /// The window of a whole link, which is wide enough that no lane can block another.
+    pub fn window(self) -> u32 {
+        (2 * self.total() * STREAM_WINDOW) as u32
+    }
+
     /// The unhandled bytes from one peer at which its lane pauses.
     pub fn allowance(self, lane: Lane) -> usize {
         self.streams(lane).len() * MAX_MESSAGE
@@ -67,7 +72,7 @@ pub(crate) fn endpoint() -> Arc<EndpointConfig> {
 
 pub(crate) fn transport(config: &Config) -> Arc<TransportConfig> {
     let n = config.addresses.len();
-    let streams = Layout::new(n).total();
+    let layout = Layout::new(n);
     let mut acks = AckFrequencyConfig::default();
     // Nothing waits for an acknowledgement but repairs, so they can be rare.
     acks.ack_eliciting_threshold(VarInt::from_u32(256))
@@ -77,10 +82,12 @@ pub(crate) fn transport(config: &Config) -> Arc<TransportConfig> {
     let mut transport = TransportConfig::default();
     transport
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
-        .max_concurrent_uni_streams(VarInt::from_u32(streams as u32))
+        .max_concurrent_uni_streams(VarInt::from_u32(layout.total() as u32))
         .datagram_receive_buffer_size(None)
         .stream_receive_window(VarInt::from_u32(STREAM_WINDOW as u32))
-        .send_window((2 * streams * STREAM_WINDOW) as u64)
+        // A connection gets a real window only when it is chosen as the link.
+        .receive_window(VarInt::from_u32(4096))
+        .send_window(layout.window().into())
         .send_fairness(false)
         .max_idle_timeout(Some(IDLE_TIMEOUT.try_into().expect("a short time")))
         .keep_alive_interval(Some(KEEP_ALIVE))
