@@ -136,6 +136,25 @@ fn the_circuit_is_exact_and_measured() {
 }
 
 #[test]
+fn a_private_output_reaches_only_its_own_bank() {
+    let scratch = Scratch::new();
+    scratch.write("netting.tw", include_str!("../../crates/program/programs/netting.tw"));
+    for bank in 0..4 {
+        scratch.write(
+            &format!("in/bank-00{bank}.csv"),
+            format!("peer,owes\nbank-00{},{}.50\n", (bank + 1) % 4, 10 * bank),
+        );
+    }
+    scratch.write(
+        "scenario.json",
+        r#"{"faults": [{"bank": 3, "kind": "late", "when": "evaluation"}]}"#,
+    );
+    scratch.succeed("lab program netting.tw in --out out --scenario scenario.json");
+    assert_eq!(scratch.read("out/bank-001/overall.csv"), "bank,net\nbank-001,-10.00\n");
+    assert_eq!(scratch.read("out/bank-003/overall.csv"), "bank,net\n");
+}
+
+#[test]
 fn the_demo_survives_a_dead_bank_and_a_liar() {
     let text = Scratch::new().succeed("demo --seed 1");
     for part in [

@@ -13,6 +13,7 @@ use std::{
 };
 use tidewater_base::{Card, Digest, Party};
 use tidewater_node::api::Phase;
+use tidewater_program::Status;
 use tidewater_protocol::{Offence, Verdict};
 
 /// Milliseconds since the Unix epoch: the one clock that hosts share.
@@ -95,7 +96,7 @@ pub(crate) struct Closing {
 pub(crate) struct Delivered {
     /// What its certificate says, once verified against the roster and the result.
     pub verdict: Verdict,
-    pub out_of_range: BTreeSet<Party>,
+    pub statuses: Vec<Status>,
     /// The digest of each table's CSV file, by the table's name.
     pub tables: BTreeMap<String, Digest>,
 }

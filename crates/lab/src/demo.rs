@@ -12,6 +12,7 @@ use crate::{
 use anyhow::{Context, Result};
 use std::path::Path;
 use tidewater_base::Party;
+use tidewater_lies::How;
 use tidewater_program::library::Disclosure;
 
 const BANKS: usize = 7;
@@ -71,7 +72,7 @@ fn scenario() -> Scenario {
         loss_percent: 1.0,
         ..Link::default()
     };
-    let faults = [(DEAD, Kind::Crashed), (LIAR, Kind::Lying { how: "wrong-openings".to_owned() })];
+    let faults = [(DEAD, Kind::Crashed), (LIAR, Kind::Lying { how: How::WrongOpenings })];
     let faults = faults.map(|(bank, kind)| Fault { bank, kind, cue: Cue::default() });
     Scenario { banks: (0..BANKS).map(link).collect(), faults: faults.into(), ..Scenario::default() }
 }

@@ -25,8 +25,16 @@ pub(crate) struct Generator {
     /// Each bank's size; the largest is 1.
     weights: Vec<f64>,
     cells: Vec<Cell>,
-    /// How far each group's figures lean to one sign.
-    tilts: Vec<f64>,
+    groups: Vec<Group>,
+}
+
+struct Group {
+    /// How far its figures lean to one sign.
+    tilt: f64,
+    /// Whether all banks hold about as much of it, whatever their size.
+    common: bool,
+    /// Its limits, relative to the size that its nets usually have.
+    room: f64,
 }
 
 struct Cell {
@@ -46,24 +54,37 @@ impl Generator {
         let cells = (zipf(cells, &mut rng).into_iter().enumerate())
             .map(|(cell, heat)| Cell { group: ends.partition_point(|end| *end < cell), heat })
             .collect();
-        let tilts = (0..groups)
-            .map(|_| rng.random_range(-1.0..1.0))
-            .map(|x: f64| x * x * x / 2.0)
-            .collect();
-        Self { seed, sparse, weights, cells, tilts }
+        let group = |_| Group {
+            tilt: rng.random_range(0.1..0.5) * if rng.random() { 1.0 } else { -1.0 },
+            common: rng.random(),
+            room: if rng.random_bool(0.2) { 0.25 } else { 1.5 },
+        };
+        Self { seed, sparse, weights, cells, groups: (0..groups).map(group).collect() }
+    }
+
+    fn weight(&self, bank: Party, group: &Group) -> f64 {
+        if group.common { 1.0 / self.banks() as f64 } else { self.weights[bank] }
+    }
+
+    /// About the size of a net in the group, where the heat is 1: its lean plus its noise.
+    fn usual_net(&self, group: &Group) -> f64 {
+        let weights = || (0..self.banks()).map(|bank| self.weight(bank, group));
+        let noise = (weights().map(|weight| weight * weight).sum::<f64>() / 3.0).sqrt();
+        HOTTEST * (group.tilt.abs() * weights().sum::<f64>() + noise)
     }
 
     pub fn banks(&self) -> usize {
         self.weights.len()
     }
 
-    /// The text of `catalogue.csv`. Limits are near the spread of the net, so some are breached.
+    /// The text of `catalogue.csv`. A fifth of the groups have tight limits, which are breached.
     pub fn catalogue(&self) -> Vec<u8> {
         let mut rng = stream(self.seed, "limits", 0);
-        let spread = self.weights.iter().map(|weight| weight * weight).sum::<f64>().sqrt();
+        let limits: Vec<_> =
+            self.groups.iter().map(|group| group.room * self.usual_net(group)).collect();
         let mut text = b"cell,group,limit\n".to_vec();
         for (index, cell) in self.cells.iter().enumerate() {
-            let limit = HOTTEST * cell.heat * spread * rng.random_range(0.5..2.0);
+            let limit = limits[cell.group] * cell.heat * rng.random_range(0.8..1.6);
             let (group, limit) = (cell.group, decimal(limit as i128, 2));
             writeln!(text, "c{index:06},g{group:04},{limit}").expect("writing to memory");
         }
@@ -74,16 +95,19 @@ impl Generator {
     pub fn book(&self, bank: Party) -> Vec<u8> {
         let mut rng = stream(self.seed, "book", bank);
         let weight = self.weights[bank];
-        let sizes: Vec<_> = (self.tilts.iter())
-            .map(|_| HOTTEST * weight * if rng.random_bool(0.05) { SPECIALITY } else { 1.0 })
-            .collect();
+        let size = |group| {
+            HOTTEST
+                * self.weight(bank, group)
+                * if rng.random_bool(0.02) { SPECIALITY } else { 1.0 }
+        };
+        let sizes: Vec<_> = self.groups.iter().map(size).collect();
         let mut text = b"cell,amount\n".to_vec();
         for (index, cell) in self.cells.iter().enumerate() {
             let chance = (0.02 + 0.3 * weight + cell.heat.sqrt()).min(1.0);
             if self.sparse && !rng.random_bool(chance) {
                 continue;
             }
-            let share = rng.random_range(-1.0..1.0) + self.tilts[cell.group];
+            let share = rng.random_range(-1.0..1.0) + self.groups[cell.group].tilt;
             let cents = (sizes[cell.group] * cell.heat * share) as i128;
             let amount = decimal(if cents == 0 { 1 } else { cents }, 2);
             writeln!(text, "c{index:06},{amount}").expect("writing to memory");

@@ -104,6 +104,7 @@ pub(crate) fn run<W: Workload>(
         let scenario = scenario(Extent {
             committee: Committee { n: plan.banks() },
             layers: plan.cost().layers,
+            bounded: plan.cost().proved > 0,
             nights,
             seed,
         })?;

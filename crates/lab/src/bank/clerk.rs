@@ -14,7 +14,7 @@ use std::{
         Arc,
         mpsc::{self, Sender},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tidewater_base::{Party, Roster};
 use tidewater_node::{
@@ -25,6 +25,8 @@ use tidewater_node::{
 /// The longest that a clerk waits for one thing before it looks at the others.
 pub(super) const POLL: Duration = Duration::from_millis(250);
 const RETRY: Duration = Duration::from_millis(50);
+/// How long a founded node is given to link to its last peers, before the clock starts anyway.
+const LINKING: Duration = Duration::from_secs(10);
 
 pub(super) struct Clerk<'a> {
     pub run: &'a Run<'a>,
@@ -46,11 +48,15 @@ impl Clerk<'_> {
         let roster = Roster::new("lab", None, cards)?;
         Folder::at(&self.place.home).set_roster(&roster)?;
         self.keeper.send(Event::Found).ok().context("the run has ended")?;
+        let mut active = None;
         self.persist(|client| {
             let status = client.wait_status(Readiness::Active, 4 * POLL)?;
             self.note(&status);
-            let linked = status.peers.iter().all(|peer| peer.up);
-            Ok((status.readiness >= Readiness::Active && linked).then_some(()))
+            if status.readiness < Readiness::Active {
+                return Ok(None);
+            }
+            let waited = active.get_or_insert_with(Instant::now).elapsed();
+            Ok((waited > LINKING || status.peers.iter().all(|peer| peer.up)).then_some(()))
         })?;
         board.bank(self.place.bank, |facts| facts.founded = true);
         Ok(roster)

@@ -9,7 +9,6 @@ use anyhow::{Context, Result, ensure};
 use std::{collections::BTreeMap, fs, path::Path};
 use tidewater_base::Roster;
 use tidewater_node::Client;
-use tidewater_program::Status;
 
 pub(super) fn collect(
     client: &Client,
@@ -36,10 +35,9 @@ pub(super) fn collect(
     }
     save("certificate.json", &serde_json::to_vec_pretty(&evidence.certificate)?)?;
 
-    let statuses = evidence.outcome.statuses.iter().enumerate();
-    let out_of_range = statuses
-        .filter(|(_, status)| **status == Status::OutOfRange)
-        .map(|(bank, _)| bank)
-        .collect();
-    Ok(Delivered { verdict: evidence.certificate.statement, out_of_range, tables })
+    Ok(Delivered {
+        verdict: evidence.certificate.statement,
+        statuses: evidence.outcome.statuses,
+        tables,
+    })
 }

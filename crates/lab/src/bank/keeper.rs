@@ -145,7 +145,7 @@ impl<'a> Keeper<'a> {
             .iter()
             .filter(|bank| scenario.lie(*bank).is_some())
             .collect();
-        let lie = scenario.lie(bank).map(|how| Lie { how: how.to_owned(), coalition });
+        let lie = scenario.lie(bank).map(|how| Lie { how, coalition });
         if self.lying {
             self.order(Order::Lie)?;
         }

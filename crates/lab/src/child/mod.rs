@@ -49,9 +49,10 @@ pub(crate) enum Order {
 }
 
 /// How a node is going to misbehave.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Lie {
-    pub how: String,
+    #[serde(with = "crate::scenario::by_name")]
+    pub how: How,
     /// All liars. They do not pick each other as victims.
     pub coalition: PartySet,
 }
@@ -133,14 +134,12 @@ impl Child {
         Ok(())
     }
 
-    fn hooks(&self, lie: Option<Lie>) -> Result<Hooks> {
-        let lie =
-            lie.map(|lie| lie.how.parse::<How>().map(|how| (how, lie.coalition))).transpose()?;
+    fn hooks(&self, lie: Option<Lie>) -> Hooks {
         let trap = self.trap.clone();
         let conduct = move |engine: Engine, identity: &Identity| -> Box<dyn Conduct + Send> {
             let inner: Box<dyn Conduct + Send> = match lie {
                 None => Box::new(engine),
-                Some((how, coalition)) => Box::new(
+                Some(Lie { how, coalition }) => Box::new(
                     Liar::new(engine, identity.clone(), how, trap.lie.clone()).among(coalition),
                 ),
             };
@@ -151,16 +150,16 @@ impl Child {
             conduct: Some(Box::new(conduct)),
             log_filter: None,
         };
-        if let Some((how, _)) = lie {
+        if let Some(Lie { how, .. }) = lie {
             let trap = self.trap.clone();
             hooks.log_filter =
                 Some(Box::new(move |identity| lying_log(identity, how, trap.clone())));
         }
-        Ok(hooks)
+        hooks
     }
 
     fn start(&self, lie: Option<Lie>) -> Result<()> {
-        let node = Node::start(&self.folder, self.hooks(lie)?)?;
+        let node = Node::start(&self.folder, self.hooks(lie))?;
         notify(&Notice::Listening(node.api_address()));
         thread::spawn(move || {
             if let Err(error) = node.wait() {

@@ -8,6 +8,7 @@ use crate::{
 };
 use std::collections::BTreeSet;
 use tidewater_base::Party;
+use tidewater_lies::How;
 use tidewater_node::api::Phase;
 
 /// The least that the cut-off waits for a liar's receipt, after the honest banks have theirs.
@@ -70,7 +71,10 @@ impl<'a> Tonight<'a> {
         let filing =
             self.banks().filter(|(bank, night)| night.filed_at.is_none() && can_file(*bank));
         let mut waiting: Vec<_> = filing.map(|(bank, _)| bank).collect();
-        if waiting.iter().all(|bank| self.facts[bank].lied) && self.liars_had_their_time() {
+        let may_never_file = |bank: &Party| {
+            self.facts[bank].lied && scenario.lie(*bank).is_some_and(|how| !how.files())
+        };
+        if waiting.iter().all(may_never_file) && self.liars_had_their_time() {
             waiting.clear();
         }
         let unstocked = self
@@ -83,7 +87,7 @@ impl<'a> Tonight<'a> {
         waiting
     }
 
-    /// A liar may never get a receipt. It is given half as long again as the slowest honest bank.
+    /// Some liars never get a receipt. They are given half as long again as the slowest honest bank.
     fn liars_had_their_time(&self) -> bool {
         let spans = self
             .honest()
@@ -121,18 +125,13 @@ impl<'a> Tonight<'a> {
         })
     }
 
-    /// Whether a lie has begun that could be proven, and is not yet.
+    /// Whether a lie was told that honest nodes could notice, and have not yet.
     pub fn awaits_detection(&self) -> bool {
         let scenario = &self.run.scenario;
-        let begun = |(id, fault): &(usize, &crate::scenario::Fault)| {
-            fault.is_lie() && self.banks().any(|(_, night)| night.fired.contains_key(id))
-        };
-        scenario
-            .faults
-            .iter()
-            .enumerate()
-            .filter(begun)
-            .any(|(_, fault)| !self.has_caught(fault.bank))
+        let leaves_traces = |how: How| how.offence().is_some() || how == How::Equivocate;
+        let at_large =
+            |bank| scenario.lie(bank).is_some_and(leaves_traces) && !self.has_caught(bank);
+        self.facts.iter().any(|(bank, facts)| facts.lied && at_large(*bank))
     }
 
     /// The session as the honest node that is furthest sees it.
@@ -167,7 +166,8 @@ impl<'a> Tonight<'a> {
                 self.banks().filter(|(_, night)| night.view.phase.is_some()).count()
             ),
             "open" | "sealing" => format!("filed {}/{n}, {stock}", view.filed),
-            "delivering" => format!("{} honest nodes hold the result", self.delivered()),
+            "delivering" => format!("{}/{n} banks", self.delivered()),
+            "certifying" => format!("after {} steps", view.step),
             _ => format!(
                 "filed {}/{n}, {stock}, step {} of about {}",
                 view.filed,

@@ -3,12 +3,13 @@
 use super::barriers::Tonight;
 use crate::{
     bank_name,
-    board::{Delivered, Filing},
+    board::{Delivered, Filing, Night},
     run::session_name,
     workload::Part,
 };
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_base::{Digest, Party};
+use tidewater_program::Status;
 use tidewater_protocol::Statement;
 
 /// A night that kept every promise.
@@ -42,18 +43,8 @@ pub(super) fn check(tonight: &Tonight, previous: Digest) -> Result<Checked> {
         "the certificate does not follow the one before it"
     );
 
-    let part = |(bank, night): (Party, &crate::board::Night)| {
-        let input = verdict.inputs.get(bank).copied().flatten();
-        let part = part(&night.filings, input, result.out_of_range.contains(&bank))
-            .with_context(|| bank_name(bank))?;
-        let honest = run.scenario.is_honest(bank, index);
-        ensure!(
-            part != Part::OutOfRange || !honest,
-            "{} is honest, yet was found out of range",
-            bank_name(bank)
-        );
-        Ok(part)
-    };
+    let part =
+        |(bank, night)| part_of(tonight, result, bank, night).with_context(|| bank_name(bank));
     let parts = tonight.banks().map(part).collect::<Result<Vec<_>>>()?;
 
     let expected = run.workload.expected(index, &parts)?;
@@ -79,9 +70,23 @@ fn results<'a>(tonight: &Tonight<'a>) -> Result<Vec<(Party, &'a Delivered)>> {
     results.collect()
 }
 
+fn part_of(tonight: &Tonight, result: &Delivered, bank: Party, night: &Night) -> Result<Part> {
+    let scenario = &tonight.run.scenario;
+    let lie = scenario.lie(bank).filter(|_| !scenario.is_honest(bank, tonight.index));
+    match result.statuses.get(bank) {
+        Some(Status::OutOfRange) => {
+            ensure!(lie.is_some(), "it is honest, yet was found out of range");
+            Ok(Part::OutOfRange)
+        }
+        // A dealer that is proven to cheat forfeits its receipt.
+        Some(Status::Absent) if lie.is_some_and(|how| !how.files()) => Ok(Part::Absent),
+        _ => part(&night.filings, result.verdict.inputs.get(bank).copied().flatten()),
+    }
+}
+
 /// Which of a bank's books the certified input is. A bank submits a book only once it holds the
 /// receipt for the one before, so only the last can lack one, and it may or may not have got in.
-fn part(filings: &[Filing], input: Option<Digest>, out_of_range: bool) -> Result<Part> {
+fn part(filings: &[Filing], input: Option<Digest>) -> Result<Part> {
     let receipted =
         filings.iter().enumerate().rev().find_map(|(book, filing)| Some((book, filing.receipt?.1)));
     let pending =
@@ -96,7 +101,7 @@ fn part(filings: &[Filing], input: Option<Digest>, out_of_range: bool) -> Result
         }
         (Some(_), None, None) => bail!("it submitted nothing, yet was counted"),
     };
-    Ok(if out_of_range { Part::OutOfRange } else { Part::Counted(book) })
+    Ok(Part::Counted(book))
 }
 
 fn no_honest_bank_is_accused(tonight: &Tonight) -> Result<()> {
@@ -126,7 +131,7 @@ mod tests {
             submitted_at: 0,
             receipt: receipt.map(|n| (0, input(n))),
         };
-        part(&receipts.iter().map(filing).collect::<Vec<_>>(), counted.map(input), false).ok()
+        part(&receipts.iter().map(filing).collect::<Vec<_>>(), counted.map(input)).ok()
     }
 
     #[test]

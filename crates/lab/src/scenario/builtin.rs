@@ -4,24 +4,30 @@ use super::{Cue, DiskState, Extent, Fault, Kind, Link, Outage, Restart, Scenario
 use crate::generate::stream;
 use rand::{Rng, seq::IndexedRandom};
 use tidewater_base::{Committee, Party};
+use tidewater_lies::How;
 
 pub(super) const NAMES: [&str; 6] =
     ["wan", "wan-faulty", "wan-crashed", "wan-liars", "wan-pauses", "wan-chaos"];
 
-const LIES: [&str; 7] = [
-    "wrong-openings",
-    "bad-preprocessing",
-    "inconsistent-dealing",
-    "equivocate",
-    "wrong-output",
-    "stall",
-    "out-of-range",
+const LIES: [How; 11] = [
+    How::WrongOpenings,
+    How::BadPreprocessing,
+    How::InconsistentDealing,
+    How::Equivocate,
+    How::WrongOutput,
+    How::Stall,
+    How::OutOfRange,
+    How::TwoFaced,
+    How::FalseComplaint,
+    How::CheatingKing,
+    How::WithheldAcks,
 ];
 
 pub(super) fn named(name: &str, extent: Extent) -> Option<Scenario> {
     let mut scenario = wan(extent.committee);
-    let each = |fault: fn(usize) -> (Kind, When)| {
-        let faults = spread(extent.committee).enumerate().map(|(index, bank)| (bank, fault(index)));
+    let each = |fault: fn(usize, Extent) -> (Kind, When)| {
+        let faults =
+            spread(extent.committee).enumerate().map(|(index, bank)| (bank, fault(index, extent)));
         faults
             .map(|(bank, (kind, when))| Fault { bank, kind, cue: Cue { when, ..Cue::default() } })
             .collect()
@@ -29,7 +35,7 @@ pub(super) fn named(name: &str, extent: Extent) -> Option<Scenario> {
     match name {
         "wan" => {}
         "wan-faulty" => scenario.faults = each(mixed),
-        "wan-crashed" => scenario.faults = each(|_| (Kind::Crashed, When::Start)),
+        "wan-crashed" => scenario.faults = each(|_, _| (Kind::Crashed, When::Start)),
         "wan-liars" => scenario.faults = each(lie),
         "wan-pauses" => scenario.faults = pauses(extent),
         "wan-chaos" => (0..extent.nights).for_each(|night| add_chaos(&mut scenario, extent, night)),
@@ -55,15 +61,16 @@ fn spread(committee: Committee) -> impl Iterator<Item = Party> {
     (0..t).map(move |index| (2 * index + 1) * committee.n / (2 * t))
 }
 
-fn lie(index: usize) -> (Kind, When) {
-    (Kind::Lying { how: LIES[index % LIES.len()].to_owned() }, When::Start)
+fn lie(index: usize, extent: Extent) -> (Kind, When) {
+    let possible = LIES.into_iter().filter(|how| extent.bounded || *how != How::OutOfRange);
+    (Kind::Lying { how: possible.cycle().nth(index).expect("the list is endless") }, When::Start)
 }
 
 /// Liars, crashes, restarts and slow banks in turn, with each kind varied as it comes round again.
-fn mixed(index: usize) -> (Kind, When) {
+fn mixed(index: usize, extent: Extent) -> (Kind, When) {
     let round = index / 4;
     match index % 4 {
-        0 => lie(round),
+        0 => lie(round, extent),
         1 => {
             let moments = [
                 When::Evaluation,

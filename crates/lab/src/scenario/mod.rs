@@ -79,13 +79,27 @@ pub(crate) enum Kind {
     Slow(Slowness),
     Late,
     Lying {
-        #[serde(default = "wrong_openings")]
-        how: String,
+        #[serde(default = "wrong_openings", with = "by_name")]
+        how: How,
     },
 }
 
-fn wrong_openings() -> String {
-    "wrong-openings".to_owned()
+fn wrong_openings() -> How {
+    How::WrongOpenings
+}
+
+/// Writes and reads a lie by its name.
+pub(crate) mod by_name {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+    use tidewater_lies::How;
+
+    pub fn serialize<S: Serializer>(how: &How, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(how.name())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<How, D::Error> {
+        String::deserialize(from)?.parse().map_err(Error::custom)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -142,6 +156,8 @@ impl Default for Outage {
 pub(crate) struct Extent {
     pub committee: Committee,
     pub layers: u64,
+    /// Whether the program bounds its inputs, so that a bank can be out of range.
+    pub bounded: bool,
     pub nights: usize,
     pub seed: u64,
 }
@@ -210,9 +226,9 @@ impl Scenario {
     }
 
     /// How the bank lies, if it ever does.
-    pub fn lie(&self, bank: Party) -> Option<&str> {
+    pub fn lie(&self, bank: Party) -> Option<How> {
         self.faults_of(bank).find_map(|(_, fault)| match &fault.kind {
-            Kind::Lying { how } => Some(how.as_str()),
+            Kind::Lying { how } => Some(*how),
             _ => None,
         })
     }
@@ -289,7 +305,7 @@ impl Slowness {
 impl Kind {
     fn validate(&self) -> Result<()> {
         match self {
-            Self::Crashed | Self::Late => Ok(()),
+            Self::Crashed | Self::Late | Self::Lying { .. } => Ok(()),
             Self::Restarted(restart) => {
                 within("times", restart.times.into(), 1.0, 1000.0)?;
                 within("down_s", restart.down_s, 0.0, LONGEST_S)
@@ -303,7 +319,6 @@ impl Kind {
                 );
                 rate(slowness.mbit_s)
             }
-            Self::Lying { how } => Ok(how.parse::<How>().map(drop)?),
         }
     }
 }
@@ -329,7 +344,7 @@ mod tests {
     use super::*;
 
     fn extent(n: usize) -> Extent {
-        Extent { committee: Committee { n }, layers: 40, nights: 3, seed: 1 }
+        Extent { committee: Committee { n }, layers: 40, bounded: true, nights: 3, seed: 1 }
     }
 
     #[test]
