@@ -1,0 +1,64 @@
+//! Honest parties read one log, and make one ledger of it.
+
+use super::{Breach, Promise, Tally};
+use bytes::Bytes;
+use std::{collections::BTreeMap, sync::Arc};
+use tidewater_base::{Digest, Party, Roster};
+use tidewater_log::Event;
+use tidewater_protocol::{Id, Ledger, Limits};
+
+pub(crate) struct Agreement {
+    pub roster: Arc<Roster>,
+    /// The checkers' own ledger, which never restarts or jumps.
+    pub ledger: Ledger,
+    /// The sessions in the order in which they were sealed.
+    pub sealed: Vec<String>,
+    /// The id of every session that has opened.
+    pub ids: BTreeMap<String, Id>,
+    commits: Vec<Digest>,
+    snapshots: BTreeMap<u64, Bytes>,
+}
+
+impl Agreement {
+    pub fn new(roster: Arc<Roster>) -> Self {
+        let (sealed, ids, commits, snapshots) = Default::default();
+        Self { ledger: Ledger::new(roster.committee()), roster, sealed, ids, commits, snapshots }
+    }
+
+    /// Takes an event of an honest party's log, and says whether the ledger has moved.
+    pub fn read(&mut self, party: Party, event: &Event, tally: &mut Tally) -> Result<bool, Breach> {
+        let (index, votes, snapshot) = match event {
+            Event::Commit { index, votes, snapshot } => (*index, votes, *snapshot),
+            Event::Restore { index, state } => {
+                tally.count("snapshots restored");
+                return self.check(party, *index, state).map(|()| false);
+            }
+            Event::CaughtUp => return Ok(false),
+        };
+        let digest = Digest::of("tidewater 1 simulated commit", &(votes, snapshot));
+        let is_new = index as usize == self.commits.len() + 1;
+        if is_new {
+            self.commits.push(digest);
+            self.apply(votes);
+            self.snapshots.extend(snapshot.then(|| (index, self.ledger.snapshot())));
+        }
+        let same = self.commits.get(index as usize - 1) == Some(&digest);
+        Promise::Agreement.require(same, || format!("party {party} has another commit {index}"))?;
+        Ok(is_new)
+    }
+
+    fn apply(&mut self, votes: &[(Party, Bytes)]) {
+        self.ledger.apply(&self.roster, &Limits::tiny(), votes);
+        for session in self.ledger.sessions.values() {
+            self.ids.insert(session.terms.name.clone(), session.id);
+            if session.sequence == Some(self.sealed.len() as u64) {
+                self.sealed.push(session.terms.name.clone());
+            }
+        }
+    }
+
+    pub fn check(&self, party: Party, index: u64, state: &Bytes) -> Result<(), Breach> {
+        let why = || format!("party {party} has another ledger after commit {index}");
+        Promise::Agreement.require(self.snapshots.get(&index) == Some(state), why)
+    }
+}

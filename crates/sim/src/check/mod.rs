@@ -1,0 +1,201 @@
+//! The checkers. They see everything, trust only honest parties, and never change a run.
+
+mod agreement;
+mod masks;
+mod privacy;
+mod results;
+
+use crate::{Loss, Machine, Scenario, client::Client, founding::founded, node::Node};
+use agreement::Agreement;
+use bytes::Bytes;
+use privacy::Privacy;
+use results::Results;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+use tidewater_base::{Disk, Party, PartySet};
+use tidewater_log::Event;
+use tidewater_protocol::{Message, Offence, Request, Status, Vote};
+
+/// What a finished party may still have on its engine's disk.
+const LASTING: [&str; 5] = ["desk", "filing/", "proposal/", "reputation", "result/"];
+
+/// What Tidewater promises to honest parties.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// All read the same log, make the same ledger of it, and deliver the same results.
+    Agreement,
+    /// A result is the program's function of the published contributors, who are a quorum.
+    Correctness,
+    /// An input with a receipt counts, unaltered, unless a later one of its bank does.
+    Acceptance,
+    /// Results are delivered in session order, each with a valid certificate.
+    Order,
+    /// Every session completes.
+    Completion,
+    /// No honest party is accused or convicted.
+    Fairness,
+    /// Shares and figures are erased once their result is certified.
+    Erasure,
+    /// No mask is used twice, no answer changes, and no secret is revealed without cause.
+    Privacy,
+    /// A consortium with nothing to do sends nothing.
+    Quiet,
+    /// No party panics.
+    Robustness,
+}
+
+/// A broken promise.
+#[derive(Clone)]
+pub struct Breach {
+    /// Which one.
+    pub promise: Promise,
+    /// How, in one line.
+    pub detail: String,
+    /// The state of the world at the time.
+    pub context: String,
+}
+
+impl Promise {
+    pub(crate) fn breach(self, detail: String) -> Breach {
+        Breach { promise: self, detail, context: String::new() }
+    }
+
+    pub(crate) fn require(self, holds: bool, why: impl FnOnce() -> String) -> Result<(), Breach> {
+        if holds { Ok(()) } else { Err(self.breach(why())) }
+    }
+}
+
+impl Breach {
+    pub(crate) fn with_context(self, context: String) -> Self {
+        Self { context, ..self }
+    }
+}
+
+impl fmt::Display for Breach {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.promise, self.detail)
+    }
+}
+
+impl fmt::Debug for Breach {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{self}\n{}", self.context)
+    }
+}
+
+/// Counts of what happened, by name. They show that a clean run was not an idle one.
+#[derive(Clone, Debug, Default)]
+pub struct Tally(pub BTreeMap<&'static str, u64>);
+
+impl Tally {
+    pub(crate) fn count(&mut self, what: &'static str) {
+        self.add(what, 1);
+    }
+
+    pub(crate) fn add(&mut self, what: &'static str, count: u64) {
+        if count > 0 {
+            *self.0.entry(what).or_default() += count;
+        }
+    }
+
+    /// How often this happened.
+    pub fn of(&self, what: &str) -> u64 {
+        self.0.get(what).copied().unwrap_or(0)
+    }
+}
+
+pub(crate) struct Checkers {
+    honest: PartySet,
+    pub agreement: Agreement,
+    pub privacy: Privacy,
+    results: Results,
+    pub accused: BTreeSet<(Party, Offence)>,
+    pub tally: Tally,
+}
+
+impl Checkers {
+    pub fn new(scenario: &Scenario) -> Self {
+        let roster = founded(scenario.committee.n)[0].0.roster.clone();
+        Self {
+            honest: scenario.honest(),
+            agreement: Agreement::new(roster),
+            privacy: Privacy::new(scenario),
+            results: Results::new(scenario),
+            accused: BTreeSet::new(),
+            tally: Tally::default(),
+        }
+    }
+
+    pub fn read_log(&mut self, party: Party, event: &Event) -> Result<(), Breach> {
+        if self.honest.contains(party) && self.agreement.read(party, event, &mut self.tally)? {
+            let record = &self.agreement.ledger.record;
+            for blamed in record.convicts.keys().chain(record.false_complainers.keys()) {
+                let why = || format!("the ledger blames party {blamed}");
+                Promise::Fairness.require(!self.honest.contains(*blamed), why)?;
+            }
+            self.privacy.follow(&self.agreement.ledger, &mut self.tally)?;
+        }
+        Ok(())
+    }
+
+    pub fn snapshot(&mut self, party: Party, index: u64, state: &Bytes) -> Result<(), Breach> {
+        if self.honest.contains(party) { self.agreement.check(party, index, state) } else { Ok(()) }
+    }
+
+    pub fn voted(&mut self, party: Party, vote: &Vote) -> Result<(), Breach> {
+        if self.honest.contains(party) { self.privacy.voted(party, vote) } else { Ok(()) }
+    }
+
+    /// Returns the request that the message answers.
+    pub fn sent(&mut self, from: Party, to: Party, m: &Message) -> Result<Option<Request>, Breach> {
+        self.privacy.sent(from, to, m, &mut self.tally)
+    }
+
+    pub fn note_loss(&mut self, party: Party, loss: Loss) {
+        self.tally.count(if loss == Loss::Empty { "empty disks" } else { "old disks" });
+        self.results.note_loss(party);
+    }
+
+    /// Looks at what a node shows its operator.
+    pub fn inspect(
+        &mut self,
+        s: &Scenario,
+        node: &mut Node,
+        status: &Status,
+    ) -> Result<(), Breach> {
+        let party = node.identity.me;
+        if !self.honest.contains(party) {
+            return Ok(());
+        }
+        for liar in &status.liars {
+            let why = || format!("party {party} accuses an honest one: {liar:?}");
+            Promise::Fairness.require(!self.honest.contains(liar.party), why)?;
+            if self.accused.insert((liar.party, liar.offence)) {
+                self.tally.count("liars caught");
+            }
+        }
+        for name in self.results.inspect(s, &self.agreement.sealed, node, status)? {
+            let shares = format!("session/shares/{}/", self.agreement.ids[&name]);
+            let left = node.disks[Machine::Engine as usize].keys(&shares);
+            let why = || format!("party {party} has delivered {name} and keeps {left:?}");
+            Promise::Erasure.require(left.is_empty() || !status.caught_up, why)?;
+        }
+        Ok(())
+    }
+
+    /// Looks at a node that has nothing left to do.
+    pub fn close(&mut self, node: &mut Node) -> Result<(), Breach> {
+        let mut left = node.disks[Machine::Engine as usize].keys("");
+        left.retain(|key| !LASTING.iter().any(|prefix| key.starts_with(prefix)));
+        let why = || format!("party {} has finished and keeps {left:?}", node.identity.me);
+        Promise::Erasure.require(left.is_empty(), why)
+    }
+
+    /// The checks that need the whole history.
+    pub fn conclude(&mut self, scenario: &Scenario, clients: &[Client]) -> Result<(), Breach> {
+        self.results.conclude(scenario, clients, &self.agreement, &mut self.tally)?;
+        self.privacy.conclude(&mut self.tally)
+    }
+}

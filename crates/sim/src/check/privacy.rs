@@ -1,0 +1,158 @@
+//! What honest parties may reveal, and that they never reveal two versions of anything.
+
+use super::{Breach, Promise, Tally, masks::Masks};
+use crate::{Machine, Packet, Scenario};
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_base::{Digest, Party, PartySet};
+use tidewater_protocol::{
+    Batch, Id, Ledger, Message, Motion, Request, Topic, Vote,
+    ledger::{LotUse, Session, SliceState},
+};
+
+pub(crate) struct Privacy {
+    honest: PartySet,
+    masks: Masks,
+    /// By server, asker and ticket. A liar may give one ticket two meanings, and then it has none.
+    tickets: BTreeMap<(Party, Party, u64), Option<Request>>,
+    /// By server, asker, request and part.
+    answers: BTreeMap<(Party, Party, Request, usize), Digest>,
+    dealers: BTreeMap<Id, Party>,
+    /// For each slice that was ever on a tape: the attempt, the item and its first place.
+    assigned: BTreeMap<(Id, Party), (Id, usize, u64)>,
+    burnt: BTreeSet<(Id, Party)>,
+    /// For each repair lot, whom it serves and for which inputs.
+    repairs: BTreeMap<Id, (Party, Vec<Id>)>,
+    /// The attempts that followed another.
+    retries: BTreeSet<Id>,
+}
+
+impl Privacy {
+    pub fn new(scenario: &Scenario) -> Self {
+        let (tickets, answers, dealers, assigned, burnt, repairs, retries) = Default::default();
+        let (honest, masks) = (scenario.honest(), Masks::new(scenario.committee));
+        Self { honest, masks, tickets, answers, dealers, assigned, burnt, repairs, retries }
+    }
+
+    /// Takes note of what the ledger permits, and checks that it gives nothing out twice.
+    pub fn follow(&mut self, ledger: &Ledger, tally: &mut Tally) -> Result<(), Breach> {
+        for session in ledger.sessions.values() {
+            self.masks.fields.insert(session.id, session.terms.field);
+            self.dealers.extend(session.dealings.values().map(|d| (d.id, d.dealer)));
+            if session.attempt.number > 0 && self.retries.insert(session.attempt.id) {
+                tally.count("new attempts");
+            }
+            self.follow_lots(session, tally)?;
+            self.follow_tapes(session)?;
+        }
+        tally.add("convictions", ledger.record.convicts.len() as u64 - tally.of("convictions"));
+        Ok(())
+    }
+
+    fn follow_lots(&mut self, session: &Session, tally: &mut Tally) -> Result<(), Breach> {
+        for lot in session.lots.values() {
+            let mut end = 0;
+            for (king, slice) in &lot.slices {
+                let why = || format!("the slices of lot {} overlap", lot.id);
+                Promise::Privacy.require(slice.offset >= end, why)?;
+                end = slice.offset + slice.layout.randoms();
+                if slice.state == SliceState::Failed && self.burnt.insert((lot.id, *king)) {
+                    tally.count("failed slices");
+                }
+            }
+            if let LotUse::Repair(party, inputs) = &lot.usage {
+                let usage = (*party, inputs.clone());
+                let same = *self.repairs.entry(lot.id).or_insert(usage.clone()) == usage;
+                let why = || format!("the masks of lot {} have two uses", lot.id);
+                Promise::Privacy.require(same && lot.slices.is_empty(), why)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn follow_tapes(&mut self, session: &Session) -> Result<(), Breach> {
+        for (item, tape) in session.attempt.tapes.iter().enumerate() {
+            for entry in tape {
+                let (slice, place) =
+                    ((entry.lot, entry.king), (session.attempt.id, item, entry.span.start));
+                let once = *self.assigned.entry(slice).or_insert(place) == place;
+                let why = || format!("slice {slice:?} is on a tape, and is burnt or was before");
+                Promise::Privacy.require(once && !self.burnt.contains(&slice), why)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A complaint reveals the complainer's shares.
+    pub fn voted(&self, party: Party, vote: &Vote) -> Result<(), Breach> {
+        let Vote::In(_, Motion::Complain(dealing, _)) = vote else { return Ok(()) };
+        let why = || format!("party {party} complains about the honest dealing {dealing}");
+        Promise::Privacy.require(self.is_corrupt(*dealing), why)
+    }
+
+    fn is_corrupt(&self, dealing: Id) -> bool {
+        self.dealers.get(&dealing).is_some_and(|dealer| !self.honest.contains(*dealer))
+    }
+
+    pub fn arrived(&mut self, packet: &Packet) {
+        if packet.machine == Machine::Engine
+            && let Some(Message::Ask(asks, _)) = Message::decode(packet.bytes.clone())
+        {
+            for (ticket, request) in asks {
+                let meaning = self.tickets.entry((packet.to, packet.from, ticket));
+                meaning.or_insert(Some(request.clone())).take_if(|known| *known != request);
+            }
+        }
+    }
+
+    pub fn sent(
+        &mut self,
+        from: Party,
+        to: Party,
+        message: &Message,
+        tally: &mut Tally,
+    ) -> Result<Option<Request>, Breach> {
+        let Message::Part(part, bytes) = message else { return Ok(None) };
+        let request = self.tickets.get(&(from, to, part.ticket)).cloned().flatten();
+        let (Some(Request::In(session, topic)), true) = (&request, self.honest.contains(from))
+        else {
+            return Ok(request);
+        };
+        let why = |what| format!("party {from} gives party {to} {what} {topic:?}");
+        Promise::Privacy.require(self.may_answer(*topic, to), || why("the secret"))?;
+        match *topic {
+            // A dealer that has lost its figures says so. A repaired Δ lacks the blinding.
+            Topic::Delta(_) if bytes.is_empty() => return Ok(request),
+            Topic::Exposure(_) => {
+                tally.count("exposure answers");
+                return Ok(request);
+            }
+            Topic::Repair(_) => tally.count("repair answers"),
+            Topic::Audit(_) => tally.count("audit answers"),
+            Topic::Opening { batch: Batch::Step(attempt, step), hop, .. } => {
+                self.masks.record((*session, attempt, step), hop, (from, to), bytes);
+            }
+            _ => {}
+        }
+        let digest = Digest::of_bytes("tidewater 1 simulated answer", bytes);
+        let key = (from, to, Request::In(*session, *topic), part.index);
+        if let Some(earlier) = self.answers.insert(key, digest) {
+            tally.count("answers given again");
+            Promise::Privacy.require(earlier == digest, || why("a second version of"))?;
+        }
+        Ok(request)
+    }
+
+    fn may_answer(&self, topic: Topic, asker: Party) -> bool {
+        match topic {
+            Topic::Secret(lot) | Topic::Audit(lot) => self.burnt.contains(&(lot, asker)),
+            Topic::Exposure(dealing) | Topic::Evidence(dealing) => self.is_corrupt(dealing),
+            Topic::Repair(lot) => self.repairs.get(&lot).is_some_and(|(owner, _)| *owner == asker),
+            Topic::Answer { king, .. } => king == asker,
+            _ => true,
+        }
+    }
+
+    pub fn conclude(&self, tally: &mut Tally) -> Result<(), Breach> {
+        self.masks.conclude(tally)
+    }
+}

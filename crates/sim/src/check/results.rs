@@ -1,0 +1,162 @@
+//! Deliveries and receipts, held against what the clients sent.
+
+use super::{Breach, Promise, Tally, agreement::Agreement};
+use crate::{Fate, Machine, Scenario, client::Client, client::Diary, node::Node};
+use std::collections::BTreeMap;
+use tidewater_base::{Party, Roster};
+use tidewater_program::Status as Standing;
+use tidewater_protocol::{Delivery, Statement, Status};
+
+pub(crate) struct Results {
+    /// How many results each party has shown on its present disk.
+    seen: Vec<usize>,
+    /// The first delivery of each result, in order.
+    firsts: Vec<Delivery>,
+}
+
+impl Results {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self { seen: vec![0; scenario.committee.n], firsts: Vec::new() }
+    }
+
+    pub fn note_loss(&mut self, party: Party) {
+        self.seen[party] = 0;
+    }
+
+    /// Checks what an honest party has delivered since the last look, and returns the names.
+    pub fn inspect(
+        &mut self,
+        scenario: &Scenario,
+        sealed: &[String],
+        node: &mut Node,
+        status: &Status,
+    ) -> Result<Vec<String>, Breach> {
+        let (party, delivered) = (node.identity.me, &status.delivered);
+        let seen = std::mem::replace(&mut self.seen[party], delivered.len());
+        Promise::Order.require(sealed.starts_with(delivered) && seen <= delivered.len(), || {
+            format!("party {party} had {seen} results and has {delivered:?}, of {sealed:?}")
+        })?;
+        let engine = node.process.as_ref().expect("it has a status").engine.engine();
+        for (sequence, name) in delivered.iter().enumerate().skip(seen) {
+            let blame = |breach: Breach| {
+                breach.promise.breach(format!("{name} at party {party}: {}", breach.detail))
+            };
+            let delivery = engine.delivery(&mut node.disks[Machine::Engine as usize], name);
+            let delivery = delivery.ok_or(blame(Promise::Order.breach("it is gone".into())))?;
+            let night = (0..).find(|night| Scenario::name(*night) == *name).expect("a night");
+            self.check_certificate(&node.identity.roster, sequence, &delivery).map_err(blame)?;
+            check_outcome(scenario, night, party, &delivery).map_err(blame)?;
+        }
+        Ok(delivered[seen..].to_vec())
+    }
+
+    fn check_certificate(
+        &mut self,
+        roster: &Roster,
+        sequence: usize,
+        delivery: &Delivery,
+    ) -> Result<(), Breach> {
+        let verdict = &delivery.certificate.statement;
+        let before = sequence.checked_sub(1).map(|before| &self.firsts[before]);
+        let previous = before.map_or(roster.id(), |before| before.certificate.statement.digest());
+        let holds = delivery.certificate.verify(roster).is_ok()
+            && verdict.covers(&delivery.proposal, &delivery.certified)
+            && (verdict.sequence, verdict.previous) == (sequence as u64, previous);
+        Promise::Order.require(holds, || "its certificate does not hold".into())?;
+        if sequence == self.firsts.len() {
+            self.firsts.push(delivery.clone());
+        }
+        let same = self.firsts[sequence].certificate.statement == *verdict;
+        Promise::Agreement.require(same, || "another party has another result".into())
+    }
+
+    pub fn conclude(
+        &self,
+        scenario: &Scenario,
+        clients: &[Client],
+        agreement: &Agreement,
+        tally: &mut Tally,
+    ) -> Result<(), Breach> {
+        let results: BTreeMap<_, _> = self.firsts.iter().map(|d| (&d.proposal.name, d)).collect();
+        for (index, night) in scenario.nights.iter().enumerate() {
+            let name = Scenario::name(index);
+            let Some(delivery) = results.get(&name) else {
+                tally.count("nights cancelled");
+                let wanted = matches!(night.fate, Fate::Cancelled(by, _)
+                    if (by | scenario.corrupt).len() >= scenario.committee.quorum());
+                Promise::Completion.require(wanted, || format!("{name} has no result"))?;
+                continue;
+            };
+            tally.count("nights delivered");
+            for bank in scenario.honest().iter() {
+                let (client, roster) = (&clients[bank], &agreement.roster);
+                let diary = &client.diaries[index];
+                let tag = tags(delivery)[bank];
+                tally.add("corrections counted", (tag > 1).into());
+                tally.add("honest banks absent", (tag == 0).into());
+                // A node that has forgotten a dealing may call its second try late.
+                let disowned = diary.late.contains(&tag) && !client.has_lost;
+                let holds = keeps_receipts(roster, bank, diary, delivery) && !disowned;
+                Promise::Acceptance.require(holds, || {
+                    format!("{name} counts book {tag} of bank {bank}, whose client has {diary:?}")
+                })?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Which book of each bank the result says it counted, or 0 for none.
+fn tags(delivery: &Delivery) -> Vec<usize> {
+    delivery.certified.outputs[0].values.iter().map(|tag| tag.unwrap_or(-1) as usize).collect()
+}
+
+fn keeps_receipts(roster: &Roster, bank: Party, diary: &Diary, delivery: &Delivery) -> bool {
+    let (verdict, counted) = (&delivery.certificate.statement, tags(delivery)[bank]);
+    counted <= diary.sent
+        && diary.receipts.iter().all(|(tag, receipt)| {
+            let accepted = &receipt.statement;
+            let is_counted = verdict.inputs[bank] == Some(accepted.input);
+            receipt.verify(roster).is_ok()
+                && (accepted.bank, accepted.proposal) == (bank, verdict.proposal)
+                && if is_counted { counted == *tag } else { counted > *tag }
+        })
+}
+
+/// Computes the result again in the clear, from the books that it says it counted.
+fn check_outcome(
+    scenario: &Scenario,
+    night: usize,
+    reader: Party,
+    delivery: &Delivery,
+) -> Result<(), Breach> {
+    let require = |holds, why: String| Promise::Correctness.require(holds, || why);
+    let (statuses, inputs) = (&delivery.outcome.statuses, &delivery.certificate.statement.inputs);
+    require(delivery.proposal == scenario.proposal(night), "it is another proposal".into())?;
+    let contributors = inputs.iter().flatten().count();
+    require(contributors >= scenario.committee.quorum(), format!("{contributors} contributors"))?;
+    let night = &scenario.nights[night];
+    let mut books = Vec::new();
+    for (bank, tag) in tags(delivery).into_iter().enumerate() {
+        let (status, book) = (statuses[bank], night.banks[bank].books.get(tag.wrapping_sub(1)));
+        let plausible = match status {
+            Standing::Counted => book.is_some(),
+            Standing::OutOfRange => tag == 0 && scenario.corrupt.contains(bank),
+            Standing::Absent => tag == 0,
+        };
+        let published = inputs[bank].is_some() == (status != Standing::Absent);
+        require(plausible && published, format!("bank {bank} is {status} with tag {tag}"))?;
+        books.push(book.map_or(vec![0; night.program.lanes + 1], |(_, book)| book.clone()));
+    }
+    let expected = night.program.outputs(&books, inputs[reader].map(|_| reader));
+    let found: Vec<_> = delivery.outcome.outputs.iter().map(|out| out.values.clone()).collect();
+    require(found == expected, format!("the outputs are {found:?}, not {expected:?}"))?;
+    // A padded value is a random field element, so it is not small.
+    let private = delivery.certified.outputs.iter().filter(|output| output.private);
+    for (bank, value) in private.flat_map(|output| output.values.iter().enumerate()) {
+        let hidden = value.is_none_or(|padded| inputs[bank].is_some() && padded.abs() > 1 << 24);
+        let why = || format!("the private output of bank {bank} is certified as {value:?}");
+        Promise::Privacy.require(hidden, why)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,93 @@
+//! Describes a world in which a promise broke, for whoever must find out why.
+
+use crate::{Machine, World};
+use tidewater_base::{Disk, Party};
+use tidewater_protocol::ledger::{Attempt, Dealing, Lot, LotPhase, LotUse, Session};
+
+pub(crate) fn diagnose(world: &mut World) -> String {
+    let (scenario, record) = (&world.scenario, &world.ledger().record);
+    let mut lines = vec![
+        format!("at {:?}, n = {}, {:?}", world.now(), scenario.committee.n, scenario.weather),
+        format!("corrupt {:?}, {:?}, silent {:?}", scenario.corrupt, scenario.lies, world.silent),
+        format!("convicts {:?}, sessions {:?}", record.convicts.keys(), world.ledger().names),
+    ];
+    lines.extend(scenario.nights.iter().map(|night| {
+        format!("{:?}, cold {}, {:?}, {:?}", night.program, night.cold, night.cutoff, night.fate)
+    }));
+    lines.extend(scenario.plots.iter().map(|steps| format!("plot {steps:?}")));
+    lines.extend(world.plots.iter().map(|plot| format!("steps to come {:?}", plot.steps)));
+    lines.extend(world.ledger().sessions.values().flat_map(session));
+    lines.extend((0..world.nodes.len()).map(|party| node(world, party)));
+    lines.join("\n")
+}
+
+fn session(session: &Session) -> Vec<String> {
+    let Session { id, terms, sequence, seals, cancels, done, losses, .. } = session;
+    let Attempt { number, stock, checkpoints, tainted, stalls, audits, needs, .. } =
+        &session.attempt;
+    let mut lines = vec![
+        format!("session {id} {}: sequence {sequence:?}, seals {seals:?}", terms.name),
+        format!("  cancels {cancels:?}, done {done:?}, losses {losses:?}"),
+        format!("  attempt {number}: stock {stock:?} of {:?}, needs {needs:?}", terms.demand),
+        format!("  tainted {tainted}, stalls {stalls:?}, audits {audits:?}"),
+        format!("  checkpoints at {:?}", checkpoints.iter().map(|c| c.step).collect::<Vec<_>>()),
+    ];
+    let inputs = session.filings.keys().flat_map(|bank| session.inputs_of(*bank)).flatten();
+    lines.extend(inputs.map(|input| format!("  input {}", dealing(input))));
+    for lot in session.lots.values().filter(|lot| lot.phase != LotPhase::Decided) {
+        lines.push(format!("  {}", self::lot(session, lot)));
+        let dealings = lot.dealings.values().map(|id| &session.dealings[id]);
+        lines.extend(dealings.map(|part| format!("    {}", dealing(part))));
+    }
+    lines
+}
+
+fn dealing(dealing: &Dealing) -> String {
+    let Dealing { id, dealer, complete, acks, dispersed, upheld, repairs, .. } = dealing;
+    let (version, seeded) = (dealing.version(), dealing.header.seeded);
+    format!(
+        "{id} by {dealer}: version {version}, complete {complete}, seeded {seeded:?}, acks \
+         {acks:?}, dispersed {dispersed:?}, complaints {:?}, upheld {upheld}, repairs {repairs:?}",
+        dealing.complaints.keys()
+    )
+}
+
+fn lot(session: &Session, lot: &Lot) -> String {
+    let Lot { id, phase, seals, closes, verdicts, .. } = lot;
+    let usage = match &lot.usage {
+        LotUse::Stock(item, count) => format!("{count} × {item:?}"),
+        LotUse::Repair(party, inputs) => format!("repair of {inputs:?} for {party}"),
+    };
+    let slices = lot.slices.iter().map(|(king, slice)| {
+        (king, slice.product.map(|blob| session.blobs[&blob].holders), slice.proof.is_some())
+    });
+    format!(
+        "lot {id}, {usage}: {phase:?}, seals {seals:?}, keys {:?}, closes {closes:?}, verdicts \
+         {verdicts:?}, (king, holders, proof) {:?}",
+        lot.keys.keys(),
+        slices.collect::<Vec<_>>()
+    )
+}
+
+fn node(world: &mut World, party: Party) -> String {
+    let Some((status, log)) = world.status(party).zip(world.log_status(party)) else {
+        return format!("party {party} is down");
+    };
+    let sessions =
+        status.sessions.iter().map(|session| (&session.name, session.phase, session.step));
+    let liars = status.liars.iter().map(|liar| (liar.party, liar.offence));
+    let books = world.clients[party].diaries.iter().map(|diary| (diary.settled, diary.sent));
+    format!(
+        "party {party}: round {}, log awaits {:?}, active {}, caught up {}, delivered {}, {:?}, \
+         accuses {:?}, books (settled, sent) {:?}, {} secrets on disk",
+        log.round,
+        log.waiting_for,
+        status.active,
+        status.caught_up,
+        status.delivered.len(),
+        sessions.collect::<Vec<_>>(),
+        liars.collect::<Vec<_>>(),
+        books.collect::<Vec<_>>(),
+        world.nodes[party].disks[Machine::Engine as usize].keys("session/").len()
+    )
+}

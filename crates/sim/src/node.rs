@@ -1,0 +1,168 @@
+//! One party's host: its two disks, and the process that runs on them while it is up.
+
+use crate::{Scenario, client::Errand, founding::founded, ms};
+use bytes::Bytes;
+use std::time::Duration;
+use tidewater_base::{Disk, Identity, MemoryDisk, Party, PartySet};
+use tidewater_lies::{How, Liar, LogFilter, Switch, log_filter};
+use tidewater_log::{Config, Log};
+use tidewater_protocol::{Clock, Command, Conduct, Effects, Engine, Input, Limits, Refusal, Reply};
+
+/// One of a party's two state machines. Each has its own disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Machine {
+    /// The log.
+    Log,
+    /// The engine.
+    Engine,
+}
+
+/// Where in a turn that writes a party crashes. Either way the turn's effects are lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moment {
+    /// The writes are lost too.
+    BeforeCommit,
+    /// The writes are kept.
+    AfterCommit,
+}
+
+/// What a party finds in place of its disks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// Nothing.
+    Empty,
+    /// Its last backup.
+    Old,
+    /// Its last backup of this disk, as when a copy is taken while it runs.
+    Torn(Machine),
+}
+
+/// All that a crash destroys.
+pub(crate) struct Process {
+    pub log: Log,
+    pub engine: Box<dyn Conduct>,
+    filter: Option<LogFilter>,
+    started: Duration,
+    pub log_inbox: Vec<tidewater_log::Input>,
+    pub engine_inbox: Vec<Input>,
+    pub commands: Vec<(Errand, Command)>,
+    /// When each machine takes its next turn.
+    pub due: [Option<Duration>; 2],
+}
+
+pub(crate) struct Node {
+    pub identity: Identity,
+    pub disks: [MemoryDisk; 2],
+    pub backup: [MemoryDisk; 2],
+    pub process: Option<Process>,
+    /// The crashes that no restart has yet answered. Plots may overlap.
+    pub outages: u32,
+    /// It is to crash in the next turn of this machine that writes.
+    pub armed: Option<(Machine, Moment)>,
+    /// It has lost a disk, and has not reported that it is caught up since.
+    pub recovering: bool,
+    pub switch: Switch,
+    lie: Option<How>,
+    /// How far its wall clock is ahead.
+    skew: Duration,
+}
+
+impl Node {
+    pub fn new(scenario: &Scenario, party: Party) -> Self {
+        let (identity, image) = founded(scenario.committee.n)[party].clone();
+        let log_disk = if scenario.founding { MemoryDisk::default() } else { image };
+        let disks = [log_disk, MemoryDisk::default()];
+        Self {
+            identity,
+            backup: disks.clone(),
+            disks,
+            process: None,
+            outages: 1,
+            armed: None,
+            recovering: false,
+            switch: Switch::default(),
+            lie: scenario.lies.iter().find(|(liar, _)| *liar == party).map(|(_, how)| *how),
+            skew: ms(700 * (party as u64 % 4)),
+        }
+    }
+
+    pub fn start(&mut self, scenario: &Scenario, now: Duration, entropy: [[u8; 32]; 2]) {
+        let ([log_disk, engine_disk], own) = (&mut self.disks, &self.identity);
+        let honest = Engine::new(own.clone(), Limits::tiny(), entropy[0], engine_disk);
+        let engine: Box<dyn Conduct> = match self.lie {
+            None => Box::new(honest),
+            Some(how) => {
+                let liar = Liar::new(honest, own.clone(), how, self.switch.clone());
+                let liar = liar.among(scenario.corrupt);
+                Box::new(scenario.victim.into_iter().fold(liar, Liar::against))
+            }
+        };
+        self.process = Some(Process {
+            log: Log::new(own.clone(), Config::tiny(), entropy[1], log_disk),
+            engine,
+            filter: self.lie.map(|how| log_filter(own.clone(), how, self.switch.clone())),
+            started: now,
+            log_inbox: Vec::new(),
+            engine_inbox: Vec::new(),
+            commands: Vec::new(),
+            due: [None; 2],
+        });
+    }
+
+    pub fn stop(&mut self) {
+        (self.process, self.armed) = (None, None);
+        self.disks.iter_mut().for_each(MemoryDisk::crash);
+    }
+
+    pub fn lose(&mut self, loss: Loss) {
+        match loss {
+            Loss::Empty => self.disks = Default::default(),
+            Loss::Old => self.disks = self.backup.clone(),
+            Loss::Torn(old) => self.disks[old as usize] = self.backup[old as usize].clone(),
+        }
+        self.recovering = true;
+    }
+
+    /// Each process has a clock of its own, which starts with it.
+    pub fn clock(&self, now: Duration) -> Clock {
+        let started = self.process.as_ref().map_or(now, |process| process.started);
+        Clock { now: now - started, unix_s: (now + self.skew).as_secs() }
+    }
+
+    pub fn commit(&mut self, machine: Machine) {
+        self.disks[machine as usize].commit().expect("memory does not fail");
+    }
+
+    /// A turn of the log, with its wake-up time on the world's clock.
+    pub fn turn_log(&mut self, now: Duration) -> Option<tidewater_log::Effects> {
+        let (process, disk) = (self.process.as_mut()?, &mut self.disks[Machine::Log as usize]);
+        let own_now = now - process.started;
+        for input in process.log_inbox.drain(..) {
+            process.log.handle(own_now, disk, input);
+        }
+        let mut effects = process.log.turn(own_now, disk);
+        effects.wake = effects.wake.map(|wake| wake + process.started);
+        if let Some(filter) = &mut process.filter {
+            let sends: Vec<(PartySet, Bytes)> = std::mem::take(&mut effects.sends);
+            effects.sends = filter(sends);
+        }
+        Some(effects)
+    }
+
+    /// A turn of the engine, likewise, and its replies to the client.
+    pub fn turn_engine(&mut self, now: Duration) -> Option<(Effects, Vec<Answered>)> {
+        let (clock, n) = (self.clock(now), self.identity.committee().n);
+        let (process, disk) = (self.process.as_mut()?, &mut self.disks[Machine::Engine as usize]);
+        let engine = &mut process.engine;
+        process.engine_inbox.drain(..).for_each(|input| engine.handle(clock, disk, input));
+        let commands = process.commands.drain(..);
+        let replies =
+            commands.map(|(errand, c)| (errand, engine.command(clock, disk, c))).collect();
+        let mut effects = engine.turn(clock, disk, &vec![0; n]);
+        effects.wake = effects.wake.map(|wake| wake + process.started);
+        Some((effects, replies))
+    }
+}
+
+/// What a client asked for, and what it was told.
+pub(crate) type Answered = (Errand, Result<Reply, Refusal>);

@@ -1,0 +1,130 @@
+//! Faults, and the points of a night at which they strike.
+
+use crate::{Loss, Machine, Moment, Scenario, World, ms};
+use std::{collections::VecDeque, time::Duration};
+use tidewater_base::{Party, PartySet};
+use tidewater_protocol::{Ledger, ledger::LotPhase};
+
+/// A plot gives up waiting after this long, since its own faults may be what holds the night up.
+const PATIENCE: Duration = ms(60_000);
+
+/// A point of a night, as the log has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Milestone {
+    /// The session has opened.
+    Opened,
+    /// This many inputs are accepted.
+    Filed(usize),
+    /// A lot has reached this phase.
+    Lot(LotPhase),
+    /// The contributors are fixed.
+    Sealed,
+    /// A quorum has passed a checkpoint of the evaluation.
+    Checkpoint,
+    /// The session is cancelled, or a quorum has delivered its result.
+    Over,
+}
+
+impl Milestone {
+    /// Whether this night has come so far. One that is over has passed them all.
+    pub fn is_reached(self, ledger: &Ledger, night: usize) -> bool {
+        let name = Scenario::name(night);
+        let Some(session) = ledger.session_named(&name) else {
+            return ledger.names.contains(&name);
+        };
+        match self {
+            Self::Opened => true,
+            Self::Filed(count) => session.accepted().count() >= count,
+            Self::Lot(phase) => session.lots.values().any(|lot| lot.phase >= phase),
+            Self::Sealed => session.sequence.is_some(),
+            Self::Checkpoint => !session.attempt.checkpoints.is_empty(),
+            Self::Over => false,
+        }
+    }
+}
+
+/// One step of a plot.
+#[derive(Clone, Copy, Debug)]
+pub enum Step {
+    /// Waits this long.
+    Wait(Duration),
+    /// Waits until this night has come so far, for a minute at most.
+    Until(usize, Milestone),
+    /// These liars begin to lie.
+    Lie(PartySet),
+    /// These parties crash.
+    Crash(PartySet),
+    /// This party crashes in the next turn of this machine that writes, or else in a minute.
+    CrashInWrite(Party, Machine, Moment),
+    /// These parties start again, unless another plot has crashed them too.
+    Restart(PartySet),
+    /// This party's disks are copied.
+    Backup(Party),
+    /// This party, which is down, loses its disks.
+    Lose(Party, Loss),
+    /// Waits, however long it takes, until this party reports that it has caught up.
+    CaughtUp(Party),
+    /// Messages to and from these parties are held back, of one machine or both. Links stay up.
+    Starve(PartySet, Option<Machine>),
+    /// Messages to and from these parties flow again.
+    Feed(PartySet),
+    /// These parties never send again, although their links stay up.
+    Silence(PartySet),
+    /// Every link of these parties breaks, and is made anew.
+    Reset(PartySet),
+}
+
+/// What remains of a plot.
+pub(crate) struct Plot {
+    pub steps: VecDeque<Step>,
+    /// When the first step became the first.
+    pub since: Duration,
+}
+
+impl Plot {
+    /// Takes every step that is due, and says whether there was one.
+    pub fn advance(&mut self, world: &mut World) -> bool {
+        let before = self.steps.len();
+        while self.steps.front().is_some_and(|step| step.take(world, world.now() - self.since)) {
+            self.steps.pop_front();
+            self.since = world.now();
+        }
+        self.steps.len() < before
+    }
+}
+
+impl Step {
+    /// Takes the step, which has been due for `waited`, and says whether it is over.
+    fn take(self, world: &mut World, waited: Duration) -> bool {
+        match self {
+            Self::Wait(time) => return waited >= time,
+            Self::Until(night, milestone) => {
+                return waited >= PATIENCE || milestone.is_reached(world.ledger(), night);
+            }
+            Self::CaughtUp(party) => return !world.nodes[party].recovering,
+            Self::CrashInWrite(party, machine, moment) => {
+                let node = &mut world.nodes[party];
+                if node.process.is_some() && waited < PATIENCE {
+                    node.armed = Some((machine, moment));
+                    return false;
+                }
+                world.crash(party);
+            }
+            Self::Lie(liars) => liars.iter().for_each(|liar| world.nodes[liar].switch.turn_on()),
+            Self::Crash(parties) => parties.iter().for_each(|party| world.crash(party)),
+            Self::Restart(parties) => parties.iter().for_each(|party| world.restart(party)),
+            Self::Backup(party) => world.nodes[party].backup = world.nodes[party].disks.clone(),
+            Self::Lose(party, loss) => world.lose(party, loss),
+            Self::Starve(parties, only) => {
+                parties.iter().for_each(|party| world.starved[party] = Some(only));
+            }
+            Self::Feed(parties) => {
+                parties.iter().for_each(|party| world.starved[party] = None);
+                world.release();
+            }
+            Self::Silence(parties) => world.silent = world.silent | parties,
+            Self::Reset(parties) => parties.iter().for_each(|party| world.reset_links(party)),
+        }
+        true
+    }
+}

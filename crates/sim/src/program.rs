@@ -1,0 +1,69 @@
+//! The small programs of simulated nights, and their results in plain integer arithmetic.
+
+use tidewater_base::Party;
+use tidewater_program::Job;
+
+/// A program, made of the parts that are switched on.
+///
+/// A book is a tag and then one figure from −3 to 3 for each lane. The tags are revealed, so a
+/// result says which of a bank's submissions it counted.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Program {
+    /// The length of its arrays, from 1 to 300.
+    pub lanes: usize,
+    /// Declares bounds that need the wide field.
+    pub wide: bool,
+    /// Two layers of products, which take triples.
+    pub products: bool,
+    /// Squares of totals, which take square pairs, and of figures, which banks prove.
+    pub squares: bool,
+    /// A comparison, which takes random bits.
+    pub comparison: bool,
+    /// An output that only its own bank may read.
+    pub private: bool,
+}
+
+impl Program {
+    /// The job that banks approve.
+    pub fn job(&self) -> Job {
+        let gross = if self.wide { "10_000_000_000" } else { "1000" };
+        let mut source = format!(
+            "axis lane = {}
+             input tag: integer in 0 .. 63
+             input x[lane]: integer gross {gross}
+             let a = sum(x, bank)
+             output tags[bank]: integer = tag\n",
+            self.lanes
+        );
+        let parts = [
+            (self.products, "output cubes[lane]: integer = a * (a + index(lane)) * (a + 1)"),
+            (self.squares, "output squares[lane]: integer = a * a + sum(x * x, bank)"),
+            (self.comparison, "output positive: integer = sum(a, lane) > 0"),
+            (self.private, "private output own[bank]: integer = sum(x, lane) * sum(a, lane) + 7"),
+        ];
+        for (_, line) in parts.iter().filter(|(on, _)| *on) {
+            source += &format!("{line}\n");
+        }
+        Job { source, ..Job::default() }
+    }
+
+    /// The outputs as `reader` should see them. A bank that is not counted has a book of zeros, and
+    /// the reader is `None` if it was absent.
+    pub fn outputs(&self, books: &[Vec<i128>], reader: Option<Party>) -> Vec<Vec<Option<i128>>> {
+        let over_banks = |lane: usize, power| books.iter().map(move |b| b[lane + 1].pow(power));
+        let a: Vec<i128> = (0..self.lanes).map(|lane| over_banks(lane, 1).sum()).collect();
+        let total: i128 = a.iter().sum();
+        let lanes = |each: &dyn Fn(usize) -> i128| (0..self.lanes).map(each).map(Some).collect();
+        let own = |bank: Party| {
+            (reader == Some(bank)).then(|| books[bank][1..].iter().sum::<i128>() * total + 7)
+        };
+        let parts = [
+            (true, books.iter().map(|book| Some(book[0])).collect()),
+            (self.products, lanes(&|k| a[k] * (a[k] + k as i128) * (a[k] + 1))),
+            (self.squares, lanes(&|k| a[k] * a[k] + over_banks(k, 2).sum::<i128>())),
+            (self.comparison, vec![Some((total > 0).into())]),
+            (self.private, (0..books.len()).map(own).collect()),
+        ];
+        parts.into_iter().filter(|(on, _)| *on).map(|(_, values)| values).collect()
+    }
+}

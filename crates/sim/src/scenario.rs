@@ -1,0 +1,142 @@
+//! Everything that happens in one run, apart from the network's dice.
+
+use crate::{Dice, Program, Step, Weather, ms};
+use rand::{Rng, SeedableRng};
+use std::{fmt, sync::Arc, time::Duration};
+use tidewater_base::{Committee, Party, PartySet};
+use tidewater_lies::How;
+use tidewater_protocol::{Cutoff, Proposal};
+
+/// One run's cast and story.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Seeds the network's dice and every party's entropy.
+    pub seed: u64,
+    /// The size of the consortium.
+    pub committee: Committee,
+    /// Whether the parties start with empty disks, and so make the coin key first.
+    pub founding: bool,
+    /// The sessions.
+    pub nights: Vec<Night>,
+    /// The parties to which no promise is made. They behave until a [`Step::Lie`].
+    pub corrupt: PartySet,
+    /// How some of those lie.
+    pub lies: Vec<(Party, How)>,
+    /// Whom a cheating dealer cheats, if not a party of its own choice.
+    pub victim: Option<Party>,
+    /// How the network behaves.
+    pub weather: Weather,
+    /// Sequences of faults, which run side by side.
+    pub plots: Vec<Vec<Step>>,
+}
+
+/// One session.
+#[derive(Clone, Debug)]
+pub struct Night {
+    /// What it computes.
+    pub program: Program,
+    /// Whether stock is made only a window ahead.
+    pub cold: bool,
+    /// When inputs close.
+    pub cutoff: Cutoff,
+    /// Whether a bank waits for the night before to end. If not, its times count from zero.
+    pub follows: bool,
+    /// What the banks want to become of it.
+    pub fate: Fate,
+    /// What each bank's client does.
+    pub banks: Vec<Habits>,
+}
+
+/// What the banks want to become of a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// All want its result.
+    Wanted,
+    /// These banks vote to cancel it, this long after they see it open. The seal may come first.
+    Cancelled(PartySet, Duration),
+}
+
+/// What one bank's client does in one night. Times count from when it starts on that night.
+#[derive(Clone, Default)]
+pub struct Habits {
+    /// When it approves. A bank that never does must still compute and deliver.
+    pub approves: Option<Duration>,
+    /// When it submits each book, the later ones as corrections. A book's tag is its place, from 1.
+    pub books: Vec<(Duration, Vec<i128>)>,
+    /// Whether it gives its submissions keys.
+    pub keyed: bool,
+    /// Whether it sends submissions again although they were answered.
+    pub repeats: bool,
+    /// When it says that a manual cut-off has come.
+    pub cuts_off: Duration,
+    /// Whether it first waits to learn what became of its last book.
+    pub patient: bool,
+}
+
+impl fmt::Debug for Habits {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { approves, books, keyed, repeats, cuts_off, patient } = self;
+        let files: Vec<_> = books.iter().map(|(when, _)| when).collect();
+        write!(f, "approves {approves:?}, files {files:?}, cuts off {cuts_off:?}")?;
+        write!(f, ", keyed {keyed}, repeats {repeats}, patient {patient}")
+    }
+}
+
+impl Scenario {
+    /// Honest parties on a calm network. They run these programs one after another, and every bank
+    /// files once and in time.
+    pub fn calm(n: usize, seed: u64, programs: &[Program]) -> Self {
+        let mut dice = Dice::seed_from_u64(seed);
+        let mut night = |program: &Program| {
+            let mut habits = || Habits {
+                approves: Some(Duration::ZERO),
+                books: vec![(Duration::ZERO, book(&mut dice, program, 1))],
+                keyed: true,
+                cuts_off: ms(1000),
+                patient: true,
+                repeats: false,
+            };
+            Night {
+                program: *program,
+                cold: false,
+                cutoff: Cutoff::Manual,
+                follows: true,
+                fate: Fate::Wanted,
+                banks: (0..n).map(|_| habits()).collect(),
+            }
+        };
+        Self {
+            seed,
+            committee: Committee { n },
+            founding: false,
+            nights: programs.iter().map(&mut night).collect(),
+            corrupt: PartySet::default(),
+            lies: Vec::new(),
+            victim: None,
+            weather: Weather::calm(),
+            plots: Vec::new(),
+        }
+    }
+
+    /// The parties to which the promises are made.
+    pub fn honest(&self) -> PartySet {
+        self.committee.all() - self.corrupt
+    }
+
+    /// The session's name of the night at this place.
+    pub fn name(night: usize) -> String {
+        format!("night-{night}")
+    }
+
+    /// What the banks approve for the night at this place.
+    pub fn proposal(&self, night: usize) -> Proposal {
+        let Night { program, cold, cutoff, .. } = self.nights[night];
+        Proposal { name: Self::name(night), job: Arc::new(program.job()), cutoff, cold }
+    }
+}
+
+/// A random book with this tag.
+pub(crate) fn book(dice: &mut Dice, program: &Program, tag: usize) -> Vec<i128> {
+    let figures = (0..program.lanes).map(|_| dice.random_range(-3..=3));
+    [tag as i128].into_iter().chain(figures).collect()
+}

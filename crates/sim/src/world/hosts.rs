@@ -1,0 +1,179 @@
+//! Drives each party as a real node would: inputs, a turn, the commit, and only then the effects.
+
+use super::{Event, World};
+use crate::{Breach, Loss, Machine, Moment, Promise, ms, network::up_to};
+use rand::Rng;
+use std::time::Duration;
+use tidewater_base::Party;
+use tidewater_protocol::{Input, Message};
+
+/// The least time from a reason for a turn to the turn, so that time always advances.
+const LEAST_TURN: Duration = ms(1);
+/// How long a party stays down after it has hit the tripwire.
+const REBOOT: Duration = ms(1500);
+
+impl World {
+    pub(super) fn tell_log(&mut self, party: Party, input: tidewater_log::Input) {
+        let Some(process) = &mut self.nodes[party].process else { return };
+        process.log_inbox.push(input);
+        self.rouse(party, Machine::Log, self.now);
+    }
+
+    pub(super) fn tell_engine(&mut self, party: Party, input: Input) {
+        let Some(process) = &mut self.nodes[party].process else { return };
+        process.engine_inbox.push(input);
+        self.rouse(party, Machine::Engine, self.now);
+    }
+
+    /// Has a machine take a turn soon after `when`, unless it is to take one by then anyway.
+    fn rouse(&mut self, party: Party, machine: Machine, when: Duration) {
+        let Some(process) = &mut self.nodes[party].process else { return };
+        let lag = self.network.weather.turn / if machine == Machine::Log { 4 } else { 1 };
+        let (due, when) = (&mut process.due[machine as usize], when.max(self.now) + LEAST_TURN);
+        if due.is_none_or(|due| due > when + lag) {
+            let at = *due.insert(when + up_to(&mut self.dice, lag));
+            self.schedule(at - self.now, Event::Turn(party, machine));
+        }
+    }
+
+    pub(super) fn turn(&mut self, party: Party, machine: Machine) -> Result<(), Breach> {
+        let Some(process) = &mut self.nodes[party].process else { return Ok(()) };
+        if process.due[machine as usize].take_if(|due| *due == self.now).is_none() {
+            return Ok(());
+        }
+        self.turns += 1;
+        match machine {
+            Machine::Log => self.turn_log(party),
+            Machine::Engine => self.turn_engine(party),
+        }
+    }
+
+    fn turn_log(&mut self, party: Party) -> Result<(), Breach> {
+        let effects = self.nodes[party].turn_log(self.now);
+        let Some(effects) = effects.filter(|_| self.commit(party, Machine::Log)) else {
+            return Ok(());
+        };
+        for (recipients, bytes) in effects.sends {
+            for to in recipients.iter() {
+                self.send((party, to), Machine::Log, bytes.clone(), None);
+            }
+        }
+        for event in effects.events {
+            self.checkers.read_log(party, &event)?;
+            self.tell_engine(party, Input::Log(event));
+        }
+        effects.wake.into_iter().for_each(|wake| self.rouse(party, Machine::Log, wake));
+        Ok(())
+    }
+
+    fn turn_engine(&mut self, party: Party) -> Result<(), Breach> {
+        let turn = self.nodes[party].turn_engine(self.now);
+        let Some((effects, replies)) = turn.filter(|_| self.commit(party, Machine::Engine)) else {
+            return Ok(());
+        };
+        for reply in replies {
+            let heard = self.clients[party].hear(&self.scenario, reply);
+            if let Some(why) = heard.err().filter(|_| self.scenario.honest().contains(party)) {
+                return Err(Promise::Acceptance.breach(format!("bank {party}: {why}")));
+            }
+        }
+        for (to, message) in effects.sends {
+            self.post(party, to, &message)?;
+        }
+        for vote in effects.votes {
+            self.checkers.voted(party, &vote)?;
+            self.tell_log(party, tidewater_log::Input::Vote(vote.encode()));
+        }
+        for (index, state) in effects.snapshots {
+            self.checkers.snapshot(party, index, &state)?;
+            self.tell_log(party, tidewater_log::Input::Snapshot { index, state });
+        }
+        effects.wake.into_iter().for_each(|wake| self.rouse(party, Machine::Engine, wake));
+        Ok(())
+    }
+
+    pub(super) fn post(&mut self, from: Party, to: Party, message: &Message) -> Result<(), Breach> {
+        let answers = self.checkers.sent(from, to, message)?;
+        let (head, body) = message.encode();
+        self.send((from, to), Machine::Engine, [head, body].concat().into(), answers);
+        Ok(())
+    }
+
+    /// Commits a turn's writes, and says whether the party lives to release its effects.
+    fn commit(&mut self, party: Party, machine: Machine) -> bool {
+        let node = &mut self.nodes[party];
+        if !node.disks[machine as usize].is_dirty() {
+            return true;
+        }
+        self.writes += 1;
+        let tripped = self.tripwire.filter(|(write, ..)| *write == self.writes);
+        let armed = node.armed.filter(|(armed, _)| *armed == machine);
+        let moment = tripped.map(|(_, moment, _)| moment).or(armed.map(|(_, moment)| moment));
+        if moment != Some(Moment::BeforeCommit) {
+            node.commit(machine);
+        }
+        if let Some((_, _, everyone)) = tripped {
+            for victim in (0..self.nodes.len()).filter(|other| everyone || *other == party) {
+                self.crash(victim);
+                self.schedule(REBOOT, Event::Restart(victim));
+            }
+        } else if armed.is_some() {
+            // The plot that armed it counts the outage.
+            self.halt(party);
+        }
+        if moment.is_some() {
+            self.checkers.tally.count("crashes in a write");
+        }
+        moment.is_none()
+    }
+
+    /// Lets the checkers and the client look at a node.
+    pub(super) fn poll(&mut self, party: Party) -> Result<(), Breach> {
+        let Some(status) = self.status(party) else { return Ok(()) };
+        let node = &mut self.nodes[party];
+        node.recovering &= !status.caught_up;
+        self.checkers.inspect(&self.scenario, node, &status)?;
+        let process = node.process.as_mut().expect("it has a status");
+        if status.active && process.commands.is_empty() {
+            process.commands = self.clients[party].act(
+                (&self.scenario, self.now, &mut self.dice),
+                (process.engine.engine(), &mut node.disks[Machine::Engine as usize], &status),
+            );
+            if !process.commands.is_empty() {
+                self.rouse(party, Machine::Engine, self.now);
+            }
+        }
+        Ok(())
+    }
+
+    fn halt(&mut self, party: Party) {
+        self.nodes[party].stop();
+        self.network.forget(party);
+        self.peers(party).for_each(|peer| self.sever(party, peer));
+    }
+
+    pub(crate) fn crash(&mut self, party: Party) {
+        self.nodes[party].outages += 1;
+        self.halt(party);
+    }
+
+    pub(crate) fn lose(&mut self, party: Party, loss: Loss) {
+        assert!(self.nodes[party].process.is_none(), "party {party} must be down to lose a disk");
+        self.nodes[party].lose(loss);
+        self.clients[party].note_loss();
+        self.checkers.note_loss(party, loss);
+    }
+
+    pub(crate) fn restart(&mut self, party: Party) {
+        self.nodes[party].outages -= 1;
+        if self.nodes[party].outages > 0 {
+            return;
+        }
+        self.nodes[party].start(&self.scenario, self.now, self.dice.random());
+        self.rouse(party, Machine::Log, self.now);
+        for peer in self.peers(party) {
+            let delay = self.network.delay(&mut self.dice, party, peer);
+            self.schedule(delay, Event::Connect(party, peer));
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! The world: every party, the network between them, and one queue of what happens next.
+
+mod hosts;
+mod links;
+mod script;
+
+use crate::{
+    Breach, Dice, Machine, Moment, Packet, Promise, Scenario, Tally, check::Checkers,
+    client::Client, diagnosis::diagnose, ms, network::Network, node::Node, plot::Plot,
+};
+use rand::SeedableRng;
+use std::{collections::BTreeMap, time::Duration};
+use tidewater_base::{Digest, Party, PartySet};
+use tidewater_protocol::{Ledger, Status};
+
+/// How often clients look at their nodes.
+const POLL: Duration = ms(250);
+/// A run has stalled if it goes on for this long after its last fault.
+const DEADLINE: Duration = ms(1_800_000);
+/// A run that takes this many turns for each party is spinning.
+const MAX_TURNS: u64 = 200_000;
+/// How long a finished consortium has to fall quiet. It must then stay so for as long again.
+const SETTLING: Duration = ms(30_000);
+
+enum Event {
+    Arrive(Packet),
+    Turn(Party, Machine),
+    Connect(Party, Party),
+    /// The first party learns the state of its link to the second.
+    Notice(Party, Party),
+    Restart(Party),
+    Poll,
+}
+
+/// Decides whether a packet is held back.
+type Snare = Box<dyn FnMut(&Packet) -> bool>;
+
+/// A run in progress.
+pub struct World {
+    pub(crate) scenario: Scenario,
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) clients: Vec<Client>,
+    pub(crate) plots: Vec<Plot>,
+    /// For each starved party, the one machine whose messages are held, if not both.
+    pub(crate) starved: Vec<Option<Option<Machine>>>,
+    pub(crate) silent: PartySet,
+    checkers: Checkers,
+    network: Network,
+    dice: Dice,
+    now: Duration,
+    queue: BTreeMap<(Duration, u64), Event>,
+    scheduled: u64,
+    held: Vec<Packet>,
+    snare: Option<Snare>,
+    /// The write at which a party crashes, and whether all the others do too.
+    tripwire: Option<(u64, Moment, bool)>,
+    last_fault: Duration,
+    last_sent: Duration,
+    turns: u64,
+    writes: u64,
+    trace: blake3::Hasher,
+}
+
+/// What a run that kept every promise did.
+#[derive(Clone, Debug)]
+pub struct Report {
+    /// The virtual time until every party had every result.
+    pub took: Duration,
+    /// The turns of all state machines.
+    pub turns: u64,
+    /// The turns that wrote to a disk.
+    pub writes: u64,
+    /// The digest of every message that arrived, with its time.
+    pub trace: Digest,
+    /// How often the rarer paths of the protocol were taken.
+    pub tally: Tally,
+}
+
+impl World {
+    /// Starts every party.
+    pub fn new(scenario: Scenario) -> Self {
+        let (n, mut dice) = (scenario.committee.n, Dice::seed_from_u64(scenario.seed));
+        let plot = |steps: &Vec<_>| Plot { steps: steps.clone().into(), since: Duration::ZERO };
+        let mut world = Self {
+            nodes: (0..n).map(|party| Node::new(&scenario, party)).collect(),
+            clients: (0..n).map(|party| Client::new(&scenario, party)).collect(),
+            plots: scenario.plots.iter().map(plot).collect(),
+            starved: vec![None; n],
+            silent: PartySet::default(),
+            checkers: Checkers::new(&scenario),
+            network: Network::new(n, scenario.weather, &mut dice),
+            dice,
+            now: Duration::ZERO,
+            queue: BTreeMap::new(),
+            scheduled: 0,
+            held: Vec::new(),
+            snare: None,
+            tripwire: None,
+            last_fault: Duration::ZERO,
+            last_sent: Duration::ZERO,
+            turns: 0,
+            writes: 0,
+            trace: Digest::hasher("tidewater 1 simulation trace"),
+            scenario,
+        };
+        (0..n).for_each(|party| world.restart(party));
+        world.advance_plots();
+        world.schedule(POLL, Event::Poll);
+        world
+    }
+
+    /// The virtual time since the start.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// The ledger as far as any honest party has read the log.
+    pub fn ledger(&self) -> &Ledger {
+        &self.checkers.agreement.ledger
+    }
+
+    /// What a party that is up says about itself.
+    pub fn status(&self, party: Party) -> Option<Status> {
+        let node = &self.nodes[party];
+        Some(node.process.as_ref()?.engine.engine().status(node.clock(self.now)))
+    }
+
+    /// Runs until `done`, which is asked after every event.
+    pub fn run_until(&mut self, mut done: impl FnMut(&mut Self) -> bool) -> Result<(), Breach> {
+        while !done(self) {
+            self.step().map_err(|breach| breach.with_context(diagnose(self)))?;
+        }
+        Ok(())
+    }
+
+    /// Runs for this long.
+    pub fn run_for(&mut self, time: Duration) -> Result<(), Breach> {
+        let end = self.now + time;
+        self.run_until(|world| world.now >= end)
+    }
+
+    /// Runs until the plots have ended and every honest party that is up has every result. Then
+    /// lets the consortium settle, and makes the last checks.
+    pub fn finish(&mut self) -> Result<Report, Breach> {
+        let mut asked = Duration::ZERO;
+        self.run_until(|world| {
+            world.now >= asked + POLL && {
+                asked = world.now;
+                world.is_finished()
+            }
+        })?;
+        let (took, writes) = (self.now, self.writes);
+        (self.tripwire, self.network.weather.resets) = (None, 0.0);
+        self.settle().map_err(|breach| breach.with_context(diagnose(self)))?;
+        let (trace, tally) = (Digest(self.trace.finalize().into()), self.checkers.tally.clone());
+        Ok(Report { took, turns: self.turns, writes, trace, tally })
+    }
+
+    /// The honest parties that are up and talking.
+    fn present(&self) -> PartySet {
+        let up = (0..self.nodes.len()).filter(|party| self.nodes[*party].process.is_some());
+        (up.collect::<PartySet>() & self.scenario.honest()) - self.silent
+    }
+
+    fn is_finished(&self) -> bool {
+        let has_all = |party: Party| {
+            let status = self.status(party).expect("it is up");
+            let is_whole = status.caught_up && status.sessions.is_empty();
+            is_whole
+                && status.delivered == self.checkers.agreement.sealed
+                && self.clients[party].is_settled()
+        };
+        self.plots.is_empty()
+            && self.ledger().names.len() == self.scenario.nights.len()
+            && self.ledger().sessions.is_empty()
+            && !self.queue.values().any(|event| matches!(event, Event::Restart(_)))
+            && self.present().iter().all(has_all)
+    }
+
+    fn settle(&mut self) -> Result<(), Breach> {
+        // Liars could keep the log busy for ever, so they go, unless the others need them.
+        if self.present().len() >= self.scenario.committee.quorum() {
+            self.scenario.corrupt.iter().for_each(|party| self.crash(party));
+        }
+        let end = self.now + SETTLING * 10;
+        while self.now < self.last_sent + SETTLING {
+            self.step()?;
+            Promise::Quiet.require(self.now < end, || "messages never cease".into())?;
+        }
+        for party in self.present().iter() {
+            self.checkers.close(&mut self.nodes[party])?;
+        }
+        self.checkers.conclude(&self.scenario, &self.clients)
+    }
+
+    fn schedule(&mut self, delay: Duration, event: Event) {
+        self.scheduled += 1;
+        self.queue.insert((self.now + delay, self.scheduled), event);
+    }
+
+    fn step(&mut self) -> Result<(), Breach> {
+        let ((now, _), event) = self.queue.pop_first().expect("a poll is always due");
+        self.now = now;
+        match event {
+            Event::Arrive(packet) => self.arrive(packet),
+            Event::Turn(party, machine) => self.turn(party, machine)?,
+            Event::Connect(a, b) => self.connect(a, b),
+            Event::Notice(party, peer) => self.notice(party, peer),
+            Event::Restart(party) => self.restart(party),
+            Event::Poll => {
+                self.schedule(POLL, Event::Poll);
+                (0..self.nodes.len()).try_for_each(|party| self.poll(party))?;
+            }
+        }
+        self.advance_plots();
+        let turns = MAX_TURNS * self.nodes.len() as u64;
+        Promise::Completion.require(self.turns < turns, || "the parties spin".into())?;
+        Promise::Completion.require(now < self.last_fault + DEADLINE, || "the run stalled".into())
+    }
+
+    pub(crate) fn advance_plots(&mut self) {
+        let mut plots = std::mem::take(&mut self.plots);
+        for plot in &mut plots {
+            if plot.advance(self) {
+                self.last_fault = self.now;
+            }
+        }
+        plots.retain(|plot| !plot.steps.is_empty());
+        self.plots = plots;
+    }
+}

@@ -1,0 +1,97 @@
+//! What a hand-written test may do to a world, and see of it.
+
+use super::World;
+use crate::{Breach, Machine, Milestone, Moment, Packet, Scenario, Step, Tally, plot::Plot};
+use std::collections::BTreeSet;
+use tidewater_base::{Identity, MemoryDisk, Party};
+use tidewater_protocol::{Delivery, Message, Offence, Submission, Vote, ledger::Session};
+
+impl World {
+    /// Runs until these steps have been taken.
+    pub fn play(&mut self, steps: impl IntoIterator<Item = Step>) -> Result<(), Breach> {
+        self.plots.push(Plot { steps: steps.into_iter().collect(), since: self.now });
+        self.advance_plots();
+        self.run_until(|world| world.plots.is_empty())
+    }
+
+    /// Runs until a night has come so far.
+    pub fn reach(&mut self, night: usize, milestone: Milestone) -> Result<(), Breach> {
+        self.run_until(|world| milestone.is_reached(world.ledger(), night))
+    }
+
+    /// Shows `snare` every packet as it arrives, and holds back those for which it says so. Packets
+    /// that an earlier snare held are sent on.
+    pub fn set_snare(&mut self, snare: impl FnMut(&Packet) -> bool + 'static) {
+        self.snare = Some(Box::new(snare));
+        self.release();
+    }
+
+    /// Crashes the party that makes the run's `write`th write, or `everyone`. They soon restart.
+    pub fn set_tripwire(&mut self, write: u64, moment: Moment, everyone: bool) {
+        self.tripwire = Some((write, moment, everyone));
+    }
+
+    /// Puts a vote into a party's log, behind its engine's back.
+    pub fn cast(&mut self, party: Party, vote: &Vote) {
+        self.tell_log(party, tidewater_log::Input::Vote(vote.encode()));
+    }
+
+    /// Sends a message in a party's name, behind its engine's back.
+    pub fn forge(&mut self, from: Party, to: Party, message: &Message) -> Result<(), Breach> {
+        self.post(from, to, message)
+    }
+
+    /// A night's session, while it is in the ledger.
+    pub fn session(&self, night: usize) -> Option<&Session> {
+        self.ledger().session_named(&Scenario::name(night))
+    }
+
+    /// A party's keys.
+    pub fn identity(&self, party: Party) -> &Identity {
+        &self.nodes[party].identity
+    }
+
+    /// The disk of a party's engine.
+    pub fn disk(&mut self, party: Party) -> &mut MemoryDisk {
+        &mut self.nodes[party].disks[Machine::Engine as usize]
+    }
+
+    /// A night's result, once a party that is up has delivered it.
+    pub fn delivery(&mut self, party: Party, night: usize) -> Option<Delivery> {
+        let node = &mut self.nodes[party];
+        let disk = &mut node.disks[Machine::Engine as usize];
+        node.process.as_ref()?.engine.engine().delivery(disk, &Scenario::name(night))
+    }
+
+    /// What a party that is up says of its bank's submissions to a night.
+    pub fn submissions(&mut self, party: Party, night: usize) -> Option<Vec<(u32, Submission)>> {
+        let node = &mut self.nodes[party];
+        let disk = &mut node.disks[Machine::Engine as usize];
+        Some(node.process.as_ref()?.engine.engine().submissions(disk, &Scenario::name(night)))
+    }
+
+    /// The tag of the newest book for which a bank's client has a receipt.
+    pub fn receipted(&self, party: Party, night: usize) -> Option<usize> {
+        self.clients[party].diaries[night].receipts.keys().next_back().copied()
+    }
+
+    /// Whether a liar has told its lie.
+    pub fn has_lied(&self, party: Party) -> bool {
+        self.nodes[party].switch.fired()
+    }
+
+    /// What a party that is up says about its log.
+    pub fn log_status(&self, party: Party) -> Option<tidewater_log::Status> {
+        Some(self.nodes[party].process.as_ref()?.log.status())
+    }
+
+    /// Everyone whom an honest party has accused, and of what.
+    pub fn accused(&self) -> &BTreeSet<(Party, Offence)> {
+        &self.checkers.accused
+    }
+
+    /// How often the rarer paths of the protocol have been taken.
+    pub fn tally(&self) -> &Tally {
+        &self.checkers.tally
+    }
+}
