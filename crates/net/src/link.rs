@@ -141,6 +141,7 @@ impl Link {
         {
             outgoing.feed(&mut self.connection, lane, packets * (mtu - QUIC_OVERHEAD));
         }
+        let had_data = turn != Turn::Chores || self.behind;
         let before = wire.socket.wire_bytes();
         self.transmit(now, packets + 2, turn, wire);
         let goes_on = self.behind || self.wants(Turn::Lane(Lane::Prompt));
@@ -150,7 +151,7 @@ impl Link {
         wire.socket.flush();
         let bytes = (wire.socket.wire_bytes() - before) as usize;
         self.pacer.pay(now, bytes, rate);
-        if turn != Turn::Chores {
+        if had_data || self.behind {
             self.congestion.lock().sent(now, bytes, self.has_data());
         }
         self.has_chores = false;
@@ -172,8 +173,7 @@ impl Link {
         }
         let mtu = usize::from(self.connection.current_mtu());
         let urgent = matches!(turn, Turn::Lane(Lane::Log | Lane::Prompt)) || self.repeats_setup();
-        let at_tail =
-            self.up && !matches!(turn, Turn::Lane(_)) && !self.wants(Turn::Lane(Lane::Bulk));
+        let at_tail = self.up && turn == Turn::Chores && !self.has_data();
         while limit > 0 {
             wire.scratch.clear();
             let Some(transmit) = self.connection.poll_transmit(now, limit, &mut wire.scratch)

@@ -117,7 +117,7 @@ pub fn share(cluster: &Cluster, settings: &Settings) -> usize {
             sent_early = source.network.bytes_sent();
         }
         for peer in cluster.peers(source) {
-            while source.network.backlog(peer) < 2 * MEGABYTE {
+            for _ in source.network.backlog(peer) / 50_000..40 {
                 cluster.send(source, peer, Lane::Bulk, 0, 50_000);
             }
         }
@@ -127,7 +127,8 @@ pub fn share(cluster: &Cluster, settings: &Settings) -> usize {
     let mbit_s = |node: &Node| {
         let arrivals: Vec<_> = node.arrivals.lock().unwrap().try_iter().collect();
         total += arrivals.iter().map(|arrival| arrival.len).sum::<usize>();
-        let counted = arrivals.iter().filter(|arrival| arrival.at > start + length / 3);
+        let counted =
+            arrivals.iter().filter(|arrival| (length / 3..length).contains(&(arrival.at - start)));
         counted.map(|arrival| arrival.len as f64).sum::<f64>() * 12e-6 / length.as_secs_f64()
     };
     let rates: Vec<_> = receivers.iter().map(mbit_s).collect();
@@ -137,6 +138,8 @@ pub fn share(cluster: &Cluster, settings: &Settings) -> usize {
         sum * sum / squares / rates.len() as f64
     );
     let offered = (source.network.bytes_sent() - sent_early) as f64 * 12e-6 / length.as_secs_f64();
-    println!("{offered:.1} Mbit/s offered");
+    let links = source.network.peers().into_iter().filter(|peer| peer.up);
+    let allowed: Vec<_> = links.map(|link| link.mbit_s).collect();
+    println!("{offered:.1} Mbit/s offered, at the end {allowed:.1?}");
     total
 }
