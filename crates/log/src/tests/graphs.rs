@@ -98,3 +98,35 @@ fn every_view_of_a_forked_graph_gives_each_slot_the_same_fate() {
     }
     assert!(taken > 5000 && skipped > 500, "{taken} taken and {skipped} skipped");
 }
+
+/// The fate of party 0's first block, which parties 0 to 2 support only at the last moment.
+/// Parties below `certifiers` certify it. Party 0 then falls silent, and the coin always elects 3.
+fn fate_at_the_edge(certifiers: usize, hear_party_zero: bool) -> Option<Fate> {
+    let members = Identity::for_tests(4, 1);
+    let (mut dag, mut rule) = (Dag::new(members[0].committee(), 1, [].into()), Rule::new(0));
+    let mut previous: Vec<Block> = Vec::new();
+    for round in 1..=14 {
+        let make = |member: &Identity| {
+            let points_at_zero =
+                member.me < [0, 1, 1, 1, 3, certifiers].get(round as usize - 1).map_or(0, |n| *n);
+            let parents = previous.iter().skip(usize::from(!points_at_zero)).take(3);
+            forge(member, round, &Vec::from_iter(parents), None).block
+        };
+        previous = members.iter().map(make).collect();
+        let last_heard = if hear_party_zero { 6 } else { 5 };
+        for block in &previous[usize::from(round > last_heard)..] {
+            let hinted = Hinted { block: block.clone(), hints: [].into() };
+            let place = dag.insert(block.body.digest(), hinted);
+            rule.add(&dag, place);
+        }
+    }
+    rule.fate(&dag, 1, 0, &mut |_| Some(3))
+}
+
+#[test]
+fn the_anchor_agrees_with_a_party_that_saw_one_block_more() {
+    for hear_party_zero in [true, false] {
+        assert!(matches!(fate_at_the_edge(3, hear_party_zero), Some(Fate::Taken(_))));
+        assert_eq!(fate_at_the_edge(1, hear_party_zero), Some(Fate::Skipped));
+    }
+}

@@ -1,0 +1,44 @@
+# What a block costs
+
+## Size
+
+At n = 100, a digest for each parent is 3,200 bytes, or three packets, sent to 99 parties in every round. Instead a
+block has one byte per party, saying how many rounds back that parent lies, and one hash over all the parents' digests.
+The receiver guesses that each parent is the first block that it got in that slot, and the hash tells it if it was
+right. An empty block is about 260 bytes. With light load, a node sends 27 KB a round.
+
+The price comes with forks. A sender adds unsigned *hints*, full digests, for slots that it knows to be forked. If it
+does not know, the hash fails and the receiver must pull. A pull lists salted 8-byte fingerprints of what the asker has,
+and the answer comes oldest first, so a long history needs no buffer. I rejected asking for missing parents by digest:
+it walks down one round trip per round and must hold all that it passes.
+
+## Loss
+
+A party cannot use a round's blocks until it has all their parents. So one lost packet stalls it for a round trip, and
+with 33 dead it stalls everyone. Median simulated latency at n = 100 with 1% loss:
+
+| | 0 dead | 33 dead | 33 dead, votes of 8 KB |
+|---|---|---|---|
+| Each block sent once | 1.96 s | 3.37 s | |
+| Sent twice, 10 ms apart (commit 24bb541) | 1.42 s | 1.89 s | 4.10 s |
+| **Sent once, with two parity packets from the transport** | **1.33 s** | **1.49 s** | **1.58 s** |
+
+A second copy does little for a block of six packets, since each copy must arrive whole. Parity belongs in the
+transport, which has it, so the log no longer repeats anything.
+
+## CPU
+
+The aim was 6 ms per node and round at n = 100. The first version took 18 ms with the simulator's own work included. In
+its profile, the commit rule's heap-allocated bit sets took 17%, and scanning for waiting blocks took over 10%. Inline bit
+sets and a compact table of digests, with a release build, brought it to 8.6 to 12 ms. With 33 dead it is 4.7 to 7 ms.
+The spread is from other load on the machine, which was never idle. So the aim is missed when all 100 are up.
+
+Over half of what is left is 99 Ed25519 checks. I kept them. The link proves who sent a block, but not that a third
+party can check it, and a party that points at an unsigned block makes its own block useless to everyone else. Batch
+verification accepts some crafted signatures that the strict single check refuses, and parties must agree on which
+blocks are valid.
+
+## Disk
+
+Blocks are written in one segment when a party sends its own block or reports a commit. Writing each on arrival would
+mean up to 100 syncs a round.
