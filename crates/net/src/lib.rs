@@ -11,6 +11,7 @@
 mod api;
 mod congestion;
 mod driver;
+mod experiment;
 mod impairment;
 mod incoming;
 mod link;
