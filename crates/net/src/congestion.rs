@@ -129,8 +129,7 @@ impl Congestion {
     /// The state that `connection` reports to.
     pub fn of(connection: &Connection) -> Arc<Mutex<Self>> {
         let reporter = connection.congestion_state().clone_box().into_any();
-        let unlimited = |_| Arc::new(Mutex::new(Self::new(Instant::now(), 1e10, 1e10, 1200)));
-        reporter.downcast::<Reporter>().map_or_else(unlimited, |reporter| reporter.0)
+        reporter.downcast::<Reporter>().expect("every connection gets a reporter").0
     }
 
     /// Records a burst of data, and whether more is waiting.
@@ -243,9 +242,6 @@ impl Factory {
 
 impl ControllerFactory for Factory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
-        if let Some(rival) = crate::experiment::controller(now, mtu) {
-            return rival;
-        }
         let congestion = Congestion::new(now, self.initial, self.budget, mtu);
         Box::new(Reporter(Arc::new(Mutex::new(congestion))))
     }
@@ -264,7 +260,7 @@ impl Controller for Reporter {
     }
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, lost_bytes: u64) {
-        if lost_bytes > 0 && !crate::experiment::is(&["fixed"]) {
+        if lost_bytes > 0 {
             self.0.lock().lost(now, sent, lost_bytes as f64);
         }
     }

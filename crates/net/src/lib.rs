@@ -11,7 +11,6 @@
 mod api;
 mod congestion;
 mod driver;
-mod experiment;
 mod impairment;
 mod incoming;
 mod link;

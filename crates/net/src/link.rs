@@ -189,9 +189,7 @@ impl Link {
                 let resend = at_tail && packet.len() > LONGEST_ACK;
                 if packet.len() > mtu {
                     self.parity.wrap(packet, &mut emit);
-                } else if (self.up && crate::experiment::is(&["plain", "fixed", "bbr", "cubic"]))
-                    || !(urgent || resend || self.parity.is_open())
-                {
+                } else if !(urgent || resend || self.parity.is_open()) {
                     emit(&[], packet);
                 } else {
                     self.parity.protect(packet, &mut emit);

@@ -96,9 +96,6 @@ pub(crate) fn transport(config: &Config) -> Arc<TransportConfig> {
         .packet_threshold(u32::MAX)
         .time_threshold(1.25)
         .congestion_controller_factory(Arc::new(congestion::Factory::new(budget, n - 1)));
-    if crate::experiment::is(&["bbr", "cubic"]) {
-        transport.ack_frequency_config(None).packet_threshold(3).time_threshold(1.125);
-    }
     let headers = if config.listen.is_ipv4() { 28 } else { 48 };
     let payload = |mtu: u16| (mtu - headers - parity::HEADER as u16).min(MAX_PAYLOAD);
     match config.mtu.map(payload) {

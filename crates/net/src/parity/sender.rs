@@ -15,8 +15,7 @@ pub(super) fn parities(sources: usize, reported_loss: u8) -> usize {
     // arrive: a negative binomial distribution.
     let mut chance = (1.0 - loss).powi(sources as i32);
     let (mut success, mut extra) = (chance, 0);
-    let failure = if crate::experiment::is(&["twice"]) { 1e-3 } else { FAILURE };
-    while success < 1.0 - failure && extra < MAX_PARITIES {
+    while success < 1.0 - FAILURE && extra < MAX_PARITIES {
         extra += 1;
         chance *= loss * (sources + extra - 1) as f64 / extra as f64;
         success += chance;
