@@ -4,7 +4,8 @@ use crate::support::{Scratch, failed, wait_until};
 use serde_json::{Value, json};
 use std::{fs, process::Command};
 
-/// Runs a night under a scenario, all of whose faults must fire.
+/// Runs a night under a scenario, all of whose faults must fire. The default disclosure level has
+/// comparisons, and so needs stock and many openings.
 fn night(banks: usize, scenario: Value) -> Scratch {
     let scratch = Scratch::with_books(banks);
     run(&scratch, scenario);
@@ -13,9 +14,7 @@ fn night(banks: usize, scenario: Value) -> Scratch {
 
 fn run(scratch: &Scratch, scenario: Value) {
     scratch.write("scenario.json", scenario);
-    scratch.succeed(
-        "lab night in --out out --disclose cells --scenario scenario.json --patience-s 60",
-    );
+    scratch.succeed("lab night in --out out --scenario scenario.json --patience-s 60");
     let report = scratch.report();
     for fault in ["faults", "outages"].iter().flat_map(|key| report[key].as_array().unwrap()) {
         assert_eq!(fault["fired"], true, "{fault}");
@@ -197,4 +196,22 @@ fn no_node_outlives_the_lab_even_a_paused_one() {
         assert_eq!(failed(lab).contains("interrupted"), signal == "INT");
         wait_until("every node has gone", || nodes(&scratch).is_empty());
     }
+}
+
+/// The check must be able to fail. Here the cleartext is worked out from other books than the nodes'.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_result_that_differs_from_cleartext_by_a_cent_fails_the_run() {
+    let scratch = Scratch::with_books(4);
+    scratch.write(
+        "scenario.json",
+        json!({"faults": [{"kind": "slow", "when": "cutoff", "pause_s": 4}]}),
+    );
+    scratch.write("in/bank-002.csv", "cell,amount\nc000007,1.00\n");
+    let lab = scratch.start("lab night in --out out --disclose cells --scenario scenario.json");
+    wait_until("a node is paused", || nodes(&scratch).contains('T'));
+    scratch.write("in/bank-002.csv", "cell,amount\nc000007,1.01\n");
+    let error = failed(lab);
+    assert!(error.contains("cells.csv differs from the cleartext evaluation"), "{error}");
+    assert_eq!(scratch.report()["exact"], false);
 }

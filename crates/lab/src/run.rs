@@ -103,8 +103,7 @@ pub(crate) fn run<W: Workload>(
         let (plan, nights) = (workload.plan(), args.nights.into());
         let scenario = scenario(Extent {
             committee: Committee { n: plan.banks() },
-            layers: plan.cost().layers,
-            bounded: plan.cost().proved > 0,
+            cost: plan.cost(),
             nights,
             seed,
         })?;

@@ -20,7 +20,7 @@ use tidewater_protocol::{
 /// A point in a session. A node that is past it, or skips it, trips it too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Wire {
-    /// The node works on stock.
+    /// The node works on stock, or the session is open and needs none.
     Preprocessing,
     /// The node has sent its newest book's shares to half of the peers that need them.
     HalfDealt,
@@ -139,7 +139,10 @@ impl Watch {
 fn trips(wire: Wire, session: &SessionStatus, half_dealt: bool) -> bool {
     let (open, sealed) = (session.phase == Phase::Open, session.phase > Phase::Open);
     match wire {
-        Wire::Preprocessing => sealed || open && (session.lots > 0 || session.stock != [0; 3]),
+        Wire::Preprocessing => {
+            sealed
+                || open && (session.lots > 0 || session.stock != [0; 3] || session.demand == [0; 3])
+        }
         Wire::HalfDealt => sealed || half_dealt,
         Wire::Filed(banks) => sealed || session.filed.len() >= banks,
         Wire::Step(step) => session.phase > Phase::Evaluating || sealed && session.step >= step,

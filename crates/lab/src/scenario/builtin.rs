@@ -61,8 +61,12 @@ fn spread(committee: Committee) -> impl Iterator<Item = Party> {
     (0..t).map(move |index| (2 * index + 1) * committee.n / (2 * t))
 }
 
+/// Each kind in turn, of those that the program gives a chance to tell.
 fn lie(index: usize, extent: Extent) -> (Kind, When) {
-    let possible = LIES.into_iter().filter(|how| extent.bounded || *how != How::OutOfRange);
+    let (bounded, stocked) = (extent.cost.proved > 0, extent.cost.demand != [0; 3]);
+    let possible = LIES
+        .into_iter()
+        .filter(|how| (bounded || *how != How::OutOfRange) && (stocked || !how.needs_lots()));
     (Kind::Lying { how: possible.cycle().nth(index).expect("the list is endless") }, When::Start)
 }
 
@@ -106,12 +110,12 @@ fn pauses(extent: Extent) -> Vec<Fault> {
     let n = extent.committee.n;
     let fault = |night, layer: u64| Fault {
         // With more banks than layers, the paused ones are spread over the delays.
-        bank: layer as usize * n / n.min(extent.layers as usize) % n,
+        bank: layer as usize * n / n.min(extent.cost.layers as usize) % n,
         kind: pause(2.0),
         cue: Cue { night, when: When::Evaluation, layer: Some(layer), after_s: 0.0 },
     };
     (0..extent.nights)
-        .flat_map(|night| (0..extent.layers).map(move |layer| fault(night, layer)))
+        .flat_map(|night| (0..extent.cost.layers).map(move |layer| fault(night, layer)))
         .collect()
 }
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::{fs, time::Duration};
 use tidewater_base::{Committee, Party};
 use tidewater_lies::How;
+use tidewater_program::Cost;
 
 /// No wait or delay in a scenario is longer than a day.
 const LONGEST_S: f64 = 86_400.0;
@@ -155,9 +156,7 @@ impl Default for Outage {
 #[derive(Clone, Copy)]
 pub(crate) struct Extent {
     pub committee: Committee,
-    pub layers: u64,
-    /// Whether the program bounds its inputs, so that a bank can be out of range.
-    pub bounded: bool,
+    pub cost: Cost,
     pub nights: usize,
     pub seed: u64,
 }
@@ -344,7 +343,12 @@ mod tests {
     use super::*;
 
     fn extent(n: usize) -> Extent {
-        Extent { committee: Committee { n }, layers: 40, bounded: true, nights: 3, seed: 1 }
+        Extent {
+            committee: Committee { n },
+            cost: Cost { layers: 40, ..Cost::default() },
+            nights: 3,
+            seed: 1,
+        }
     }
 
     #[test]
