@@ -12,7 +12,7 @@ use std::{fs, os::unix::fs::PermissionsExt};
 use tidewater_net::SocketBuffers;
 use tidewater_node::{
     Folder,
-    api::{HandoverStage, Peer, Readiness, Status, word},
+    api::{HandoverStage, Readiness, Status, word},
 };
 
 /// Clocks decide only when cut-offs come, so this much skew does no harm.
@@ -47,7 +47,8 @@ pub fn run(context: &Context) -> Result<()> {
             Ok(status) => {
                 found.node(&status);
                 found.links(&status);
-                found.clocks(&status.peers);
+                let skews = status.peers.iter().filter_map(|p| Some((&*p.name, p.clock_skew_ms?)));
+                found.clocks(&skews.collect::<Vec<_>>());
                 found.buffers(&status);
             }
         },
@@ -135,8 +136,8 @@ impl Findings {
         self.add(level, "quorum", format!("{up} of {all} are linked, {quorum} needed; {verdict}"));
     }
 
-    fn clocks(&mut self, peers: &[Peer]) {
-        let known: Vec<_> = peers.iter().filter_map(|p| Some((p, p.clock_skew_ms?))).collect();
+    /// `known` has the peers' names, and how many milliseconds their clocks are ahead.
+    fn clocks(&mut self, known: &[(&str, i64)]) {
         let skewed: Vec<_> =
             known.iter().filter(|(_, skew)| skew.unsigned_abs() > TOLERATED_SKEW_MS).collect();
         if skewed.len() > 1 && 2 * skewed.len() > known.len() {
@@ -146,11 +147,7 @@ impl Findings {
         for (peer, skew) in &skewed {
             let (seconds, side) =
                 (skew.unsigned_abs() / 1000, if *skew > 0 { "ahead of" } else { "behind" });
-            self.add(
-                Level::Warning,
-                &peer.name,
-                format!("its clock is {seconds} s {side} this one"),
-            );
+            self.add(Level::Warning, peer, format!("its clock is {seconds} s {side} this one"));
         }
         if skewed.is_empty() && !known.is_empty() {
             self.add(Level::Ok, "clock", format!("agrees with {} others", known.len()));
@@ -177,22 +174,15 @@ mod tests {
     use super::*;
 
     fn clock_findings(skews: [i64; 3]) -> Vec<(String, String)> {
-        let peer = |(bank, skew)| {
-            let peer = json!({
-                "name": format!("bank-{bank}"), "address": "", "up": true, "clock_skew_ms": skew,
-                "backlog_bytes": 0, "lag_ms": 0, "rounds_behind": 0,
-            });
-            serde_json::from_value(peer).unwrap()
-        };
         let mut found = Findings::default();
-        found.clocks(&skews.into_iter().enumerate().map(peer).collect::<Vec<_>>());
+        found.clocks(&["a", "b", "c"].into_iter().zip(skews).collect::<Vec<_>>());
         found.0.into_iter().map(|finding| (word(finding.level), finding.subject)).collect()
     }
 
     #[test]
     fn the_odd_clock_out_is_blamed() {
         assert_eq!(clock_findings([5, -900, 0]), [("ok".into(), "clock".into())]);
-        assert_eq!(clock_findings([5, -9000, 0]), [("warning".into(), "bank-1".into())]);
+        assert_eq!(clock_findings([5, -9000, 0]), [("warning".into(), "b".into())]);
         assert_eq!(clock_findings([9000, 9100, 8900]), [("problem".into(), "clock".into())]);
     }
 }

@@ -1,0 +1,284 @@
+//! The command line as an operator meets it: its answers, its exit codes and its refusals.
+
+use serde_json::{Value, json};
+use std::{
+    fs,
+    net::UdpSocket,
+    path::PathBuf,
+    process::{Child, Command, Output, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+use tempfile::TempDir;
+
+const BANKS: [&str; 4] = ["a", "b", "c", "d"];
+
+/// A folder to work in, and the nodes started from it.
+struct Desk {
+    root: TempDir,
+    nodes: Vec<Child>,
+}
+
+impl Desk {
+    fn new() -> Self {
+        let desk = Self { root: tempfile::tempdir().unwrap(), nodes: Vec::new() };
+        desk.write("catalogue.csv", "cell,group,limit\nx,g,1\ny,g,1\n");
+        desk.write("book.csv", "cell,amount\nx,1.50\ny,-0.25\n");
+        desk
+    }
+
+    /// Four banks with cards, and their roster in `roster.json`.
+    fn with_cards() -> Self {
+        let desk = Self::new();
+        let sockets = BANKS.map(|_| UdpSocket::bind("127.0.0.1:0").unwrap());
+        for (bank, socket) in BANKS.iter().zip(&sockets) {
+            let at = socket.local_addr().unwrap();
+            desk.ok(&format!(
+                "-C {bank} init --name {bank} --address {at} --listen {at} --api 127.0.0.1:0"
+            ));
+        }
+        desk.ok("roster new --name test --out roster.json a/card.json b/card.json c/card.json d/card.json");
+        desk
+    }
+
+    /// A founded consortium.
+    fn running() -> Self {
+        let mut desk = Self::with_cards();
+        BANKS.iter().for_each(|bank| desk.start(bank, "roster.json"));
+        desk.each("status --wait --timeout 60");
+        desk
+    }
+
+    fn start(&mut self, bank: &str, roster: &str) {
+        let fingerprint = self.ok(&format!("roster fingerprint {roster}"));
+        self.ok(&format!("-C {bank} join {roster} --fingerprint {fingerprint}"));
+        let mut node = self.command(&format!("-C {bank} node"));
+        self.nodes.push(node.stderr(Stdio::null()).spawn().unwrap());
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
+        fs::write(self.path(name), text).unwrap();
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        command
+            .args(line.split_whitespace())
+            .current_dir(&self.root)
+            .env_remove("TIDEWATER_FOLDER");
+        command
+    }
+
+    fn run(&self, line: &str) -> (Option<i32>, String, String) {
+        let Output { status, stdout, stderr } = self.command(line).output().unwrap();
+        (status.code(), String::from_utf8(stdout).unwrap(), String::from_utf8(stderr).unwrap())
+    }
+
+    #[track_caller]
+    fn ok(&self, line: &str) -> String {
+        let (code, stdout, stderr) = self.run(line);
+        assert_eq!(code, Some(0), "{line}: {stdout}{stderr}");
+        stdout
+    }
+
+    #[track_caller]
+    fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.ok(&format!("{line} --json"))).unwrap()
+    }
+
+    #[track_caller]
+    fn each(&self, line: &str) {
+        for bank in BANKS {
+            self.ok(&format!("-C {bank} {line}"));
+        }
+    }
+
+    #[track_caller]
+    fn fails(&self, line: &str, expected: i32, advice: &str) {
+        let (code, _, stderr) = self.run(line);
+        assert!(code == Some(expected) && stderr.contains(advice), "{line}: {code:?}, {stderr}");
+    }
+
+    /// Waits for news that must cross the network.
+    #[track_caller]
+    fn eventually(&self, line: &str, holds: impl Fn(Option<i32>, &str) -> bool) {
+        let start = Instant::now();
+        loop {
+            let (code, stdout, stderr) = self.run(line);
+            if holds(code, &stdout) {
+                return;
+            }
+            assert!(start.elapsed() < Duration::from_secs(60), "{line}: {stdout}{stderr}");
+            thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    /// A quorum says so. The fourth bank could find the session closed already.
+    fn vote(&self, line: &str) {
+        for bank in &BANKS[..3] {
+            self.ok(&format!("-C {bank} {line}"));
+        }
+    }
+}
+
+impl Drop for Desk {
+    fn drop(&mut self) {
+        for node in &mut self.nodes {
+            drop(node.kill().and_then(|()| node.wait()));
+        }
+    }
+}
+
+#[test]
+fn a_book_is_checked_without_a_node() {
+    let desk = Desk::new();
+    assert_eq!(
+        desk.json("check book.csv --catalogue catalogue.csv")["totals"],
+        json!([{ "input": "amount", "rows": 2, "entries": 2, "net": "1.25", "gross": "1.75" }])
+    );
+    desk.write("odd.csv", "cell;amount\nx;1.234\n");
+    let (code, _, stderr) = desk.run("check odd.csv --catalogue catalogue.csv --json");
+    let error: Value = serde_json::from_str(&stderr).unwrap();
+    assert_eq!((code, &error["file"], &error["line"]), (Some(2), &json!("odd.csv"), &json!(2)));
+    assert!(desk.ok("check odd.csv --catalogue catalogue.csv --decimal comma").contains("1234.00"));
+    desk.fails("check missing.csv --catalogue catalogue.csv", 2, "missing.csv: cannot be read");
+    desk.fails("check book.csv", 2, "--catalogue");
+}
+
+#[test]
+fn founding_refuses_what_would_go_wrong_later() {
+    let desk = Desk::with_cards();
+    let fingerprint = desk.ok("roster fingerprint roster.json");
+    let reversed = "roster new --name test d/card.json c/card.json b/card.json a/card.json";
+    assert_eq!(
+        desk.json(&format!("{reversed} --out again.json"))["fingerprint"],
+        fingerprint.trim()
+    );
+    desk.fails(&format!("{reversed} --out a/card.json"), 2, "exists");
+    desk.fails("roster new --name test --out few.json a/card.json", 2, "4 to 256 members");
+    desk.fails("-C a init --name a --address host:1", 2, "already holds a bank");
+    desk.fails("-C e init --name e --address 0.0.0.0:7400", 2, "other banks can dial");
+    desk.ok("-C e init --name e --address e.example:7400");
+    desk.fails(&format!("-C e join roster.json --fingerprint {fingerprint}"), 2, "lacks this bank");
+    desk.fails("-C a join roster.json --fingerprint 00", 6, "find out why");
+    desk.fails("-C a node", 2, "no roster.json");
+    desk.ok(&format!("-C a join roster.json --fingerprint {fingerprint}"));
+    desk.fails("-C a status", 3, "start the node");
+    desk.fails("-C a doctor", 6, "node");
+    desk.fails("status", 2, "--folder");
+    desk.fails("-C a roster change --remove z --out next.json", 2, "no member");
+    desk.fails("-C a roster change --out next.json", 2, "nothing changes");
+    let next = desk.json("-C a roster change --add e/card.json --out next.json");
+    assert_eq!(next["roster"]["predecessor"], fingerprint.trim());
+    let next = next["fingerprint"].as_str().unwrap();
+    desk.fails(&format!("-C a join next.json --fingerprint {next}"), 4, "roster approve");
+}
+
+#[test]
+fn doctor_names_the_peer_that_is_wrong_and_why() {
+    let mut desk = Desk::with_cards();
+    desk.ok(
+        "roster new --name other --out other.json a/card.json b/card.json c/card.json d/card.json",
+    );
+    // Bank c has made a new key since it sent its card, and runs on that.
+    fs::remove_dir_all(desk.path("c/keys")).unwrap();
+    desk.ok("-C c rotate-key");
+    desk.ok(
+        "roster new --name test --out own.json a/card.json b/card.json c/card.json d/card.json",
+    );
+    for (bank, roster) in [("a", "roster.json"), ("b", "other.json"), ("c", "own.json")] {
+        desk.start(bank, roster);
+    }
+    desk.eventually("-C a doctor", |code, report| {
+        let says = |bank, causes: &[&str]| {
+            let about = |line: &&str| line.split_whitespace().take(2).eq(["problem", bank]);
+            report.lines().filter(about).any(|line| causes.iter().any(|cause| line.contains(cause)))
+        };
+        code == Some(6)
+            && says("b", &["another roster"])
+            && says("c", &["link key", "another roster"])
+            && says("d", &["does not answer"])
+    });
+}
+
+#[test]
+fn a_night_needs_consent_and_its_result_cannot_be_altered() {
+    let desk = Desk::running();
+    let approve = "approve night --catalogue catalogue.csv --disclose cells";
+    assert!(desk.ok(&format!("-C a {approve} --preview")).contains("cells.net"));
+    desk.fails(&format!("-C a {approve}"), 2, "add --yes");
+    desk.fails("-C a submit night book.csv", 4, "approve");
+    desk.each(&format!("{approve} --yes"));
+    desk.write("bad.csv", "cell,amount\nx,1\nz,1\n");
+    desk.fails("-C a submit night bad.csv", 2, "bad.csv, line 3: unknown cell");
+    assert!(desk.ok("-C a check book.csv --session night").contains("gross 1.75"));
+    desk.each("submit night book.csv --timeout 60");
+    desk.ok("-C b receipt night --out receipt.json");
+    desk.fails("-C a watch night --timeout 0", 5, "still waiting");
+    desk.vote("cutoff night");
+
+    let tables = desk.json("-C d result night --wait --timeout 60");
+    assert_eq!(tables["cells"]["rows"][1]["net"], "-1.00");
+    desk.ok("-C a result night --wait --timeout 60 --out out");
+    assert_eq!(desk.ok("-C d result night --table groups"), desk.read("out/groups.csv"));
+    assert_eq!(desk.json("-C a results")[0]["name"], "night");
+    desk.write("late.csv", "cell,amount\nx,2\n");
+    desk.fails("-C a correct night late.csv", 4, "closed");
+
+    assert!(desk.ok("-C c verify receipt.json").contains("the book of b was accepted"));
+    assert_eq!(desk.json("-C c verify out")["kind"], "result");
+    desk.ok(
+        "roster new --name other --out other.json a/card.json b/card.json c/card.json d/card.json",
+    );
+    desk.fails("verify out --roster other.json", 6, "another roster");
+    for (path, file, old, new, cause) in [
+        ("out", "out/cells.csv", "6.00", "6.01", "cells.csv differs"),
+        ("out", "out/evidence.json", "[600,", "[601,", "another proposal or outcome"),
+        ("out/certificate.json", "out/certificate.json", "night", "other", "signature"),
+        ("receipt.json", "receipt.json", "\"bank\": 1", "\"bank\": 2", "signature"),
+    ] {
+        let original = desk.read(file);
+        desk.write(file, &original.replace(old, new));
+        desk.fails(&format!("-C c verify {path}"), 6, cause);
+        desk.write(file, &original);
+    }
+}
+
+#[test]
+fn a_cancelled_session_takes_no_book() {
+    let desk = Desk::running();
+    let cutoff = jiff::Timestamp::now() + Duration::from_secs(3600);
+    desk.each(&format!("approve night --catalogue catalogue.csv --yes --cutoff {cutoff}"));
+    desk.each("watch night --until open --timeout 60");
+    desk.vote("cancel night");
+    desk.eventually("-C d watch night --timeout 0", |code, _| code == Some(4));
+    desk.fails("-C d submit night book.csv", 4, "\"night\"");
+}
+
+#[test]
+fn a_program_is_checked_explained_and_tried() {
+    let desk = Desk::new();
+    desk.write("auction.tw", &desk.ok("program example auction"));
+    assert_eq!(desk.json("program check auction.tw --banks 7")["banks"], 7);
+    assert!(desk.ok("program explain auction.tw").contains("price"));
+    for (bank, bid) in ["150", "700.25", "300.10", "20"].iter().enumerate() {
+        desk.write(&format!("bids/bank-00{bank}.csv"), &format!("bid\n{bid}\n"));
+    }
+    assert_eq!(desk.json("program dry-run auction.tw bids")["price"]["rows"][0]["price"], "300.10");
+    desk.ok("program run auction.tw bids --out real");
+    assert_eq!(desk.read("real/bank-002/price.csv"), "price\n300.10\n");
+
+    let huge = "input x: integer in 0 .. 1_000_000_000_000_000\nlet s = sum(x, bank)\n\
+                output y: integer = s * s * s\n";
+    desk.write("huge.tw", huge);
+    desk.fails("program check huge.tw", 2, "huge.tw, line 3");
+}
