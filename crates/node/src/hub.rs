@@ -8,7 +8,7 @@ use crate::{
     service::Service,
 };
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, SystemTime},
 };
@@ -25,6 +25,8 @@ pub(crate) struct View {
     pub engine: Arc<Status>,
     /// The plans of the sessions that this bank approved, so that checking a book needs no engine.
     pub plans: Arc<BTreeMap<String, Plan>>,
+    /// The names of all sessions that have opened under this roster.
+    pub opened: Arc<BTreeSet<String>>,
     pub results: Arc<Vec<ResultSummary>>,
     pub schedule: Option<Arc<Standing>>,
     /// The session that the schedule last failed to approve, and why.
@@ -46,10 +48,21 @@ impl View {
         self.results.iter().rfind(|result| result.name == name)
     }
 
+    /// Whether a session opened, and ended without a result.
+    pub fn is_cancelled(&self, name: &str) -> bool {
+        let here = self.session(name).is_some() || self.result(name).is_some();
+        self.engine.caught_up && self.opened.contains(name) && !here
+    }
+
     /// The refusal for a session that is not here. A node that is catching up cannot yet be sure.
     pub fn missing(&self, name: &str) -> Problem {
-        if self.engine.active { Refusal::Unknown(name.to_owned()) } else { Refusal::CatchingUp }
-            .into()
+        if self.is_cancelled(name) {
+            return Problem::new(Code::Closed, format_args!("a quorum cancelled session {name:?}"));
+        }
+        if !self.engine.active || (self.opened.contains(name) && self.session(name).is_none()) {
+            return Refusal::CatchingUp.into();
+        }
+        Refusal::Unknown(name.to_owned()).into()
     }
 }
 

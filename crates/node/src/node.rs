@@ -86,7 +86,10 @@ impl Node {
         let supervisor = thread::Builder::new().name("supervisor".to_owned()).spawn(move || {
             let exit = supervise(&shared, &config, running, hooks, &runtime);
             runtime.shutdown_timeout(Duration::from_secs(2));
-            tracing::info!(exit = ?exit.as_ref().map_err(ToString::to_string), "stopped");
+            match &exit {
+                Ok(exit) => tracing::info!(?exit, "stopped"),
+                Err(cause) => tracing::error!(%cause, "stopped"),
+            }
             exit
         });
         Ok(Self { hub, api_address, supervisor: Some(supervisor.map_err(Error::start)?) })

@@ -113,8 +113,8 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
     }
 }
 
-/// Returns false after a refusal that is unlikely to pass soon.
-async fn attend(hub: &Hub) -> bool {
+/// Approves the next session if it is due. Returns false after a refusal that is likely to last.
+pub(crate) async fn attend(hub: &Hub) -> bool {
     let (view, now) = (hub.view(), unix_ms() / 1000);
     let Some(standing) = &view.schedule else { return true };
     let night = standing.next(now);

@@ -5,7 +5,7 @@ use crate::{
     api::*,
     hub::{Hub, View, blocking, unix_ms},
     proposals, report,
-    schedule::{Standing, change, skip},
+    schedule::{Standing, attend, change, skip},
 };
 use axum::{
     Json,
@@ -92,8 +92,8 @@ pub(super) async fn progress(
             seen = true;
             until.is_none_or(|milestone| progress.has_reached(milestone))
         }
-        // It was cancelled during the wait.
-        None => seen,
+        // An approval that is withdrawn during the wait leaves no trace.
+        None => seen || view.is_cancelled(&name),
     };
     let view = hub.view_when(wait.duration()?, ready).await;
     find(&view).map(Json).ok_or_else(|| view.missing(&name))
@@ -153,6 +153,8 @@ pub(super) async fn set_schedule(
     })
     .await?;
     change(&hub, |_| Some(Some(standing))).await?;
+    // If a session is already due, the client may file to it straight after this answer.
+    attend(&hub).await;
     Ok(Json(schedule))
 }
 

@@ -135,14 +135,17 @@ impl Seat {
             let summary =
                 ResultSummary { name, index: results.len() as u64, roster, delivered_unix_ms };
             hub.archive.add_summary(&summary)?;
-            tracing::info!(session = summary.name, "result delivered");
             Arc::make_mut(&mut results).push(summary);
         }
         let plans = (status.sessions.iter())
             .filter_map(|session| Some((session.name.clone(), engine.plan(&session.name)?)))
             .collect();
+        let names = &engine.ledger().names;
+        let opened =
+            if names.len() == old.opened.len() { old.opened } else { names.clone().into() };
         logs::changes(&identity.roster, &old.engine, &status);
         hub.update(|view| {
+            view.opened = opened;
             (view.engine, view.plans, view.results) = (status.into(), Arc::new(plans), results);
         });
         Ok(())

@@ -91,7 +91,7 @@ impl Running {
         self.service.tell_engine(engine::Work::Stop);
         let (_, seat) = (self.log.join(), self.engine.join());
         runtime.block_on(self.service.network.close());
-        hub.update(|view| (view.engine, view.plans) = Default::default());
+        hub.update(|view| (view.engine, view.plans, view.opened) = Default::default());
         seat.ok().flatten()
     }
 }

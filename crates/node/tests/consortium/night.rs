@@ -170,12 +170,13 @@ fn a_quorum_cancels_a_session() {
     consortium.running().for_each(|bank| drop(bank.reach("doomed", Milestone::Open)));
     consortium.running().take(3).for_each(|bank| bank.client().cancel("doomed").unwrap());
     eventually("it is gone", || client.status().unwrap().sessions.is_empty());
-    assert_eq!(code(client.session("doomed")), Code::NotFound);
+    assert_eq!(code(client.wait_session("doomed", Milestone::Delivered, WAIT)), Code::Closed);
+    assert_eq!(code(client.submit_csv("doomed", &book(""), None)), Code::Closed);
     assert_eq!(client.results(0, Duration::from_millis(100)).unwrap(), []);
 
     // A schedule must not undo its own bank's cancellation.
     let name = client.set_schedule(&daily(unix_ms() / 1000 + 3600)).unwrap().next.name;
-    client.wait_session(&name, Milestone::Open, Duration::from_secs(2)).unwrap();
+    client.check_csv(&name, &book("")).unwrap();
     client.cancel(&name).unwrap();
     assert_eq!(
         code(client.wait_session(&name, Milestone::Open, Duration::from_secs(2))),

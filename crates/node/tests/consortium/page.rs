@@ -11,7 +11,8 @@ use std::{
 };
 use tempfile::TempDir;
 use tidewater_lies::{Liar, Switch};
-use tidewater_node::{Hooks, api::Milestone};
+use tidewater_node::{Hooks, api::*};
+use tidewater_program::library::Disclosure;
 
 /// Headless Chromium, driven through WebDriver.
 struct Browser {
@@ -124,7 +125,9 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
         (0..2000).map(|cell| format!("{},cp-{:03},6000\n", name(cell), cell / 4)).collect();
     let catalogue = format!("cell,group,limit\n{rows}");
     let mut consortium = troubled_consortium(&catalogue);
-    consortium.approve(&clearing("clearing-tuesday", &catalogue));
+    let catalogue = TextFile::new("catalogue.csv", catalogue);
+    let program = Program::Clearing { catalogue, disclose: Disclosure::Groups };
+    consortium.approve(&SessionRequest { program, ..clearing("clearing-tuesday", "") });
     consortium.running().take(4).for_each(|bank| drop(bank.file("clearing-tuesday", "")));
     consortium.banks[0].reach("clearing-tuesday", Milestone::Stocked);
 
@@ -135,6 +138,7 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
     assert!(!browser.text("body").contains("bank-000"));
     browser.sign_in(&consortium.banks[0].folder.token().unwrap());
     browser.shows("#sessions", "4 of 7");
+    browser.shows("#sessions", "Bits");
     browser.shows("#result", "Absent: bank-006");
     browser.shows("#peers", "bank-006\tdown");
     browser.shows("#liars", "bank-005");
