@@ -42,3 +42,17 @@ blocks are valid.
 
 Blocks are written in one segment when a party sends its own block or reports a commit. Writing each on arrival would
 mean up to 100 syncs a round.
+
+## Fetching from forkers
+
+With 3 of 100 parties running twice, a node sends 149 KB a round instead of 27 KB. I guessed that this was wasted
+fetching from authors that nobody points at, and tried to put it off until their period ends. Honest parties' latency,
+as median / 90th percentile, from one seed:
+
+| | n = 100, 3 twins | n = 31, 10 twins |
+|---|---|---|
+| **Fetch at once** | **1.36 / 1.64 s** | 2.93 / 4.48 s |
+| Fetch after the period | 1.68 / 6.02 s | 1.99 / 3.59 s |
+
+It helped with many twins and hurt with few, and in that case traffic rose to 222 KB. Probably everyone then needs the
+forker's whole chain at the same moment. I kept fetching at once, and have not traced where the extra bytes go.

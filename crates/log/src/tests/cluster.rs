@@ -57,8 +57,8 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub scheduler: Scheduler,
     pub held: Vec<Packet>,
-    /// For each vote, when it was submitted and when each node ordered it.
-    pub timings: Vec<(Duration, Vec<Duration>)>,
+    /// For each vote, when it was submitted and when each party ordered it.
+    pub timings: Vec<(Duration, Vec<(Party, Duration)>)>,
     pub bytes_sent: usize,
     /// Bytes added to the application's snapshots.
     pub ballast: usize,
@@ -233,7 +233,7 @@ impl Cluster {
                     let id = u64::from_le_bytes(*id);
                     assert_eq!(self.authors[id as usize], author, "a vote keeps its author");
                     if node.app.votes.insert((author, id)) {
-                        self.timings[id as usize].1.push(self.now);
+                        self.timings[id as usize].1.push((node.identity.me, self.now));
                     }
                 }
                 answer = snapshot.then(|| {

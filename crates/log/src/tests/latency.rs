@@ -19,7 +19,7 @@ fn wide_area(delays: Vec<Duration>) -> Scheduler {
     })
 }
 
-/// Returns the median seconds from a vote's submission to its commit, over all nodes.
+/// Returns the median seconds from a vote's submission to its commit, over the honest nodes.
 fn measure(n: usize, dead: usize, twins: usize, vote_len: usize) -> f64 {
     let started = Instant::now();
     let mut cluster = Cluster::founded(n, 1, Config::default());
@@ -42,7 +42,8 @@ fn measure(n: usize, dead: usize, twins: usize, vote_len: usize) -> f64 {
     cluster.assert_complete(&(dead + twins..n).collect::<Vec<_>>());
     let node_rounds = cluster.log(n - 1).status().round as usize * voters.len();
     let mut waits: Vec<_> = (cluster.timings.iter())
-        .flat_map(|(sent, ordered)| ordered.iter().map(move |time| (*time - *sent).as_secs_f64()))
+        .flat_map(|(sent, ordered)| ordered.iter().map(move |(party, time)| (party, *time - *sent)))
+        .filter_map(|(party, wait)| (*party >= twins).then_some(wait.as_secs_f64()))
         .collect();
     waits.sort_by(f64::total_cmp);
     let [median, p90, p99] = [50, 90, 99].map(|percent| waits[waits.len() * percent / 100]);
