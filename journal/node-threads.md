@@ -28,6 +28,10 @@ So the status and the plans are published, at most every 50 ms. Checking a book 
 (3.7 MB) took 0.11 to 0.18 s over HTTP during that night. Receipts and results still go through the engine, since they
 are on its disk and are read once a night.
 
+A long poll at first ended when its session vanished, taking that for a cancellation. Under load a test then failed: a
+session also leaves the ledger once a quorum has certified it, which can be before a slow node has fetched the result.
+The copy now holds the names that ever opened, and a session counts as cancelled only at a node that is caught up.
+
 Three rules came from the throttle.
 
 - A turn that answers a command always publishes first. Otherwise a client could approve a session and then be told

@@ -92,8 +92,9 @@ pub(super) async fn progress(
             seen = true;
             until.is_none_or(|milestone| progress.has_reached(milestone))
         }
-        // An approval that is withdrawn during the wait leaves no trace.
-        None => seen || view.is_cancelled(&name),
+        // An opened session also vanishes between its certification and this node's fetching of
+        // the result, and the wait must outlast that. One that never opened was withdrawn.
+        None => view.is_cancelled(&name) || (seen && !view.opened.contains(&name)),
     };
     let view = hub.view_when(wait.duration()?, ready).await;
     find(&view).map(Json).ok_or_else(|| view.missing(&name))

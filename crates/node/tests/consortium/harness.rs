@@ -1,6 +1,10 @@
 //! A consortium in a temporary folder.
 
-use std::{net::UdpSocket, time::Duration};
+use std::{
+    net::{SocketAddr, UdpSocket},
+    sync::atomic::{AtomicU32, Ordering},
+    time::Duration,
+};
 use tempfile::TempDir;
 use tidewater_base::Roster;
 use tidewater_node::{Client, ClientError, Config, Exit, Folder, Hooks, Node, api::*};
@@ -12,6 +16,19 @@ pub const WAIT: Duration = Duration::from_secs(60);
 pub const CATALOGUE: &str =
     "cell,group,limit\nacme-fx,acme,100.00\nacme-rates,acme,50\nbolt-fx,bolt,10\n";
 
+/// A card names its port before the node binds it. These lie below the range that the system hands
+/// out, so that nobody is given one in between.
+fn free_address() -> SocketAddr {
+    static TAKEN: AtomicU32 = AtomicU32::new(0);
+    loop {
+        let offset = std::process::id() % 120 * 100 + TAKEN.fetch_add(1, Ordering::Relaxed);
+        let address = ([127, 0, 0, 1], 20_000 + (offset % 12_000) as u16).into();
+        if UdpSocket::bind(address).is_ok() {
+            return address;
+        }
+    }
+}
+
 pub struct Bank {
     pub folder: Folder,
     pub node: Option<Node>,
@@ -19,7 +36,7 @@ pub struct Bank {
 
 impl Bank {
     pub fn create(root: &TempDir, name: &str) -> Self {
-        let listen = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let listen = free_address();
         let config = Config {
             listen,
             api: "127.0.0.1:0".parse().unwrap(),
