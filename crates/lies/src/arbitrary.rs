@@ -124,7 +124,7 @@ impl<'a> Arbitrary<'a> {
             }
             15 => Motion::Need(attempt, self.numbers()),
             16 => Motion::DiskLoss(attempt),
-            17 => Motion::Stalled(attempt),
+            17 => Motion::Stalled(attempt, self.mostly(session.attempt.moves, Self::number)),
             18 => {
                 let inputs = (0..self.below(3)).map(|_| self.id_in(session.dealings.keys()));
                 Motion::Repair(inputs.collect())

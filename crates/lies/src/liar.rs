@@ -83,6 +83,7 @@ impl Liar {
     fn overhear(&mut self, from: Party, bytes: &mut Bytes) -> Option<()> {
         match Message::decode(bytes.clone())? {
             Message::Ask(asks, drops) => self.owed.note(from, &asks, &drops),
+            Message::HandBack(_) => {}
             Message::Part(part, body) => {
                 (part.index == 0).then_some(())?;
                 let request = self.awaited.0[from].remove(&part.ticket)?;
@@ -122,6 +123,7 @@ impl Liar {
                     self.awaited.note(peer, asks, drops);
                     None
                 }
+                Message::HandBack(_) => None,
                 Message::Part(part, _) => self.owed.0[peer].remove(&part.ticket).filter(|_| on),
             };
             let (Some(request), Message::Part(Part { ticket, bulk, .. }, first)) =

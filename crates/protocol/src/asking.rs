@@ -89,6 +89,13 @@ impl Asking {
         Some(())
     }
 
+    /// `peer` had no room for these requests.
+    pub fn ask_again(&mut self, peer: Party, tickets: &[u64]) {
+        for request in tickets.iter().filter_map(|ticket| self.tickets.get(ticket)) {
+            self.wants.entry(request.clone()).and_modify(|want| want.asked.remove(peer));
+        }
+    }
+
     /// Whatever was in flight to or from `peer` may be lost.
     pub fn link_reset(&mut self, peer: Party) {
         for want in self.wants.values_mut() {

@@ -169,6 +169,7 @@ impl Engine {
     fn receive(&mut self, clock: Clock, from: Party, message: Message) {
         match message {
             Message::Ask(asks, drops) => self.serving.receive(from, asks, drops),
+            Message::HandBack(tickets) => self.shared.io.asking.ask_again(from, &tickets),
             Message::Part(part, bytes) => {
                 _ = self.shared.io.asking.receive(clock.now, from, part, bytes)
             }

@@ -102,6 +102,12 @@ impl Request {
         }
     }
 
+    /// How often the wait before a repeat may double. Bulk answers may have to be dealt again, which
+    /// is dear, but a king may honestly try many sets of members.
+    pub(crate) fn max_doublings(&self) -> u32 {
+        if self.is_bulk() && !matches!(self, Self::In(_, Topic::Answer { .. })) { 10 } else { 6 }
+    }
+
     /// The request that this one counts as, when repeats are slowed down.
     pub(crate) fn class(&self) -> Self {
         let mut class = self.clone();
@@ -132,6 +138,8 @@ pub enum Message {
     Ask(Vec<(u64, Request)>, Vec<u64>),
     /// Part of an answer. The bytes follow the encoded head.
     Part(Part, #[serde(skip)] Bytes),
+    /// The numbers of requests that there was no room for. The asker may ask again.
+    HandBack(Vec<u64>),
 }
 
 impl Message {

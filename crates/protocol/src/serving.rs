@@ -4,7 +4,7 @@
 //! that does not read gets no more, and one that repeats a request waits longer each time. So a
 //! flood of requests costs bounded memory and CPU.
 
-use crate::{Message, PART_BYTES, Part, Request};
+use crate::{MAX_NAME, Message, PART_BYTES, Part, Request};
 use bytes::Bytes;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,17 +12,18 @@ use std::{
 };
 use tidewater_base::Party;
 
-/// The requests of one peer that may wait. An honest peer has a few per live lot.
+/// The requests of one peer that may wait. Past that, its oldest is handed back.
 const MAX_WAITING: usize = 4096;
+/// The requests of one peer that are looked at on every turn. The rest are looked at every `POLL`.
+const MAX_PROMPT: usize = 256;
 /// A peer with this many bytes unsent gets no more bulk answers, and none at all with eight times.
 const MAX_BACKLOG: usize = 8 << 20;
-/// How soon a backlog is looked at again.
-const POLL: Duration = Duration::from_millis(50);
-/// The wait before the first repeat of an answer. It doubles up to `MAX_DOUBLINGS` times.
+/// How soon a request that was held back is looked at again.
+const POLL: Duration = Duration::from_millis(100);
+/// The wait before the first repeat of an answer. It then doubles.
 const REPEAT: Duration = Duration::from_millis(100);
-const MAX_DOUBLINGS: u32 = 6;
-/// How long an answer is remembered as given.
-const MEMORY: Duration = Duration::from_secs(30);
+/// How long an answer is remembered as given: longer than the longest wait for a repeat.
+const MEMORY: Duration = Duration::from_secs(240);
 
 /// What a task says to a request.
 pub(crate) enum Serve {
@@ -42,8 +43,20 @@ impl From<Option<Bytes>> for Serve {
     }
 }
 
+/// Each request, with who asked for it under which tickets.
+type Pool = BTreeMap<Request, BTreeSet<(Party, u64)>>;
+
 pub(crate) struct Serving {
-    waiting: BTreeMap<Request, BTreeSet<(Party, u64)>>,
+    prompt: Pool,
+    overflow: Pool,
+    /// When the overflow may next be looked at.
+    overflow_due: Duration,
+    book: Book,
+    handed_back: BTreeMap<Party, Vec<u64>>,
+}
+
+/// What each peer has asked and been given.
+struct Book {
     tickets: Vec<BTreeMap<u64, Request>>,
     /// When each answer was last given, and how often before.
     given: BTreeMap<(Party, Request), (Duration, u32)>,
@@ -52,41 +65,57 @@ pub(crate) struct Serving {
 
 impl Serving {
     pub fn new(n: usize) -> Self {
-        Self {
-            waiting: BTreeMap::new(),
+        let book = Book {
             tickets: vec![BTreeMap::new(); n],
             given: BTreeMap::new(),
             forgotten: Duration::ZERO,
+        };
+        Self {
+            prompt: Pool::new(),
+            overflow: Pool::new(),
+            overflow_due: Duration::ZERO,
+            book,
+            handed_back: BTreeMap::new(),
         }
     }
 
     pub fn receive(&mut self, from: Party, asks: Vec<(u64, Request)>, drops: Vec<u64>) {
         drops.into_iter().for_each(|ticket| self.drop_ticket(from, ticket));
         for (ticket, request) in asks {
-            let oversized = matches!(&request, Request::Receipt { session, .. } if session.len() > crate::MAX_NAME);
-            if oversized
-                || self.tickets[from].len() >= MAX_WAITING
-                || self.tickets[from].contains_key(&ticket)
-            {
+            let oversized =
+                matches!(&request, Request::Receipt { session, .. } if session.len() > MAX_NAME);
+            let own = &self.book.tickets[from];
+            if oversized || own.contains_key(&ticket) {
                 continue;
             }
-            self.tickets[from].insert(ticket, request.clone());
+            let waiting = own.len();
+            if let Some(&oldest) = own.keys().next().filter(|_| waiting >= MAX_WAITING) {
+                self.drop_ticket(from, oldest);
+                let handed_back = self.handed_back.entry(from).or_default();
+                handed_back.extend((handed_back.len() < 16 * MAX_WAITING).then_some(oldest));
+            }
+            self.book.tickets[from].insert(ticket, request.clone());
             // The same request may wait under several tickets if messages overtook each other.
-            self.waiting.entry(request).or_default().insert((from, ticket));
+            let pool = if waiting < MAX_PROMPT { &mut self.prompt } else { &mut self.overflow };
+            pool.entry(request).or_default().insert((from, ticket));
         }
     }
 
     fn drop_ticket(&mut self, peer: Party, ticket: u64) {
-        if let Some(request) = self.tickets[peer].remove(&ticket)
-            && let Some(askers) = self.waiting.get_mut(&request)
-        {
-            askers.remove(&(peer, ticket));
+        let Some(request) = self.book.tickets[peer].remove(&ticket) else { return };
+        for pool in [&mut self.prompt, &mut self.overflow] {
+            if pool
+                .get_mut(&request)
+                .is_some_and(|askers| askers.remove(&(peer, ticket)) && askers.is_empty())
+            {
+                pool.remove(&request);
+            }
         }
     }
 
     /// The peer will ask again for whatever it still wants.
     pub fn link_reset(&mut self, peer: Party) {
-        for ticket in self.tickets[peer].keys().copied().collect::<Vec<_>>() {
+        for ticket in self.book.tickets[peer].keys().copied().collect::<Vec<_>>() {
             self.drop_ticket(peer, ticket);
         }
     }
@@ -99,14 +128,39 @@ impl Serving {
         sends: &mut Vec<(Party, Message)>,
         mut serve: impl FnMut(&Request, Party) -> Serve,
     ) -> Option<Duration> {
-        if now >= self.forgotten + MEMORY {
-            self.given.retain(|_, (when, _)| now < *when + MEMORY);
-            self.forgotten = now;
+        sends.extend(
+            std::mem::take(&mut self.handed_back)
+                .into_iter()
+                .map(|(peer, tickets)| (peer, Message::HandBack(tickets))),
+        );
+        if now >= self.book.forgotten + MEMORY {
+            self.book.given.retain(|_, (when, _)| now < *when + MEMORY);
+            self.book.forgotten = now;
         }
         let mut backlog = backlog.to_vec();
-        backlog.resize(self.tickets.len(), 0);
+        backlog.resize(self.book.tickets.len(), 0);
+        let prompt = self.book.answer(&mut self.prompt, now, &mut backlog, sends, &mut serve);
+        let overflow = if self.overflow.is_empty() || now >= self.overflow_due {
+            self.overflow_due = now + POLL;
+            self.book.answer(&mut self.overflow, now, &mut backlog, sends, &mut serve)
+        } else {
+            Some(self.overflow_due)
+        };
+        prompt.into_iter().chain(overflow).min()
+    }
+}
+
+impl Book {
+    fn answer(
+        &mut self,
+        pool: &mut Pool,
+        now: Duration,
+        backlog: &mut [usize],
+        sends: &mut Vec<(Party, Message)>,
+        serve: &mut impl FnMut(&Request, Party) -> Serve,
+    ) -> Option<Duration> {
         let mut retry: Option<Duration> = None;
-        self.waiting.retain(|request, askers| {
+        pool.retain(|request, askers| {
             let (bulk, mut later) = (request.is_bulk(), false);
             askers.retain(|&(peer, ticket)| {
                 if later {
@@ -116,7 +170,7 @@ impl Serving {
                 let last = self.given.get(&class).copied();
                 let full = backlog[peer] >= if bulk { MAX_BACKLOG } else { 8 * MAX_BACKLOG };
                 let due = last.map_or(now, |(when, repeats)| {
-                    when + REPEAT * (1 << repeats.min(MAX_DOUBLINGS))
+                    when + REPEAT * (1 << repeats.min(request.max_doublings()))
                 });
                 if full || due > now {
                     let at = due.max(now + POLL);

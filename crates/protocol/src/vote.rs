@@ -126,8 +126,8 @@ pub enum Motion {
     Need(Id, Demand),
     /// The author lost what it had saved for this attempt.
     DiskLoss(Id),
-    /// This attempt has not moved for a long time.
-    Stalled(Id),
+    /// This attempt has stood at this many moves for a long time.
+    Stalled(Id, u64),
     /// The author needs its shares of these inputs repaired.
     Repair(Vec<Id>),
     /// The author is done with this repair lot.

@@ -38,7 +38,7 @@ pub struct Attempt {
     pub failures: bool,
     /// Whether an honest party may be unable to take part: the condition for a new attempt.
     pub tainted: bool,
-    /// Who says that it is stalled.
+    /// Who says that it has stalled since it last moved.
     pub stalls: PartySet,
     /// Counts its progress, for stall timers.
     pub moves: u64,
@@ -76,6 +76,11 @@ impl Attempt {
 
     pub(super) fn named(&mut self, id: Id) -> Option<&mut Self> {
         (self.id == id).then_some(self)
+    }
+
+    pub(super) fn moved(&mut self) {
+        self.moves += 1;
+        self.stalls = PartySet::default();
     }
 
     pub(super) fn post_checkpoint(&mut self, author: Party, index: usize, checkpoint: Checkpoint) {
@@ -160,7 +165,7 @@ impl Session {
             self.blobs.insert(self.attempt.checkpoint_blobs().start + index as u64, blob);
             self.attempt.reached.remove(&index);
             self.attempt.checkpoints.push(checkpoint);
-            self.attempt.moves += 1;
+            self.attempt.moved();
         }
         // Each new attempt costs the adversary a conviction or a rationed loss, so they are few.
         if self.attempt.tainted && self.attempt.stalls.len() >= env.committee.quorum() {

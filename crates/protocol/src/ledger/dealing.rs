@@ -33,8 +33,6 @@ pub struct Dealing {
     pub complaints: BTreeMap<Party, Complaint>,
     /// A complaint was upheld.
     pub upheld: bool,
-    /// How often each party's shares were repaired.
-    pub repairs: BTreeMap<Party, u8>,
 }
 
 /// A claim that a dealer cheated.
@@ -167,7 +165,6 @@ impl Session {
             complete: false,
             complaints: BTreeMap::new(),
             upheld: false,
-            repairs: BTreeMap::new(),
         };
         self.dealings.insert(id, dealing);
         Some(())
@@ -214,7 +211,13 @@ impl Session {
             };
             dealing.complete = dealing.acks.len() >= env.committee.quorum()
                 && dealing.unacked(env.committee).iter().all(covered);
-            self.attempt.moves += u64::from(dealing.complete);
+            // Inputs and repairs are no progress of the attempt, or a liar could hide a stall with them.
+            if let Purpose::Lot { lot, .. } = dealing.purpose
+                && dealing.complete
+                && matches!(self.lots[&lot].usage, LotUse::Stock(..))
+            {
+                self.attempt.moved();
+            }
             if dealing.complete && matches!(dealing.purpose, Purpose::Input { .. }) {
                 let filing = self.filings.entry(dealing.dealer).or_default();
                 replaced.extend(std::mem::replace(&mut filing.accepted, filing.pending.take()));

@@ -185,6 +185,14 @@ impl Session {
             .find(|lot| matches!(lot.usage, LotUse::Repair(owner, _) if owner == party))
     }
 
+    /// Whether a party has any of its ration left for repairs of this bank's input.
+    pub fn may_repair(&self, party: Party, bank: Party) -> bool {
+        self.filings
+            .get(&bank)
+            .and_then(|filing| filing.repairs.get(&party))
+            .is_none_or(|count| *count < RATION)
+    }
+
     /// How many inputs one repair may cover.
     pub fn repair_batch(&self, lot_bytes: u64) -> usize {
         let input = self.terms.sections.iter().sum::<usize>() * self.terms.field.bytes();
@@ -207,10 +215,8 @@ impl Session {
         party: Party,
         inputs: Vec<Id>,
     ) -> Option<()> {
-        let rationed = |id: &Id| {
-            self.accepted()
-                .any(|d| d.id == *id && d.repairs.get(&party).is_none_or(|count| *count < RATION))
-        };
+        let rationed =
+            |id: &Id| self.accepted().any(|d| d.id == *id && self.may_repair(party, d.dealer));
         let sized = (1..=self.repair_batch(env.limits.lot_bytes)).contains(&inputs.len());
         (sized
             && self.repair_of(party).is_none()
@@ -231,7 +237,12 @@ impl Session {
             return None;
         };
         for input in inputs {
-            *self.dealings.get_mut(&input)?.repairs.entry(party).or_default() += 1;
+            *self
+                .filings
+                .get_mut(&self.dealings.get(&input)?.dealer)?
+                .repairs
+                .entry(party)
+                .or_default() += 1;
         }
         self.remove_lots(|lot| lot.id == id);
         Some(())
@@ -249,7 +260,7 @@ impl Session {
         let length = slice.layout.answer_len(Stage::Product) * slice.layout.field.bytes();
         (root.len == length as u64).then_some(())?;
         let blob = *slice.product.insert(env.record.take_id());
-        self.attempt.moves += 1;
+        self.attempt.moved();
         self.blobs.insert(
             blob,
             Blob { root, kind: BlobKind::Product(king), holders: PartySet::default() },
@@ -267,24 +278,19 @@ impl Session {
         }
     }
 
-    /// The common subset. It needs no votes when no posted dealing is outstanding.
+    /// The common subset. It needs no votes when no punctual dealer's dealing is outstanding.
     fn seal_lot(&mut self, env: &mut Env, id: Id) -> Option<()> {
         let (lot, quorum) = (&self.lots[&id], env.committee.quorum());
         let complete = self.complete_dealers(lot);
-        let outstanding: Vec<_> = lot
-            .dealings
-            .iter()
-            .filter(|(d, _)| !complete.contains(**d))
-            .map(|(_, id)| *id)
-            .collect();
-        (complete.len() >= quorum && (outstanding.is_empty() || lot.seals.len() >= quorum))
-            .then_some(())?;
-        outstanding.into_iter().for_each(|dealing| self.remove_dealing(dealing));
+        let outstanding = lot.dealings.keys().copied().collect::<PartySet>() - complete;
+        let prompt = outstanding.is_subset(env.record.late_dealers);
+        (complete.len() >= quorum && (prompt || lot.seals.len() >= quorum)).then_some(())?;
+        outstanding.iter().for_each(|dealer| self.remove_dealing(self.lots[&id].dealings[&dealer]));
         let lot = self.lots.get_mut(&id)?;
         lot.phase = LotPhase::Reducing;
         lot.cut(env, self.terms.field);
+        env.record.late_dealers = (env.record.late_dealers | outstanding) - complete;
         env.record.dealers = complete.len();
-        self.attempt.moves += 1;
         Some(())
     }
 
@@ -305,7 +311,7 @@ impl Session {
         let lot = self.lots.get_mut(&id)?;
         lot.phase = LotPhase::Checking;
         lot.keys.clear();
-        self.attempt.moves += 1;
+        self.attempt.moved();
         (kings - ready)
             .iter()
             .try_for_each(|king| self.discard_slice(id, king, SliceState::Abandoned))
@@ -327,7 +333,7 @@ impl Session {
         lot.phase = LotPhase::Decided;
         lot.verdicts.clear();
         env.record.bad_kings = (env.record.bad_kings | lot.slices.keys().copied().collect()) - good;
-        self.attempt.moves += 1;
+        self.attempt.moved();
         for king in lot.kings(SliceState::Open).iter() {
             if !good.contains(king) {
                 self.attempt.audits.entry(king).or_insert(id);

@@ -53,6 +53,8 @@ pub struct Record {
     pub convicts: BTreeMap<Party, (Party, Digest)>,
     /// Parties whose complaint was rejected, each with the dealing's digest.
     pub false_complainers: BTreeMap<Party, Digest>,
+    /// Dealers whose last dealing was not complete in time. Lots do not wait for them.
+    pub late_dealers: PartySet,
     /// Kings whose last slice was not ready in time. Lots do not wait for them.
     pub late_kings: PartySet,
     /// Kings whose last slice was not good. They get small slices.

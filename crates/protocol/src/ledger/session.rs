@@ -46,6 +46,8 @@ pub struct Filing {
     pub pending: Option<Id>,
     /// The headers that the bank has posted.
     pub headers: u32,
+    /// How often each party's shares of them were repaired.
+    pub repairs: BTreeMap<Party, u8>,
 }
 
 impl Session {
@@ -75,8 +77,9 @@ impl Session {
 
     /// A bank's accepted and pending inputs.
     pub fn inputs_of(&self, bank: Party) -> [Option<&Dealing>; 2] {
-        let filing = self.filings.get(&bank).cloned().unwrap_or_default();
-        [filing.accepted, filing.pending].map(|id| id.map(|id| &self.dealings[&id]))
+        let ids =
+            self.filings.get(&bank).map_or([None; 2], |filing| [filing.accepted, filing.pending]);
+        ids.map(|id| id.map(|id| &self.dealings[&id]))
     }
 
     pub(super) fn is_over(&self, committee: Committee) -> bool {
@@ -113,7 +116,14 @@ impl Session {
                 _ = self.attempt.named(attempt)?.needs.insert(author, demand)
             }
             Motion::DiskLoss(attempt) => self.log_disk_loss(author, attempt)?,
-            Motion::Stalled(attempt) => _ = self.attempt.named(attempt)?.stalls.insert(author),
+            Motion::Stalled(attempt, moves) => {
+                _ = self
+                    .attempt
+                    .named(attempt)
+                    .filter(|attempt| attempt.moves == moves)?
+                    .stalls
+                    .insert(author)
+            }
             Motion::Repair(inputs) => self.open_repair(env, author, inputs)?,
             Motion::Repaired(lot) => self.close_repair(author, lot)?,
             Motion::Done => _ = self.done.insert(author),

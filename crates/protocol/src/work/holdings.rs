@@ -126,8 +126,9 @@ impl Holdings {
             return self.holds(id);
         }
         if self.holds(id) {
-            // A late ack still lets the others drop a dispersed Δ.
-            if !(dealing.acks.contains(cx.me) || seeded && dealing.complete) {
+            // A late ack lets the others drop a dispersed Δ, unless it is a complaint's evidence.
+            let needless = dealing.acks.contains(cx.me) || seeded && dealing.complete;
+            if !needless && !dealing.complaints.contains_key(&cx.me) {
                 cx.motion(session, Motion::Ack(id));
             }
         } else if let Some(reveal) =

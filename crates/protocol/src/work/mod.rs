@@ -148,7 +148,7 @@ impl<F: Field> Night<F> {
             && !attempt.stalls.contains(cx.me)
             && cx.after(&mut self.stall, patience)
         {
-            cx.motion(session, Motion::Stalled(attempt.id));
+            cx.motion(session, Motion::Stalled(attempt.id, attempt.moves));
         }
     }
 }

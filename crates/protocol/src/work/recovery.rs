@@ -6,7 +6,7 @@
 
 use super::Vault;
 use crate::{
-    Id, Motion, RATION, Topic,
+    Id, Motion, Topic,
     context::{Cx, Timer},
     ledger::{Dealing, Lot, LotPhase, LotUse, Session},
     serving::Serve,
@@ -58,7 +58,7 @@ impl<F: Field> Recovery<F> {
                 || !cx.io.reachable.contains(input.dealer);
             let hopeless =
                 useless && input.acks.contains(cx.me) && cx.after(&mut lack.hopeless, cx.graces(2));
-            let rationed = input.repairs.get(&cx.me).is_none_or(|count| *count < RATION);
+            let rationed = session.may_repair(cx.me, input.dealer);
             if rationed && (hopeless || cx.after(&mut lack.overdue, cx.graces(40))) {
                 needy.push(input.id);
             }
