@@ -22,6 +22,13 @@ impl Plan {
                 reveal.line
             ));
         }
+        if self.declarations().outputs.iter().all(|output| !output.conditional) {
+            lines.push(
+                "  Nothing is suppressed: a value that few banks contribute to can give their \
+                 figures away."
+                    .into(),
+            );
+        }
         let (cost, field) = (self.cost(), self.field());
         let [triples, squares, bits] = cost.demand;
         let dealt: usize = self.sections().iter().sum();
