@@ -91,7 +91,9 @@ impl Findings {
 
     fn node(&mut self, status: &Status) {
         let (level, state) = match status.readiness {
-            Readiness::Founding => (Level::Problem, "is not founded yet; start the other nodes"),
+            Readiness::Founding => {
+                (Level::Problem, "is not founded until every member has started")
+            }
             Readiness::Joining => (Level::Problem, "waits to hear from a quorum; see the links"),
             Readiness::Active => (Level::Warning, "runs, and is still fetching what it missed"),
             Readiness::CaughtUp => (Level::Ok, "runs, and has caught up"),

@@ -1,5 +1,6 @@
 //! The `tidewater` command line.
 
+mod allocator;
 mod approve;
 mod books;
 mod context;
@@ -18,11 +19,6 @@ use clap::{Parser, Subcommand};
 use context::Context;
 use failure::Kind;
 use std::process::ExitCode;
-
-/// The system allocator hands large buffers back to the kernel, and a night would then spend much
-/// of its time faulting the same pages in again.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(version, about, after_help = failure::EXIT_CODES)]
@@ -85,6 +81,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::tune();
     let Cli { command, context } = Cli::parse();
     match run(command, &context) {
         Ok(()) => ExitCode::SUCCESS,

@@ -208,7 +208,7 @@ fn hand_over(context: &Context, next: &Term) -> Result<()> {
 }
 
 fn wait(context: &Context, id: Digest, patience: &Patience) -> Result<()> {
-    context.wait(patience, "the handover", |node, wait| {
+    context.wait(patience, "the handover, and for every new member to start", |node, wait| {
         let status = node.status()?;
         let serving = status.roster == id && status.readiness >= Readiness::Active;
         if !serving {

@@ -214,7 +214,11 @@ fn doctor_names_the_peer_that_is_wrong_and_why() {
 fn a_night_needs_consent_and_its_result_cannot_be_altered() {
     let desk = Desk::running();
     let approve = "approve night --catalogue catalogue.csv --disclose cells";
-    assert!(desk.ok(&format!("-C a {approve} --preview")).contains("cells.net"));
+    let preview = desk.ok(&format!("-C a {approve} --preview"));
+    assert!(
+        preview.contains("cells.net") && preview.contains("Nothing is suppressed"),
+        "{preview}"
+    );
     desk.fails(&format!("-C a {approve}"), 2, "add --yes");
     desk.fails("-C a submit night book.csv", 4, "approve");
     desk.each(&format!("{approve} --yes"));
@@ -261,7 +265,7 @@ fn a_cancelled_session_takes_no_book() {
     desk.each("watch night --until open --timeout 60");
     desk.vote("cancel night");
     desk.eventually("-C d watch night --timeout 0", |code, _| code == Some(4));
-    desk.fails("-C d submit night book.csv", 4, "\"night\"");
+    desk.fails("-C d submit night book.csv", 4, "cancelled");
 }
 
 #[test]

@@ -1,0 +1,101 @@
+//! Follows the deployment guide's own commands, and loads the sample configuration.
+
+use std::{
+    env, fs,
+    net::UdpSocket,
+    os::unix::{fs::PermissionsExt, process::CommandExt},
+    path::Path,
+    process::Command,
+    thread,
+    time::{Duration, Instant},
+};
+use tidewater_node::{Config, Folder};
+
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// The guide's `sh` blocks, on ports that are free here.
+fn script() -> String {
+    let blocks = include_str!("../docs/deployment.md").split("```sh\n").skip(1);
+    let mut script: String = blocks.map(|rest| rest.split_once("```").unwrap().0).collect();
+    let sockets = [(); 5].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    for (port, socket) in (7410..).zip(&sockets) {
+        let free = socket.local_addr().unwrap();
+        script = script.replace(&format!("127.0.0.1:{port}\n"), &format!("{free}\n"));
+    }
+    script
+}
+
+/// Runs a script that stops at its first failure, and returns all that it printed.
+fn run(script: &str, folder: &Path) -> String {
+    let binaries = Path::new(env!("CARGO_BIN_EXE_tidewater")).parent().unwrap();
+    let transcript = fs::File::create(folder.join("transcript")).unwrap();
+    let mut shell = Command::new("bash")
+        .args(["-euxo", "pipefail", "-c", script])
+        .env("PATH", format!("{}:{}", binaries.display(), env::var("PATH").unwrap()))
+        .env_remove("TIDEWATER_FOLDER")
+        .current_dir(folder)
+        .stdout(transcript.try_clone().unwrap())
+        .stderr(transcript)
+        .process_group(0)
+        .spawn()
+        .unwrap();
+    let start = Instant::now();
+    while shell.try_wait().unwrap().is_none() && start.elapsed() < PATIENCE {
+        thread::sleep(Duration::from_millis(100));
+    }
+    let succeeded = shell.try_wait().unwrap().is_some_and(|status| status.success());
+    let read = |name: &str| fs::read_to_string(folder.join(name)).unwrap_or_default();
+    if !succeeded {
+        // The nodes are in the shell's process group.
+        let kill = format!("kill -KILL -- -{}", shell.id());
+        Command::new("bash").args(["-c", &kill]).output().unwrap();
+    }
+    shell.wait().unwrap();
+    assert!(succeeded, "{}\nalder's log:\n{}", read("transcript"), read("alder.log"));
+    read("transcript")
+}
+
+#[test]
+fn the_guide_founds_runs_three_nights_and_changes_the_roster() {
+    let root = tempfile::tempdir().unwrap();
+    let transcript = run(&script(), root.path());
+    let rows = |name: &str| {
+        let text = fs::read_to_string(root.path().join(name)).unwrap();
+        text.lines().skip(1).collect::<Vec<_>>().join(" ")
+    };
+    let stayers = "alder,counted birch,counted cedar,counted";
+
+    assert_eq!(rows("monday/contributors.csv"), format!("{stayers} dogwood,counted"));
+    // With dogwood's corrected 500.00, not its first 5000.00.
+    assert_eq!(rows("monday/groups.csv"), "acme,0,1,300.15,2790360.0725 zenith,0,1,,");
+    assert_eq!(rows("monday/cells.csv"), "acme/fx,1 acme/rates,1 zenith/fx,0");
+
+    assert_eq!(rows("tuesday/contributors.csv"), format!("{stayers} dogwood,absent"));
+    assert_eq!(rows("tuesday/groups.csv"), "acme,0,1,, zenith,0,1,,");
+
+    assert_eq!(rows("wednesday/contributors.csv"), format!("{stayers} elm,counted"));
+    assert_eq!(rows("wednesday/groups.csv"), "acme,0,1,-200.00,2540360.0950 zenith,1,1,,");
+
+    let count = |start| transcript.lines().filter(|line| line.starts_with(start)).count();
+    assert_eq!(count("Valid, with"), 4, "{transcript}");
+    assert_eq!((count("This bank has left"), count("Stopped.")), (1, 4), "{transcript}");
+    assert_eq!(fs::read_dir(root.path().join("birch/keys")).unwrap().count(), 1);
+    for path in ["alder", "alder/keys", "alder/token", "alder/data"] {
+        let mode = fs::metadata(root.path().join(path)).unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{path} is open to other users");
+    }
+}
+
+#[test]
+fn the_sample_configuration_states_the_defaults() {
+    let deploy = Path::new(env!("CARGO_MANIFEST_DIR")).join("deploy");
+    assert_eq!(Folder::at(deploy).config().unwrap(), Config::default());
+}
+
+#[test]
+fn the_service_runs_a_valid_command() {
+    let unit = include_str!("../deploy/tidewater.service");
+    let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    assert!(command.args(line.split(' ').skip(1)).arg("--help").output().unwrap().status.success());
+}
