@@ -47,7 +47,7 @@ fn edge_cases_are_exact(n: usize) {
         scratch.succeed(&format!("lab night in --out out --disclose {level}"));
         assert_eq!(scratch.report()["nights"][0]["nodes_checked"], n);
         assert!((0..n).all(|bank| scratch.status(bank, n - 1) == "counted"));
-        assert!(scratch.read("out/bank-002/certificate.json").contains("signatures"));
+        scratch.succeed("verify out/bank-002/certificate.json --roster out/roster.json");
         let (cells, groups) =
             (scratch.read("out/bank-002/cells.csv"), scratch.read("out/bank-002/groups.csv"));
         let has = |table: &str, rows: &str| assert!(table.contains(rows), "no {rows:?} in {table}");

@@ -13,7 +13,7 @@ use crate::{
 };
 use anyhow::{Result, anyhow};
 use std::{sync::Arc, thread, time::Duration};
-use tidewater_base::{Committee, Digest};
+use tidewater_base::{Card, Committee, Digest, Roster};
 use tidewater_node::api::{Program, SessionRequest};
 use tidewater_program::Job;
 use tidewater_protocol::{Cutoff, Limits, Proposal};
@@ -28,6 +28,10 @@ pub(crate) struct Run<'a> {
     pub seed: u64,
     /// The digest of all that the hosts must agree on.
     pub setup: Digest,
+}
+
+pub(crate) fn roster(cards: Vec<Card>) -> Result<Roster> {
+    Ok(Roster::new("lab", None, cards)?)
 }
 
 pub(crate) fn session_name(night: usize) -> String {

@@ -4,7 +4,7 @@ use super::{Event, Line, collect::collect, session::Session};
 use crate::{
     bank_name,
     board::{Closing, Night, lock},
-    run::Run,
+    run::{Run, roster},
     scenario::When,
     site::{Place, clear_results},
 };
@@ -45,7 +45,7 @@ impl Clerk<'_> {
         let board = self.run.board;
         let cards =
             board.wait(|agenda| Some(agenda.cards.clone()).filter(|cards| !cards.is_empty()))?;
-        let roster = Roster::new("lab", None, cards)?;
+        let roster = roster(cards)?;
         Folder::at(&self.place.home).set_roster(&roster)?;
         self.keeper.send(Event::Found).ok().context("the run has ended")?;
         let mut active = None;
@@ -83,8 +83,12 @@ impl Clerk<'_> {
         if index > 0 {
             clear_results(&self.place.results)?;
         }
-        let fetch =
-            || self.persist(|client| collect(client, index, roster, &self.place.results).map(Some));
+        // A result takes much memory, so the pool lets only one bank per core hold one at a time.
+        let fetch = || {
+            self.persist(|client| {
+                rayon::scope(|_| collect(client, index, roster, &self.place.results)).map(Some)
+            })
+        };
         let result = self.run.scenario.must_deliver(bank, index).then(fetch).transpose()?;
         // A restarted node counts from zero again.
         let bytes_sent = after.checked_sub(before).unwrap_or(after);

@@ -13,7 +13,7 @@ use crate::{
     board::{Facts, Time, Timetable, now, seconds},
     brief,
     rendezvous::Server,
-    run::Run,
+    run::{Run, roster},
 };
 use anyhow::{Result, bail, ensure};
 use barriers::Tonight;
@@ -25,6 +25,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_base::{Digest, Party, Roster};
+use tidewater_node::write_roster;
 
 const TICK: Duration = Duration::from_millis(10);
 /// With several hosts, a barrier is set this far ahead, so that all of them act at the same time.
@@ -85,7 +86,9 @@ impl<'a> Conductor<'a> {
         let cards: Vec<_> = facts.into_values().filter_map(|facts| facts.card).collect();
         run.board.post(|agenda| agenda.cards = cards.clone());
         self.barrier("founding", |facts| facts.founded)?;
-        Ok(Roster::new("lab", None, cards)?)
+        let roster = roster(cards)?;
+        write_roster(&self.out.join("roster.json"), &roster)?;
+        Ok(roster)
     }
 
     /// Returns the digest of the night's verdict, which the next one must name.
