@@ -156,7 +156,11 @@ impl<'a> Arbitrary<'a> {
             kind => Topic::Opening {
                 batch: match kind {
                     11 => Batch::Check(lot, self.number() as u8),
-                    _ => Batch::Step(self.near(Some(session.attempt.id)), self.number()),
+                    _ => Batch::Step(
+                        self.near(Some(session.attempt.id)),
+                        self.number(),
+                        self.below(4) as u8,
+                    ),
                 },
                 hop: if self.flip() { Hop::First } else { Hop::Second },
                 data: self.flip(),

@@ -24,7 +24,7 @@ pub struct Limits {
     pub lots_at_once: usize,
     /// How far a cold session's stock of each item runs ahead of its newest checkpoint, in bytes.
     pub window_bytes: u64,
-    /// The stock used between a cold session's checkpoints, in bytes. Others use four times that.
+    /// The stock used, or the values opened, between two checkpoints, in bytes.
     pub checkpoint_bytes: u64,
     /// The most that one step of an evaluation opens, in bytes.
     pub step_bytes: usize,
@@ -40,7 +40,7 @@ impl Default for Limits {
             lot_bytes: 64 << 20,
             lots_at_once: 8,
             window_bytes: 176 << 20,
-            checkpoint_bytes: 48 << 20,
+            checkpoint_bytes: 24 << 20,
             step_bytes: 32 << 20,
             direct_bytes: 1 << 20,
             grace: Duration::from_secs(1),

@@ -83,10 +83,19 @@ pub enum Topic {
 /// Names a batch of sharings that is opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Batch {
-    /// This step of this attempt.
-    Step(Id, u64),
+    /// An attempt, one of its steps, and a chunk of that step.
+    Step(Id, u64, u8),
     /// The first or second (0 or 1) opening of this lot's check.
     Check(Id, u8),
+}
+
+impl std::fmt::Display for Batch {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Step(_, step, _) => write!(f, "step {step} of the evaluation"),
+            Self::Check(lot, _) => write!(f, "the check of lot {lot}"),
+        }
+    }
 }
 
 impl Request {

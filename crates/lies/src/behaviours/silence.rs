@@ -31,7 +31,7 @@ pub(super) struct LateSilence;
 impl Lie for LateSilence {
     fn answer(&mut self, scene: &mut Scene, _: Party, of: &Request, truth: Bytes) -> Option<Bytes> {
         let late = match *of {
-            Request::In(session, Topic::Opening { batch: Batch::Step(_, step), .. }) => {
+            Request::In(session, Topic::Opening { batch: Batch::Step(_, step, _), .. }) => {
                 steps(scene, session).is_some_and(|steps| 100 * (step + 1) >= 99 * steps)
             }
             // The estimate was too high.

@@ -1,31 +1,21 @@
-//! Evaluation: run the program step by step, keep checkpoints, and replay what was missed.
+//! Evaluation: run the program step by step, and replay what was missed.
 //!
 //! A party serves every opening since the newest checkpoint that a quorum has reached. Before
 //! that, a laggard fetches the opened values as a blob and replays them with its own shares, so
 //! that it can stand in when others fall silent.
 
-use super::{Vault, blobs::Whole, opener::Opener};
-use crate::{
-    Batch, Checkpoint, Id, Motion,
-    context::Cx,
-    ledger::Session,
-    serving::Serve,
-    storage::{SECRET, Shelf},
+use super::{
+    Vault,
+    blobs::Whole,
+    checkpoints::{Checkpoints, Position, blob_id},
+    chunks::Chunks,
 };
+use crate::{Id, Motion, context::Cx, ledger::Session, serving::Serve};
 use std::collections::BTreeMap;
-use tidewater_algebra::{Field, as_bytes, from_bytes};
-use tidewater_base::{Party, codec};
-use tidewater_program::{Contributor, Demand, Item, Machine, Outcome, Plan, Step};
-use tidewater_sharing::{blob::Encoded, opening::Hop};
-
-/// Where an evaluation stands.
-#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
-struct Position {
-    step: u64,
-    used: Demand,
-    /// The checkpoints passed.
-    passed: usize,
-}
+use tidewater_algebra::{Field, from_bytes};
+use tidewater_base::Party;
+use tidewater_program::{Contributor, Demand, Item, Machine, Outcome, Plan, Step, Stock};
+use tidewater_sharing::opening::Hop;
 
 /// The stretch since the last checkpoint.
 #[derive(Default)]
@@ -38,49 +28,35 @@ struct Stretch<F> {
 
 pub(super) struct Evaluation<F: Field> {
     pub attempt: Id,
-    /// The live wires at each checkpoint from the floor on, under the id of its blob.
-    saved: Shelf,
-    /// The newest checkpoint that both this party and a quorum have reached. A restart resumes here.
-    floor: Position,
+    checkpoints: Checkpoints<F>,
     position: Position,
     machine: Option<Machine<F>>,
     /// The length of the opening that the machine waits for.
     awaited: Option<usize>,
     finished: bool,
-    openers: BTreeMap<u64, Opener<F>>,
+    openings: BTreeMap<u64, Chunks<F>>,
     stretch: Stretch<F>,
-    /// A checkpoint's wires and opened values. They are saved after the next step is on its way.
-    unsaved: Option<(Position, Vec<u8>, Vec<F>)>,
-    /// The checkpoints that this party has saved and a quorum has not, by index.
-    reached: BTreeMap<usize, Checkpoint>,
+    /// The stock that the last two steps took. If they took the same, so will the next, probably.
+    recent: [Demand; 2],
+    /// The next step's stock on that guess, read from disk while the network is busy.
+    ahead: Option<Stock<F>>,
 }
 
 impl<F: Field> Evaluation<F> {
     pub fn open(cx: &mut Cx, session: &Session) -> Self {
-        let (mut saved, ids, next_id) = (
-            Shelf::open(cx.disk, SECRET, session.id, "wires"),
-            session.attempt.checkpoint_blobs(),
-            cx.ledger.record.next_id,
-        );
-        saved.retain(cx.disk, |id| id >= next_id || ids.contains(&id));
-        // The floor is filed under the attempt's last id, in the commit that erases what precedes it.
-        let floor = saved
-            .get(cx.disk, ids.end - 1)
-            .and_then(|bytes| codec::decode(&bytes))
-            .unwrap_or_default();
-        let (machine, awaited, openers, stretch, unsaved, reached) = Default::default();
+        let checkpoints = Checkpoints::open(cx, session);
+        let (machine, awaited, openings, stretch, recent, ahead) = Default::default();
         Self {
             attempt: session.attempt.id,
-            saved,
-            floor,
-            position: floor,
+            position: checkpoints.floor,
+            checkpoints,
             machine,
             awaited,
             finished: false,
-            openers,
+            openings,
             stretch,
-            unsaved,
-            reached,
+            recent,
+            ahead,
         }
     }
 
@@ -93,7 +69,7 @@ impl<F: Field> Evaluation<F> {
     }
 
     pub fn floor(&self) -> Demand {
-        self.floor.used
+        self.checkpoints.floor.used
     }
 
     pub fn advance(
@@ -104,19 +80,14 @@ impl<F: Field> Evaluation<F> {
         vault: &mut Vault,
     ) -> Option<Outcome> {
         session.sequence?;
-        self.save_checkpoint(cx, session, vault);
-        self.follow_checkpoints(cx, session, vault);
-        let step = self.position.step;
-        // Ask one step ahead, and keep listening one step behind for late liars.
-        for ahead in (step..=step + 1).filter(|_| !self.finished) {
-            self.openers.entry(ahead).or_insert_with(|| {
-                Opener::new(cx, Batch::Step(self.attempt, ahead), cx.limits.step_bytes)
-            });
+        if self.openings.get(&self.position.step).is_none_or(Chunks::is_sent) {
+            self.checkpoints.save(cx, session, &mut vault.blobs);
+            if self.awaited.is_some() && self.ahead.is_none() && self.recent[0] == self.recent[1] {
+                self.ahead = vault.take(cx, session, self.position.used, self.recent[1]);
+            }
         }
-        let mut opened = None;
-        for (at, opener) in self.openers.range_mut(step.saturating_sub(1)..) {
-            opened = opener.advance(cx, session).filter(|_| *at == step).or(opened);
-        }
+        self.checkpoints.advance(cx, session);
+        let opened = self.advance_openings(cx, session);
         if self.finished {
             return None;
         }
@@ -130,6 +101,21 @@ impl<F: Field> Evaluation<F> {
         self.next_step(cx, session, vault)
     }
 
+    /// Asks one step ahead, and keeps listening one step behind for late liars.
+    fn advance_openings(&mut self, cx: &mut Cx, session: &Session) -> Option<Vec<F>> {
+        let step = self.position.step;
+        let stable = session.attempt.checkpoints.last().map_or(0, |checkpoint| checkpoint.step);
+        self.openings.retain(|at, _| *at >= stable.min(step));
+        for ahead in (step..=step + 1).filter(|_| !self.finished) {
+            self.openings.entry(ahead).or_insert_with(|| Chunks::new(cx, self.attempt, ahead));
+        }
+        let mut opened = None;
+        for (at, chunks) in self.openings.range_mut(step.saturating_sub(1)..) {
+            opened = chunks.advance(cx, session).filter(|_| *at == step).or(opened);
+        }
+        opened
+    }
+
     fn load(
         &self,
         cx: &mut Cx,
@@ -138,8 +124,8 @@ impl<F: Field> Evaluation<F> {
         vault: &Vault,
     ) -> Option<Machine<F>> {
         session.accepted().all(|input| vault.holdings.holds(input.id)).then_some(())?;
-        if let Some(index) = self.floor.passed.checked_sub(1) {
-            return Machine::restore(plan, &self.saved.get(cx.disk, blob_id(session, index))?);
+        if self.position.passed > 0 {
+            return Machine::restore(plan, &self.checkpoints.floor_wires(cx, session)?);
         }
         let contributors = session.accepted().map(|input| Contributor {
             bank: input.dealer,
@@ -152,7 +138,8 @@ impl<F: Field> Evaluation<F> {
         let (machine, position) = (self.machine.as_mut()?, &mut self.position);
         let count = machine.needs();
         let total: Demand = std::array::from_fn(|index| position.used[index] + count[index]);
-        let Some(stock) = vault.take(cx, session, position.used, count) else {
+        let guessed = self.ahead.take().filter(|_| count == self.recent[1]);
+        let Some(stock) = guessed.or_else(|| vault.take(cx, session, position.used, count)) else {
             let beyond_window = Item::ALL.iter().any(|item| {
                 total[*item as usize] > session.stock_target(cx.committee, cx.limits, *item)
             });
@@ -164,31 +151,32 @@ impl<F: Field> Evaluation<F> {
             }
             return None;
         };
-        position.used = total;
+        (position.used, self.recent) = (total, [self.recent[1], count]);
         self.stretch.stock_bytes += Item::ALL
             .iter()
             .map(|item| count[*item as usize] * session.item_bytes(*item))
             .sum::<u64>();
         // A failed read poisons the disk, so nothing computed from these zeros ever leaves.
         let zeros = || vec![F::ZERO; session.terms.sections.iter().sum()];
-        let step = machine.step(stock, &mut |bank| {
+        let mut inputs = |bank| {
             session.inputs_of(bank)[0]
                 .and_then(|input| vault.holdings.shares(cx, session, input))
                 .unwrap_or_else(zeros)
-        });
+        };
+        let step = machine.step(stock, &mut inputs);
         cx.again();
         match step {
             Step::Open(shares) => {
                 tracing::debug!(step = position.step, values = shares.len(), "opening");
                 self.awaited = Some(shares.len());
                 if position.passed >= session.attempt.checkpoints.len() && !shares.is_empty() {
-                    self.openers.get_mut(&position.step)?.start(cx, shares);
+                    self.openings.get_mut(&position.step)?.start(cx, &shares);
                 }
                 None
             }
             Step::Done(outcome) => {
                 (self.finished, self.machine) = (true, None);
-                self.openers.retain(|_, opener| opener.is_started());
+                self.openings.retain(|_, chunks| chunks.is_started());
                 Some(outcome)
             }
         }
@@ -210,70 +198,47 @@ impl<F: Field> Evaluation<F> {
             let blob = blob_id(session, self.position.passed);
             (vault.blobs.obtain(cx, session, blob) == Whole::Here).then_some(())?;
             self.stretch.replay = from_bytes(&vault.blobs.wholes.get(cx.disk, blob)?);
+            vault.blobs.wholes.remove(cx.disk, blob);
         }
         Some(self.stretch.replay.as_ref()?[self.stretch.opened.len()..][..length].to_vec())
     }
 
-    fn resume(&mut self, cx: &mut Cx, session: &Session, mut opened: Vec<F>) -> Option<()> {
+    fn resume(&mut self, cx: &mut Cx, session: &Session, opened: Vec<F>) -> Option<()> {
         let machine = self.machine.as_mut()?;
         tracing::debug!(step = self.position.step, "opened");
         machine.resume(&opened);
-        self.stretch.opened.append(&mut opened);
+        if self.stretch.opened.is_empty() {
+            self.stretch.opened = opened
+        } else {
+            self.stretch.opened.extend(opened)
+        }
         self.awaited = None;
         self.position.step += 1;
-        let interval = cx.limits.checkpoint_bytes * if session.terms.cold { 1 } else { 4 };
-        if self.stretch.stock_bytes.max((self.stretch.opened.len() * F::BYTES) as u64) >= interval {
+        if self.stretch.stock_bytes.max(size_of_val(&self.stretch.opened[..]) as u64)
+            >= cx.limits.checkpoint_bytes
+        {
             self.position.passed += 1;
-            self.unsaved =
-                Some((self.position, machine.save(), std::mem::take(&mut self.stretch).opened));
+            self.checkpoints.pass(
+                session,
+                self.position,
+                std::mem::take(&mut self.stretch).opened,
+                || machine.save(),
+            );
         }
         cx.again();
         Some(())
     }
 
-    fn save_checkpoint(&mut self, cx: &mut Cx, session: &Session, vault: &mut Vault) {
-        let Some((position, wires, opened)) = self.unsaved.take() else { return };
-        let (index, encoded) = (position.passed - 1, Encoded::new(cx.committee, as_bytes(&opened)));
-        self.saved.put(cx.disk, blob_id(session, index), wires.into());
-        vault.blobs.fragments.put(cx.disk, blob_id(session, index), encoded.fragment(cx.me));
-        self.reached.insert(
-            index,
-            Checkpoint { step: position.step, used: position.used, opened: encoded.root() },
-        );
-    }
-
-    /// Votes for this party's checkpoints, and drops what precedes the newest stable one of them.
-    fn follow_checkpoints(&mut self, cx: &mut Cx, session: &Session, vault: &mut Vault) {
-        let stable = session.attempt.checkpoints.len();
-        if let Some((index, checkpoint)) = self.reached.extract_if(..stable, |_, _| true).last() {
-            self.floor =
-                Position { step: checkpoint.step, used: checkpoint.used, passed: index + 1 };
-            let (ids, kept) = (session.attempt.checkpoint_blobs(), blob_id(session, index));
-            self.saved.put(cx.disk, ids.end - 1, codec::encode(&self.floor).into());
-            self.saved.retain(cx.disk, |id| id >= kept);
-            vault.blobs.wholes.retain(cx.disk, |id| !(ids.start..=kept).contains(&id));
-            cx.again();
-        }
-        let me = cx.me;
-        let passed = session.attempt.checkpoints.last().map_or(0, |checkpoint| checkpoint.step);
-        self.openers.retain(|step, _| *step >= passed.min(self.position.step));
-        for (index, checkpoint) in
-            self.reached.iter().filter(|(index, _)| session.attempt.takes_checkpoint(me, **index))
-        {
-            cx.motion(session, Motion::Checkpoint(self.attempt, *index, *checkpoint));
-        }
-    }
-
     pub fn serve(
         &mut self,
         session: &Session,
-        step: u64,
+        (step, chunk): (u64, u8),
         hop: Hop,
         data: bool,
         asker: Party,
     ) -> Serve {
-        match self.openers.get_mut(&step) {
-            Some(opener) => opener.serve(hop, data, asker),
+        match self.openings.get_mut(&step) {
+            Some(chunks) => chunks.serve(chunk, hop, data, asker),
             None if session
                 .attempt
                 .checkpoints
@@ -285,8 +250,4 @@ impl<F: Field> Evaluation<F> {
             None => Serve::Later,
         }
     }
-}
-
-fn blob_id(session: &Session, checkpoint: usize) -> Id {
-    session.attempt.checkpoint_blobs().start + checkpoint as u64
 }

@@ -3,11 +3,14 @@
 //! [`dealer`] shares inputs and randomness, [`holdings`] receives and checks them, and [`judge`]
 //! and [`recovery`] deal with cheats and losses. [`stock`] extracts random sharings, [`king`] and
 //! [`member`] reduce them, [`check`] tests them and [`audit`] finds who spoilt them. [`evaluation`]
-//! then runs the program over [`opener`]. [`blobs`] keeps public bulk data available throughout.
+//! then runs the program over [`opener`], in [`chunks`] and with [`checkpoints`].
+//! [`blobs`] keeps public bulk data available throughout.
 
 mod audit;
 mod blobs;
 mod check;
+mod checkpoints;
+mod chunks;
 mod dealer;
 mod evaluation;
 mod holdings;
@@ -213,13 +216,13 @@ impl<F: Field> Work for Night<F> {
             Topic::Opening { batch: Batch::Check(lot, round), hop, data } => {
                 self.lots.serve_check(cx, session, (lot, round), hop, data, asker)
             }
-            Topic::Opening { batch: Batch::Step(attempt, _), .. }
+            Topic::Opening { batch: Batch::Step(attempt, ..), .. }
                 if attempt != session.attempt.id =>
             {
                 cx.absent(attempt)
             }
-            Topic::Opening { batch: Batch::Step(_, step), hop, data } => {
-                self.evaluation.serve(session, step, hop, data, asker)
+            Topic::Opening { batch: Batch::Step(_, step, chunk), hop, data } => {
+                self.evaluation.serve(session, (step, chunk), hop, data, asker)
             }
         }
     }

@@ -67,10 +67,6 @@ impl<F: Field> Opener<F> {
         Self { batch, max_len, small: false, senders, last_resort: Timer::default(), opening: None }
     }
 
-    pub fn is_started(&self) -> bool {
-        self.opening.is_some()
-    }
-
     pub fn start(&mut self, cx: &Cx, shares: Vec<F>) {
         self.small = shares.len() * F::BYTES
             <= cx.limits.direct_bytes.min(ONE_PACKET * (cx.committee.t() + 1)) / 4;
@@ -101,7 +97,7 @@ impl<F: Field> Opener<F> {
                 liar,
                 Offence::WrongShare,
                 format_args!(
-                    "2t+1 parties contradict its share of {:?} in {:?}",
+                    "2t+1 parties contradict its shares in {} of session {:?}",
                     self.batch, session.terms.name
                 ),
             );
