@@ -1,0 +1,79 @@
+//! The vote decoder, and a ledger at any moment of a night.
+//!
+//! Any party may cast any motion, which is more than the protocol must bear, and reaches states
+//! that need a quorum. The ledger must not panic, lose track of what it refers to, or use a slice
+//! twice.
+
+#![no_main]
+
+use bytes::Bytes;
+use libfuzzer_sys::fuzz_target;
+use std::collections::BTreeSet;
+use tidewater_base::Party;
+use tidewater_fuzz::{LIAR, PARTIES, Script, night::NIGHT};
+use tidewater_lies::arbitrary::Arbitrary;
+use tidewater_protocol::{
+    Ledger, Limits, Motion, Vote,
+    ledger::{Session, SliceState},
+};
+
+const MAX_STEPS: usize = 64;
+
+/// One vote, from any set of parties.
+fn arbitrary_votes(script: &mut Script, ledger: &Ledger) -> Vec<(Party, Bytes)> {
+    let (voters, identity) = (script.byte(), &NIGHT.identities[script.below(PARTIES)]);
+    let vote = Arbitrary::new(script, identity, ledger).vote();
+    // The ledger rightly trusts the sizes in these once a quorum agrees on them.
+    let sized = matches!(vote, Vote::Approve(_) | Vote::In(_, Motion::Checkpoint(..)));
+    let votes = |party: &Party| if sized { *party == LIAR } else { voters >> party & 1 == 1 };
+    (0..PARTIES).filter(votes).map(|party| (party, vote.encode())).collect()
+}
+
+fn edited_vote(script: &mut Script) -> Option<(Party, Bytes)> {
+    let votes = &NIGHT.moments[script.below(NIGHT.moments.len())].next;
+    let (_, original) = votes.get(script.below(votes.len()))?;
+    Some((LIAR, script.edit(original)))
+}
+
+fn check(session: &Session) {
+    for dealing in session.dealings.values() {
+        assert_eq!(session.shape_of(dealing).dealer, dealing.dealer);
+        assert!(dealing.dispersed.values().all(|blob| session.blobs.contains_key(blob)));
+    }
+    assert!(session.accepted().all(|input| input.complete));
+    for lot in session.lots.values() {
+        assert!(lot.dealings.values().all(|dealing| session.dealings.contains_key(dealing)));
+        let mut products = lot.slices.values().filter_map(|slice| slice.product);
+        assert!(products.all(|blob| session.blobs.contains_key(&blob)));
+    }
+    assert!(session.attempt.audits.values().all(|lot| session.lots.contains_key(lot)));
+    let mut used = BTreeSet::new();
+    for entry in session.attempt.tapes.iter().flatten() {
+        assert_eq!(session.lots[&entry.lot].slices[&entry.king].state, SliceState::Good);
+        assert!(used.insert((entry.lot, entry.king)), "a slice is on the tape twice");
+    }
+}
+
+fuzz_target!(|data: &[u8]| {
+    let mut script = Script(data);
+    let moments = &NIGHT.moments[script.below(NIGHT.moments.len())..];
+    let (mut ledger, mut recorded) = (moments[0].ledger.clone(), moments.iter());
+    let mut votes = Vec::new();
+    for _ in 0..MAX_STEPS {
+        let Some(kind) = script.step(8) else { break };
+        match kind % 4 {
+            0 => votes.extend(arbitrary_votes(&mut script, &ledger)),
+            1 => votes.extend(recorded.next().into_iter().flat_map(|moment| moment.next.clone())),
+            2 => votes.extend(edited_vote(&mut script)),
+            _ => votes.push((LIAR, Bytes::copy_from_slice(script.bytes()))),
+        }
+        // The other kinds leave the commit open, so that votes meet an unsettled ledger too.
+        if kind < 4 {
+            ledger.apply(&NIGHT.identities[LIAR].roster, &Limits::tiny(), &votes);
+            votes.clear();
+            ledger.sessions.values().for_each(check);
+        }
+    }
+    let snapshot = ledger.snapshot();
+    assert_eq!(Ledger::restore(&snapshot).map(|restored| restored.snapshot()), Some(snapshot));
+});

@@ -1,0 +1,28 @@
+//! The frames beneath QUIC, which are the only bytes that a node reads before it knows the sender.
+
+#![no_main]
+
+use libfuzzer_sys::fuzz_target;
+use tidewater_fuzz::Script;
+
+// The module is private to its crate, and needs nothing else from it.
+#[path = "../../crates/net/src/parity/mod.rs"]
+#[allow(dead_code, unused_imports, reason = "only the receiving half is fuzzed")]
+mod parity;
+
+fuzz_target!(|data: &[u8]| {
+    let (mut script, mut receiver) = (Script(data), parity::Receiver::new());
+    let mut longest = 0;
+    while let Some(padding) = script.step(256) {
+        // Padding makes datagrams of every size, up to past the longest shard.
+        let mut datagram = script.bytes().to_vec();
+        datagram.resize(datagram.len() + padding * padding / 3, 0xA5);
+        // A rebuilt packet may reach into the padding of its last 32-byte word.
+        longest = longest.max(datagram.len().next_multiple_of(32));
+        if let Some((frame, shard)) = parity::Frame::parse(&datagram) {
+            frame.packet(shard);
+            receiver.take(frame, shard, |packet| assert!(packet.len() <= longest));
+        }
+    }
+    receiver.loss();
+});

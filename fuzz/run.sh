@@ -1,0 +1,35 @@
+#!/bin/sh
+# Fuzzes the named targets, or all, side by side on one core each. Fails if any of them crashes.
+# Usage: fuzz/run.sh SECONDS [TARGET...]
+# shellcheck disable=SC2086
+set -eu
+cd "$(dirname "$0")"
+seconds=$1
+shift
+targets=${*:-$(cargo +nightly fuzz list)}
+export RAYON_NUM_THREADS=1
+
+mkdir -p artifacts corpus/language
+cp ../crates/program/programs/*.tw corpus/language/
+for level in alerts groups cells; do
+    cat corpus/language/clearing.tw ../crates/program/programs/clearing-$level.tw \
+        >corpus/language/clearing-$level.tw
+done
+
+flags="-O --debug-assertions --codegen-units 16"
+cargo +nightly fuzz build $flags
+jobs=
+for target in $targets; do
+    dictionary=$([ ! -f "$target.dict" ] || echo "-dict=$target.dict")
+    cargo +nightly fuzz run $flags "$target" -- -max_total_time="$seconds" \
+        -timeout=30 -len_control=5 $dictionary >"artifacts/$target.log" 2>&1 &
+    jobs="$jobs $!"
+done
+status=0
+for job in $jobs; do
+    wait "$job" || status=1
+done
+for target in $targets; do
+    echo "$target: $(grep -E '^(Done|SUMMARY)' "artifacts/$target.log")"
+done
+exit $status
