@@ -40,6 +40,18 @@ fn every_size_arrives_once_through_loss_and_reordering() {
 }
 
 #[test]
+fn packets_are_as_large_as_the_path_allows_and_no_larger() {
+    for (mtu, payloads) in [(Some(1500), 1400..1473), (None, 6000..8973)] {
+        let (a, b) = Cluster { mtu, ..Cluster::new() }.pair(Conditions::default());
+        sleep(Duration::from_millis(500));
+        transfer(&a, &b, Lane::Bulk, 8);
+        sleep(Duration::from_millis(600));
+        let mean = a.network.bytes_sent() / a.network.peers()[1].packets_sent;
+        assert!(payloads.contains(&mean), "{mean} at MTU {mtu:?}");
+    }
+}
+
+#[test]
 fn loss_costs_an_urgent_message_no_round_trip() {
     let (a, b) = Cluster::new().pair(wan(400, 1.0));
     // Without parity nearly every one of these would take 1.2 s or more.

@@ -5,7 +5,7 @@ use std::{
     thread::sleep,
     time::{Duration, Instant},
 };
-use tidewater_base::Identity;
+use tidewater_base::{Identity, Secrets};
 use tidewater_net::{Conditions, Config, Event, Lane, LinkError, Network, StartError};
 
 #[test]
@@ -94,6 +94,22 @@ fn each_reason_for_a_missing_link_is_named() {
     assert!(matches!(misplaced.network.peers()[0].last_error, Some(LinkError::Unresolved(_))));
     for node in [node, misplaced, stranger] {
         assert!(node.events.try_recv().is_err());
+    }
+}
+
+#[test]
+fn the_right_roster_without_a_link_key_admits_nobody() {
+    for (member, claimed) in [(0, 1), (1, 0)] {
+        let cluster = Cluster::new();
+        let node = cluster.start(member, Conditions::default());
+        let mut keyless = cluster.identities[claimed].clone();
+        keyless.secrets = Secrets::from_seed([9; 32]);
+        let keyless = start(keyless, cluster.config(claimed), Conditions::default());
+        eventually("a refusal in each direction", || {
+            node.network.peers()[claimed].last_error == Some(LinkError::WrongKey)
+                && matches!(keyless.network.peers()[member].last_error, Some(LinkError::Closed(_)))
+        });
+        assert!(node.events.try_recv().is_err() && keyless.events.try_recv().is_err());
     }
 }
 
