@@ -125,7 +125,7 @@ impl Desk {
         key: Option<String>,
         figures: Vec<i128>,
     ) -> Result<u32, Refusal> {
-        if let Some(version) = Filings::load(cx.disk, &name).repeat_of(cx.disk, &key, &figures)? {
+        if let Some(version) = Filings::load(cx.disk, &name).repeat_of(cx, &key, &figures)? {
             return Ok(version);
         }
         let session = cx.ledger.session_named(&name);

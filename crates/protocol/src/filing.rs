@@ -24,6 +24,8 @@ pub(crate) struct Entry {
     pub version: u32,
     /// The seeded set and the header's digest, saved before the header is posted.
     pub dealt: Option<(PartySet, Digest)>,
+    /// The digests of this bank's accepted and pending inputs when it was submitted.
+    replaces: [Option<Digest>; 2],
     state: State,
 }
 
@@ -115,16 +117,27 @@ impl Filings {
         self.entries.iter().map(|entry| (entry.number, state(entry))).collect()
     }
 
+    /// Whether the ledger has accepted an input that this disk has never heard of, and that may be
+    /// newer than all it has. Versions cannot tell, because an empty disk starts them again.
+    fn is_superseded(&self, cx: &Cx) -> bool {
+        let session = cx.ledger.session_named(&self.name);
+        let accepted = session.and_then(|session| session.inputs_of(cx.me)[0]).map(|d| d.digest);
+        let knows =
+            |entry: &Entry| entry.digest() == accepted || entry.replaces.contains(&accepted);
+        accepted.is_some() && !self.entries.iter().any(knows)
+    }
+
     /// The earlier submission that this one repeats, if any.
     pub fn repeat_of(
         &self,
-        disk: &mut dyn Disk,
+        cx: &mut Cx,
         key: &Option<String>,
         values: &[i128],
     ) -> Result<Option<u32>, Refusal> {
         let newest = self
             .newest()
-            .zip(self.figures(disk))
+            .filter(|_| !self.is_superseded(cx))
+            .zip(self.figures(cx.disk))
             .map(|(entry, figures)| (entry.number, figures.values == values));
         match (self.entries.iter().find(|entry| key.is_some() && entry.key == *key), newest) {
             (Some(entry), Some((number, false))) if entry.number == number => {
@@ -172,6 +185,7 @@ impl Filings {
             proposal: terms.proposal,
             version,
             dealt: None,
+            replaces: session.map_or([None; 2], |s| s.inputs_of(cx.me).map(|d| Some(d?.digest))),
             state: State::Dealing,
         });
         self.fresh = true;
@@ -227,6 +241,8 @@ impl Filings {
         } else if let Some(session) = session {
             if session.sequence.is_some() || session.terms.proposal != entry.proposal {
                 self.conclude(cx.disk, State::Late);
+            } else if !self.fresh && self.is_superseded(cx) {
+                self.conclude(cx.disk, State::Replaced);
             } else if !session.takes_header(cx.me, entry.purpose()) {
                 self.overtaken(cx, session);
             }

@@ -142,8 +142,10 @@ impl<F: Field> Night<F> {
             (self.progress.moved, self.stall) = (cx.now(), Timer::default());
         }
         self.progress.step = step;
-        self.progress.whole =
-            !lost && session.accepted().all(|input| self.vault.holdings.holds(input.id));
+        // A delivered session has no work, so a vote that it is done means that the result was lost.
+        self.progress.whole = !lost
+            && !session.done.contains(cx.me)
+            && session.accepted().all(|input| self.vault.holdings.holds(input.id));
         let busy = session.sequence.is_some() || session.lots_in_flight().next().is_some();
         let patience = cx.graces(STALL_GRACES << attempt.number.min(5));
         if attempt.tainted
