@@ -43,11 +43,11 @@ fn session(session: &Session) -> Vec<String> {
 }
 
 fn dealing(dealing: &Dealing) -> String {
-    let Dealing { id, dealer, complete, acks, dispersed, upheld, repairs, .. } = dealing;
+    let Dealing { id, dealer, complete, acks, dispersed, upheld, .. } = dealing;
     let (version, seeded) = (dealing.version(), dealing.header.seeded);
     format!(
         "{id} by {dealer}: version {version}, complete {complete}, seeded {seeded:?}, acks \
-         {acks:?}, dispersed {dispersed:?}, complaints {:?}, upheld {upheld}, repairs {repairs:?}",
+         {acks:?}, dispersed {dispersed:?}, complaints {:?}, upheld {upheld}",
         dealing.complaints.keys()
     )
 }

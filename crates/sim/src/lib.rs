@@ -19,7 +19,7 @@ mod world;
 
 pub use check::{Breach, Promise, Tally};
 pub use draw::Mix;
-pub use network::{Packet, Weather};
+pub use network::{Packet, Traffic, Weather};
 pub use node::{Loss, Machine, Moment};
 pub use plot::{Milestone, Step};
 pub use program::Program;

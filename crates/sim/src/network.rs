@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::Rng;
 use std::time::Duration;
 use tidewater_base::{Party, PartySet};
-use tidewater_protocol::Request;
+use tidewater_protocol::{Batch, Request, Topic};
 
 /// How the network and the hosts behave when no plot interferes.
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +60,50 @@ pub struct Packet {
     pub answers: Option<Request>,
     /// The connection that carries it.
     pub(crate) connection: u64,
+}
+
+/// A kind of message that an adversary can single out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Traffic {
+    /// Every message.
+    All,
+    /// The messages of one machine.
+    Of(Machine),
+    /// Shares and fragments from dealers.
+    Dealings,
+    /// Blobs and their fragments.
+    Blobs,
+    /// Members' answers to kings.
+    Reductions,
+    /// The openings of checks.
+    Checks,
+    /// Evidence, audits, exposures and repairs.
+    Remedies,
+    /// The openings of evaluations.
+    Steps,
+    /// Signatures, outcomes, certificates and proposals.
+    Documents,
+}
+
+impl Traffic {
+    /// Whether the packet is of this kind.
+    pub fn includes(self, packet: &Packet) -> bool {
+        self == Self::All
+            || self == Self::Of(packet.machine)
+            || packet.answers.as_ref().is_some_and(|request| self == Self::answering(request))
+    }
+
+    fn answering(request: &Request) -> Self {
+        let Request::In(_, topic) = request else { return Self::Documents };
+        match topic {
+            Topic::Delta(_) | Topic::Dispersal(_) => Self::Dealings,
+            Topic::Fragment(_) | Topic::Blob(_) => Self::Blobs,
+            Topic::Ready(_) | Topic::Answer { .. } => Self::Reductions,
+            Topic::Opening { batch: Batch::Check(..), .. } => Self::Checks,
+            Topic::Opening { batch: Batch::Step(..), .. } => Self::Steps,
+            _ => Self::Remedies,
+        }
+    }
 }
 
 /// The link between two parties, as one of them has it.

@@ -1,6 +1,6 @@
 //! Faults, and the points of a night at which they strike.
 
-use crate::{Loss, Machine, Moment, Scenario, World, ms};
+use crate::{Loss, Machine, Moment, Packet, Scenario, Traffic, World, ms};
 use std::{collections::VecDeque, time::Duration};
 use tidewater_base::{Party, PartySet};
 use tidewater_protocol::{Ledger, ledger::LotPhase};
@@ -21,6 +21,8 @@ pub enum Milestone {
     Sealed,
     /// A quorum has passed a checkpoint of the evaluation.
     Checkpoint,
+    /// Some party has delivered the result.
+    Delivered,
     /// The session is cancelled, or a quorum has delivered its result.
     Over,
 }
@@ -38,6 +40,7 @@ impl Milestone {
             Self::Lot(phase) => session.lots.values().any(|lot| lot.phase >= phase),
             Self::Sealed => session.sequence.is_some(),
             Self::Checkpoint => !session.attempt.checkpoints.is_empty(),
+            Self::Delivered => !session.done.is_empty(),
             Self::Over => false,
         }
     }
@@ -64,14 +67,34 @@ pub enum Step {
     Lose(Party, Loss),
     /// Waits, however long it takes, until this party reports that it has caught up.
     CaughtUp(Party),
-    /// Messages to and from these parties are held back, of one machine or both. Links stay up.
-    Starve(PartySet, Option<Machine>),
-    /// Messages to and from these parties flow again.
+    /// These messages to and from these parties are held back. Links stay up.
+    Starve(PartySet, Traffic),
+    /// Only those to them are.
+    Deafen(PartySet, Traffic),
+    /// Only those from them are.
+    Gag(PartySet, Traffic),
+    /// Ends every hold that named exactly these parties.
     Feed(PartySet),
     /// These parties never send again, although their links stay up.
     Silence(PartySet),
     /// Every link of these parties breaks, and is made anew.
     Reset(PartySet),
+}
+
+/// Holds back some messages.
+pub(crate) struct Dam {
+    from: PartySet,
+    to: PartySet,
+    traffic: Traffic,
+    starved: PartySet,
+}
+
+impl Dam {
+    pub fn holds(&self, packet: &Packet) -> bool {
+        self.from.contains(packet.from)
+            && self.to.contains(packet.to)
+            && self.traffic.includes(packet)
+    }
 }
 
 /// What remains of a plot.
@@ -96,6 +119,7 @@ impl Plot {
 impl Step {
     /// Takes the step, which has been due for `waited`, and says whether it is over.
     fn take(self, world: &mut World, waited: Duration) -> bool {
+        let all = world.scenario.committee.all();
         match self {
             Self::Wait(time) => return waited >= time,
             Self::Until(night, milestone) => {
@@ -115,11 +139,18 @@ impl Step {
             Self::Restart(parties) => parties.iter().for_each(|party| world.restart(party)),
             Self::Backup(party) => world.nodes[party].backup = world.nodes[party].disks.clone(),
             Self::Lose(party, loss) => world.lose(party, loss),
-            Self::Starve(parties, only) => {
-                parties.iter().for_each(|party| world.starved[party] = Some(only));
+            Self::Starve(parties, traffic) => world.dams.extend([
+                Dam { from: all, to: parties, traffic, starved: parties },
+                Dam { from: parties, to: all, traffic, starved: parties },
+            ]),
+            Self::Deafen(parties, traffic) => {
+                world.dams.push(Dam { from: all, to: parties, traffic, starved: parties });
+            }
+            Self::Gag(parties, traffic) => {
+                world.dams.push(Dam { from: parties, to: all, traffic, starved: parties });
             }
             Self::Feed(parties) => {
-                parties.iter().for_each(|party| world.starved[party] = None);
+                world.dams.retain(|dam| dam.starved != parties);
                 world.release();
             }
             Self::Silence(parties) => world.silent = world.silent | parties,

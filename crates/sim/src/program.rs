@@ -9,7 +9,7 @@ use tidewater_program::Job;
 /// result says which of a bank's submissions it counted.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Program {
-    /// The length of its arrays, from 1 to 300.
+    /// The length of its arrays, from 1 to 1,200.
     pub lanes: usize,
     /// Declares bounds that need the wide field.
     pub wide: bool,
@@ -26,7 +26,7 @@ pub struct Program {
 impl Program {
     /// The job that banks approve.
     pub fn job(&self) -> Job {
-        let gross = if self.wide { "10_000_000_000" } else { "1000" };
+        let gross = if self.wide { "10_000_000_000" } else { "4000" };
         let mut source = format!(
             "axis lane = {}
              input tag: integer in 0 .. 63

@@ -30,8 +30,8 @@ pub(super) struct Masks {
     committee: Committee,
     /// The field of each session.
     pub fields: BTreeMap<Id, FieldKind>,
-    /// By session, attempt and step.
-    openings: BTreeMap<(Id, Id, u64), Sent>,
+    /// By session, attempt, step and chunk.
+    openings: BTreeMap<(Id, Id, u64, u8), Sent>,
 }
 
 impl Masks {
@@ -39,7 +39,13 @@ impl Masks {
         Self { committee, fields: BTreeMap::new(), openings: BTreeMap::new() }
     }
 
-    pub fn record(&mut self, at: (Id, Id, u64), hop: Hop, (from, to): (Party, Party), m: &Bytes) {
+    pub fn record(
+        &mut self,
+        at: (Id, Id, u64, u8),
+        hop: Hop,
+        (from, to): (Party, Party),
+        m: &Bytes,
+    ) {
         let sent = self.openings.entry(at).or_default();
         match hop {
             _ if m.len() % 2 == 1 => {}

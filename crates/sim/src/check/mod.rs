@@ -19,7 +19,7 @@ use tidewater_log::Event;
 use tidewater_protocol::{Message, Offence, Request, Status, Vote};
 
 /// What a finished party may still have on its engine's disk.
-const LASTING: [&str; 5] = ["desk", "filing/", "proposal/", "reputation", "result/"];
+const LASTING: [&str; 6] = ["desk", "filing/", "proposal/", "reputation", "result/", "succession"];
 
 /// What Tidewater promises to honest parties.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -128,8 +128,8 @@ impl Privacy {
             }
             Topic::Repair(_) => tally.count("repair answers"),
             Topic::Audit(_) => tally.count("audit answers"),
-            Topic::Opening { batch: Batch::Step(attempt, step), hop, .. } => {
-                self.masks.record((*session, attempt, step), hop, (from, to), bytes);
+            Topic::Opening { batch: Batch::Step(attempt, step, chunk), hop, .. } => {
+                self.masks.record((*session, attempt, step, chunk), hop, (from, to), bytes);
             }
             _ => {}
         }

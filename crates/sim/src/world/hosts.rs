@@ -5,12 +5,18 @@ use crate::{Breach, Loss, Machine, Moment, Promise, ms, network::up_to};
 use rand::Rng;
 use std::time::Duration;
 use tidewater_base::Party;
-use tidewater_protocol::{Input, Message};
+use tidewater_protocol::{Input, Ledger, Message};
 
 /// The least time from a reason for a turn to the turn, so that time always advances.
 const LEAST_TURN: Duration = ms(1);
 /// How long a party stays down after it has hit the tripwire.
 const REBOOT: Duration = ms(1500);
+
+/// What changes when a night moves on. No liar can change it without end.
+fn progress(ledger: &Ledger) -> Vec<(u64, u64, usize, Option<u64>)> {
+    let sessions = ledger.sessions.values();
+    sessions.map(|s| (s.attempt.id, s.attempt.moves, s.accepted().count(), s.sequence)).collect()
+}
 
 impl World {
     pub(super) fn tell_log(&mut self, party: Party, input: tidewater_log::Input) {
@@ -26,7 +32,7 @@ impl World {
     }
 
     /// Has a machine take a turn soon after `when`, unless it is to take one by then anyway.
-    fn rouse(&mut self, party: Party, machine: Machine, when: Duration) {
+    pub(super) fn rouse(&mut self, party: Party, machine: Machine, when: Duration) {
         let Some(process) = &mut self.nodes[party].process else { return };
         let lag = self.network.weather.turn / if machine == Machine::Log { 4 } else { 1 };
         let (due, when) = (&mut process.due[machine as usize], when.max(self.now) + LEAST_TURN);
@@ -59,7 +65,11 @@ impl World {
             }
         }
         for event in effects.events {
+            let before = progress(self.ledger());
             self.checkers.read_log(party, &event)?;
+            if progress(self.ledger()) != before {
+                self.last_change = self.now;
+            }
             self.tell_engine(party, Input::Log(event));
         }
         effects.wake.into_iter().for_each(|wake| self.rouse(party, Machine::Log, wake));
@@ -68,9 +78,13 @@ impl World {
 
     fn turn_engine(&mut self, party: Party) -> Result<(), Breach> {
         let turn = self.nodes[party].turn_engine(self.now);
-        let Some((effects, replies)) = turn.filter(|_| self.commit(party, Machine::Engine)) else {
+        let Some((mut effects, replies)) = turn.filter(|_| self.commit(party, Machine::Engine))
+        else {
             return Ok(());
         };
+        if self.puppets.contains(party) {
+            (effects.sends, effects.votes) = Default::default();
+        }
         for reply in replies {
             let heard = self.clients[party].hear(&self.scenario, reply);
             if let Some(why) = heard.err().filter(|_| self.scenario.honest().contains(party)) {

@@ -51,11 +51,7 @@ impl World {
         if !self.network.carries(&packet) {
             return;
         }
-        let starves = |party: Party| {
-            self.starved[party].is_some_and(|only| only.is_none_or(|only| only == packet.machine))
-        };
-        if starves(packet.from)
-            || starves(packet.to)
+        if self.dams.iter().any(|dam| dam.holds(&packet))
             || self.snare.as_mut().is_some_and(|snare| snare(&packet))
         {
             return self.held.push(packet);

@@ -5,8 +5,14 @@ mod links;
 mod script;
 
 use crate::{
-    Breach, Dice, Machine, Moment, Packet, Promise, Scenario, Tally, check::Checkers,
-    client::Client, diagnosis::diagnose, ms, network::Network, node::Node, plot::Plot,
+    Breach, Dice, Machine, Moment, Packet, Promise, Scenario, Tally,
+    check::Checkers,
+    client::Client,
+    diagnosis::diagnose,
+    ms,
+    network::Network,
+    node::Node,
+    plot::{Dam, Plot},
 };
 use rand::SeedableRng;
 use std::{collections::BTreeMap, time::Duration};
@@ -15,11 +21,11 @@ use tidewater_protocol::{Ledger, Status};
 
 /// How often clients look at their nodes.
 const POLL: Duration = ms(250);
-/// A run has stalled if it goes on for this long after its last fault.
-const DEADLINE: Duration = ms(1_800_000);
+/// A run has stalled if it goes on for this long with no fault and no progress in the ledger.
+const DEADLINE: Duration = ms(1_200_000);
 /// A run that takes this many turns for each party is spinning.
 const MAX_TURNS: u64 = 200_000;
-/// How long a finished consortium has to fall quiet. It must then stay so for as long again.
+/// A finished consortium has settled once it has sent nothing for this long.
 const SETTLING: Duration = ms(30_000);
 
 enum Event {
@@ -41,8 +47,7 @@ pub struct World {
     pub(crate) nodes: Vec<Node>,
     pub(crate) clients: Vec<Client>,
     pub(crate) plots: Vec<Plot>,
-    /// For each starved party, the one machine whose messages are held, if not both.
-    pub(crate) starved: Vec<Option<Option<Machine>>>,
+    pub(crate) dams: Vec<Dam>,
     pub(crate) silent: PartySet,
     checkers: Checkers,
     network: Network,
@@ -52,9 +57,12 @@ pub struct World {
     scheduled: u64,
     held: Vec<Packet>,
     snare: Option<Snare>,
+    /// The parties whose engines are ignored, so that a test can speak for them.
+    puppets: PartySet,
     /// The write at which a party crashes, and whether all the others do too.
     tripwire: Option<(u64, Moment, bool)>,
-    last_fault: Duration,
+    /// When a plot last took a step, or the ledger last made progress.
+    last_change: Duration,
     last_sent: Duration,
     turns: u64,
     writes: u64,
@@ -85,7 +93,7 @@ impl World {
             nodes: (0..n).map(|party| Node::new(&scenario, party)).collect(),
             clients: (0..n).map(|party| Client::new(&scenario, party)).collect(),
             plots: scenario.plots.iter().map(plot).collect(),
-            starved: vec![None; n],
+            dams: Vec::new(),
             silent: PartySet::default(),
             checkers: Checkers::new(&scenario),
             network: Network::new(n, scenario.weather, &mut dice),
@@ -95,8 +103,9 @@ impl World {
             scheduled: 0,
             held: Vec::new(),
             snare: None,
+            puppets: PartySet::default(),
             tripwire: None,
-            last_fault: Duration::ZERO,
+            last_change: Duration::ZERO,
             last_sent: Duration::ZERO,
             turns: 0,
             writes: 0,
@@ -182,7 +191,8 @@ impl World {
         if self.present().len() >= self.scenario.committee.quorum() {
             self.scenario.corrupt.iter().for_each(|party| self.crash(party));
         }
-        let end = self.now + SETTLING * 10;
+        let end = self.now + SETTLING * 30;
+        self.last_sent = self.now;
         while self.now < self.last_sent + SETTLING {
             self.step()?;
             Promise::Quiet.require(self.now < end, || "messages never cease".into())?;
@@ -215,14 +225,14 @@ impl World {
         self.advance_plots();
         let turns = MAX_TURNS * self.nodes.len() as u64;
         Promise::Completion.require(self.turns < turns, || "the parties spin".into())?;
-        Promise::Completion.require(now < self.last_fault + DEADLINE, || "the run stalled".into())
+        Promise::Completion.require(now < self.last_change + DEADLINE, || "the run stalled".into())
     }
 
     pub(crate) fn advance_plots(&mut self) {
         let mut plots = std::mem::take(&mut self.plots);
         for plot in &mut plots {
             if plot.advance(self) {
-                self.last_fault = self.now;
+                self.last_change = self.now;
             }
         }
         plots.retain(|plot| !plot.steps.is_empty());

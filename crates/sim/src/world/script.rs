@@ -4,7 +4,9 @@ use super::World;
 use crate::{Breach, Machine, Milestone, Moment, Packet, Scenario, Step, Tally, plot::Plot};
 use std::collections::BTreeSet;
 use tidewater_base::{Identity, MemoryDisk, Party};
-use tidewater_protocol::{Delivery, Message, Offence, Submission, Vote, ledger::Session};
+use tidewater_protocol::{
+    Command, Delivery, Message, Offence, Refusal, Reply, Submission, Vote, ledger::Session,
+};
 
 impl World {
     /// Runs until these steps have been taken.
@@ -29,6 +31,22 @@ impl World {
     /// Crashes the party that makes the run's `write`th write, or `everyone`. They soon restart.
     pub fn set_tripwire(&mut self, write: u64, moment: Moment, everyone: bool) {
         self.tripwire = Some((write, moment, everyone));
+    }
+
+    /// Gives a party that is up a command, behind its client's back.
+    pub fn command(&mut self, party: Party, command: Command) -> Result<Reply, Refusal> {
+        let node = &mut self.nodes[party];
+        let clock = node.clock(self.now);
+        let engine = &mut node.process.as_mut().ok_or(Refusal::CatchingUp)?.engine;
+        let reply = engine.command(clock, &mut node.disks[Machine::Engine as usize], command);
+        node.commit(Machine::Engine);
+        self.rouse(party, Machine::Engine, self.now);
+        reply
+    }
+
+    /// Drops all that a party's engine says from now on. Its log runs on.
+    pub fn take_over(&mut self, party: Party) {
+        self.puppets.insert(party);
     }
 
     /// Puts a vote into a party's log, behind its engine's back.

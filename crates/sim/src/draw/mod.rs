@@ -1,0 +1,174 @@
+//! Draws a scenario from a seed.
+//!
+//! At most t parties are faulty at once. The corrupt count, and so do the dead, and a party that
+//! has lost its disk until it reports that it has caught up. Crashes and delays are free.
+
+mod plots;
+
+use crate::{
+    Dice, Fate, Habits, Night, Program, Scenario, Weather, ms, network::up_to, scenario::book, set,
+};
+use rand::{
+    Rng, SeedableRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+use std::{ops::RangeInclusive, time::Duration};
+use tidewater_base::{Committee, PartySet};
+use tidewater_protocol::Cutoff;
+
+/// Which faults a seed may draw, besides a hostile network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mix {
+    /// None.
+    Honest,
+    /// Up to t liars.
+    Liars,
+    /// Crashes, deaths and lost disks.
+    Crashes,
+    /// Both.
+    All,
+}
+
+struct Draw {
+    dice: Dice,
+    committee: Committee,
+    nights: usize,
+}
+
+impl Scenario {
+    /// The scenario of this seed, with a size from `sizes`.
+    pub fn draw(seed: u64, mix: Mix, sizes: RangeInclusive<usize>) -> Self {
+        let mut dice = Dice::seed_from_u64(seed);
+        dice.set_stream(1 + mix as u64);
+        // Cost grows faster than n², and at n = 3t+1 every honest party is needed.
+        let sizes: Vec<_> = sizes.collect();
+        let weight = |n: &usize| if n % 3 == 1 { 4.0 } else { 1.0 } / (n * n) as f64;
+        let n = *sizes.choose_weighted(&mut dice, weight).expect("a size");
+        let nights = *[1, 1, 1, 1, 1, 2, 2, 3].choose(&mut dice).expect("a choice");
+        Draw { dice, committee: Committee { n }, nights }.scenario(seed, mix)
+    }
+}
+
+impl Draw {
+    fn one_in(&mut self, odds: u32) -> bool {
+        self.dice.random_ratio(1, odds)
+    }
+
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        *choices.choose(&mut self.dice).expect("a choice")
+    }
+
+    fn some_of(&mut self, parties: PartySet, count: usize) -> PartySet {
+        set(parties.iter().choose_multiple(&mut self.dice, count))
+    }
+
+    /// A time of any scale, from nothing to many graces.
+    fn time(&mut self) -> Duration {
+        let scale = self.pick(&[100, 1000, 1000, 3000, 3000, 10_000, 30_000]);
+        up_to(&mut self.dice, ms(scale))
+    }
+
+    fn scenario(mut self, seed: u64, mix: Mix) -> Scenario {
+        let (all, t) = (self.committee.all(), self.committee.t());
+        let liars = match mix {
+            Mix::Honest | Mix::Crashes => 0,
+            Mix::Liars if self.one_in(4) => self.dice.random_range(1..=t),
+            Mix::Liars => t,
+            Mix::All => self.dice.random_range(0..=t),
+        };
+        let corrupt = self.some_of(all, liars);
+        let crashes = matches!(mix, Mix::Crashes | Mix::All);
+        let deaths =
+            if crashes && self.one_in(2) { self.dice.random_range(0..=t - liars) } else { 0 };
+        let dead = self.some_of(all - corrupt, deaths);
+        let (spare, living) = (t - liars - deaths, all - corrupt - dead);
+        let starved = self.some_of(living, t);
+        let (lies, mut plots) = self.lies(corrupt);
+        plots.extend(dead.iter().map(|party| self.death(party)));
+        if crashes {
+            plots.extend(self.crashes(living, spare));
+            plots.extend(corrupt.iter().take(1).map(|liar| self.relapse(liar)));
+        }
+        if self.one_in(if mix == Mix::Liars { 2 } else { 3 }) {
+            plots.push(self.starvation(starved, corrupt));
+        }
+        for _ in 0..self.pick(&[0, 0, 1, 2, 3]) {
+            plots.push(self.holds());
+        }
+        Scenario {
+            seed,
+            committee: self.committee,
+            founding: mix == Mix::Honest && self.one_in(8),
+            nights: (0..self.nights).map(|_| self.night(living, spare)).collect(),
+            corrupt,
+            lies,
+            victim: starved.iter().next().filter(|_| self.one_in(2)),
+            weather: self.weather(corrupt),
+            plots,
+        }
+    }
+
+    fn weather(&mut self, corrupt: PartySet) -> Weather {
+        let delay = ms(self.pick(&[50, 200, 200, 400, 400, 1500]));
+        let per_party = 1.0 / (self.committee.n * self.committee.n) as f64;
+        Weather {
+            delay,
+            jitter: delay * self.pick(&[1, 1, 4, 16]) / 4,
+            spikes: self.pick(&[0.0, 0.001, 0.02]),
+            spike: ms(self.pick(&[2000, 10_000, 30_000])),
+            duplicates: self.pick(&[0.0, 0.0, 0.05]),
+            resets: self.pick(&[0.0, 0.0, 0.01, 0.1]) * per_party,
+            turn: delay * self.pick(&[1, 2, 8]) / 4,
+            quick: if self.one_in(2) { corrupt } else { PartySet::default() },
+        }
+    }
+
+    /// Up to `spare` of the `living` may stay out of it, since a quorum must file.
+    fn night(&mut self, living: PartySet, spare: usize) -> Night {
+        let program = Program {
+            lanes: self.pick(&[1, 3, 20, 20, 20, 100, 100, 300, 300, 1200]),
+            wide: self.one_in(3),
+            products: !self.one_in(3),
+            squares: self.one_in(2),
+            comparison: self.one_in(4),
+            private: self.one_in(2),
+        };
+        let abstainers = if self.one_in(6) { self.some_of(living, spare) } else { set([]) };
+        let fate = match self.dice.random_range(0..12) {
+            0 => Fate::Cancelled(self.committee.all(), self.time()),
+            1 => Fate::Cancelled(self.some_of(living, self.committee.t()), self.time()),
+            _ => Fate::Wanted,
+        };
+        let window = if self.one_in(4) { up_to(&mut self.dice, ms(90_000)) } else { ms(0) };
+        let timed = self.one_in(4).then(|| Cutoff::At((window + self.time()).as_secs()));
+        let banks = 0..self.committee.n;
+        Night {
+            banks: banks
+                .map(|bank| self.habits(&program, window, abstainers.contains(bank)))
+                .collect(),
+            program,
+            cold: self.one_in(2),
+            cutoff: timed.unwrap_or(Cutoff::Manual),
+            follows: self.one_in(2),
+            fate,
+        }
+    }
+
+    /// Inputs stay open for about `window`.
+    fn habits(&mut self, program: &Program, window: Duration, abstains: bool) -> Habits {
+        let approves = if self.one_in(8) { self.time() } else { Duration::ZERO };
+        let mut when = approves;
+        let books = (1..=self.pick(&[1, 1, 1, 2, 3, 5])).map(|tag| {
+            when += self.time() / 4 + if self.one_in(3) { window / 2 } else { ms(0) };
+            (when, book(&mut self.dice, program, tag))
+        });
+        Habits {
+            books: books.collect(),
+            approves: (!abstains).then_some(approves),
+            keyed: self.one_in(2),
+            repeats: self.one_in(4),
+            cuts_off: window + self.time() / 2,
+            patient: self.one_in(2),
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Whole nights in the simulator. `World::finish` checks every promise, so each test here asserts
+//! only that its own story took place.
+
+mod checkers;
+mod inputs;
+mod lies;
+mod privacy;
+mod recovery;
+mod seeds;
+mod traps;
+
+use std::time::Duration;
+use tidewater_base::{Party, PartySet};
+use tidewater_lies::How;
+use tidewater_protocol::Cutoff;
+use tidewater_sim::{Breach, Loss, Program, Scenario, Step, World, ms, set};
+
+type Outcome = Result<(), Breach>;
+
+/// Needs no stock.
+const SUMS: Program = Program {
+    lanes: 3,
+    wide: false,
+    products: false,
+    squares: false,
+    comparison: false,
+    private: false,
+};
+/// Needs one lot of triples, and passes checkpoints.
+const PRODUCTS: Program = Program { lanes: 100, products: true, private: true, ..SUMS };
+
+fn seconds(count: u64) -> Duration {
+    ms(1000 * count)
+}
+
+fn everyone(n: usize) -> PartySet {
+    set(0..n)
+}
+
+/// One night whose inputs stay open for this many seconds.
+fn long_night(n: usize, program: Program, cutoff: u64) -> Scenario {
+    let mut scenario = Scenario::calm(n, 1, &[program]);
+    scenario.nights[0].cutoff = Cutoff::At(cutoff);
+    scenario
+}
+
+/// These parties have the best links, and lie from the start.
+fn with_liars(mut scenario: Scenario, liars: PartySet, how: How) -> Scenario {
+    (scenario.corrupt, scenario.weather.quick) = (liars, liars);
+    scenario.lies = liars.iter().map(|liar| (liar, how)).collect();
+    scenario.plots.push(vec![Step::Lie(liars)]);
+    scenario
+}
+
+/// The steps by which a party comes back with other disks.
+fn replace(party: Party, loss: Loss) -> [Step; 3] {
+    [Step::Crash(set([party])), Step::Lose(party, loss), Step::Restart(set([party]))]
+}
+
+fn await_receipts(world: &mut World, banks: PartySet) -> Outcome {
+    world.run_until(|world| banks.iter().all(|bank| world.receipted(bank, 0).is_some()))
+}
+
+/// Which book of each bank a night counted, as party 0 has it.
+fn tags(world: &mut World, night: usize) -> Vec<i128> {
+    let delivery = world.delivery(0, night).expect("party 0 has the result");
+    delivery.outcome.outputs[0].values.iter().flatten().copied().collect()
+}

@@ -1,0 +1,140 @@
+//! Crashes, outages and lost disks.
+
+use crate::*;
+use tidewater_protocol::{Command, Handover, ledger::LotPhase};
+use tidewater_sim::{Milestone, Traffic};
+
+/// Bank 6 dies after filing, and a party that needed a Δ from it loses its disk. Once that party
+/// has its shares again, one more dies, so the night cannot finish without it.
+fn repair_without_the_dealer(program: Program) -> Result<World, Breach> {
+    let mut world = World::new(long_night(7, program, 60));
+    await_receipts(&mut world, everyone(7))?;
+    world.run_until(|world| world.session(0).unwrap().lots_in_flight().next().is_none())?;
+    let input = world.session(0).unwrap().inputs_of(6)[0].unwrap().clone();
+    let mut unseeded = (set(1..6) - input.header.seeded).iter();
+    let (wiped, dead) = (unseeded.next().unwrap(), unseeded.next().unwrap());
+    world.play([Step::Crash(set([6]))])?;
+    world.play(replace(wiped, Loss::Empty))?;
+    let is_repaired =
+        |world: &World, bank| world.session(0).unwrap().filings[&bank].repairs.contains_key(&wiped);
+    world.run_until(|world| is_repaired(world, 6) && is_repaired(world, wiped))?;
+    world.play([Step::Crash(set([dead]))])?;
+    world.finish()?;
+    assert_eq!(tags(&mut world, 0), [1; 7]);
+    Ok(world)
+}
+
+#[test]
+fn a_lost_share_is_repaired_when_its_dealer_is_gone() -> Outcome {
+    let world = repair_without_the_dealer(SUMS)?;
+    assert!(world.tally().of("repair answers") >= 5);
+    assert_eq!(world.tally().of("new attempts"), 0);
+    Ok(())
+}
+
+#[test]
+fn stock_that_a_needed_party_cannot_regain_is_made_again() -> Outcome {
+    let world = repair_without_the_dealer(Program { lanes: 1200, ..PRODUCTS })?;
+    assert_eq!(world.tally().of("new attempts"), 1);
+    Ok(())
+}
+
+#[test]
+fn receipted_inputs_survive_the_wiping_of_every_node_in_turn() -> Outcome {
+    let mut world = World::new(long_night(4, PRODUCTS, 200));
+    await_receipts(&mut world, everyone(4))?;
+    for party in (0..4).chain(0..4) {
+        world.play(replace(party, Loss::Empty))?;
+        world.play([Step::CaughtUp(party)])?;
+    }
+    assert_eq!(world.session(0).unwrap().sequence, None, "the wiping must end before the seal");
+    world.finish()?;
+    assert!(world.tally().of("repair answers") > 0);
+    assert_eq!(tags(&mut world, 0), [1; 4]);
+    Ok(())
+}
+
+/// A quorum's word that it has delivered a result ends the session, and all shares are erased.
+#[test]
+fn a_party_that_lost_a_result_it_vouched_for_is_not_caught_up() -> Outcome {
+    let mut world = World::new(Scenario::calm(4, 1, &[SUMS]));
+    await_receipts(&mut world, everyone(4))?;
+    world.play([Step::Deafen(set(1..4), Traffic::Documents)])?;
+    world.reach(0, Milestone::Delivered)?;
+    world.play([Step::Deafen(set([0]), Traffic::Documents)])?;
+    world.play(replace(0, Loss::Empty))?;
+    world.run_for(seconds(60))?;
+    assert!(world.delivery(0, 0).is_none() && world.session(0).unwrap().done.contains(0));
+    assert!(!world.status(0).unwrap().caught_up);
+    world.play([Step::Feed(set([0])), Step::CaughtUp(0), Step::Feed(set(1..4))])?;
+    world.finish().map(drop)
+}
+
+#[test]
+fn a_bank_away_for_many_nights_fetches_them_in_order() -> Outcome {
+    let mut world = World::new(Scenario::calm(4, 1, &[SUMS; 12]));
+    world.reach(0, Milestone::Filed(4))?;
+    world.play([Step::Crash(set([3]))])?;
+    world.reach(11, Milestone::Over)?;
+    world.play([Step::Restart(set([3]))])?;
+    world.finish()?;
+    assert_eq!(world.status(3).unwrap().delivered, (0..12).map(Scenario::name).collect::<Vec<_>>());
+    assert!(world.tally().of("snapshots restored") > 0);
+    Ok(())
+}
+
+#[test]
+fn more_sessions_than_may_be_open_wait_their_turn() -> Outcome {
+    let mut scenario = Scenario::calm(4, 1, &[SUMS; tidewater_protocol::MAX_SESSIONS + 3]);
+    scenario.nights.iter_mut().for_each(|night| night.follows = false);
+    let nights = scenario.nights.len() as u64;
+    assert_eq!(World::new(scenario).finish()?.tally.of("nights delivered"), nights);
+    Ok(())
+}
+
+#[test]
+fn with_more_than_t_away_a_night_stalls_names_them_and_resumes() -> Outcome {
+    let mut world = World::new(Scenario::calm(4, 1, &[PRODUCTS]));
+    world.reach(0, Milestone::Sealed)?;
+    world.play([Step::Crash(set([1, 2])), Step::Wait(seconds(600))])?;
+    let stall = world.status(0).unwrap().sessions[0].stall.clone().expect("a stall");
+    assert_eq!(stall.waiting_for, [1, 2]);
+    world.play([Step::Restart(set([1]))])?;
+    world.finish().map(drop)
+}
+
+#[test]
+fn all_restart_in_every_phase_while_t_are_dead() -> Outcome {
+    let mut scenario = Scenario::calm(4, 1, &[Program { lanes: 1200, ..PRODUCTS }]);
+    scenario.nights[0].cold = true;
+    let mut world = World::new(scenario);
+    world.play([Step::Crash(set([3]))])?;
+    let phases = [LotPhase::Reducing, LotPhase::Checking, LotPhase::Decided].map(Milestone::Lot);
+    let later = [Milestone::Sealed, Milestone::Checkpoint, Milestone::Delivered];
+    for milestone in [&[Milestone::Opened, Milestone::Filed(1)][..], &phases, &later].concat() {
+        world.reach(0, milestone)?;
+        world.play([Step::Crash(set(0..3)), Step::Wait(ms(500)), Step::Restart(set(0..3))])?;
+    }
+    world.finish()?;
+    assert_eq!(world.tally().of("new attempts"), 0);
+    Ok(())
+}
+
+#[test]
+fn a_handover_waits_for_the_open_night_and_survives_a_lost_disk() -> Outcome {
+    let mut world = World::new(long_night(4, SUMS, 20));
+    let successor = tidewater_base::Digest([7; 32]);
+    world.reach(0, Milestone::Filed(4))?;
+    (0..3).for_each(|party| _ = world.command(party, Command::HandOver(successor)).unwrap());
+    world.run_for(seconds(10))?;
+    assert_eq!(world.status(0).unwrap().handover, Some(Handover::Proposed(successor)));
+    world.play(replace(1, Loss::Empty))?;
+    world.finish()?;
+    for party in 0..4 {
+        let Some(Handover::Certified(succession)) = world.status(party).unwrap().handover else {
+            panic!("party {party} has no succession");
+        };
+        assert_eq!(succession.verify(&world.identity(0).roster), Ok(()));
+    }
+    Ok(())
+}

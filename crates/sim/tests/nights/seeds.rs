@@ -1,0 +1,65 @@
+//! Random scenarios. The binary runs the same ones by the thousand.
+
+use std::ops::Range;
+use tidewater_sim::{Breach, Mix, Report, Scenario, Tally, World, campaign};
+
+fn run(seed: u64, mix: Mix, largest: usize) -> Result<Report, Breach> {
+    World::new(Scenario::draw(seed, mix, 4..=largest)).finish()
+}
+
+fn all_pass(cases: Range<u64>, case: impl Fn(u64) -> Result<Report, Breach> + Sync) -> Tally {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
+    let summary = campaign::run(cases, threads, case, |_, _| ());
+    assert!(summary.failed.is_empty(), "{:#?}", summary.failed);
+    summary.tally
+}
+
+fn assert_seen(tally: &Tally, paths: &[&str]) {
+    paths.iter().for_each(|path| assert!(tally.of(path) > 0, "no {path} in {tally:?}"));
+}
+
+#[test]
+fn a_hostile_network_breaks_no_promise() {
+    let tally = all_pass(0..30, |seed| run(seed, Mix::Honest, 4));
+    assert_seen(&tally, &["corrections counted", "honest banks absent", "masked values compared"]);
+}
+
+#[test]
+fn liars_break_no_promise() {
+    let tally = all_pass(0..70, |seed| run(seed, Mix::Liars, 4));
+    assert_seen(&tally, &["convictions", "failed slices", "audit answers", "liars caught"]);
+}
+
+#[test]
+fn crashes_and_lost_disks_break_no_promise() {
+    let tally = all_pass(0..70, |seed| run(seed, Mix::Crashes, 4));
+    assert_seen(&tally, &["crashes in a write", "empty disks", "old disks", "repair answers"]);
+}
+
+#[test]
+fn all_faults_at_once_break_no_promise_at_any_size() {
+    let tally = all_pass(0..30, |seed| run(seed, Mix::All, 13));
+    assert_seen(&tally, &["liars caught", "empty disks", "answers given again"]);
+}
+
+#[test]
+fn a_sample_of_crashes_at_every_write_breaks_no_promise() -> crate::Outcome {
+    let cases = campaign::crash_at_write(0)?.writes * campaign::CRASHES_PER_WRITE;
+    // The stride is odd, so that it meets every way to crash.
+    let stride = (cases / 40) | 1;
+    let tally = all_pass(0..cases / stride, |case| campaign::crash_at_write(1 + case * stride));
+    assert_eq!(tally.of("crashes in a write"), cases / stride);
+    Ok(())
+}
+
+#[test]
+fn a_seed_replays_exactly() -> crate::Outcome {
+    let mut traces = Vec::new();
+    for seed in 0..4 {
+        let (first, again) = (run(seed, Mix::All, 4)?, run(seed, Mix::All, 4)?);
+        assert_eq!((first.trace, first.turns), (again.trace, again.turns));
+        assert!(!traces.contains(&first.trace));
+        traces.push(first.trace);
+    }
+    Ok(())
+}

@@ -1,0 +1,155 @@
+//! Attacks and stalls that a simpler protocol would fall for.
+
+use crate::*;
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use tidewater_algebra::{F61, Field, from_bytes, lagrange, point};
+use tidewater_base::Disk;
+use tidewater_protocol::{
+    Id, Message, Motion, Offence, Request, Topic, Vote,
+    ledger::{LotPhase, SliceState},
+};
+use tidewater_sim::{Milestone, Traffic};
+
+/// Has a corrupt party ask all the others for each topic, and returns the answers by topic.
+fn pry(
+    world: &mut World,
+    spy: Party,
+    topics: &[Topic],
+) -> Result<BTreeMap<Topic, BTreeMap<Party, Vec<F61>>>, Breach> {
+    let (session, first) =
+        (world.session(0).unwrap().id, world.now().as_micros() as u64 + (1 << 40));
+    let asks: Vec<_> = (first..).zip(topics.iter().map(|t| Request::In(session, *t))).collect();
+    let answers = Rc::new(RefCell::new(BTreeMap::<_, BTreeMap<_, _>>::new()));
+    let seen = answers.clone();
+    world.set_snare(move |packet| {
+        if let Some(Request::In(_, topic)) = packet.answers
+            && let Some(Message::Part(part, bytes)) = Message::decode(packet.bytes.clone())
+            && part.ticket >= first
+        {
+            let values = from_bytes(&bytes).unwrap_or_default();
+            seen.borrow_mut().entry(topic).or_default().insert(packet.from, values);
+        }
+        false
+    });
+    for peer in (world.identity(spy).committee().all() - set([spy])).iter() {
+        world.forge(spy, peer, &Message::Ask(asks.clone(), Vec::new()))?;
+    }
+    world.run_for(seconds(10))?;
+    Ok(answers.take())
+}
+
+/// A night with all its inputs and stock and a long wait to its cut-off, in which party 3 is corrupt.
+fn stocked() -> Result<World, Breach> {
+    let mut world = World::new(Scenario { corrupt: set([3]), ..long_night(4, PRODUCTS, 300) });
+    world.reach(0, Milestone::Filed(4))?;
+    world.reach(0, Milestone::Lot(LotPhase::Decided))?;
+    Ok(world)
+}
+
+fn input_of(world: &World, bank: Party) -> Id {
+    world.session(0).unwrap().inputs_of(bank)[0].unwrap().id
+}
+
+#[test]
+fn nobody_reveals_a_good_slice_or_an_honest_input() -> Outcome {
+    let mut world = stocked()?;
+    let (input, lot) =
+        (input_of(&world, 0), *world.session(0).unwrap().lots.keys().next().unwrap());
+    let ready = Topic::Ready(lot);
+    let topics = [Topic::Audit, Topic::Secret, Topic::Repair].map(|topic| topic(lot));
+    let topics = [&topics[..], &[Topic::Exposure(input), Topic::Evidence(input), ready]].concat();
+    let answers = pry(&mut world, 3, &topics)?;
+    assert_eq!(answers.into_keys().collect::<Vec<_>>(), [ready]);
+    world.finish().map(drop)
+}
+
+/// If a repair's masks came from a slice, its king could burn it and read them in the audit.
+#[test]
+fn a_false_repair_gets_fresh_masks_that_no_audit_reveals_and_is_rationed() -> Outcome {
+    let mut world = stocked()?;
+    let (session, input) = (world.session(0).unwrap().id, input_of(&world, 0));
+    let mut masked = Vec::new();
+    world.take_over(3);
+    loop {
+        world.cast(3, &Vote::In(session, Motion::Repair(vec![input])));
+        world.run_for(seconds(10))?;
+        let Some(lot) = world.session(0).unwrap().repair_of(3).map(|lot| lot.id) else { break };
+        world.cast(3, &Vote::In(session, Motion::Verdict(lot, set([]))));
+        let topics = [Topic::Repair, Topic::Audit, Topic::Secret].map(|topic| topic(lot));
+        let answers = pry(&mut world, 3, &topics)?;
+        assert_eq!(answers.keys().collect::<Vec<_>>(), [&topics[0]]);
+        let rows = [&answers[&topics[0]][&0][..], &answers[&topics[0]][&1]];
+        masked.push(lagrange(&[point(0), point(1)], &[F61::ZERO]).apply(&rows).remove(0));
+        world.cast(3, &Vote::In(session, Motion::Repaired(lot)));
+        world.run_for(seconds(5))?;
+    }
+    assert_eq!(masked.len(), 4);
+    let mut values: Vec<_> = masked.concat().into_iter().map(F61::to_i128).chain([0]).collect();
+    values.sort_unstable();
+    assert!(values.array_windows().all(|[a, b]| b - a > 1 << 11), "a mask is missing or reused");
+    world.finish().map(drop)
+}
+
+/// Kings pick no member that owes them an audit's reveal, so that debt must survive the disk.
+#[test]
+fn a_member_that_lost_its_disk_can_still_pay_for_an_audit() -> Outcome {
+    let scenario = with_liars(long_night(7, PRODUCTS, 100), set([6]), How::BadPreprocessing);
+    let mut world = World::new(scenario);
+    world.play([Step::Gag(set([1]), Traffic::Remedies)])?;
+    world.run_until(|world| world.tally().of("failed slices") > 0)?;
+    world.run_for(seconds(5))?;
+    world.play(replace(1, Loss::Empty))?;
+    world.play([Step::Feed(set([1])), Step::CaughtUp(1)])?;
+    assert!(world.has_lied(6) && world.accused().contains(&(6, Offence::BadPreprocessing)));
+    // From here on every king needs party 1, and a repair of stock makes them all work again.
+    world.play([Step::Crash(set([5, 6]))])?;
+    let session = world.session(0).unwrap();
+    let loss = Vote::In(session.id, Motion::DiskLoss(session.attempt.id));
+    world.cast(1, &loss);
+    world.play([Step::Gag(everyone(7), Traffic::Steps)])?;
+    world.run_until(|world| {
+        let session = world.session(0).unwrap();
+        let good = session.lots.values().map(|lot| lot.kings(SliceState::Good));
+        session.attempt.number > 0 && good.fold(set([]), |all, kings| all | kings).len() >= 3
+    })?;
+    world.play([Step::Feed(everyone(7))])?;
+    world.finish().map(drop)
+}
+
+/// A book a little past its bound may pass by chance, so the chance must be taken only once.
+#[test]
+fn two_attempts_agree_on_a_borderline_input() -> Outcome {
+    for excess in [4001, 6000, 7900] {
+        let mut scenario = Scenario { corrupt: set([3]), ..Scenario::calm(4, 1, &[PRODUCTS]) };
+        scenario.nights[0].banks[3].books[0].1[1] = excess;
+        let mut world = World::new(scenario);
+        await_receipts(&mut world, everyone(4))?;
+        world.play([Step::Gag(everyone(4), Traffic::Documents)])?;
+        world.run_until(|world| world.disk(0).get("result/0/outcome").is_some())?;
+        let (first, session) = (world.disk(0).get("result/0/outcome"), world.session(0).unwrap());
+        let loss = Vote::In(session.id, Motion::DiskLoss(session.attempt.id));
+        world.cast(3, &loss);
+        world.run_until(|world| world.status(0).unwrap().sessions[0].attempt == 1)?;
+        world.disk(0).remove("result/0/outcome");
+        world.run_until(|world| world.disk(0).get("result/0/outcome").is_some())?;
+        assert_eq!(world.disk(0).get("result/0/outcome"), first);
+        world.play([Step::Feed(everyone(4))])?;
+        world.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn lateness_alone_starts_no_new_attempt_and_convicts_nobody() -> Outcome {
+    let mut world = stocked()?;
+    world.play([Step::Gag(everyone(4), Traffic::Steps)])?;
+    world.reach(0, Milestone::Sealed)?;
+    let session = world.session(0).unwrap();
+    let stalled = Vote::In(session.id, Motion::Stalled(session.attempt.id, session.attempt.moves));
+    world.cast(3, &stalled);
+    world.play([Step::Wait(seconds(900)), Step::Feed(everyone(4))])?;
+    world.finish()?;
+    assert_eq!(world.tally().of("new attempts"), 0);
+    assert!(world.accused().is_empty());
+    Ok(())
+}
