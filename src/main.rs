@@ -77,7 +77,16 @@ enum Command {
     Program(program::Command),
     /// Run whole consortia under injected delay, loss and faults
     #[command(subcommand)]
-    Lab(tidewater_lab::Command),
+    Lab(Lab),
+}
+
+#[derive(Subcommand)]
+enum Lab {
+    #[command(flatten)]
+    Run(tidewater_lab::Command),
+    /// Record what banks' clients send and receive under faults, and check each promise
+    #[command(subcommand)]
+    History(tidewater_history::Command),
 }
 
 fn main() -> ExitCode {
@@ -111,7 +120,8 @@ fn run(command: Command, context: &Context) -> Result<()> {
         Command::Results => results::list(context),
         Command::Verify(args) => args.run(context),
         Command::Program(command) => command.run(context),
-        Command::Lab(command) => in_lab(context, || tidewater_lab::run(command)),
+        Command::Lab(Lab::Run(command)) => in_lab(context, || tidewater_lab::run(command)),
+        Command::Lab(Lab::History(command)) => in_lab(context, || tidewater_history::run(command)),
     }
 }
 

@@ -21,6 +21,7 @@ mod usage;
 mod workload;
 
 pub use args::{CircuitArgs, Command, DemoArgs, GenerateArgs, NightArgs, NodeArgs, ProgramArgs};
+pub use bank::Subject;
 pub use demo::demo;
 pub use workload::read_program;
 

@@ -129,7 +129,7 @@ impl<'a> Keeper<'a> {
     fn spawn(&mut self) -> Result<()> {
         let (events, life) = (self.events.clone(), self.life);
         let on_notice = move |notice| drop(events.send(Event::Notice(life, notice)));
-        self.process = Some(Process::spawn(self.place, on_notice)?);
+        self.process = Some(Process::spawn(&self.place.home, &self.place.log, on_notice)?);
         Ok(())
     }
 

@@ -11,6 +11,9 @@ mod keeper;
 mod process;
 mod session;
 mod strike;
+mod subject;
+
+pub use subject::Subject;
 
 use crate::{bank_name, child::Notice, run::Run, scenario::When, site::Place, usage::Usage};
 use std::{

@@ -2,7 +2,6 @@
 
 use crate::{
     child::{Notice, Order},
-    site::Place,
     usage,
 };
 use anyhow::{Context, Result};
@@ -32,13 +31,17 @@ pub(super) struct Process {
 
 impl Process {
     /// The calling thread must outlive the process, which the kernel kills when that thread ends.
-    pub fn spawn(place: &Place, on_notice: impl Fn(Notice) + Send + 'static) -> Result<Self> {
+    pub fn spawn(
+        home: &Path,
+        log: &Path,
+        on_notice: impl Fn(Notice) + Send + 'static,
+    ) -> Result<Self> {
         let mut child = Command::new(std::env::current_exe()?)
             .args(["lab", "node"])
-            .arg(&place.home)
+            .arg(home)
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
-            .stderr(File::options().append(true).open(&place.log)?)
+            .stderr(File::options().append(true).open(log)?)
             // Ctrl-C goes to the lab alone, which would otherwise see its nodes die unexplained.
             .process_group(0)
             .spawn()

@@ -44,7 +44,7 @@ pub(super) fn named(name: &str, extent: Extent) -> Option<Scenario> {
     Some(scenario)
 }
 
-fn wan(Committee { n }: Committee) -> Scenario {
+pub(crate) fn wan(Committee { n }: Committee) -> Scenario {
     let link = |bank| Link {
         bank,
         delay_ms: 50.0 + 350.0 * bank as f64 / (n - 1) as f64,

@@ -2,6 +2,8 @@
 
 mod builtin;
 
+pub(crate) use builtin::wan;
+
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use std::{fs, time::Duration};

@@ -1,0 +1,114 @@
+//! Each night's catalogue and books, and the way in which each bank files.
+//!
+//! Every book holds one cent in a *mark*: a cell with limit zero that no other book holds. So a
+//! result's alerts show exactly which books were counted, at every disclosure level.
+
+use crate::{bank_name, plan::Load};
+use rand::Rng;
+use std::fmt::Write;
+
+/// The most books that a bank sends in one night: drafts, then its final one.
+pub(crate) const MAX_BOOKS: usize = 3;
+const GROUP_SIZE: usize = 25;
+/// The largest ordinary figure, in cents. A giant's are a thousand times as large.
+const FIGURE: i128 = 10_000_000;
+
+/// A night's public table. The marks come last, in a group of their own.
+pub(crate) struct Catalogue {
+    load: Load,
+    night: usize,
+    pub cells: Vec<Cell>,
+    pub groups: Vec<String>,
+}
+
+pub(crate) struct Cell {
+    pub name: String,
+    pub group: usize,
+    pub limit: i128,
+}
+
+impl Catalogue {
+    pub fn new(load: Load, night: usize) -> Self {
+        let (mut rng, last) = (load.stream("limits", &[night]), load.cells.div_ceil(GROUP_SIZE));
+        let ordinary = (0..load.cells).map(|cell| {
+            let group = cell / GROUP_SIZE;
+            let most = if group % 2 == 0 { 4 * FIGURE } else { FIGURE / 2 };
+            Cell { name: format!("c{cell}"), group, limit: rng.random_range(0..most) }
+        });
+        let marks = (0..load.banks * MAX_BOOKS).map(|mark| Cell {
+            name: format!("{}/{}", bank_name(mark / MAX_BOOKS), mark % MAX_BOOKS),
+            group: last,
+            limit: 0,
+        });
+        let groups = (0..=last).map(|group| format!("g{group}")).collect();
+        Self { load, night, cells: ordinary.chain(marks).collect(), groups }
+    }
+
+    /// The cell that only this book holds.
+    pub fn mark(&self, bank: usize, book: usize) -> usize {
+        self.load.cells + bank * MAX_BOOKS + book
+    }
+
+    /// A book's figures in cents. Some groups have a giant, and some have few holders.
+    pub fn book(&self, bank: usize, book: usize) -> Vec<i128> {
+        let mut rng = self.load.stream("book", &[self.night, bank, book]);
+        let mut figures = vec![0; self.cells.len()];
+        for (group, cells) in figures[..self.load.cells].chunks_mut(GROUP_SIZE).enumerate() {
+            let most = if group % (3 * self.load.banks) == bank { 1000 * FIGURE } else { FIGURE };
+            if group % 3 != 2 || rng.random_bool(0.5) {
+                cells.fill_with(|| rng.random_range(-most..=most));
+            }
+        }
+        figures[self.mark(bank, book)] = 1;
+        figures
+    }
+
+    pub fn csv(&self) -> String {
+        let mut text = "cell,group,limit\n".to_owned();
+        for Cell { name, group, limit } in &self.cells {
+            let _ = writeln!(text, "{name},{},{}", self.groups[*group], decimal(*limit, 2));
+        }
+        text
+    }
+
+    pub fn book_csv(&self, bank: usize, book: usize) -> String {
+        let mut text = "cell,amount\n".to_owned();
+        for (cell, figure) in self.cells.iter().zip(self.book(bank, book)) {
+            if figure != 0 {
+                let _ = writeln!(text, "{},{}", cell.name, decimal(figure, 2));
+            }
+        }
+        text
+    }
+}
+
+/// A scaled integer as decimal text.
+pub(crate) fn decimal(value: i128, places: u32) -> String {
+    if places == 0 {
+        return value.to_string();
+    }
+    let (unit, width, sign) =
+        (10_i128.pow(places), places as usize, if value < 0 { "-" } else { "" });
+    format!("{sign}{}.{:0width$}", value.abs() / unit, value.abs() % unit)
+}
+
+/// How one bank files in one night.
+pub(crate) struct Habits {
+    /// How many books it sends. The last is final.
+    pub books: usize,
+    /// It waits for each draft's receipt before it corrects it.
+    pub patient: bool,
+    /// The first reply to each book is lost, so it sends the book again.
+    pub loses_replies: bool,
+    /// A delayed retry of its first draft arrives after its final book.
+    pub retries_draft: bool,
+}
+
+impl Habits {
+    pub fn new(load: &Load, night: usize, bank: usize) -> Self {
+        let mut rng = load.stream("habits", &[night, bank]);
+        let books = [1, 2, 2, MAX_BOOKS][rng.random_range(0..4)];
+        let [patient, loses_replies, retries] = [(); 3].map(|()| rng.random_bool(0.5));
+        Self { books, patient, loses_replies, retries_draft: retries && books > 1 }
+    }
+}

@@ -1,0 +1,110 @@
+//! The clearing job in plain integers.
+
+use crate::{
+    books::{Catalogue, decimal},
+    plan::Level,
+};
+use std::collections::BTreeMap;
+
+/// One column of a result. `None` is a suppressed value.
+pub(super) struct Column {
+    pub table: &'static str,
+    pub axis: &'static str,
+    pub name: &'static str,
+    pub places: u32,
+    pub values: Vec<Option<i128>>,
+}
+
+/// What the counted banks' figures in one cell or group add up to.
+#[derive(Clone, Default)]
+struct Totals {
+    limit: i128,
+    net: i128,
+    squares: i128,
+    gross: i128,
+    holders: usize,
+}
+
+impl Totals {
+    fn add(&mut self, figure: i128) {
+        self.net += figure;
+        self.squares += figure * figure;
+        self.gross += figure.abs();
+        self.holders += usize::from(figure != 0);
+    }
+}
+
+/// The columns that a level discloses, in their order.
+pub(super) fn evaluate(
+    catalogue: &Catalogue,
+    books: impl Iterator<Item = Vec<i128>>,
+    level: Level,
+    t: usize,
+) -> Vec<Column> {
+    let mut cells = vec![Totals::default(); catalogue.cells.len()];
+    let mut groups = vec![Totals::default(); catalogue.groups.len()];
+    for (cell, totals) in catalogue.cells.iter().zip(&mut cells) {
+        totals.limit = cell.limit;
+        groups[cell.group].limit += cell.limit;
+    }
+    for book in books {
+        let mut positions = vec![0; groups.len()];
+        for ((cell, totals), figure) in catalogue.cells.iter().zip(&mut cells).zip(book) {
+            totals.add(figure);
+            positions[cell.group] += figure;
+        }
+        groups.iter_mut().zip(positions).for_each(|(totals, position)| totals.add(position));
+    }
+    let (per_cell, per_group): (&[_], &[_]) = match level {
+        Level::Alerts => (&["alert"], &["alert", "concentrated"]),
+        Level::Groups => (&["alert"], &["alert", "concentrated", "net", "sum_squares"]),
+        Level::Cells => (
+            &["alert", "net", "sum_squares"],
+            &["alert", "concentrated", "net", "sum_squares", "gross"],
+        ),
+    };
+    let least_holders = if level == Level::Groups { t + 3 } else { 0 };
+    let per_cell = per_cell.iter().map(|name| column(("cells", "cell"), name, &cells, 0));
+    let per_group =
+        per_group.iter().map(|name| column(("groups", "group"), name, &groups, least_holders));
+    per_cell.chain(per_group).collect()
+}
+
+fn column(
+    (table, axis): (&'static str, &'static str),
+    name: &'static str,
+    rows: &[Totals],
+    least_holders: usize,
+) -> Column {
+    let (places, value): (u32, fn(&Totals) -> i128) = match name {
+        "alert" => (0, |row| (row.net.abs() > row.limit).into()),
+        "concentrated" => (0, |row| (4 * row.squares > row.gross * row.gross).into()),
+        "net" => (2, |row| row.net),
+        "sum_squares" => (4, |row| row.squares),
+        _ => (2, |row| row.gross),
+    };
+    let shown = |row: &Totals| places == 0 || row.holders >= least_holders;
+    let values = rows.iter().map(|row| shown(row).then(|| value(row))).collect();
+    Column { table, axis, name, places, values }
+}
+
+/// The CSV of each table, by name.
+pub(super) fn tables(catalogue: &Catalogue, columns: &[Column]) -> BTreeMap<String, String> {
+    let cells = catalogue.cells.iter().map(|cell| &cell.name).collect();
+    let labels: [(_, _, Vec<_>); 2] =
+        [("cells", "cell", cells), ("groups", "group", catalogue.groups.iter().collect())];
+    let table = |(table, axis, labels): (&str, &str, Vec<&String>)| {
+        let own = || columns.iter().filter(|column| column.table == table);
+        let mut text = own().fold(axis.to_owned(), |text, column| text + "," + column.name) + "\n";
+        for (row, label) in labels.into_iter().enumerate() {
+            text += label;
+            for column in own() {
+                text += ",";
+                text.extend(column.values[row].map(|value| decimal(value, column.places)));
+            }
+            text += "\n";
+        }
+        (table.to_owned(), text)
+    };
+    labels.into_iter().map(table).collect()
+}

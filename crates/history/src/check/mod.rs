@@ -1,0 +1,56 @@
+//! Checks the histories of a run against each promise.
+
+mod clearing;
+mod nights;
+mod nodes;
+mod report;
+mod signatures;
+
+use crate::{
+    event::{self, Delivery, Entry, Event},
+    plan::Plan,
+};
+use anyhow::Result;
+use report::Report;
+use signatures::Signers;
+use std::path::Path;
+
+/// All that the checker knows.
+struct Records {
+    plan: Plan,
+    signers: Signers,
+    histories: Vec<Vec<Entry>>,
+}
+
+impl Records {
+    fn quorum(&self) -> usize {
+        self.plan.load.banks - self.plan.load.t()
+    }
+
+    fn honest(&self) -> impl Iterator<Item = usize> {
+        (0..self.plan.load.banks).filter(|bank| !self.plan.is_liar(*bank))
+    }
+
+    fn events(&self, bank: usize) -> impl Iterator<Item = &Event> {
+        self.histories[bank].iter().map(|entry| &entry.event)
+    }
+
+    fn deliveries(&self, bank: usize) -> impl Iterator<Item = &Delivery> {
+        self.events(bank).filter_map(|event| match event {
+            Event::Delivered { result, .. } => Some(&**result),
+            _ => None,
+        })
+    }
+}
+
+pub(crate) fn check(dir: &Path) -> Result<Report> {
+    let plan = Plan::read(dir)?;
+    let read = |bank| Ok(event::read(&event::history_path(&dir.join("records"), bank))?.0);
+    let histories = (0..plan.load.banks).map(read).collect::<Result<_>>()?;
+    let records = Records { signers: Signers::new(&plan.roster), plan, histories };
+    let mut report = Report::new(&records);
+    (0..records.plan.load.nights).for_each(|night| nights::check(&records, night, &mut report));
+    records.honest().for_each(|bank| nodes::check(&records, bank, &mut report));
+    nodes::check_stalls(&records, &mut report);
+    Ok(report)
+}

@@ -1,0 +1,138 @@
+//! The promises about what each node does over the whole run.
+
+use super::{
+    Records,
+    report::{Promise::*, Report},
+    signatures::verdict_digest,
+};
+use crate::{
+    bank_name,
+    event::{Delivery, Entry, Event},
+    faults::Kind,
+    night_name,
+};
+use std::{collections::BTreeMap, ops::Range};
+
+/// A node may take this long to notice that its peers have gone, and say so.
+const NOTICE_MS: u64 = 25_000;
+
+pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
+    let mut by_disk = BTreeMap::<usize, Vec<&Delivery>>::new();
+    let mut lost = 0;
+    for event in records.events(bank) {
+        match event {
+            Event::Struck { fault } => {
+                let fault = records.plan.faults.get(*fault);
+                lost += usize::from(fault.is_some_and(|fault| fault.kind.loses_disk()));
+            }
+            Event::Delivered { disk, result } => {
+                let before = by_disk.entry(*disk).or_default();
+                check_link(records, bank, before, result, report);
+                before.push(result);
+            }
+            Event::Listed { disk, sessions } => {
+                let mut held = by_disk.get(disk).into_iter().flatten().enumerate();
+                let kept = held.all(|(index, result)| sessions.get(index) == Some(&result.session));
+                report
+                    .expect(Durability, kept, || format!("bank {bank} lost a result in a restart"));
+            }
+            Event::Refused { night, closed, message } => {
+                report.expect(Durability, *closed, || {
+                    format!("bank {bank}, night {night}: {message}")
+                });
+            }
+            Event::Crashed { cause } => {
+                report.expect(Completion, false, || format!("bank {bank}'s node ended: {cause}"));
+            }
+            Event::Accused { bank: accused, offence, evidence } => {
+                let guilty = records.plan.liars().any(|liar| bank_name(liar) == *accused);
+                report.expect(Innocence, guilty, || {
+                    format!("bank {bank} accuses {accused} of {offence}: {evidence}")
+                });
+            }
+            _ => {}
+        }
+    }
+    let held = by_disk.remove(&lost).unwrap_or_default();
+    for name in (0..records.plan.load.nights).map(night_name) {
+        let once = held.iter().filter(|result| result.session == name).count() == 1;
+        report.expect(Completion, once, || format!("bank {bank} does not end with {name}"));
+    }
+}
+
+/// A result is certified, and follows those that the same disk gave before it.
+fn check_link(
+    records: &Records,
+    bank: usize,
+    before: &[&Delivery],
+    result: &Delivery,
+    report: &mut Report,
+) {
+    let Delivery { index, session, certificate, .. } = result;
+    let (verdict, signers) = (&certificate.statement, &records.signers);
+    let signed = signers.vouch_for(certificate, &verdict_digest(verdict), records.quorum());
+    report.expect(Certificates, signed && verdict.session == *session, || {
+        format!("bank {bank}'s certificate for {session} does not verify")
+    });
+    let last = before.last().map(|last| verdict_digest(&last.certificate.statement));
+    let chained = verdict.previous == last.unwrap_or(signers.fingerprint.clone());
+    // Sessions that are open together are ordered by their seals.
+    let in_turn = records.plan.load.overlap > 1 || *session == night_name(before.len());
+    report.expect(
+        Order,
+        chained && in_turn && [*index, verdict.sequence] == [before.len(); 2],
+        || format!("bank {bank} has {session} out of order, as its result {}", before.len()),
+    );
+}
+
+/// While more than t nodes are down for long, every other node with work to do names them.
+pub(super) fn check_stalls(records: &Records, report: &mut Report) {
+    let banks = 0..records.plan.load.banks;
+    let down: Vec<_> = banks.clone().map(|bank| downtimes(records, bank)).collect();
+    for start in down.iter().flatten().map(|span| span.start) {
+        let window = start..start + NOTICE_MS;
+        let covers = |span: &Range<u64>| span.start <= window.start && window.end <= span.end;
+        let away: Vec<_> = banks.clone().filter(|bank| down[*bank].iter().any(covers)).collect();
+        if away.len() <= records.plan.load.t() {
+            continue;
+        }
+        let touches = |span: &Range<u64>| span.start < window.end && window.start < span.end;
+        for bank in records.honest().filter(|bank| !down[*bank].iter().any(touches)) {
+            let until = records.histories[bank].iter().filter(|entry| entry.ms < window.end);
+            let Some(named) = names(until, window.start, &away) else { continue };
+            report
+                .expect(Stalls, named, || format!("bank {bank} did not name {away:?} in a stall"));
+        }
+    }
+}
+
+/// Whether a node has named the absent since some time, or `None` if it had no night to finish.
+fn names<'a>(history: impl Iterator<Item = &'a Entry>, since: u64, away: &[usize]) -> Option<bool> {
+    let (mut unfinished, mut named) = (Vec::new(), false);
+    for Entry { ms, event } in history {
+        match event {
+            Event::Approved { night, .. } => unfinished.push(night_name(*night)),
+            Event::Delivered { result, .. } => unfinished.retain(|name| *name != result.session),
+            Event::Stalled { waiting_for, .. } if *ms >= since => {
+                named |= away.iter().all(|bank| waiting_for.contains(&bank_name(*bank)));
+            }
+            _ => {}
+        }
+    }
+    (!unfinished.is_empty()).then_some(named)
+}
+
+fn downtimes(records: &Records, bank: usize) -> Vec<Range<u64>> {
+    let (mut spans, mut since) = (Vec::new(), None);
+    for Entry { ms, event } in &records.histories[bank] {
+        match event {
+            Event::Struck { fault } => {
+                let fault = records.plan.faults.get(*fault);
+                since = fault.filter(|fault| fault.kind != Kind::Backup).map(|_| *ms);
+            }
+            Event::Back => spans.extend(since.take().map(|since| since..*ms)),
+            _ => {}
+        }
+    }
+    spans
+}

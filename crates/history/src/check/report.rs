@@ -1,0 +1,149 @@
+//! What a run went through, and how each promise fared.
+
+use super::Records;
+use crate::{
+    event::{Entry, Event, Fate},
+    faults::Kind,
+    night_name,
+};
+use std::{collections::BTreeMap, fmt};
+
+/// The breaches of one promise that are printed.
+const SHOWN: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Promise {
+    /// Honest banks get the same tables and the same verdict.
+    Agreement,
+    /// The tables are the job's result over the counted books.
+    Exactness,
+    /// At least n−t banks contribute, and they are the ones published.
+    Contributors,
+    /// A receipted book counts, unless a later one does. A late one does not.
+    Receipts,
+    /// A repeat is the same submission, and one book of a bank counts.
+    Once,
+    /// A quorum signed each receipt and certificate, on the approved terms and the exact result.
+    Certificates,
+    /// Results come in session order, each certificate naming the last.
+    Order,
+    /// A node forgets nothing that it acknowledged or delivered, unless it loses its disk.
+    Durability,
+    /// Every honest bank ends with every result, and no node stops by itself.
+    Completion,
+    /// No honest bank is accused, or found out of range.
+    Innocence,
+    /// A stalled node names whom it waits for.
+    Stalls,
+}
+
+pub(crate) struct Report {
+    summary: Vec<String>,
+    /// For each promise, how often it was tested, and its breaches.
+    promises: BTreeMap<Promise, (usize, Vec<String>)>,
+}
+
+impl Report {
+    pub(super) fn new(records: &Records) -> Self {
+        let (load, all) = (records.plan.load, || records.histories.iter().flatten());
+        let [first, last] = [all().map(|entry| entry.ms).min(), all().map(|entry| entry.ms).max()];
+        let mut summary = vec![format!(
+            "{} banks on {} hosts, {} nights of {} cells, seed {}, {} s",
+            load.banks,
+            records.plan.hosts,
+            load.nights,
+            load.cells,
+            load.seed,
+            (last.unwrap_or(0) - first.unwrap_or(0)) / 1000
+        )];
+        summary.extend(tallies(records));
+        summary.extend(usage(&records.histories[0]));
+        Self { summary, promises: BTreeMap::new() }
+    }
+
+    pub(super) fn expect(&mut self, promise: Promise, kept: bool, breach: impl FnOnce() -> String) {
+        let (tests, breaches) = self.promises.entry(promise).or_default();
+        *tests += 1;
+        breaches.extend((!kept).then(breach));
+    }
+
+    pub fn is_clean(&self) -> bool {
+        self.promises.values().all(|(_, breaches)| breaches.is_empty())
+    }
+}
+
+/// What was sent and suffered, by kind.
+fn tallies(records: &Records) -> Vec<String> {
+    let mut tallies = BTreeMap::<_, BTreeMap<String, usize>>::new();
+    for (bank, history) in records.histories.iter().enumerate() {
+        let mut lie = "";
+        for (position, Entry { event, .. }) in history.iter().enumerate() {
+            let (heading, kind) = match event {
+                Event::Booted if position > 0 => ("faults", "client and node lost"),
+                Event::Struck { fault } => match records.plan.faults.get(*fault).map(|f| &f.kind) {
+                    Some(Kind::Kill) => ("faults", "killed"),
+                    Some(Kind::Pause) => ("faults", "paused"),
+                    Some(Kind::CutOff) => ("faults", "cut off"),
+                    Some(Kind::Away) => ("faults", "away"),
+                    Some(Kind::Wipe) => ("faults", "wiped"),
+                    Some(Kind::Restore) => ("faults", "restored"),
+                    Some(Kind::Lie(how)) => {
+                        lie = how;
+                        continue;
+                    }
+                    Some(Kind::Backup) | None => continue,
+                },
+                Event::Lied => ("lies told", lie),
+                _ if records.plan.is_liar(bank) => continue,
+                Event::Accused { offence, .. } => ("accusations", offence.as_str()),
+                Event::Sent { .. } => ("books", "sent"),
+                Event::Unheard { .. } => ("books", "replies lost"),
+                Event::Settled { fate: Fate::Accepted(_), .. } => ("books", "receipted"),
+                Event::Settled { fate: Fate::Replaced, .. } => ("books", "replaced"),
+                Event::Settled { fate: Fate::Late, .. } => ("books", "late"),
+                _ => continue,
+            };
+            *tallies.entry(heading).or_default().entry(kind.to_owned()).or_default() += 1;
+        }
+    }
+    let line = |(heading, kinds): (&str, BTreeMap<String, usize>)| {
+        let kinds: Vec<_> = kinds.iter().map(|(kind, count)| format!("{count} {kind}")).collect();
+        format!("{heading}: {}", kinds.join(", "))
+    };
+    tallies.into_iter().map(line).collect()
+}
+
+/// One bank's seconds, peak memory and disk for each night.
+fn usage(history: &[Entry]) -> Vec<String> {
+    let (mut approved, mut rows) = (BTreeMap::new(), [const { String::new() }; 3]);
+    for Entry { ms, event } in history {
+        match event {
+            Event::Approved { night, .. } => _ = approved.entry(night_name(*night)).or_insert(*ms),
+            Event::Delivered { result, .. } => {
+                let took = approved.remove(&result.session).map(|start| ms.saturating_sub(start));
+                rows[0].extend(took.map(|ms| format!(" {}", ms / 1000)));
+            }
+            Event::Used { memory_bytes, disk_bytes, .. } => {
+                rows[1] += &format!(" {}", memory_bytes >> 20);
+                rows[2] += &format!(" {:.1}", *disk_bytes as f64 / f64::from(1 << 20));
+            }
+            _ => {}
+        }
+    }
+    let headings = ["seconds", "peak memory, MiB", "disk, MiB"].into_iter();
+    headings.zip(rows).map(|(heading, row)| format!("bank 0's nights, {heading}:{row}")).collect()
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.summary.iter().try_for_each(|line| writeln!(f, "{line}"))?;
+        for (promise, (tests, breaches)) in &self.promises {
+            match breaches.len() {
+                0 => writeln!(f, "{promise:?}: kept in {tests} tests")?,
+                broken => writeln!(f, "{promise:?}: BROKEN in {broken} of {tests} tests")?,
+            }
+            breaches.iter().take(SHOWN).try_for_each(|breach| writeln!(f, "    {breach}"))?;
+        }
+        Ok(())
+    }
+}

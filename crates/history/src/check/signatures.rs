@@ -1,0 +1,73 @@
+//! What receipts and certificates sign, worked out again from the hash and signature libraries.
+
+use super::clearing::Column;
+use crate::event::{Acceptance, Signed, Verdict};
+use ed25519_dalek::{Signature, VerifyingKey};
+use serde::Serialize;
+use std::collections::BTreeSet;
+use tidewater_node::RosterFile;
+
+/// The words of `contributors.csv`, in the order of their codes.
+pub(super) const STATUSES: [&str; 3] = ["counted", "out-of-range", "absent"];
+
+/// A digest in hex.
+fn digest(domain: &str, value: &impl Serialize) -> String {
+    let bytes = postcard::to_stdvec(value).expect("plain values encode");
+    hex::encode(blake3::derive_key(&format!("tidewater 1 {domain}"), &bytes))
+}
+
+/// Bad hex gives no bytes, and so a digest that nobody signed.
+fn bytes(text: &str) -> Vec<u8> {
+    hex::decode(text).unwrap_or_default()
+}
+
+pub(super) fn acceptance_digest(said: &Acceptance) -> String {
+    let Acceptance { session, proposal, bank, version, input } = said;
+    digest("receipt", &(session, bytes(proposal), bank, version, bytes(input)))
+}
+
+pub(super) fn verdict_digest(said: &Verdict) -> String {
+    let Verdict { session, proposal, sequence, previous, inputs, outcome } = said;
+    let inputs: Vec<_> = inputs.iter().map(|input| input.as_deref().map(bytes)).collect();
+    let fields = (session, bytes(proposal), sequence, bytes(previous), inputs, bytes(outcome));
+    digest("certificate", &fields)
+}
+
+pub(super) fn outcome_digest(statuses: &[usize], columns: &[Column]) -> String {
+    let outputs = columns.iter().map(|Column { table, axis, name, places, values }| {
+        (format!("{table}.{name}"), vec![axis], places, false, values)
+    });
+    digest("outcome", &(statuses, outputs.collect::<Vec<_>>()))
+}
+
+/// The members' keys, and the fingerprint that every signature binds.
+pub(super) struct Signers {
+    pub fingerprint: String,
+    keys: Vec<Option<VerifyingKey>>,
+}
+
+impl Signers {
+    pub fn new(roster: &RosterFile) -> Self {
+        let cards = roster.members.iter().map(|card| {
+            let keys = [card.signing_key, card.link_key, card.exchange_key];
+            (&card.name, &card.address, keys.map(|key| key.0.to_vec()))
+        });
+        let first = (&roster.name, None::<()>, cards.collect::<Vec<_>>());
+        let keys = roster.members.iter().map(|card| VerifyingKey::from_bytes(&card.signing_key.0));
+        Self { fingerprint: digest("roster", &first), keys: keys.map(Result::ok).collect() }
+    }
+
+    /// Whether all signatures are on `digest`, and at least `quorum` members made them.
+    pub fn vouch_for<S>(&self, signed: &Signed<S>, digest: &str, quorum: usize) -> bool {
+        let message = [bytes(&self.fingerprint), bytes(digest)].concat();
+        let is_good = |(member, signature): &(usize, String)| {
+            let key = self.keys.get(*member).copied().flatten();
+            let pair = key.zip(Signature::from_slice(&bytes(signature)).ok());
+            pair.is_some_and(|(key, signature)| key.verify_strict(&message, &signature).is_ok())
+        };
+        let members: BTreeSet<_> = signed.signatures.iter().map(|(member, _)| member).collect();
+        signed.roster == self.fingerprint
+            && members.len() >= quorum
+            && signed.signatures.iter().all(is_good)
+    }
+}

@@ -1,0 +1,166 @@
+//! A bank's history: one line of JSON for each thing that it sent, received or suffered.
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
+
+/// An event with its time, in milliseconds since the Unix epoch.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub ms: u64,
+    #[serde(flatten)]
+    pub event: Event,
+}
+
+/// `disk` counts the data folders that the bank had lost when it made the request.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", tag = "event")]
+pub(crate) enum Event {
+    /// The recorder started. Any earlier one died, and took its node along.
+    Booted,
+    /// The plan's fault of this index is about to strike.
+    Struck {
+        fault: usize,
+    },
+    /// A node process is up, or awake, or reachable again.
+    Back,
+    /// The node ended by itself.
+    Crashed {
+        cause: String,
+    },
+    /// The node told a lie.
+    Lied,
+    /// The node's peak memory since the last such event, and its data folder's size.
+    Used {
+        results: usize,
+        memory_bytes: u64,
+        disk_bytes: u64,
+    },
+    /// The node takes commands after a start, and lists these results.
+    Listed {
+        disk: usize,
+        sessions: Vec<String>,
+    },
+    /// The node says that it holds all that it should.
+    CaughtUp {
+        disk: usize,
+    },
+    Approved {
+        night: usize,
+        disk: usize,
+        proposal: String,
+    },
+    /// A book is about to be sent. It follows from the seed, so its hash stands for it.
+    Sent {
+        night: usize,
+        book: usize,
+        key: String,
+        hash: String,
+    },
+    Saved {
+        night: usize,
+        book: usize,
+        key: String,
+        version: u32,
+    },
+    /// The same, but the client acts as if the reply were lost.
+    Unheard {
+        night: usize,
+        key: String,
+        version: u32,
+    },
+    /// A submission is no longer being dealt.
+    Settled {
+        night: usize,
+        book: usize,
+        key: String,
+        fate: Fate,
+    },
+    CutOff {
+        night: usize,
+        disk: usize,
+    },
+    Evaluating {
+        night: usize,
+    },
+    /// The node refused, other than for now. `closed` is the one refusal that a good bank can earn.
+    Refused {
+        night: usize,
+        closed: bool,
+        message: String,
+    },
+    Delivered {
+        disk: usize,
+        result: Box<Delivery>,
+    },
+    Accused {
+        bank: String,
+        offence: String,
+        evidence: String,
+    },
+    Stalled {
+        reason: String,
+        waiting_for: Vec<String>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Fate {
+    Accepted(Signed<Acceptance>),
+    Replaced,
+    Late,
+}
+
+/// A result as a node gave it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Delivery {
+    pub index: usize,
+    pub session: String,
+    pub certificate: Signed<Verdict>,
+    /// Each table's CSV, by name.
+    pub tables: BTreeMap<String, String>,
+}
+
+/// A receipt or a certificate. Digests and signatures are in hex.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Signed<S> {
+    pub roster: String,
+    pub statement: S,
+    pub signatures: Vec<(usize, String)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Acceptance {
+    pub session: String,
+    pub proposal: String,
+    pub bank: usize,
+    pub version: u32,
+    pub input: String,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    pub session: String,
+    pub proposal: String,
+    pub sequence: usize,
+    pub previous: String,
+    pub inputs: Vec<Option<String>>,
+    pub outcome: String,
+}
+
+pub(crate) fn history_path(records: &Path, bank: usize) -> PathBuf {
+    records.join(crate::bank_name(bank)).with_extension("jsonl")
+}
+
+/// A history's entries, and the length of its whole lines. A crash may have torn the last.
+pub(crate) fn read(path: &Path) -> Result<(Vec<Entry>, u64)> {
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let whole = bytes.iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1);
+    let entries = serde_json::Deserializer::from_slice(&bytes[..whole]).into_iter();
+    let entries = entries.collect::<Result<_, _>>().with_context(|| path.display().to_string())?;
+    Ok((entries, whole as u64))
+}

@@ -1,0 +1,178 @@
+//! The faults of a run, drawn from its seed.
+
+use crate::plan::Load;
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use rand::{Rng, seq::IndexedRandom};
+use serde::{Deserialize, Serialize};
+use tidewater_lies::How;
+
+/// Long enough for every node to notice a stall and say so.
+const STALL_MS: u64 = 40_000;
+
+/// A family of faults. Bank 0 is spared by all but `wipes`, so that its memory shows any leak.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub(crate) enum Drill {
+    /// Each night, SIGKILL random nodes and start them again
+    Kills,
+    /// Each night, pause random nodes
+    Pauses,
+    /// Each night, cut up to half of the nodes off
+    Outages,
+    /// Each night, one node loses its data folder or goes back to a backup
+    Disks,
+    /// Half of t banks lie, in another way each night
+    Lies,
+    /// The last bank is away until all others have finished
+    Away,
+    /// Each night, t+1 nodes are down for 40 seconds
+    Stalls,
+    /// Each night, after all receipts, every node is wiped in turn and catches up
+    Wipes,
+}
+
+/// Something that happens to one bank.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Fault {
+    pub bank: usize,
+    pub night: usize,
+    pub when: Moment,
+    pub after_ms: u64,
+    pub kind: Kind,
+    pub lasts_ms: u64,
+}
+
+/// A point in a night, as the bank's client sees it. A client that skips one has passed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Moment {
+    /// The consortium is founded, and the bank is about to approve the night.
+    Start,
+    /// Its node has saved a book.
+    Saved,
+    /// It holds the receipt of its final book.
+    Receipted,
+    /// All banks hold theirs, and all earlier faults are healed. No bank cuts off before it.
+    InTurn,
+    Evaluating,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Kind {
+    Kill,
+    Pause,
+    CutOff,
+    /// Killed until all other banks have finished.
+    Away,
+    /// Killed, and started without its data folder.
+    Wipe,
+    /// Paused while its data folder is copied.
+    Backup,
+    /// Killed, and started with that copy.
+    Restore,
+    /// Started again as a liar of this kind.
+    Lie(String),
+}
+
+impl Kind {
+    pub fn lie(&self) -> Option<How> {
+        if let Self::Lie(how) = self { how.parse().ok() } else { None }
+    }
+
+    pub fn loses_disk(&self) -> bool {
+        matches!(self, Self::Wipe | Self::Restore)
+    }
+}
+
+/// The faults of some drills, by night.
+pub(crate) fn draw(load: &Load, drills: &[Drill], hosts: usize) -> Result<Vec<Fault>> {
+    let has = |drill| drills.contains(&drill);
+    ensure!(hosts == 1 || !(has(Drill::Away) || has(Drill::Wipes)), "away and wipes need one host");
+    ensure!(drills.len() == 1 || !has(Drill::Wipes), "wipes goes with no other fault");
+    ensure!(
+        load.t() > 1 || !(has(Drill::Lies) && has(Drill::Disks)),
+        "a lost disk counts among the t faults, so lies with disks need 7 banks or more"
+    );
+    let liars = if has(Drill::Lies) { (load.t() / 2).max(1) } else { 0 };
+    let liars: Vec<_> = (0..liars).map(|liar| 2 + 4 * liar).collect();
+    let present = 1..load.banks - usize::from(has(Drill::Away));
+    let victims: Vec<_> = present.filter(|bank| !liars.contains(bank)).collect();
+    let mut faults = Vec::new();
+    for night in 0..load.nights {
+        for drill in drills {
+            let rng = load.stream("faults", &[night, *drill as usize]);
+            Draw { load, night, rng, faults: &mut faults }.drill(*drill, &victims, &liars);
+        }
+    }
+    Ok(faults)
+}
+
+struct Draw<'a, R> {
+    load: &'a Load,
+    night: usize,
+    rng: R,
+    faults: &'a mut Vec<Fault>,
+}
+
+impl<R: Rng> Draw<'_, R> {
+    fn drill(&mut self, drill: Drill, victims: &[usize], liars: &[usize]) {
+        let (n, t, night) = (self.load.banks, self.load.t(), self.night);
+        let most = match drill {
+            Drill::Outages => self.rng.random_range(1..=n / 2),
+            Drill::Stalls => t + 1,
+            Drill::Disks => 1,
+            _ => t.div_ceil(2),
+        };
+        let banks: Vec<_> = victims.choose_multiple(&mut self.rng, most).copied().collect();
+        match drill {
+            Drill::Kills => banks.iter().for_each(|bank| self.at_random(&[*bank], Kind::Kill)),
+            Drill::Pauses => banks.iter().for_each(|bank| self.at_random(&[*bank], Kind::Pause)),
+            Drill::Outages => self.at_random(&banks, Kind::CutOff),
+            Drill::Disks if night % 2 == 0 => self.at_random(&banks, Kind::Wipe),
+            Drill::Disks => {
+                // The backup holds a draft that the bank has corrected by the time it is restored.
+                self.add(&banks, Moment::Saved, Kind::Backup, 0);
+                let when = self.pick(&[Moment::Receipted, Moment::Evaluating]);
+                self.add(&banks, when, Kind::Restore, 0);
+            }
+            Drill::Lies => liars.iter().for_each(|bank| self.lie(*bank)),
+            Drill::Away if night == 0 => self.add(&[n - 1], Moment::Start, Kind::Away, 0),
+            Drill::Away => {}
+            Drill::Stalls => {
+                let when = [Moment::Evaluating, Moment::Saved][night % 2];
+                self.add(&banks, when, Kind::Kill, STALL_MS);
+            }
+            Drill::Wipes => self.add(&Vec::from_iter(0..n), Moment::InTurn, Kind::Wipe, 0),
+        }
+    }
+
+    /// A bad dealing ends a bank's inputs for good, so such lies are kept for the last nights.
+    fn lie(&mut self, bank: usize) {
+        let late = 3 * self.night >= 2 * self.load.nights;
+        let lies: Vec<_> = How::ALL.into_iter().filter(|how| late || how.files()).collect();
+        let how = self.pick(&lies);
+        self.add(&[bank], Moment::Start, Kind::Lie(how.to_string()), 0);
+    }
+
+    fn at_random(&mut self, banks: &[usize], kind: Kind) {
+        let when =
+            self.pick(&[Moment::Start, Moment::Saved, Moment::Receipted, Moment::Evaluating]);
+        // About as long as a phase of a small night.
+        let span_ms = if self.load.wan { 6000 } else { 600 };
+        let [after_ms, lasts_ms] = [(); 2].map(|()| self.rng.random_range(0..span_ms));
+        let (night, kind) = (self.night, &kind);
+        let fault = |&bank| Fault { bank, night, when, after_ms, kind: kind.clone(), lasts_ms };
+        self.faults.extend(banks.iter().map(fault));
+    }
+
+    fn add(&mut self, banks: &[usize], when: Moment, kind: Kind, lasts_ms: u64) {
+        let night = self.night;
+        let fault = |&bank| Fault { bank, night, when, after_ms: 0, kind: kind.clone(), lasts_ms };
+        self.faults.extend(banks.iter().map(fault));
+    }
+
+    fn pick<T: Copy>(&mut self, from: &[T]) -> T {
+        *from.choose(&mut self.rng).expect("there is a choice")
+    }
+}

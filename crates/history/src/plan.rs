@@ -1,0 +1,156 @@
+//! What a run is to do, and the consortium that does it.
+
+use crate::{
+    bank_name,
+    faults::{self, Drill, Fault},
+};
+use anyhow::{Context, Result, ensure};
+use clap::{Args, value_parser};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+use std::{
+    fs,
+    net::Ipv4Addr,
+    path::{Path, PathBuf},
+};
+use tidewater_base::Roster;
+use tidewater_node::{Config, Folder, RosterFile};
+
+/// The version of the plan and of the histories beside it.
+const FORMAT: u32 = 1;
+
+/// The arguments of `new`.
+#[derive(Debug, Args)]
+pub struct NewArgs {
+    /// A new folder, for plan.json and the banks' folders
+    dir: PathBuf,
+    #[command(flatten)]
+    load: Load,
+    /// What goes wrong
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Drill>,
+    /// The hosts' names. Bank B runs on host B mod their number [default: loopback]
+    #[arg(long, value_name = "H0,H1,...", value_delimiter = ',')]
+    hosts: Vec<String>,
+    /// Bank B uses UDP port PORT+B
+    #[arg(long, default_value_t = 7500, value_parser = value_parser!(u16).range(1..65000))]
+    port: u16,
+}
+
+/// The work that a run does.
+#[derive(Clone, Copy, Debug, Args, Serialize, Deserialize)]
+pub(crate) struct Load {
+    /// Number of banks
+    #[arg(long, value_parser = within(4, 256))]
+    pub banks: usize,
+    /// Number of nights
+    #[arg(long, value_parser = within(1, 999))]
+    pub nights: usize,
+    /// Number of cells in each night's catalogue
+    #[arg(long, value_parser = within(1, 1_000_000))]
+    pub cells: usize,
+    /// Nights that each bank works on at once
+    #[arg(long, default_value_t = 1, value_parser = within(1, 4))]
+    pub overlap: usize,
+    /// Seed of the books and the faults
+    #[arg(long)]
+    pub seed: u64,
+    /// Give each bank its link of the standard WAN
+    #[arg(long)]
+    pub wan: bool,
+}
+
+fn within(least: u64, most: u64) -> clap::builder::RangedU64ValueParser<usize> {
+    (least..=most).into()
+}
+
+/// A night's disclosure level.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Level {
+    Alerts,
+    Groups,
+    Cells,
+}
+
+impl Load {
+    /// How many banks may be faulty.
+    pub fn t(&self) -> usize {
+        (self.banks - 1) / 3
+    }
+
+    /// A night's level, and whether it is cold. Level `cells` needs no stock, so it is the rarest.
+    pub fn terms(night: usize) -> (Level, bool) {
+        use Level::*;
+        ([Groups, Groups, Alerts, Groups, Cells, Alerts, Groups][night % 7], night % 2 == 1)
+    }
+
+    /// A generator for one purpose.
+    pub fn stream(&self, purpose: &str, indices: &[usize]) -> ChaCha8Rng {
+        let name = format!("{} {purpose} {indices:?}", self.seed);
+        ChaCha8Rng::from_seed(blake3::hash(name.as_bytes()).into())
+    }
+}
+
+/// Everything about a run that is fixed before it starts.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Plan {
+    format: u32,
+    pub load: Load,
+    pub hosts: usize,
+    pub faults: Vec<Fault>,
+    pub roster: RosterFile,
+}
+
+impl Plan {
+    pub fn read(dir: &Path) -> Result<Self> {
+        let path = dir.join("plan.json");
+        let read = || Ok::<Self, anyhow::Error>(serde_json::from_slice(&fs::read(&path)?)?);
+        let plan = read().with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(plan.format == FORMAT, "{} is not in format {FORMAT}", path.display());
+        Ok(plan)
+    }
+
+    /// The banks that ever lie. They are owed no promise.
+    pub fn liars(&self) -> impl Iterator<Item = usize> {
+        (0..self.load.banks).filter(|bank| self.is_liar(*bank))
+    }
+
+    pub fn is_liar(&self, bank: usize) -> bool {
+        self.faults.iter().any(|fault| fault.bank == bank && fault.kind.lie().is_some())
+    }
+}
+
+/// Makes every bank's keys in one place, which only a test may do, and writes the plan.
+pub(crate) fn found(NewArgs { dir, load, faults, hosts, port }: NewArgs) -> Result<()> {
+    ensure!(!dir.exists(), "{} exists; name a new folder", dir.display());
+    let listen = if hosts.is_empty() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+    let hosts = if hosts.is_empty() { vec![listen.to_string()] } else { hosts };
+    let faults = faults::draw(&load, &faults, hosts.len())?;
+    let create = |bank: usize| {
+        let (name, port) = (bank_name(bank), port + bank as u16);
+        let config = Config {
+            listen: (listen, port).into(),
+            api: (Ipv4Addr::LOCALHOST, 0).into(),
+            mtu: load.wan.then_some(1500),
+            compute_threads: 2,
+            ..Config::default()
+        };
+        let address = format!("{}:{port}", hosts[bank % hosts.len()]);
+        Folder::create(dir.join("nodes").join(&name), &name, &address, &config)
+    };
+    let folders = (0..load.banks).map(create).collect::<Result<Vec<_>, _>>()?;
+    let cards = folders.iter().map(Folder::card).collect::<Result<_, _>>()?;
+    let roster = Roster::new("history", None, cards)?;
+    folders.iter().try_for_each(|folder| folder.set_roster(&roster))?;
+    let plan = Plan { format: FORMAT, load, hosts: hosts.len(), faults, roster: (&roster).into() };
+    fs::write(dir.join("plan.json"), serde_json::to_string_pretty(&plan)?)?;
+    println!(
+        "Planned {} nights of {} banks, with {} faults.",
+        load.nights,
+        load.banks,
+        plan.faults.len()
+    );
+    Ok(())
+}

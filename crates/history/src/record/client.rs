@@ -1,0 +1,227 @@
+//! One bank's client. It knows only its own journal and its own node.
+//!
+//! It never repeats what its node has acknowledged, unless the disk was lost, and it never sends a
+//! book again once it has the receipt. So whatever a node forgets shows in the record.
+
+use super::{Bank, Line, Run, TICK};
+use crate::{
+    books::{Catalogue, Habits},
+    event::{Delivery, Event, Fate},
+    faults::Moment,
+    night_name,
+    plan::Load,
+};
+use anyhow::Result;
+use serde::{Serialize, de::DeserializeOwned};
+use serde_json::json;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    thread,
+    time::{Duration, Instant},
+};
+use tidewater_node::{
+    ClientError,
+    api::{Book, Code, Phase, Readiness, Session, Status, SubmissionState, TextFile, word},
+};
+
+/// How long a bank that has filed waits for the others before it calls the cut-off.
+const LINGER: Duration = Duration::from_secs(3);
+
+pub(super) struct Client<'a> {
+    run: &'a Run<'a>,
+    bank: &'a Bank<'a>,
+    /// The life of the node whose results were last listed.
+    listed: Option<usize>,
+    stalls: BTreeSet<(String, Vec<String>)>,
+    filed_at: BTreeMap<usize, Instant>,
+}
+
+impl<'a> Client<'a> {
+    pub fn work(run: &'a Run<'a>, bank: &'a Bank<'a>) -> Result<()> {
+        let mut client =
+            Self { run, bank, listed: None, stalls: BTreeSet::new(), filed_at: BTreeMap::new() };
+        while !run.has_ended() {
+            let step = bank.line().map_or(Ok(()), |line| client.step(&line));
+            if let Err(error) = step
+                && !error.downcast_ref().is_some_and(ClientError::is_transient)
+            {
+                return Err(error);
+            }
+            thread::sleep(TICK);
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, line: &Line) -> Result<()> {
+        let status = line.api.status()?;
+        self.observe(line, &status)?;
+        if status.readiness < Readiness::Active {
+            return Ok(());
+        }
+        self.fetch(line)?;
+        let nights = self.bank.journal().open_nights();
+        for night in nights {
+            let session = status.sessions.iter().find(|found| found.name == night_name(night));
+            let Err(error) = self.advance(line, night, session) else { continue };
+            match error.downcast_ref() {
+                Some(ClientError::Refused(problem)) if problem.code != Code::Unavailable => {
+                    let (closed, message) = (problem.code == Code::Closed, problem.to_string());
+                    self.note(Event::Refused { night, closed, message })?;
+                }
+                _ => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn observe(&mut self, line: &Line, status: &Status) -> Result<()> {
+        for liar in &status.liars {
+            let (bank, offence) = (liar.bank.clone(), word(liar.offence));
+            if !self.bank.journal().accused.contains(&(bank.clone(), offence.clone())) {
+                self.note(Event::Accused { bank, offence, evidence: liar.evidence.clone() })?;
+            }
+        }
+        let stalls = status.sessions.iter().map(|session| &session.stall).chain([&status.stall]);
+        let stalls =
+            stalls.flatten().map(|stall| (stall.reason.clone(), stall.waiting_for.clone()));
+        let before = std::mem::replace(&mut self.stalls, stalls.collect());
+        for (reason, waiting_for) in self.stalls.difference(&before).cloned() {
+            self.note(Event::Stalled { reason, waiting_for })?;
+        }
+        if status.readiness == Readiness::CaughtUp && !self.bank.journal().caught_up {
+            self.note(Event::CaughtUp { disk: line.disk })?;
+        }
+        Ok(())
+    }
+
+    /// Fetches each result that this disk has not yet given, so all of them after a lost disk.
+    fn fetch(&mut self, line: &Line) -> Result<()> {
+        let (results, disk) = (line.api.results(0, Duration::ZERO)?, line.disk);
+        if self.listed.replace(line.life) != Some(line.life) {
+            let sessions = results.iter().map(|result| result.name.clone()).collect();
+            self.note(Event::Listed { disk, sessions })?;
+        }
+        let fetched = self.bank.journal().fetched;
+        for summary in results.into_iter().skip(fetched) {
+            let (index, session) = (summary.index as usize, summary.name);
+            let mut tables = BTreeMap::new();
+            for table in line.api.overview(&session)?.tables {
+                let csv = String::from_utf8(line.api.table_csv(&session, &table)?)?;
+                tables.insert(table, csv);
+            }
+            let certificate = as_sent(&line.api.certificate(&session)?)?;
+            let result = Box::new(Delivery { index, session, certificate, tables });
+            self.note(Event::Delivered { disk, result })?;
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, line: &Line, night: usize, session: Option<&Session>) -> Result<()> {
+        if self.run.is_due(self.bank, night, Moment::Start) {
+            return Ok(());
+        }
+        let known = self.bank.journal().nights[night].clone();
+        let sealed = session.is_some_and(|session| session.phase > Phase::Open);
+        if sealed && known.moment < Some(Moment::Evaluating) {
+            self.note(Event::Evaluating { night })?;
+        }
+        if !known.dealing.is_empty() {
+            self.collect_receipts(line, night, known.dealing)?;
+        }
+        if known.approved != Some(line.disk) && !known.closed {
+            self.approve(line, night)?;
+        }
+        let filed = known.closed || self.file(line, night)?;
+        match session.filter(|session| session.phase == Phase::Open) {
+            Some(session) if filed && known.cut_off != Some(line.disk) => {
+                self.cut_off(line, night, session)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn approve(&self, line: &Line, night: usize) -> Result<()> {
+        let (disclose, cold) = Load::terms(night);
+        let catalogue = TextFile::new("catalogue.csv", self.catalogue(night).csv());
+        let program = json!({"clearing": {"catalogue": catalogue, "disclose": disclose}});
+        let request = json!({"name": night_name(night), "program": program, "cold": cold});
+        let proposal = line.api.approve(&serde_json::from_value(request)?)?.proposal.to_string();
+        self.note(Event::Approved { night, disk: line.disk, proposal })
+    }
+
+    /// Sends the next book that the bank's habits call for. True once the final one has a receipt.
+    fn file(&self, line: &Line, night: usize) -> Result<bool> {
+        let habits = Habits::new(&self.run.plan.load, night, self.bank.index);
+        let known = self.bank.journal().nights[night].clone();
+        let key = |book| known.key(book, line.disk);
+        let (saved, receipted) =
+            (known.saved.contains(&key(known.book)), known.receipted == Some(known.book));
+        let is_final = known.book + 1 == habits.books;
+        let retry = habits.retries_draft && known.saved.contains(&key(0));
+        let book = if !saved && !receipted {
+            known.book
+        } else if !is_final && (receipted || !habits.patient) {
+            known.book + 1
+        } else if is_final && retry && known.sent[&key(0)] <= 1 + usize::from(habits.loses_replies)
+        {
+            0
+        } else {
+            return Ok(is_final && receipted);
+        };
+        let (key, text) = (key(book), self.catalogue(night).book_csv(self.bank.index, book));
+        let hash = blake3::hash(text.as_bytes()).to_string();
+        self.note(Event::Sent { night, book, key: key.clone(), hash })?;
+        let files = Book::Files(vec![TextFile::new("book.csv", text)]);
+        let version = line.api.submit(&night_name(night), &files, Some(&key))?.version;
+        if habits.loses_replies && !known.sent.contains_key(&key) {
+            self.note(Event::Unheard { night, key, version })?;
+        } else {
+            self.note(Event::Saved { night, book, key, version })?;
+        }
+        Ok(false)
+    }
+
+    fn collect_receipts(
+        &self,
+        line: &Line,
+        night: usize,
+        dealing: BTreeMap<String, (usize, u32)>,
+    ) -> Result<()> {
+        for (key, (book, version)) in dealing {
+            let found = line.api.wait_submission(&night_name(night), version, Duration::ZERO)?;
+            let fate = match found.state {
+                SubmissionState::Dealing => continue,
+                SubmissionState::Accepted => Fate::Accepted(as_sent(&found.receipt)?),
+                SubmissionState::Replaced => Fate::Replaced,
+                SubmissionState::Late => Fate::Late,
+            };
+            self.note(Event::Settled { night, book, key, fate })?;
+        }
+        Ok(())
+    }
+
+    /// A quorum's word is enough, so the slowest banks' corrections race with the seal.
+    fn cut_off(&mut self, line: &Line, night: usize, session: &Session) -> Result<()> {
+        let waited = self.filed_at.entry(night).or_insert_with(Instant::now).elapsed() > LINGER;
+        let stocked = Load::terms(night).1 || session.stock.covers(session.demand);
+        let all_filed = session.filed.len() == self.run.plan.load.banks;
+        if stocked && (all_filed || waited) && !self.run.holds(night) {
+            line.api.cut_off(&night_name(night))?;
+            self.note(Event::CutOff { night, disk: line.disk })?;
+        }
+        Ok(())
+    }
+
+    fn catalogue(&self, night: usize) -> Catalogue {
+        Catalogue::new(self.run.plan.load, night)
+    }
+
+    fn note(&self, event: Event) -> Result<()> {
+        self.bank.journal().note(event)
+    }
+}
+
+/// Reads an answer again from its JSON, into the history's own types.
+fn as_sent<T: DeserializeOwned>(answer: &impl Serialize) -> Result<T> {
+    Ok(serde_json::from_value(serde_json::to_value(answer)?)?)
+}

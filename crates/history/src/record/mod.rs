@@ -1,0 +1,204 @@
+//! Runs this host's banks. Each has a `client`, a `keeper` of its node, and a `journal` for both.
+//!
+//! Hosts tell each other nothing, so any of them may die and resume at any time.
+
+mod client;
+mod journal;
+mod keeper;
+
+use crate::{bank_name, faults::Moment, plan::Plan};
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use journal::Journal;
+use std::{
+    fs,
+    path::PathBuf,
+    sync::{
+        Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+use tidewater_node::Folder;
+
+/// How often clients and keepers look.
+const TICK: Duration = Duration::from_millis(50);
+
+/// The arguments of `record`.
+#[derive(Debug, Args)]
+pub struct RecordArgs {
+    /// The folder that `new` made, or a copy of it
+    dir: PathBuf,
+    /// This host's place among the plan's hosts. With several, it serves until it is stopped
+    #[arg(long, value_name = "I", default_value_t = 0)]
+    host_index: usize,
+    /// Keep the histories and the nodes' logs here [default: DIR/records]
+    #[arg(long, value_name = "DIR")]
+    records: Option<PathBuf>,
+    /// Never call this night's cut-off, so that a fault from outside can follow its receipts
+    #[arg(long, value_name = "NIGHT")]
+    hold: Option<usize>,
+    /// Give up when no bank has had a new result for this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    patience_s: u64,
+}
+
+/// The way to one life of a node. Each life has its own port, so it reaches no other.
+#[derive(Clone)]
+struct Line {
+    api: tidewater_node::Client,
+    life: usize,
+    disk: usize,
+}
+
+struct Bank<'a> {
+    index: usize,
+    folder: Folder,
+    log: PathBuf,
+    journal: Mutex<Journal<'a>>,
+    line: Mutex<Option<Line>>,
+    /// A fault is under way.
+    busy: AtomicBool,
+}
+
+impl<'a> Bank<'a> {
+    fn journal(&self) -> MutexGuard<'_, Journal<'a>> {
+        self.journal.lock().expect("no holder panics")
+    }
+
+    fn line(&self) -> Option<Line> {
+        self.line.lock().expect("no holder panics").clone()
+    }
+
+    fn set_line(&self, line: Option<Line>) {
+        *self.line.lock().expect("no holder panics") = line;
+    }
+
+    fn set_busy(&self, busy: bool) {
+        self.busy.store(busy, SeqCst);
+    }
+
+    /// A fault marks its bank busy before it is journalled, so these are read the other way round.
+    fn is_sound(&self) -> bool {
+        let caught_up = self.journal().caught_up;
+        caught_up && !self.busy.load(SeqCst)
+    }
+}
+
+struct Run<'a> {
+    plan: &'a Plan,
+    banks: Vec<Bank<'a>>,
+    hold: Option<usize>,
+    ended: AtomicBool,
+}
+
+pub(crate) fn run(args: &RecordArgs) -> Result<()> {
+    let plan = &Plan::read(&args.dir)?;
+    ensure!(args.host_index < plan.hosts, "--host-index must be below {}", plan.hosts);
+    let records = args.records.clone().unwrap_or(args.dir.join("records"));
+    fs::create_dir_all(&records)?;
+    let bank = |index| {
+        Ok(Bank {
+            index,
+            folder: Folder::at(args.dir.join("nodes").join(bank_name(index))),
+            log: records.join(bank_name(index)).with_extension("log"),
+            journal: Mutex::new(Journal::open(plan, index, &records)?),
+            line: Mutex::default(),
+            busy: AtomicBool::default(),
+        })
+    };
+    let banks = (args.host_index..plan.load.banks).step_by(plan.hosts).map(bank);
+    let banks = banks.collect::<Result<_>>()?;
+    let run = &Run { plan, banks, hold: args.hold, ended: AtomicBool::default() };
+    thread::scope(|scope| {
+        let mut workers = Vec::new();
+        for bank in &run.banks {
+            for work in [keeper::Keeper::work, client::Client::work] {
+                let work = move || work(run, bank).with_context(|| bank_name(bank.index));
+                workers.push(scope.spawn(move || run.end_with(work())));
+            }
+        }
+        let outcome = run.end_with(run.supervise(Duration::from_secs(args.patience_s)));
+        workers.into_iter().try_for_each(|worker| worker.join().expect("no worker panics"))?;
+        outcome
+    })
+}
+
+impl Run<'_> {
+    fn supervise(&self, patience: Duration) -> Result<()> {
+        let (mut best, mut since) = (0, Instant::now());
+        while !self.has_ended() && !self.have_finished(None) {
+            let results = self.banks.iter().map(|bank| bank.journal().fetched).max().unwrap_or(0);
+            if results > best {
+                (best, since) = (results, Instant::now());
+                println!("{results} of {} nights delivered", self.plan.load.nights);
+            }
+            ensure!(since.elapsed() < patience, "no new result for {} s", patience.as_secs());
+            thread::sleep(TICK);
+        }
+        if !self.has_ended() {
+            println!("finished");
+        }
+        // Banks on other hosts may still need this one's nodes.
+        self.wait_until(|| self.plan.hosts == 1);
+        Ok(())
+    }
+
+    fn has_ended(&self) -> bool {
+        self.ended.load(SeqCst)
+    }
+
+    fn end_with(&self, outcome: Result<()>) -> Result<()> {
+        self.ended.store(true, SeqCst);
+        outcome
+    }
+
+    fn wait_until(&self, condition: impl Fn() -> bool) {
+        while !self.has_ended() && !condition() {
+            thread::sleep(TICK);
+        }
+    }
+
+    /// Whether the honest banks here, but for one, are past all their faults and hold all results.
+    fn have_finished(&self, but: Option<usize>) -> bool {
+        let owed = |bank: &&Bank| Some(bank.index) != but && !self.plan.is_liar(bank.index);
+        self.banks.iter().filter(owed).all(|bank| {
+            self.pending(bank).is_empty()
+                && bank.is_sound()
+                && bank.journal().fetched >= self.plan.load.nights
+        })
+    }
+
+    /// The faults that a bank has yet to suffer.
+    fn pending(&self, bank: &Bank) -> Vec<usize> {
+        let (journal, faults) = (bank.journal(), &self.plan.faults);
+        let own = (0..faults.len()).filter(|index| faults[*index].bank == bank.index);
+        own.filter(|index| !journal.struck.contains(index)).collect()
+    }
+
+    fn has_come(&self, bank: &Bank, index: usize) -> bool {
+        let fault = &self.plan.faults[index];
+        if fault.when != Moment::InTurn {
+            return bank.journal().has_reached(fault.night, fault.when);
+        }
+        self.banks.iter().all(|other| {
+            self.pending(other).first().is_none_or(|next| *next >= index)
+                && other.is_sound()
+                && other.journal().has_reached(fault.night, Moment::Receipted)
+        })
+    }
+
+    /// Whether a fault is to strike the bank right at this moment, so that its client must wait.
+    fn is_due(&self, bank: &Bank, night: usize, when: Moment) -> bool {
+        let mut faults = self.pending(bank).into_iter().map(|index| &self.plan.faults[index]);
+        faults.any(|fault| (fault.night, fault.when, fault.after_ms) == (night, when, 0))
+    }
+
+    /// Whether a night's cut-off must wait.
+    fn holds(&self, night: usize) -> bool {
+        let in_turn = self.plan.faults.iter().any(|fault| fault.when == Moment::InTurn);
+        let awaited = |bank| self.is_due(bank, night, Moment::InTurn) || !bank.is_sound();
+        self.hold == Some(night) || in_turn && self.banks.iter().any(awaited)
+    }
+}
