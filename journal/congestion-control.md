@@ -25,7 +25,8 @@ No parity in any row, so that only the controllers differ.
 | BBR | 9.1 s | 4.6 s | 2.8 s | 2.6 s |
 | **Ours** | **3.7 s** | **2.5 s** | **2.2 s** | **1.8 s** |
 
-At 5% loss ours finished `bulk` in 3.1 s and cut no link's rate. A lone 8 MB transfer at n = 100 with
+At 5% loss ours finished `bulk` in 3.1 s and cut no link's rate; a second run, on a busier
+machine, took 6.5 s and halved some. A lone 8 MB transfer at n = 100 with
 an 800 ms round trip took 2.1 s, of which 1.1 s is the wait for resends.
 
 ## On a narrow shared link
@@ -71,6 +72,11 @@ TCP was not measured. We tolerate loss that TCP does not, so expect it to lose.
 6. **Longer bursts to make up for late wake-ups** (20 ms of credit and 2 MB a run, against 8 ms and
    512 KB) made `bulk n=100 dead=33` worse: 20 and 27 s with 8 to 9% resent, against 7.6 and 16 s with
    1%, run alternately. More packets overflowed the receivers' sockets.
+7. **The fix for 3 hid whole epochs.** On a 50 ms path an epoch was shorter than the stretch whose
+   first report is skipped, so heavy loss could go uncounted for good. The narrow-link test failed
+   once, and then in 27 of 60 parallel runs, with up to 15 bytes sent a byte. With epochs longer by
+   that stretch, all 60 were below 1.09. The table above predates this; afterwards its rows gave
+   22.5, 26.5, 184, 50.9 and 49.5 Mbit/s, with indices of 0.87, 0.75, 0.77 and 0.82.
 
 Delay never lowers the rate. On an overloaded host, or after a change of route, it would throttle
 links whose paths are empty.

@@ -35,9 +35,8 @@ const CALM: Duration = Duration::from_secs(2);
 const RTT_MEMORY: Duration = Duration::from_secs(15);
 /// Bytes a second: enough for the log, whatever happens.
 const MIN_RATE: f64 = 16_000.0;
-/// A shorter epoch would see too few packets.
-const MIN_EPOCH: Duration = Duration::from_millis(200);
-/// The stretch of sending time that one report of losses may cover.
+/// The stretch of sending time that one report of losses may cover. An epoch outlasts it, or its
+/// losses could all go uncounted.
 const REPORT_SPAN: Duration = Duration::from_millis(250);
 /// No acknowledgement for this long beyond the round trip is an outage, not congestion.
 const OUTAGE: Duration = Duration::from_millis(1000);
@@ -185,7 +184,7 @@ impl Congestion {
     /// link back.
     fn review(&mut self, now: Instant) {
         let length = self.epoch.least_rtt.saturating_mul(5) / 2;
-        if now - self.epoch.start < length.max(MIN_EPOCH) {
+        if now - self.epoch.start < length.saturating_add(REPORT_SPAN) {
             return;
         }
         if self.has_queue() {

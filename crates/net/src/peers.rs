@@ -10,7 +10,7 @@ use crate::{
     links::Links,
     network::{Command, Shared},
     outgoing::Outgoing,
-    settings::{self, Layout},
+    settings::{self, IDLE_TIMEOUT, Layout},
     tls::Tls,
 };
 use quinn_proto::{
@@ -96,14 +96,20 @@ impl Peers {
         Some((id, self.links.get_mut(id).filter(|link| link.up)?))
     }
 
-    /// Dials, gives up on stuck connections, and refreshes the figures.
+    /// Dials, gives up on silent or stuck connections, and refreshes the figures.
     pub fn tick(&mut self, now: Instant, wire: &mut Wire) {
         for (_, link) in self.links.iter() {
             if let Some(party) = link.party.filter(|_| link.up) {
                 measure(link, &mut self.shared.peers[party].status.lock());
             }
         }
-        for id in self.links.find(|link| !link.up && now - link.began > MAX_SETUP) {
+        // QUIC's own idle timer starts again at the first unanswered packet, and stretches after a
+        // slow acknowledgement, so it can be seconds late.
+        let is_dead = |link: &Link| match link.up {
+            true => now - link.heard > IDLE_TIMEOUT + link.connection.min_rtt(),
+            false => now - link.began > MAX_SETUP,
+        };
+        for id in self.links.find(is_dead) {
             self.end(now, id, LinkError::Unreachable, wire);
         }
         for party in 0..self.peers.len() {

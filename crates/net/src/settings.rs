@@ -16,7 +16,7 @@ const MAX_PAYLOAD: u16 = 16_000;
 const MAX_DISCOVERED_MTU: u16 = 9000;
 
 /// Silence after which a peer is down. A pause of 3 s just before a keep-alive stays below it.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(6);
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(6);
 const KEEP_ALIVE: Duration = Duration::from_millis(1500);
 
 /// Two whole messages. quinn closes a connection when one stream has over 1,024 holes, which this
