@@ -130,16 +130,13 @@ fn a_non_contributors_private_output_is_never_opened() -> Outcome {
 }
 
 #[test]
-fn a_zeroed_banks_private_output_keeps_its_pad() -> Outcome {
+fn a_zeroed_banks_private_output_is_never_opened() -> Outcome {
     let scenario = Scenario::calm(4, 1, &[PRODUCTS]);
     let mut world = World::new(with_liars(scenario, set([3]), How::OutOfRange));
-    world.run_until(|world| world.delivery(3, 0).is_some())?;
-    let delivery = world.delivery(3, 0).unwrap();
-    assert_eq!(delivery.outcome.statuses[3], Status::OutOfRange);
-    // The program gives a bank of zeros 7.
-    assert_eq!(delivery.outcome.outputs.last().unwrap().values[3], Some(7));
-    assert_ne!(delivery.certified.outputs.last().unwrap().values[3], Some(7));
     world.finish()?;
+    let certified = world.delivery(0, 0).unwrap().certified;
+    assert_eq!(certified.statuses[3], Status::OutOfRange);
+    assert_eq!(certified.outputs.last().unwrap().values[3], None);
     assert_eq!(*world.accused(), [(3, Offence::OutOfRange)].into());
     Ok(())
 }

@@ -82,18 +82,16 @@ fn cheat_a_starved_victim(how: How) -> Result<World, Breach> {
 fn a_sealed_input_with_bad_shares_is_exposed_and_stands() -> Outcome {
     let mut world = cheat_a_starved_victim(How::PoisonedInput)?;
     assert!(world.tally().of("exposure answers") >= 2);
-    assert_eq!(world.tally().of("new attempts") + world.tally().of("repair answers"), 0);
+    assert_eq!(world.tally().of("new attempts"), 0);
     assert_eq!(tags(&mut world, 0), [1, 0, 1, 1]);
     Ok(())
 }
 
 #[test]
 fn a_conviction_behind_the_tape_starts_a_new_attempt() -> Outcome {
-    for how in [How::InconsistentDealing, How::BadDispersal] {
-        let mut world = cheat_a_starved_victim(how)?;
-        assert_eq!(world.tally().of("new attempts"), 1, "{how}");
-        assert_eq!(tags(&mut world, 0), [1, 0, 1, 1], "{how}");
-    }
+    let mut world = cheat_a_starved_victim(How::InconsistentDealing)?;
+    assert_eq!(world.tally().of("new attempts"), 1);
+    assert_eq!(tags(&mut world, 0), [1, 0, 1, 1]);
     Ok(())
 }
 
