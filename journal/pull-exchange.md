@@ -5,7 +5,7 @@
 The engine must survive a crash at any instant, links that drop whatever they hold, peers that flood,
 and laggards that arrive many steps late. With pushed messages each of those needs its own code:
 buffers for early messages, resends after a reconnect, a recovery path per phase, a quota per kind.
-Counting the kinds of message (19) made it plain that this would be where the bugs live.
+Counting the kinds of request (18) made it plain that this would be where the bugs live.
 
 ## Options
 
@@ -35,6 +35,6 @@ pairs of a fault and a moment that the lab could then make passed at n = 4, with
   cap was dropped and never asked again, which could stall an honest laggard; it is now handed back. All
   waiting requests were polled on every turn, 135,000 of them with 33 flooders; now 256 per peer are. And a
   liar could buy a fresh re-deal of every old lot each 6.4 s; the wait for bulk repeats now doubles to 102 s.
-- **"Stall votes can just accumulate."** Votes cast at different times added up to a quorum, and would
-  have thrown away a whole stock. They now name the attempt's count of moves and lapse when it changes.
+- **"Stall votes can just accumulate."** Votes cast at different times could add up to a quorum, and
+  throw away a whole stock. They now name the attempt's count of moves and lapse when it changes.
   Repairs and inputs are not moves, or a liar could hide a real stall behind them.
