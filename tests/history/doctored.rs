@@ -1,0 +1,167 @@
+//! The checker must fail on a history that shows a broken promise, and name that promise.
+
+use crate::support::{Run, broken};
+use serde_json::{Value, json};
+use std::fs;
+
+type History = Vec<Value>;
+
+/// The promise that breaks, whether all banks' histories are changed or only the first's, and how.
+type Forgery = (&'static str, bool, fn(&mut History));
+
+const FORGERIES: &[Forgery] = &[
+    ("Agreement", false, |history| {
+        edit_table(history, "groups", |csv| csv.replacen(",0", ",1", 1))
+    }),
+    ("Agreement", false, |history| verdict(history)["outcome"] = json!("00")),
+    ("Exactness", true, |history| edit_table(history, "cells", |csv| csv.replacen(",0", ",1", 1))),
+    ("Exactness", true, |history| edit_table(history, "groups", change_last_digit)),
+    ("Exactness", true, |history| {
+        edit_table(history, "groups", |csv| csv.replace(",,", ",0.00,0.0000"))
+    }),
+    ("Exactness", false, |history| first(history, "sent")["hash"] = json!("00")),
+    ("Contributors", true, |history| {
+        edit_table(history, "contributors", |csv| csv.replacen("counted", "absent", 1))
+    }),
+    ("Contributors", true, |history| (0..2).for_each(|bank| leave_out(history, bank))),
+    ("Receipts", true, |history| (0..4).for_each(|bank| leave_out(history, bank))),
+    ("Receipts", false, |history| receipt(history)["book"] = json!(3)),
+    ("Receipts", true, |history| verdict(history)["inputs"] = json!(["00", "00", "00", "00"])),
+    ("Receipts", true, |history| history.retain(|line| line["event"] != "sent")),
+    ("Once", true, |history| edit_table(history, "cells", |csv| mark_all(csv, 0, "1"))),
+    ("Once", false, |history| {
+        let mut again = first(history, "saved").clone();
+        again["version"] = json!(60);
+        history.push(again);
+    }),
+    ("Certificates", false, |history| signatures(history).truncate(2)),
+    ("Certificates", false, |history| {
+        let one = signatures(history)[0].clone();
+        signatures(history).fill(one);
+    }),
+    ("Certificates", false, |history| {
+        signatures(history)[0][1] = signatures(history)[1][1].clone()
+    }),
+    ("Certificates", false, |history| {
+        receipt(history)["fate"]["accepted"]["statement"]["version"] = json!(60)
+    }),
+    ("Certificates", false, |history| first(history, "approved")["proposal"] = json!("00")),
+    ("Order", false, |history| {
+        let at: Vec<_> =
+            (0..history.len()).filter(|at| history[*at]["event"] == "delivered").collect();
+        history.swap(at[0], at[1]);
+    }),
+    ("Order", true, |history| verdict(history)["previous"] = json!("00")),
+    ("Durability", false, |history| {
+        history.push(json!({"ms": 0, "event": "listed", "disk": 0, "sessions": ["night-000"]}))
+    }),
+    ("Durability", false, |history| {
+        history
+            .push(json!({"ms": 0, "event": "refused", "night": 0, "closed": false, "message": ""}))
+    }),
+    ("Completion", false, |history| history.retain(|line| line["result"]["index"] != 1)),
+    ("Completion", false, |history| {
+        history.push(json!({"ms": 0, "event": "crashed", "cause": ""}))
+    }),
+    ("Innocence", false, |history| {
+        history.push(
+            json!({"ms": 0, "event": "accused", "bank": "bank-001", "offence": "", "evidence": ""}),
+        )
+    }),
+    ("Innocence", true, |history| {
+        edit_table(history, "contributors", |csv| csv.replacen("counted", "out-of-range", 1))
+    }),
+];
+
+#[test]
+fn each_forgery_breaks_its_promise() {
+    let run = Run::plan("--banks 4 --nights 2 --cells 300 --seed 7");
+    run.finish();
+    let genuine: Vec<_> = (0..4).map(|bank| run.history(bank)).collect();
+    let holder = (0..4).find(|bank| genuine[*bank].iter().any(is_receipt)).unwrap();
+    for (number, (promise, everywhere, forge)) in FORGERIES.iter().enumerate() {
+        for (bank, mut history) in genuine.iter().cloned().enumerate() {
+            if *everywhere || bank == holder {
+                forge(&mut history);
+            }
+            write(&run, bank, &history);
+        }
+        let (clean, report) = run.check();
+        assert!(!clean && broken(&report).contains(promise), "forgery {number}:\n{report}");
+    }
+}
+
+#[test]
+fn a_stall_that_names_nobody_breaks_its_promise() {
+    let run = Run::plan("--banks 4 --nights 1 --cells 1 --seed 8 --faults stalls");
+    let plan: Value = serde_json::from_slice(&fs::read(run.path("plan.json")).unwrap()).unwrap();
+    fs::create_dir(run.path("records")).unwrap();
+    for bank in 0..4 {
+        let history = match (0..2).find(|fault| plan["faults"][fault]["bank"] == bank) {
+            Some(fault) => vec![
+                json!({"ms": 1, "event": "struck", "fault": fault}),
+                json!({"ms": 40_000, "event": "back"}),
+            ],
+            None => vec![
+                json!({"ms": 0, "event": "approved", "night": 0, "disk": 0, "proposal": ""}),
+                json!({"ms": 11_000, "event": "stalled", "reason": "", "waiting_for": []}),
+            ],
+        };
+        write(&run, bank, &history);
+    }
+    assert!(broken(&run.check().1).contains(&"Stalls"));
+}
+
+fn write(run: &Run, bank: usize, history: &History) {
+    let text: String = history.iter().map(|line| format!("{line}\n")).collect();
+    fs::write(run.history_path(bank), text).unwrap();
+}
+
+fn first<'a>(history: &'a mut History, event: &str) -> &'a mut Value {
+    history.iter_mut().find(|line| line["event"] == event).unwrap()
+}
+
+fn is_receipt(line: &Value) -> bool {
+    line["fate"]["accepted"].is_object()
+}
+
+fn receipt(history: &mut History) -> &mut Value {
+    history.iter_mut().find(|line| is_receipt(line)).unwrap()
+}
+
+fn verdict(history: &mut History) -> &mut Value {
+    &mut first(history, "delivered")["result"]["certificate"]["statement"]
+}
+
+fn signatures(history: &mut History) -> &mut Vec<Value> {
+    first(history, "delivered")["result"]["certificate"]["signatures"].as_array_mut().unwrap()
+}
+
+fn edit_table(history: &mut History, table: &str, edit: impl Fn(&str) -> String) {
+    let csv = &mut first(history, "delivered")["result"]["tables"][table];
+    *csv = json!(edit(csv.as_str().unwrap()));
+}
+
+/// Puts the last total out by a ten-thousandth.
+fn change_last_digit(csv: &str) -> String {
+    let (mut bytes, point) = (csv.as_bytes().to_vec(), csv.rfind('.').unwrap());
+    bytes[point + 4] ^= 1;
+    String::from_utf8(bytes).unwrap()
+}
+
+/// Sets the alerts that show whether each of a bank's books was counted.
+fn mark_all(csv: &str, bank: usize, alert: &str) -> String {
+    let row = |row: &str| match row.split_once(',').unwrap() {
+        (cell, _) if cell.starts_with(&format!("bank-{bank:03}/")) => format!("{cell},{alert}\n"),
+        _ => format!("{row}\n"),
+    };
+    csv.lines().map(row).collect()
+}
+
+/// Makes the first result say, consistently, that a bank was absent.
+fn leave_out(history: &mut History, bank: usize) {
+    let row = |status| format!("bank-{bank:03},{status}");
+    edit_table(history, "contributors", |csv| csv.replace(&row("counted"), &row("absent")));
+    edit_table(history, "cells", |csv| mark_all(csv, bank, "0"));
+    verdict(history)["inputs"][bank] = Value::Null;
+}
