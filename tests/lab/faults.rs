@@ -153,6 +153,16 @@ fn an_input_out_of_range_is_flagged() {
 }
 
 #[test]
+fn a_convicted_dealer_sits_out_the_next_night() {
+    let scratch = Scratch::with_books(4);
+    let fault = json!({"bank": 0, "kind": "lying", "how": "poisoned-input"});
+    scratch.write("scenario.json", json!({"faults": [fault]}));
+    scratch.succeed("lab night in --out out --scenario scenario.json --nights 2 --patience-s 60");
+    assert_eq!(scratch.report()["faults"][0]["detected"], true);
+    assert_eq!(scratch.status(0, 1), "absent");
+}
+
+#[test]
 fn a_staller_is_outwaited_and_not_accused() {
     assert_eq!(lie("stall").0["detected"], false);
 }

@@ -171,7 +171,13 @@ impl<'a> Session<'a> {
             self.post(|night| night.filings.push(Filing { submitted_at: now(), receipt: None }));
         }
         let key = format!("book-{}", self.book);
-        match unless_closed(send(client, &self.name, &self.books[self.book], &key))? {
+        let lie = self.clerk.run.scenario.lie(self.clerk.place.bank);
+        let may_be_convict = lie.is_some_and(|how| !how.files());
+        let submitted = match send(client, &self.name, &self.books[self.book], &key) {
+            Err(error) if may_be_convict && error.code() == Some(Code::Conflict) => None,
+            answer => unless_closed(answer)?,
+        };
+        match submitted {
             Some(submitted) => self.told.version = Some(submitted.version),
             None => self.finish_filing(),
         }
