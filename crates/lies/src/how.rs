@@ -108,3 +108,15 @@ impl fmt::Display for How {
         f.pad(self.name())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_read_back_and_a_wrong_one_lists_them() {
+        assert!(How::ALL.iter().all(|how| how.to_string().parse() == Ok(*how)));
+        let error = "fib".parse::<How>().unwrap_err().to_string();
+        assert!(How::ALL.iter().all(|how| error.contains(how.name())), "{error}");
+    }
+}

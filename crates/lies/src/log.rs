@@ -69,3 +69,35 @@ fn damage(dice: &mut impl Rng, (to, bytes): &(PartySet, Bytes)) -> (PartySet, By
     damaged[dice.random_range(..bytes.len())] ^= dice.random_range(1..=u8::MAX);
     (*to, damaged.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_base::Digest;
+    use tidewater_log::wire::{Body, CoinShare, Hinted};
+
+    #[test]
+    fn once_switched_on_an_equivocator_splits_its_peers_between_two_signed_blocks() {
+        let (liar, switch) = (Identity::for_tests(4, 1).remove(0), Switch::default());
+        let body = Body {
+            author: 0,
+            round: 1,
+            lags: vec![0; 4].into(),
+            parents: Digest::default(),
+            share: CoinShare([0; 48]),
+            votes: Vec::new(),
+            bundle: None,
+        };
+        let hinted = Box::new(Hinted { block: body.sign(&liar), hints: Default::default() });
+        let honest = vec![((1..4).collect(), Message::Block(hinted).encode())];
+        let mut filter = log_filter(liar.clone(), How::Equivocate, switch.clone());
+        assert!(filter(honest.clone()) == honest && !switch.fired());
+
+        switch.turn_on();
+        let [(some, first), (others, second)] = <[_; 2]>::try_from(filter(honest.clone())).unwrap();
+        assert!(switch.fired() && first == honest[0].1 && second != first);
+        assert_eq!((some | others, some & others), (honest[0].0, PartySet::default()));
+        let Some(Message::Block(twin)) = Message::decode(&second) else { panic!("not a block") };
+        assert!(liar.roster.verify(0, twin.block.body.digest(), &twin.block.signature));
+    }
+}

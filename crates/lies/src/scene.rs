@@ -97,3 +97,24 @@ pub(crate) fn spoil(truth: &[u8], salt: usize) -> Bytes {
     bytes[place..].iter_mut().zip(change).for_each(|(byte, change)| *byte ^= change);
     bytes.into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::spoil;
+    use std::collections::BTreeSet;
+    use tidewater_algebra::{F61, from_bytes};
+
+    #[test]
+    fn every_party_is_told_other_values_of_the_same_length() {
+        for elements in [1, 4, 5, 100] {
+            let truth = vec![7; 8 * elements];
+            let told = (0..256).map(|party| spoil(&truth, party)).chain([truth.clone().into()]);
+            let values = told.map(|bytes| from_bytes::<F61>(&bytes).unwrap());
+            let distinct: BTreeSet<Vec<_>> = values
+                .inspect(|values| assert_eq!(values.len(), elements))
+                .map(|values| values.into_iter().map(tidewater_algebra::Field::to_u128).collect())
+                .collect();
+            assert_eq!(distinct.len(), 257);
+        }
+    }
+}
