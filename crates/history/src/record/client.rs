@@ -202,6 +202,9 @@ impl<'a> Client<'a> {
 
     /// A quorum's word is enough, so the slowest banks' corrections race with the seal.
     fn cut_off(&mut self, line: &Line, night: usize, session: &Session) -> Result<()> {
+        if self.run.hold == Some(night) && !self.filed_at.contains_key(&night) {
+            println!("bank {} has filed, and holds night {night}", self.bank.index);
+        }
         let waited = self.filed_at.entry(night).or_insert_with(Instant::now).elapsed() > LINGER;
         let stocked = Load::terms(night).1 || session.stock.covers(session.demand);
         let all_filed = session.filed.len() == self.run.plan.load.banks;
