@@ -32,7 +32,7 @@ impl Catalogue {
         let (mut rng, last) = (load.stream("limits", &[night]), load.cells.div_ceil(GROUP_SIZE));
         let ordinary = (0..load.cells).map(|cell| {
             let group = cell / GROUP_SIZE;
-            let most = if group % 2 == 0 { 4 * FIGURE } else { FIGURE / 2 };
+            let most = if group.is_multiple_of(2) { 4 * FIGURE } else { FIGURE / 2 };
             Cell { name: format!("c{cell}"), group, limit: rng.random_range(0..most) }
         });
         let marks = (0..load.banks * MAX_BOOKS).map(|mark| Cell {

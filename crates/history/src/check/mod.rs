@@ -35,6 +35,11 @@ impl Records {
         self.histories[bank].iter().map(|entry| &entry.event)
     }
 
+    fn loses_disk(&self, event: &Event) -> bool {
+        let Event::Struck { fault } = event else { return false };
+        self.plan.faults.get(*fault).is_some_and(|fault| fault.kind.loses_disk())
+    }
+
     fn deliveries(&self, bank: usize) -> impl Iterator<Item = &Delivery> {
         self.events(bank).filter_map(|event| match event {
             Event::Delivered { result, .. } => Some(&**result),

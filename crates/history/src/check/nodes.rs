@@ -18,13 +18,8 @@ const NOTICE_MS: u64 = 25_000;
 
 pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
     let mut by_disk = BTreeMap::<usize, Vec<&Delivery>>::new();
-    let mut lost = 0;
     for event in records.events(bank) {
         match event {
-            Event::Struck { fault } => {
-                let fault = records.plan.faults.get(*fault);
-                lost += usize::from(fault.is_some_and(|fault| fault.kind.loses_disk()));
-            }
             Event::Delivered { disk, result } => {
                 let before = by_disk.entry(*disk).or_default();
                 check_link(records, bank, before, result, report);
@@ -53,6 +48,7 @@ pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
             _ => {}
         }
     }
+    let lost = records.events(bank).filter(|event| records.loses_disk(event)).count();
     let held = by_disk.remove(&lost).unwrap_or_default();
     for name in (0..records.plan.load.nights).map(night_name) {
         let once = held.iter().filter(|result| result.session == name).count() == 1;

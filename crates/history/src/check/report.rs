@@ -6,7 +6,10 @@ use crate::{
     faults::Kind,
     night_name,
 };
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 /// The breaches of one promise that are printed.
 const SHOWN: usize = 8;
@@ -57,6 +60,8 @@ impl Report {
             (last.unwrap_or(0) - first.unwrap_or(0)) / 1000
         )];
         summary.extend(tallies(records));
+        let (most, t) = (most_faulty(records), load.t());
+        summary.push(format!("lying or recovering a disk: at most {most} at once, of {t} allowed"));
         summary.extend(usage(&records.histories[0]));
         Self { summary, promises: BTreeMap::new() }
     }
@@ -111,6 +116,28 @@ fn tallies(records: &Records) -> Vec<String> {
         format!("{heading}: {}", kinds.join(", "))
     };
     tallies.into_iter().map(line).collect()
+}
+
+/// Past t, nothing is promised. Hosts cannot see each other's lost disks, so a run may get there.
+fn most_faulty(records: &Records) -> usize {
+    let mut changes = Vec::new();
+    for bank in records.honest() {
+        let mut lost = 0;
+        for Entry { ms, event } in &records.histories[bank] {
+            if records.loses_disk(event) {
+                lost += 1;
+                changes.push((*ms, true, bank));
+            } else if matches!(event, Event::CaughtUp { disk } if *disk == lost) {
+                changes.push((*ms, false, bank));
+            }
+        }
+    }
+    changes.sort_by_key(|(ms, recovering, _)| (*ms, *recovering));
+    let mut faulty: BTreeSet<_> = records.plan.liars().collect();
+    changes.into_iter().fold(faulty.len(), |most, (_, recovering, bank)| {
+        _ = if recovering { faulty.insert(bank) } else { faulty.remove(&bank) };
+        most.max(faulty.len())
+    })
 }
 
 /// One bank's seconds, peak memory and disk for each night.

@@ -104,6 +104,10 @@ impl<'a> Journal<'a> {
         undelivered.take(self.plan.load.overlap).collect()
     }
 
+    pub fn is_recovering(&self) -> bool {
+        self.disk > 0 && !self.caught_up
+    }
+
     pub fn has_reached(&self, night: usize, moment: Moment) -> bool {
         let begun = self.founded && self.open_nights().contains(&night);
         let Night { moment: reached, delivered, .. } = self.nights[night];

@@ -180,13 +180,25 @@ impl Run<'_> {
     fn has_come(&self, bank: &Bank, index: usize) -> bool {
         let fault = &self.plan.faults[index];
         if fault.when != Moment::InTurn {
-            return bank.journal().has_reached(fault.night, fault.when);
+            let reached = bank.journal().has_reached(fault.night, fault.when);
+            return reached && (!fault.kind.loses_disk() || self.can_lose_disk(index));
         }
         self.banks.iter().all(|other| {
             self.pending(other).first().is_none_or(|next| *next >= index)
                 && other.is_sound()
                 && other.journal().has_reached(fault.night, Moment::Receipted)
         })
+    }
+
+    /// A lost disk counts among the t until its node has caught up. This host keeps within that,
+    /// and takes such faults in order so that two cannot both see the last place free.
+    fn can_lose_disk(&self, index: usize) -> bool {
+        let faults = &self.plan.faults;
+        let mut pending = self.banks.iter().flat_map(|bank| self.pending(bank));
+        let is_next = !pending.any(|other| other < index && faults[other].kind.loses_disk());
+        let others = self.banks.iter().filter(|bank| bank.index != faults[index].bank);
+        let recovering = others.filter(|bank| bank.journal().is_recovering()).count();
+        is_next && recovering + self.plan.liars().count() < self.plan.load.t()
     }
 
     /// Whether a fault is to strike the bank right at this moment, so that its client must wait.
