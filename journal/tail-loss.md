@@ -34,7 +34,7 @@ and 0.62 cores).
 At 5% loss the first three rounds took 2.3, 1.0 and 0.7 s while the receivers measured the loss, and
 the rest about 0.48 s, at 1.19 bytes a byte.
 
-Bulk has no parity. `bulk n=16` finished in 2.4 to 3.7 s without it and 1.9 s with it (`urgent=1`),
+Bulk had no parity at first. `bulk n=16` finished in 2.4 to 3.7 s without it and 1.9 s with it (`urgent=1`),
 for 6% more bytes. That pays only when someone waits for the transfer, which the caller knows.
 
 ## Where the parity goes
@@ -77,3 +77,11 @@ machine resends fell from 0.57% to about 0.1% of packets, and the worst round fr
 copies. It was waking threads, and scanning 99 cold links on each wake-up. A nap of up to 3 ms when
 busy (with mimalloc, added at the same time) gave 2.5 to 3.2 cores, and a list of busy links 2.0 to
 2.6. The median message is 4 ms later for it. Idle links take 0.9 cores for 100 nodes.
+
+## Bulk got parity after all
+
+Leaving it off assumed that nobody waits for bulk data. A lot waits for it three times in a row: for Δ,
+for the members' answers and for the kings' products, and each time for the last of many senders. In
+`lab circuit --banks 13 --multiplications 3000000 --layers 3 --scenario wan`, run alternately on a busy
+machine, the stock was full after 17.2 and 16.9 s without parity (commit 743c7c8) and after 14.8 and
+13.5 s with it. The nodes sent 2 to 4% more.

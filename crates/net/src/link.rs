@@ -144,7 +144,7 @@ impl Link {
         let had_data = turn != Turn::Chores || self.behind;
         let before = wire.socket.wire_bytes();
         self.transmit(now, packets + 2, turn, wire);
-        let goes_on = self.behind || self.wants(Turn::Lane(Lane::Prompt));
+        let goes_on = self.has_data();
         if turn == Turn::Lane(Lane::Log) || !goes_on || now - self.block_began > MAX_BLOCK_AGE {
             self.close_block(wire);
         }
@@ -172,7 +172,7 @@ impl Link {
             self.parity.set_loss(self.repairs.loss());
         }
         let mtu = usize::from(self.connection.current_mtu());
-        let urgent = matches!(turn, Turn::Lane(Lane::Log | Lane::Prompt)) || self.repeats_setup();
+        let urgent = matches!(turn, Turn::Lane(_)) || self.repeats_setup();
         let at_tail = self.up && turn == Turn::Chores && !self.has_data();
         while limit > 0 {
             wire.scratch.clear();
