@@ -34,8 +34,10 @@ pub struct Attempt {
     pub needs: BTreeMap<Party, Demand>,
     /// For each king, the lot of its oldest failed slice that it has not audited.
     pub audits: BTreeMap<Party, Id>,
-    /// Whether any slice has failed.
-    pub failures: bool,
+    /// The rounds of lots in which an honest king's slice was spoilt.
+    pub setbacks: u32,
+    /// Lots below this id were opened before the last setback, and do not count as another.
+    pub setback_at: Id,
     /// Whether an honest party may be unable to take part: the condition for a new attempt.
     pub tainted: bool,
     /// Who says that it has stalled since it last moved.
@@ -210,8 +212,9 @@ impl Session {
             .min_by_key(|item| self.expected(*item) * 1024 / self.terms.demand[*item as usize])?;
         let full = self.items_in(item, env.limits.lot_bytes >> u32::from(self.terms.cold));
         let missing = self.terms.demand[item as usize] - self.expected(item);
-        // A lost slice would cost a whole lot's latency, so the last lot makes spares.
-        let spares = if self.attempt.failures {
+        // A lost slice would cost a whole lot's latency, so the last lot makes spares. A
+        // second setback means liars that take turns, who spoil two slices in three.
+        let spares = if self.attempt.setbacks > 1 {
             4 * missing + full / 8
         } else {
             missing / 8 + missing.min(full / 16)

@@ -334,10 +334,15 @@ impl Session {
         lot.verdicts.clear();
         env.record.bad_kings = (env.record.bad_kings | lot.slices.keys().copied().collect()) - good;
         self.attempt.moved();
-        for king in lot.kings(SliceState::Open).iter() {
+        let checked = lot.kings(SliceState::Open);
+        if (checked - good).len() > env.committee.t() && id >= self.attempt.setback_at {
+            self.attempt.setbacks += 1;
+            self.attempt.setback_at = env.record.next_id;
+        }
+        for king in checked.iter() {
             if !good.contains(king) {
                 self.attempt.audits.entry(king).or_insert(id);
-                self.attempt.failures = true;
+
                 self.discard_slice(id, king, SliceState::Failed)?;
             } else if self.attempt.stock[item as usize] >= self.terms.demand[item as usize] {
                 self.discard_slice(id, king, SliceState::Abandoned)?;

@@ -18,6 +18,9 @@ use tidewater_sharing::{
     dealing::{self, Header, Shape, Source},
 };
 
+/// How far around a dealing, in ids, its dealer looks for signs that a party acks at all.
+const NEARBY: Id = 64;
+
 /// The plan and this bank's submissions, if it has both.
 type Own<'a> = Option<(&'a Plan, &'a Filings)>;
 
@@ -33,6 +36,8 @@ struct Draft {
 struct Chase {
     since: Duration,
     patience: Timer,
+    /// The shorter wait for a party that acks nothing at all.
+    brief: Timer,
     dispersals: BTreeMap<Party, Encoded>,
 }
 
@@ -137,14 +142,24 @@ impl Dealer {
         let chase = self.chases.entry(dealing.id).or_insert(Chase {
             since: cx.now(),
             patience: Timer::default(),
+            brief: Timer::default(),
             dispersals: BTreeMap::new(),
         });
         if dealing.acks.len() < cx.committee.quorum() {
             return;
         }
         let late = cx.after(&mut chase.patience, cx.graces(2) + (cx.now() - chase.since));
-        let overdue = dealing.unacked(cx.committee)
-            - if late { PartySet::default() } else { cx.io.reachable };
+        let mut awaited = if late { PartySet::default() } else { cx.io.reachable };
+        // Even a slow party acks the dealings in which it is seeded, as they need no transfer.
+        if cx.after(&mut chase.brief, cx.graces(1)) {
+            let dealings = session
+                .dealings
+                .range(dealing.id.saturating_sub(NEARBY)..)
+                .take(2 * NEARBY as usize);
+            awaited =
+                awaited & dealings.fold(PartySet::default(), |acks, (_, other)| acks | other.acks);
+        }
+        let overdue = dealing.unacked(cx.committee) - awaited;
         for party in overdue.iter().filter(|party| !dealing.dispersed.contains_key(party)) {
             if let Some(root) =
                 self.dispersal::<F>(cx, session, own, dealing, party).map(Encoded::root)
