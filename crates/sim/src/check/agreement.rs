@@ -3,9 +3,12 @@
 use super::{Breach, Promise, Tally};
 use bytes::Bytes;
 use std::{collections::BTreeMap, sync::Arc};
-use tidewater_base::{Digest, Party, Roster};
+use tidewater_base::{Digest, Party, PartySet, Roster};
 use tidewater_log::Event;
-use tidewater_protocol::{Id, Ledger, Limits};
+use tidewater_protocol::{
+    Id, Ledger, Limits, Motion, Vote,
+    ledger::{LotPhase, SliceState},
+};
 
 pub(crate) struct Agreement {
     pub roster: Arc<Roster>,
@@ -17,12 +20,22 @@ pub(crate) struct Agreement {
     pub ids: BTreeMap<String, Id>,
     commits: Vec<Digest>,
     snapshots: BTreeMap<u64, Bytes>,
+    /// The kings that passed the check of each lot, as an honest party found.
+    verdicts: BTreeMap<Id, PartySet>,
 }
 
 impl Agreement {
     pub fn new(roster: Arc<Roster>) -> Self {
-        let (sealed, ids, commits, snapshots) = Default::default();
-        Self { ledger: Ledger::new(roster.committee()), roster, sealed, ids, commits, snapshots }
+        let (sealed, ids, commits, snapshots, verdicts) = Default::default();
+        Self {
+            ledger: Ledger::new(roster.committee()),
+            roster,
+            sealed,
+            ids,
+            commits,
+            snapshots,
+            verdicts,
+        }
     }
 
     /// Takes an event of an honest party's log, and says whether the ledger has moved.
@@ -40,6 +53,7 @@ impl Agreement {
         if is_new {
             self.commits.push(digest);
             self.apply(votes);
+            self.check_verdicts()?;
             self.snapshots.extend(snapshot.then(|| (index, self.ledger.snapshot())));
         }
         let same = self.commits.get(index as usize - 1) == Some(&digest);
@@ -55,6 +69,25 @@ impl Agreement {
                 self.sealed.push(session.terms.name.clone());
             }
         }
+    }
+
+    /// Takes a vote of an honest party.
+    pub fn voted(&mut self, party: Party, vote: &Vote) -> Result<(), Breach> {
+        let Vote::In(_, Motion::Verdict(lot, good)) = vote else { return Ok(()) };
+        let same = self.verdicts.entry(*lot).or_insert(*good) == good;
+        Promise::Agreement.require(same, || format!("party {party} has its own verdict on {lot}"))
+    }
+
+    fn check_verdicts(&self) -> Result<(), Breach> {
+        let lots = self.ledger.sessions.values().flat_map(|session| session.lots.values());
+        lots.filter(|lot| lot.phase == LotPhase::Decided).try_for_each(|lot| {
+            let is_honest = self.verdicts.get(&lot.id).is_some_and(|good| {
+                lot.kings(SliceState::Good).is_subset(*good)
+                    && (lot.kings(SliceState::Failed) & *good).is_empty()
+            });
+            let why = || format!("lot {} was decided by no honest verdict", lot.id);
+            Promise::Agreement.require(is_honest, why)
+        })
     }
 
     pub fn check(&self, party: Party, index: u64, state: &Bytes) -> Result<(), Breach> {

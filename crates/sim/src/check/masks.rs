@@ -32,11 +32,18 @@ pub(super) struct Masks {
     pub fields: BTreeMap<Id, FieldKind>,
     /// By session, attempt, step and chunk.
     openings: BTreeMap<(Id, Id, u64, u8), Sent>,
+    /// By session and repair lot.
+    repairs: BTreeMap<(Id, Id), Sent>,
 }
 
 impl Masks {
     pub fn new(committee: Committee) -> Self {
-        Self { committee, fields: BTreeMap::new(), openings: BTreeMap::new() }
+        Self {
+            committee,
+            fields: BTreeMap::new(),
+            openings: BTreeMap::new(),
+            repairs: BTreeMap::new(),
+        }
     }
 
     pub fn record(
@@ -57,6 +64,13 @@ impl Masks {
         }
     }
 
+    /// The party under repair can interpolate all that its helpers send.
+    pub fn record_repair(&mut self, at: (Id, Id), (from, to): (Party, Party), shares: &Bytes) {
+        let sent = self.repairs.entry(at).or_default();
+        sent.direct = true;
+        sent.first.insert(from, (to, shares.clone()));
+    }
+
     pub fn conclude(&self, tally: &mut Tally) -> Result<(), Breach> {
         self.search::<F61>(tally)?;
         self.search::<F127>(tally)
@@ -67,6 +81,10 @@ impl Masks {
         for (at, sent) in self.openings.iter().filter(|(at, _)| self.fields[&at.0] == F::KIND) {
             let values = self.opened::<F>(sent).unwrap_or_default().into_iter().map(F::to_i128);
             masked.extend(values.filter(|v| v.unsigned_abs() >= SMALL).map(|value| (value, *at)));
+        }
+        for (at, sent) in self.repairs.iter().filter(|(at, _)| self.fields[&at.0] == F::KIND) {
+            let values = self.opened::<F>(sent).unwrap_or_default().into_iter().map(F::to_i128);
+            masked.extend(values.map(|value| (value, (at.0, at.1, 0, 0))));
         }
         tally.add("masked values compared", masked.len() as u64);
         masked.sort_unstable();

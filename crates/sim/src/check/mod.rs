@@ -145,7 +145,11 @@ impl Checkers {
     }
 
     pub fn voted(&mut self, party: Party, vote: &Vote) -> Result<(), Breach> {
-        if self.honest.contains(party) { self.privacy.voted(party, vote) } else { Ok(()) }
+        if self.honest.contains(party) {
+            self.agreement.voted(party, vote)?;
+            self.privacy.voted(party, vote)?;
+        }
+        Ok(())
     }
 
     /// Returns the request that the message answers.

@@ -126,7 +126,10 @@ impl Privacy {
                 tally.count("exposure answers");
                 return Ok(request);
             }
-            Topic::Repair(_) => tally.count("repair answers"),
+            Topic::Repair(lot) => {
+                tally.count("repair answers");
+                self.masks.record_repair((*session, lot), (from, to), bytes);
+            }
             Topic::Audit(_) => tally.count("audit answers"),
             Topic::Opening { batch: Batch::Step(attempt, step, chunk), hop, .. } => {
                 self.masks.record((*session, attempt, step, chunk), hop, (from, to), bytes);

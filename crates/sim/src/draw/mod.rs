@@ -29,7 +29,20 @@ pub enum Mix {
     All,
 }
 
+/// A coincidence that independent draws would seldom arrange.
+#[derive(Clone, Copy, PartialEq)]
+enum Theme {
+    None,
+    /// Dealers cheat a starved party, and fall silent before the night can finish.
+    Ambush,
+    /// Banks keep correcting their books while backups with unsent drafts are restored.
+    Backups,
+    /// As soon as a restored party has caught up, another dies, so that it is needed.
+    Attrition,
+}
+
 struct Draw {
+    theme: Theme,
     dice: Dice,
     committee: Committee,
     nights: usize,
@@ -45,7 +58,14 @@ impl Scenario {
         let weight = |n: &usize| if n % 3 == 1 { 4.0 } else { 1.0 } / (n * n) as f64;
         let n = *sizes.choose_weighted(&mut dice, weight).expect("a size");
         let nights = *[1, 1, 1, 1, 1, 2, 2, 3].choose(&mut dice).expect("a choice");
-        Draw { dice, committee: Committee { n }, nights }.scenario(seed, mix)
+        let themes: &[Theme] = match mix {
+            Mix::Honest => &[],
+            Mix::Liars => &[Theme::Ambush],
+            Mix::Crashes => &[Theme::Backups, Theme::Attrition],
+            Mix::All => &[Theme::Ambush, Theme::Backups, Theme::Attrition],
+        };
+        let theme = themes.get(dice.random_range(0..6)).copied().unwrap_or(Theme::None);
+        Draw { theme, dice, committee: Committee { n }, nights }.scenario(seed, mix)
     }
 }
 
@@ -74,12 +94,14 @@ impl Draw {
             Mix::Honest | Mix::Crashes => 0,
             Mix::Liars if self.one_in(4) => self.dice.random_range(1..=t),
             Mix::Liars => t,
+            Mix::All if self.theme == Theme::Ambush => self.dice.random_range(1..=t),
+            Mix::All if self.theme != Theme::None => self.dice.random_range(0..t),
             Mix::All => self.dice.random_range(0..=t),
         };
         let corrupt = self.some_of(all, liars);
         let crashes = matches!(mix, Mix::Crashes | Mix::All);
-        let deaths =
-            if crashes && self.one_in(2) { self.dice.random_range(0..=t - liars) } else { 0 };
+        let may_die = crashes && self.theme == Theme::None && self.one_in(2);
+        let deaths = if may_die { self.dice.random_range(0..=t - liars) } else { 0 };
         let dead = self.some_of(all - corrupt, deaths);
         let (spare, living) = (t - liars - deaths, all - corrupt - dead);
         let starved = self.some_of(living, t);
@@ -89,7 +111,7 @@ impl Draw {
             plots.extend(self.crashes(living, spare));
             plots.extend(corrupt.iter().take(1).map(|liar| self.relapse(liar)));
         }
-        if self.one_in(if mix == Mix::Liars { 2 } else { 3 }) {
+        if self.theme == Theme::Ambush || self.one_in(if mix == Mix::Liars { 2 } else { 3 }) {
             plots.push(self.starvation(starved, corrupt));
         }
         for _ in 0..self.pick(&[0, 0, 1, 2, 3]) {
@@ -102,7 +124,7 @@ impl Draw {
             nights: (0..self.nights).map(|_| self.night(living, spare)).collect(),
             corrupt,
             lies,
-            victim: starved.iter().next().filter(|_| self.one_in(2)),
+            victim: starved.iter().next().filter(|_| self.theme == Theme::Ambush || self.one_in(2)),
             weather: self.weather(corrupt),
             plots,
         }
@@ -133,13 +155,19 @@ impl Draw {
             comparison: self.one_in(4),
             private: self.one_in(2),
         };
-        let abstainers = if self.one_in(6) { self.some_of(living, spare) } else { set([]) };
+        let abstain = self.theme != Theme::Attrition && self.one_in(6);
+        let abstainers = if abstain { self.some_of(living, spare) } else { set([]) };
         let fate = match self.dice.random_range(0..12) {
             0 => Fate::Cancelled(self.committee.all(), self.time()),
             1 => Fate::Cancelled(self.some_of(living, self.committee.t()), self.time()),
             _ => Fate::Wanted,
         };
-        let window = if self.one_in(4) { up_to(&mut self.dice, ms(90_000)) } else { ms(0) };
+        let is_long = self.one_in(3);
+        let window = match self.theme {
+            Theme::Backups => ms(120_000),
+            Theme::None | Theme::Attrition if is_long => up_to(&mut self.dice, ms(90_000)),
+            _ => Duration::ZERO,
+        };
         let timed = self.one_in(4).then(|| Cutoff::At((window + self.time()).as_secs()));
         let banks = 0..self.committee.n;
         Night {
@@ -158,8 +186,9 @@ impl Draw {
     fn habits(&mut self, program: &Program, window: Duration, abstains: bool) -> Habits {
         let approves = if self.one_in(8) { self.time() } else { Duration::ZERO };
         let mut when = approves;
-        let books = (1..=self.pick(&[1, 1, 1, 2, 3, 5])).map(|tag| {
-            when += self.time() / 4 + if self.one_in(3) { window / 2 } else { ms(0) };
+        let count = if self.theme == Theme::Backups { 4 } else { self.pick(&[1, 1, 1, 2, 3, 5]) };
+        let books = (1..=count).map(|tag| {
+            when += self.time() / 4 + if self.one_in(3) { window / 4 } else { ms(0) };
             (when, book(&mut self.dice, program, tag))
         });
         Habits {
@@ -168,7 +197,7 @@ impl Draw {
             keyed: self.one_in(2),
             repeats: self.one_in(4),
             cuts_off: window + self.time() / 2,
-            patient: self.one_in(2),
+            patient: self.theme != Theme::Ambush && self.one_in(2),
         }
     }
 }

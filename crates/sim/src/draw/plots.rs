@@ -1,7 +1,7 @@
 //! Draws the faults of a scenario.
 
-use super::Draw;
-use crate::{Loss, Machine, Milestone, Moment, Step, Traffic, set};
+use super::{Draw, Theme};
+use crate::{Loss, Machine, Milestone, Moment, Step, Traffic, ms, set};
 use rand::{Rng, seq::SliceRandom};
 use tidewater_base::{Party, PartySet};
 use tidewater_lies::How;
@@ -35,6 +35,10 @@ impl Draw {
     pub(super) fn lies(&mut self, corrupt: PartySet) -> (Vec<(Party, How)>, Vec<Plot>) {
         let common = self.one_in(3).then(|| self.pick(&How::ALL));
         let mut lie = |liar| {
+            if self.theme == Theme::Ambush && !self.one_in(4) {
+                let cheats = [How::InconsistentDealing, How::PoisonedInput, How::BadDispersal];
+                return Some(((liar, self.pick(&cheats)), vec![Step::Lie(set([liar]))]));
+            }
             let how = common.unwrap_or_else(|| self.pick(&How::ALL));
             let plot = [self.maybe_cue(3), vec![Step::Lie(set([liar]))]].concat();
             // The rest help, which matters when others are starved.
@@ -46,6 +50,12 @@ impl Draw {
     /// Honest parties are starved while the others go on. Then the corrupt may fall silent.
     pub(super) fn starvation(&mut self, starved: PartySet, corrupt: PartySet) -> Plot {
         let traffic = self.pick(&[Traffic::All, Traffic::All, Traffic::Of(Machine::Engine)]);
+        if self.theme == Theme::Ambush {
+            let (all, last) = (self.committee.all(), self.pick(&[Traffic::Steps, Traffic::Checks]));
+            let start = vec![Step::Starve(starved, Traffic::All), Step::Gag(all, last)];
+            let end = vec![Step::Silence(corrupt), Step::Feed(starved), Step::Feed(all)];
+            return [start, self.cue(), self.cue(), end].concat();
+        }
         let mut steps = self.maybe_cue(2);
         steps.push(Step::Starve(starved, traffic));
         steps.extend([self.cue(), self.cue()].concat());
@@ -116,11 +126,39 @@ impl Draw {
     /// Parties of this group lose their disks, each once the one before has caught up.
     fn losses(&mut self, group: &[Party]) -> Plot {
         let (mut steps, mut party) = (Vec::new(), self.pick(group));
+        if self.theme == Theme::Backups {
+            return self.stale_backup(party);
+        }
         for _ in 0..self.pick(&[1, 1, 2, 3, 5]) {
             steps.extend(self.crash(party, true));
             steps.push(Step::CaughtUp(party));
             party = if self.one_in(3) { party } else { self.pick(group) };
         }
+        steps.extend((self.theme == Theme::Attrition).then_some(Step::Crash(set([party]))));
+        steps
+    }
+
+    /// A backup is taken while the party is cut off. It is restored later, perhaps after a wipe.
+    fn stale_backup(&mut self, party: Party) -> Plot {
+        let own = set([party]);
+        let replace = |loss, away| {
+            let (down, up) = (Step::Crash(own), Step::Restart(own));
+            [
+                down,
+                Step::Lose(party, loss),
+                Step::Wait(away),
+                up,
+                Step::Feed(own),
+                Step::CaughtUp(party),
+            ]
+        };
+        let mut steps = vec![Step::Until(0, Milestone::Opened), Step::Starve(own, Traffic::All)];
+        steps.extend([Step::Wait(ms(3000) + self.time()), Step::Backup(party)]);
+        if self.one_in(2) {
+            steps.extend(replace(Loss::Empty, ms(self.pick(&[0, 30_000]))));
+        }
+        steps.extend([Step::Feed(own), Step::Wait(ms(self.pick(&[5000, 40_000, 70_000])))]);
+        steps.extend(replace(Loss::Old, self.time()));
         steps
     }
 
