@@ -17,6 +17,8 @@ mod attestation;
 mod context;
 mod desk;
 mod engine;
+#[cfg(test)]
+mod exchange_tests;
 mod filing;
 pub mod ledger;
 mod limits;

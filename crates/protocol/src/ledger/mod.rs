@@ -187,3 +187,6 @@ impl Ledger {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,151 @@
+//! The ledger's rules, vote by vote, with seven parties: t is 2 and a quorum is 5.
+
+use super::{Ledger, LotPhase, Session};
+use crate::{Cutoff, Id, Limits, MAX_APPROVALS, Motion, Purpose, RATION, Terms, Vote};
+use std::ops::Range;
+use tidewater_algebra::{F61, FieldKind};
+use tidewater_base::{Digest, Identity, Party, PartySet};
+use tidewater_sharing::dealing::{Source, deal};
+
+struct Bench {
+    member: Identity,
+    ledger: Ledger,
+}
+
+fn terms(name: &str, triples: u64) -> Terms {
+    Terms {
+        name: name.into(),
+        proposal: Digest::default(),
+        cutoff: Cutoff::Manual,
+        cold: false,
+        field: FieldKind::F61,
+        sections: vec![2],
+        demand: [triples, 0, 0],
+    }
+}
+
+impl Bench {
+    fn open(triples: u64) -> Self {
+        let member = Identity::for_tests(7, 1).remove(0);
+        let mut bench = Self { ledger: Ledger::new(member.committee()), member };
+        bench.vote(0..5, &Vote::Approve(terms("night", triples)));
+        bench
+    }
+
+    fn session(&self) -> &Session {
+        self.ledger.session_named("night").unwrap()
+    }
+
+    fn vote(&mut self, authors: Range<Party>, vote: &Vote) {
+        let votes: Vec<_> = authors.map(|author| (author, vote.encode())).collect();
+        self.ledger.apply(&self.member.roster, &Limits::tiny(), &votes);
+    }
+
+    fn motion(&mut self, authors: Range<Party>, motion: Motion) {
+        self.vote(authors, &Vote::In(self.session().id, motion));
+    }
+
+    /// Posts a header, and returns the id that it has if the ledger took it.
+    fn post(&mut self, dealer: Party, purpose: Purpose) -> Id {
+        let (shape, id) = (self.session().shape(dealer, purpose), self.ledger.record.next_id);
+        let seeded: PartySet = (0..shape.seeded_count(self.member.committee())).collect();
+        let mut zeros = |_| vec![F61::default(); 2];
+        let source = (!shape.random).then_some::<Source<F61>>(&mut zeros);
+        let header = deal(&self.member.roster, &shape, seeded, [1; 32], source).header;
+        self.motion(dealer..dealer + 1, Motion::Deal(purpose, header.into()));
+        id
+    }
+
+    fn file(&mut self, bank: Party, version: u32) -> Id {
+        let id = self.post(bank, Purpose::Input { version });
+        self.motion(0..7, Motion::Ack(id));
+        id
+    }
+
+    fn accepted(&self) -> Vec<(Party, u32)> {
+        self.session().accepted().map(|input| (input.dealer, input.version())).collect()
+    }
+}
+
+#[test]
+fn the_seal_takes_every_accepted_input_and_none_after() {
+    let mut bench = Bench::open(0);
+    (0..4).for_each(|bank| _ = bench.file(bank, 1));
+    bench.motion(0..7, Motion::Seal);
+    assert_eq!(bench.session().sequence, None);
+    let late = bench.post(6, Purpose::Input { version: 1 });
+    bench.file(4, 1);
+    bench.motion(0..7, Motion::Ack(late));
+    bench.file(0, 2);
+    assert_eq!(bench.session().sequence, Some(0));
+    assert_eq!(bench.accepted(), [(0, 1), (1, 1), (2, 1), (3, 1), (4, 1)]);
+}
+
+#[test]
+fn a_quorum_of_acks_is_not_enough_while_an_unseeded_party_lacks_its_share() {
+    let mut bench = Bench::open(0);
+    let id = bench.post(3, Purpose::Input { version: 1 });
+    bench.motion(0..6, Motion::Ack(id));
+    assert_eq!(bench.accepted(), []);
+    bench.motion(6..7, Motion::Ack(id));
+    assert_eq!(bench.accepted(), [(3, 1)]);
+}
+
+#[test]
+fn corrections_do_not_renew_the_ration_of_repairs() {
+    let mut bench = Bench::open(0);
+    for version in 1..=u32::from(RATION) + 1 {
+        let input = bench.file(1, version);
+        bench.motion(2..3, Motion::Repair(vec![input]));
+        let lot = bench.session().repair_of(2).map(|lot| lot.id);
+        assert_eq!(lot.is_some(), version <= RATION.into());
+        bench.motion(2..3, Motion::Repaired(lot.unwrap_or(0)));
+    }
+}
+
+#[test]
+fn a_new_attempt_needs_a_taint_and_a_quorum_stalled_at_the_same_point() {
+    let mut bench = Bench::open(10);
+    let (attempt, lot) = (bench.session().attempt.id, *bench.session().lots.keys().next().unwrap());
+    bench.motion(0..7, Motion::Stalled(attempt, 0));
+    assert_eq!(bench.session().attempt.number, 0);
+    let dealing = bench.post(0, Purpose::Lot { lot, nonce: [0; 16] });
+    bench.motion(0..7, Motion::Ack(dealing));
+    bench.motion(6..7, Motion::DiskLoss(attempt));
+    bench.motion(0..7, Motion::Stalled(attempt, 0));
+    assert_eq!(bench.session().attempt.number, 0);
+    bench.motion(0..5, Motion::Stalled(attempt, 1));
+    assert_eq!(bench.session().attempt.number, 1);
+    assert!(!bench.session().lots.contains_key(&lot));
+}
+
+#[test]
+fn a_dealer_that_never_completes_holds_up_only_one_lot() {
+    let mut bench = Bench::open(1000);
+    let lots: Vec<_> = bench.session().lots.keys().copied().take(2).collect();
+    for (lot, expected) in lots.into_iter().zip([LotPhase::Dealing, LotPhase::Reducing]) {
+        let ids: Vec<_> =
+            (0..7).map(|dealer| bench.post(dealer, Purpose::Lot { lot, nonce: [0; 16] })).collect();
+        ids[..6].iter().for_each(|id| bench.motion(0..7, Motion::Ack(*id)));
+        assert_eq!(bench.session().lots[&lot].phase, expected);
+        bench.motion(0..5, Motion::SealLot(lot));
+        assert_eq!(bench.session().lots[&lot].phase, LotPhase::Reducing);
+    }
+}
+
+#[test]
+fn one_party_cannot_fill_the_ledger_with_approvals() {
+    let mut bench = Bench::open(0);
+    (0..100).for_each(|name| bench.vote(6..7, &Vote::Approve(terms(&name.to_string(), 0))));
+    assert_eq!(bench.ledger.approvals.len(), MAX_APPROVALS);
+}
+
+#[test]
+fn a_snapshot_restores_the_ledger_and_names_its_format() {
+    let mut bench = Bench::open(10);
+    bench.file(0, 1);
+    let mut snapshot = bench.ledger.snapshot().to_vec();
+    assert_eq!(Ledger::restore(&snapshot).unwrap().snapshot(), snapshot);
+    snapshot[0] += 1;
+    assert!(Ledger::restore(&snapshot).is_none());
+}
