@@ -11,11 +11,11 @@ pub const MAX_MESSAGE: usize = (1 << 20) + 4096;
 /// A class of traffic. An earlier lane goes before a later one, across all peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
-    /// The log's blocks. Sent with parity, so that a lost packet costs no round trip.
+    /// The log's blocks.
     Log,
-    /// Data that a round of computation waits for. Sent with parity too.
+    /// Data that a round of computation waits for.
     Prompt,
-    /// Data for which only throughput counts.
+    /// Large transfers, which yield to the others.
     Bulk,
 }
 

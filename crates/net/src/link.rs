@@ -172,7 +172,7 @@ impl Link {
             self.parity.set_loss(self.repairs.loss());
         }
         let mtu = usize::from(self.connection.current_mtu());
-        let urgent = matches!(turn, Turn::Lane(_)) || self.repeats_setup();
+        let awaited = matches!(turn, Turn::Lane(_)) || self.repeats_setup();
         let at_tail = self.up && turn == Turn::Chores && !self.has_data();
         while limit > 0 {
             wire.scratch.clear();
@@ -189,7 +189,7 @@ impl Link {
                 let resend = at_tail && packet.len() > LONGEST_ACK;
                 if packet.len() > mtu {
                     self.parity.wrap(packet, &mut emit);
-                } else if !(urgent || resend || self.parity.is_open()) {
+                } else if !(awaited || resend || self.parity.is_open()) {
                     emit(&[], packet);
                 } else {
                     self.parity.protect(packet, &mut emit);

@@ -28,7 +28,6 @@ const DEFAULTS: [(&str, f64, &str); 14] = [
     ("kb", 600.0, "a large message in prompt"),
     ("large", 36.0, "large messages that a node sends in each round of prompt"),
     ("mb", 8.0, "what each peer gets in bulk"),
-    ("urgent", 0.0, "1 sends bulk in the prompt lane, with parity"),
 ];
 
 type Settings = BTreeMap<&'static str, f64>;

@@ -93,11 +93,10 @@ pub fn prompt(cluster: &Cluster, settings: &Settings) -> usize {
 /// Megabytes from everyone to everyone, all at once.
 pub fn bulk(cluster: &Cluster, settings: &Settings) -> usize {
     let (start, megabytes) = (Instant::now(), settings["mb"] as usize);
-    let lane = if settings["urgent"] == 0.0 { Lane::Bulk } else { Lane::Prompt };
     let each = megabytes * (cluster.nodes.len() - 1);
     let times = cluster.each(|node| {
         for peer in cluster.peers(node).flat_map(|peer| iter::repeat_n(peer, megabytes)) {
-            cluster.send(node, peer, lane, 0, MEGABYTE);
+            cluster.send(node, peer, Lane::Bulk, 0, MEGABYTE);
         }
         (0..each).for_each(|_| _ = next(node));
         start.elapsed()

@@ -1,6 +1,6 @@
 //! Forward error correction beneath QUIC.
 //!
-//! A run of urgent QUIC packets forms a block, which is followed by Reed-Solomon parity. The
+//! A run of QUIC data packets forms a block, which is followed by Reed-Solomon parity. The
 //! receiver rebuilds the lost packets and hands them to QUIC as if they had come late. A lone packet
 //! is simply repeated. What parity cannot repair QUIC sends again, so there is no second fallback.
 //!
