@@ -174,6 +174,11 @@ impl Dag {
                 if !self.covers(round, &digest) {
                     return Err(gap);
                 }
+                // Every quorum argument counts parents as distinct authors.
+                let parent = self.find(round, &digest).map(|place| self.node(place).body());
+                if parent.is_some_and(|parent| parent.author != author) {
+                    return Err(Gap::Hints);
+                }
                 kept.insert(author, digest);
             }
             digests.push(digest);

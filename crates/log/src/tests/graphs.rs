@@ -1,6 +1,6 @@
 //! The commit rule alone, on random graphs in which t authors fork in every round.
 
-use super::{forge, tag};
+use super::{forge, tag, with_one_parent};
 use crate::dag::Dag;
 use crate::rule::{Fate, Rule};
 use crate::wire::{Block, Hinted};
@@ -101,7 +101,8 @@ fn every_view_of_a_forked_graph_gives_each_slot_the_same_fate() {
 
 /// The fate of party 0's first block, which parties 0 to 2 support only at the last moment.
 /// Parties below `certifiers` certify it. Party 0 then falls silent, and the coin always elects 3.
-fn fate_at_the_edge(certifiers: usize, hear_party_zero: bool) -> Option<Fate> {
+/// If 3 `lies`, it first offers an anchor whose three parents are all its own last block.
+fn fate_at_the_edge(certifiers: usize, hear_party_zero: bool, lies: bool) -> Option<Fate> {
     let members = Identity::for_tests(4, 1);
     let (mut dag, mut rule) = (Dag::new(members[0].committee(), 1, [].into()), Rule::new(0));
     let mut previous: Vec<Block> = Vec::new();
@@ -112,10 +113,18 @@ fn fate_at_the_edge(certifiers: usize, hear_party_zero: bool) -> Option<Fate> {
             let parents = previous.iter().skip(usize::from(!points_at_zero)).take(3);
             forge(member, round, &Vec::from_iter(parents), None).block
         };
-        previous = members.iter().map(make).collect();
+        let mut current: Vec<_> = members.iter().map(make).collect();
+        let mut hints = vec![BTreeMap::new(); 4];
+        if lies && round == 7 {
+            let lie = with_one_parent(&members[3], &previous[3]);
+            if let Ok(kept) = dag.resolve(&lie) {
+                (current[3], hints[3]) = (lie.block, kept);
+            }
+        }
+        previous = current;
         let last_heard = if hear_party_zero { 6 } else { 5 };
         for block in &previous[usize::from(round > last_heard)..] {
-            let hinted = Hinted { block: block.clone(), hints: [].into() };
+            let hinted = Hinted { block: block.clone(), hints: hints[block.body.author].clone() };
             let place = dag.insert(block.body.digest(), hinted);
             rule.add(&dag, place);
         }
@@ -126,7 +135,14 @@ fn fate_at_the_edge(certifiers: usize, hear_party_zero: bool) -> Option<Fate> {
 #[test]
 fn the_anchor_agrees_with_a_party_that_saw_one_block_more() {
     for hear_party_zero in [true, false] {
-        assert!(matches!(fate_at_the_edge(3, hear_party_zero), Some(Fate::Taken(_))));
-        assert_eq!(fate_at_the_edge(1, hear_party_zero), Some(Fate::Skipped));
+        assert!(matches!(fate_at_the_edge(3, hear_party_zero, false), Some(Fate::Taken(_))));
+        assert_eq!(fate_at_the_edge(1, hear_party_zero, false), Some(Fate::Skipped));
     }
+}
+
+#[test]
+fn an_anchor_cannot_pass_one_parent_off_as_a_quorum_to_split_the_order() {
+    let [direct, by_anchor] = [true, false].map(|hear| fate_at_the_edge(3, hear, true));
+    assert!(matches!(direct, Some(Fate::Taken(_))));
+    assert_eq!(by_anchor, direct);
 }

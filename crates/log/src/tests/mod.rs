@@ -41,6 +41,14 @@ fn forge(author: &Identity, round: u64, parents: &[&Block], vote: Option<Bytes>)
     Hinted { block: body.sign(author), hints }
 }
 
+/// A signed block that names `parent` as its parent by every author.
+fn with_one_parent(author: &Identity, parent: &Block) -> Hinted {
+    let (n, digest) = (author.committee().n, parent.body.digest());
+    let mut body = forge(author, parent.body.round + 1, &[], None).block.body;
+    (body.lags, body.parents) = (vec![1; n].into(), parents_digest(&vec![digest; n]));
+    Hinted { block: body.sign(author), hints: (0..n).map(|party| (party, digest)).collect() }
+}
+
 /// Copies of the blocks that a log holds in a round.
 fn blocks(log: &Log, round: u64) -> Vec<Block> {
     dag(log).nodes(round).iter().map(|node| node.stored.block.clone()).collect()

@@ -1,7 +1,7 @@
 //! Scripts for mistakes that random runs would rarely find.
 
 use super::cluster::{Cluster, ms};
-use super::{blocks, dag, forge, tag};
+use super::{blocks, dag, forge, tag, with_one_parent};
 use crate::Config;
 use crate::wire::{Block, Bundle, Hinted, Message};
 use std::{cell::Cell, rc::Rc};
@@ -147,5 +147,23 @@ fn a_party_that_forked_by_accident_is_heard_again_when_it_is_needed() {
     delayed.into_iter().for_each(|packet| cluster.deliver(packet));
     assert!(cluster.log(1).status().forkers.contains(0));
     cluster.vote(0, 8);
+    cluster.finish();
+}
+
+#[test]
+fn a_liar_cannot_make_rounds_alone() {
+    let mut cluster = Cluster::founded(4, 7, Config::default());
+    cluster.crash(0);
+    cluster.vote(1, 8);
+    cluster.settle();
+    let top = dag(cluster.log(1)).top();
+    let mut parent = blocks(cluster.log(1), top).remove(0);
+    for _ in 0..20 {
+        let lie = with_one_parent(&cluster.nodes[0].identity, &parent);
+        parent = lie.block.clone();
+        cluster.inject(0, 1, &Message::Block(lie.into()));
+    }
+    assert_eq!(dag(cluster.log(1)).top(), top);
+    cluster.vote(1, 8);
     cluster.finish();
 }
