@@ -132,10 +132,14 @@ impl Builder {
         (if wide { FieldKind::F127 } else { FieldKind::F61 }).bits() as usize
     }
 
+    /// Makes the field wide enough for `range` at this node.
+    fn widen(&mut self, node: NodeId, range: Option<Range>) {
+        let width = &mut self.circuit.nodes[node].width;
+        *width = range.map_or(0, |range| range.bits() + 1).max(*width);
+    }
+
     pub fn finish(mut self) -> Circuit {
-        for (node, facts) in self.circuit.nodes.iter_mut().zip(self.facts) {
-            node.width = node.width.max(facts.range.map_or(0, |range| range.bits() + 1));
-        }
+        (0..self.facts.len()).for_each(|node| self.widen(node, self.facts[node].range));
         self.circuit
     }
 
@@ -234,6 +238,8 @@ impl Builder {
         let sums = self.node(Op::Scatter { source, map, from, to, inner }, len, range)?;
         // A proof of the gross bounds entries only, so sums of them need a proof of their own.
         if let Some(gross) = self.facts[source].gross {
+            // That proof sees a sum only modulo the field, which must hold the unproven one.
+            self.widen(sums, range);
             self.prove_gross(sums, gross)?;
         }
         Ok(sums)

@@ -67,6 +67,18 @@ fn the_narrow_field_bounds_a_gross_too() {
 }
 
 #[test]
+fn small_entries_whose_sum_would_wrap_round_the_field_are_caught() {
+    // These add up to twice 2^61 - 1, and a random half of them to about that modulus. So in that
+    // field every combination would look small, and the total would be zero.
+    let source = "axis k = 4096  input x[k]: integer gross 140_000_000_000_000_000
+                  output total: integer = sum(x)";
+    let (plan, mut book) = (plan(job(source), 4), vec![1 << 50; 4096]);
+    book[0] -= 2;
+    let outcome = run(&plan, &vec![Some(book), None, None, None], &Setup::default()).outcome;
+    assert_eq!(outcome.statuses[0], Status::OutOfRange);
+}
+
+#[test]
 fn a_proof_of_all_zeros_opens_only_uniform_values_and_zero() {
     let plan =
         plan(job("axis k = 40  input x[k]: integer in 0 .. 1  output total: integer = sum(x)"), 1);
