@@ -177,6 +177,7 @@ impl<'a> Arbitrary<'a> {
             field: if self.flip() { FieldKind::F61 } else { FieldKind::F127 },
             sections: (0..self.below(6)).map(|_| self.size()).collect(),
             demand: self.numbers(),
+            method: self.digest(),
         }
     }
 

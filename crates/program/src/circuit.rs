@@ -1,5 +1,6 @@
 //! The compiled form: a list of whole-array operations, whose length does not depend on the arrays'.
 
+use serde::Serialize;
 use std::num::NonZeroUsize;
 
 /// The position of a node in its circuit. Operands come before their users.
@@ -9,7 +10,7 @@ pub(crate) type NodeId = usize;
 pub(crate) const COMBINATIONS: usize = 128;
 
 /// Who can know an array. An operation's class is that of its highest operand.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub(crate) enum Class {
     /// Everyone, from the job alone.
     Static,
@@ -23,7 +24,7 @@ pub(crate) enum Class {
 }
 
 /// An operation. Where it has two operands, either may be a single number that meets every entry.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
 pub(crate) enum Op {
     Constant(i128),
     /// The job's parameter of this name.
@@ -122,7 +123,7 @@ pub(crate) fn weights(max: u128) -> Vec<u128> {
     (0..powers).map(|bit| 1 << bit).chain([max + 1 - (1 << powers)]).collect()
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub(crate) struct Node {
     pub op: Op,
     pub len: usize,
@@ -154,7 +155,7 @@ impl Claim {
 }
 
 /// The public nodes behind one output.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub(crate) struct Reveal {
     pub value: NodeId,
     /// 0 where the value is suppressed.

@@ -2,10 +2,11 @@
 
 use crate::circuit::{Class, Node, NodeId, Op};
 use crate::{Demand, Item};
+use serde::Serialize;
 use std::collections::BTreeMap;
 
 /// A whole-array operation that takes one or more rounds of opening.
-#[derive(Debug)]
+#[derive(Debug, Serialize)]
 pub(crate) struct Gate {
     pub kind: GateKind,
     /// The nodes that it computes. Only floors of one source share a gate.
@@ -13,7 +14,7 @@ pub(crate) struct Gate {
     pub len: usize,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize)]
 pub(crate) enum GateKind {
     Open(NodeId),
     Multiply(NodeId, NodeId),

@@ -1,9 +1,10 @@
 //! Drops what no output needs, and sorts the rest by who computes it.
 
 use crate::circuit::{Circuit, Claim, Class, Node, NodeId};
+use serde::Serialize;
 
 /// Lists of nodes, each in the circuit's order.
-#[derive(Debug)]
+#[derive(Debug, Serialize)]
 pub(crate) struct Layout {
     /// Every node in use.
     pub live: Vec<NodeId>,

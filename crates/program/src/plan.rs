@@ -10,7 +10,10 @@ use crate::{Cost, Declarations, Error, Job};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_algebra::{Extension, F61, F127, Field, FieldKind};
-use tidewater_base::MAX_PARTIES;
+use tidewater_base::{Digest, MAX_PARTIES};
+
+/// Raise this whenever the prover deals, or the machine opens, anything else for the same circuit.
+const REVISION: u32 = 1;
 
 /// A job compiled for a number of banks. It is cheap to clone.
 #[derive(Clone)]
@@ -26,6 +29,7 @@ struct Compiled {
     grid: Grid,
     gates: Vec<Gate>,
     depth: usize,
+    fingerprint: Digest,
 }
 
 /// Compiles a job, or says which line is at fault. Every party gets the same plan from it.
@@ -44,6 +48,8 @@ pub fn compile(job: Arc<Job>, banks: usize) -> Result<Plan, Error> {
     let grid = Grid::new(&circuit.nodes, &layout.products);
     let (gates, depth) = gates(&circuit.nodes, &layout.joint);
     let declarations = Declarations::of(&statements);
+    let compiled = (REVISION, field, &circuit.nodes, &circuit.outputs, &layout, &gates);
+    let fingerprint = Digest::of("tidewater 1 plan", &compiled);
     Ok(Plan(Arc::new(Compiled {
         job,
         declarations,
@@ -54,6 +60,7 @@ pub fn compile(job: Arc<Job>, banks: usize) -> Result<Plan, Error> {
         grid,
         gates,
         depth,
+        fingerprint,
     })))
 }
 
@@ -95,6 +102,11 @@ impl Plan {
     /// What was compiled.
     pub fn job(&self) -> &Arc<Job> {
         &self.0.job
+    }
+
+    /// Names the compiled form. Releases that get the same from one job deal and evaluate it alike.
+    pub fn fingerprint(&self) -> Digest {
+        self.0.fingerprint
     }
 
     /// The number of banks that it was compiled for.

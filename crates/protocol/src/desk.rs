@@ -77,13 +77,18 @@ impl Desk {
         proposal: &Proposal,
     ) -> Result<(), Refusal> {
         let name = &proposal.name;
-        let (terms, encoded) = terms_of(proposal, cx.committee.n)?;
+        let (terms, encoded) = terms_of(cx, proposal)?;
         let waiting = self
             .orders
             .approvals
             .keys()
             .filter(|other| *other != name && !cx.ledger.names.contains(*other));
         match cx.ledger.session_named(name) {
+            Some(session) if session.terms.proposal == terms.proposal && session.terms != terms => {
+                return Err(Refusal::Conflict(format!(
+                    "a quorum has opened {name:?} with another release; install theirs"
+                )));
+            }
             Some(session) if session.terms != terms => {
                 return Err(Refusal::Conflict(format!(
                     "a quorum has opened {name:?} on other terms, with digest {}",
@@ -259,7 +264,7 @@ impl Desk {
 }
 
 /// Checks a proposal, and returns its terms and its encoding.
-fn terms_of(proposal: &Proposal, banks: usize) -> Result<(Terms, Vec<u8>), Refusal> {
+fn terms_of(cx: &Cx, proposal: &Proposal) -> Result<(Terms, Vec<u8>), Refusal> {
     if !(1..=MAX_NAME).contains(&proposal.name.len()) || proposal.name.chars().any(char::is_control)
     {
         return Err(Refusal::Invalid(format!(
@@ -273,7 +278,7 @@ fn terms_of(proposal: &Proposal, banks: usize) -> Result<(Terms, Vec<u8>), Refus
             MAX_DOCUMENT >> 20
         )));
     }
-    let plan = compile(proposal.job.clone(), banks)
+    let plan = compile(proposal.job.clone(), cx.committee.n)
         .map_err(|error| Refusal::Invalid(error.to_string()))?;
     let terms = Terms {
         name: proposal.name.clone(),
@@ -283,6 +288,7 @@ fn terms_of(proposal: &Proposal, banks: usize) -> Result<(Terms, Vec<u8>), Refus
         field: plan.field(),
         sections: plan.sections(),
         demand: plan.cost().demand,
+        method: cx.limits.method(&plan),
     };
     Ok((terms, encoded))
 }

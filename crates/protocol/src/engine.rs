@@ -254,10 +254,10 @@ impl Tasks {
                 continue;
             }
             let proposal = session.terms.proposal;
-            let here =
-                self.proposals.plan(proposal).is_some() || self.proposals.obtain(cx, proposal);
-            let plan =
-                here.then(|| self.proposals.compile(cx.disk, proposal, cx.committee.n)).flatten();
+            if self.proposals.plan(proposal).is_none() && self.proposals.obtain(cx, proposal) {
+                self.proposals.compile(cx.disk, proposal, cx.committee.n);
+            }
+            let plan = self.proposals.agreed_plan(cx.limits, &session.terms);
             let work = self.works.entry(session.id).or_insert_with(|| work::start(cx, session));
             let outcome = work.advance(cx, session, plan, self.desk.filings(session));
             if let Some((outcome, sequence)) = outcome.zip(session.sequence) {
@@ -303,7 +303,7 @@ impl Tasks {
             Some((session, work)) => work.serve(
                 cx,
                 session,
-                self.proposals.plan(session.terms.proposal),
+                self.proposals.agreed_plan(cx.limits, &session.terms),
                 self.desk.filings(session),
                 topic,
                 asker,

@@ -1,6 +1,8 @@
 //! Sizes and graces. Every party of a consortium must use the same.
 
 use std::time::Duration;
+use tidewater_base::Digest;
+use tidewater_program::Plan;
 
 /// The longest session name, in bytes.
 pub const MAX_NAME: usize = 128;
@@ -49,6 +51,12 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// Names all that decides which gate gets which item of stock. A party that put one item on
+    /// another gate than the rest would show t liars the difference of two secrets.
+    pub fn method(&self, plan: &Plan) -> Digest {
+        Digest::of("tidewater 1 method", &(plan.fingerprint(), self.step_bytes))
+    }
+
     /// Sizes at which a few hundred multiplications need several lots, steps and checkpoints.
     pub fn tiny() -> Self {
         Self {

@@ -1,7 +1,7 @@
 //! Proposals on disk, and their compiled plans. A bank that approved none fetches it.
 
 use crate::{
-    Proposal, Request,
+    Limits, Proposal, Request, Terms,
     context::{Cx, Pursuit},
     storage,
 };
@@ -66,6 +66,12 @@ impl Proposals {
 
     pub fn plan(&self, digest: Digest) -> Option<&Plan> {
         self.plans.get(&digest)
+    }
+
+    /// The plan of these terms, unless this release would evaluate it otherwise than their approvers.
+    /// It then deals no input and opens nothing, and takes the certified result.
+    pub fn agreed_plan(&self, limits: &Limits, terms: &Terms) -> Option<&Plan> {
+        self.plan(terms.proposal).filter(|plan| limits.method(plan) == terms.method)
     }
 
     /// Forgets the plans that are not `live`, and erases the proposals that are not `kept` either.

@@ -32,6 +32,8 @@ pub struct Terms {
     pub sections: Vec<usize>,
     /// The stock that the program needs.
     pub demand: Demand,
+    /// The [`Limits::method`](crate::Limits::method) of the approvers.
+    pub method: Digest,
 }
 
 /// An entry of the log.

@@ -62,6 +62,7 @@ pub(crate) struct Node {
     /// It has lost a disk, and has not reported that it is caught up since.
     pub recovering: bool,
     pub switch: Switch,
+    pub limits: Limits,
     lie: Option<How>,
     /// How far its wall clock is ahead.
     skew: Duration,
@@ -81,6 +82,7 @@ impl Node {
             armed: None,
             recovering: false,
             switch: Switch::default(),
+            limits: Limits::tiny(),
             lie: scenario.lies.iter().find(|(liar, _)| *liar == party).map(|(_, how)| *how),
             skew: ms(700 * (party as u64 % 4)),
         }
@@ -88,7 +90,7 @@ impl Node {
 
     pub fn start(&mut self, scenario: &Scenario, now: Duration, entropy: [[u8; 32]; 2]) {
         let ([log_disk, engine_disk], own) = (&mut self.disks, &self.identity);
-        let honest = Engine::new(own.clone(), Limits::tiny(), entropy[0], engine_disk);
+        let honest = Engine::new(own.clone(), self.limits.clone(), entropy[0], engine_disk);
         let engine: Box<dyn Conduct> = match self.lie {
             None => Box::new(honest),
             Some(how) => {

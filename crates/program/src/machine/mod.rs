@@ -153,21 +153,15 @@ impl<F: Field> Machine<F> {
 
     /// The state after a `resume` and before the next step. It holds shares, so keep it private.
     pub fn save(&self) -> Vec<u8> {
-        codec::encode(&(FORMAT_VERSION, identity(&self.plan), &self.state))
+        codec::encode(&(FORMAT_VERSION, self.plan.fingerprint(), &self.state))
     }
 
     /// The machine that [`save`](Self::save) wrote for this plan, if these bytes are one.
     pub fn restore(plan: &Plan, bytes: &[u8]) -> Option<Self> {
         let (header, state) = codec::decode_prefix::<(u8, Digest)>(bytes)?;
-        if header != (FORMAT_VERSION, identity(plan)) || F::KIND != plan.field() {
+        if header != (FORMAT_VERSION, plan.fingerprint()) || F::KIND != plan.field() {
             return None;
         }
         Some(Self { plan: plan.clone(), state: codec::decode(state)? })
     }
-}
-
-/// Tells plans apart by what shapes the machine's state, without hashing a whole catalogue.
-fn identity(plan: &Plan) -> Digest {
-    let lens: Vec<usize> = plan.nodes().iter().map(|node| node.len).collect();
-    Digest::of("tidewater 1 machine", &(&plan.job().source, plan.field(), plan.cost(), lens))
 }

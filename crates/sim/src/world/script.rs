@@ -69,6 +69,11 @@ impl World {
         &self.nodes[party].identity
     }
 
+    /// The limits that a party runs with from its next start, as if it had another release.
+    pub fn limits(&mut self, party: Party) -> &mut tidewater_protocol::Limits {
+        &mut self.nodes[party].limits
+    }
+
     /// The disk of a party's engine.
     pub fn disk(&mut self, party: Party) -> &mut MemoryDisk {
         &mut self.nodes[party].disks[Machine::Engine as usize]

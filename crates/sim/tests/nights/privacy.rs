@@ -8,7 +8,7 @@ use crate::{checkers::plant_reused_triples, *};
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 use tidewater_algebra::{F61, Field, from_bytes, lagrange, point};
 use tidewater_base::Disk;
-use tidewater_protocol::{Message, Request, Topic};
+use tidewater_protocol::{Batch, Message, Request, Topic};
 use tidewater_sharing::{dealing::Key, opening::Hop};
 use tidewater_sim::{Milestone, Packet};
 
@@ -142,5 +142,26 @@ fn a_reused_triple_tells_the_inputs_apart() -> Outcome {
     let (statistic, name) = best_distinguisher(true)?;
     println!("t = {statistic:.1} for {name}");
     assert!(statistic > SIGNIFICANT && name.starts_with("opened: gap"));
+    Ok(())
+}
+
+#[test]
+fn a_party_whose_release_would_use_the_stock_otherwise_opens_nothing() -> Outcome {
+    let mut world = World::new(long_night(4, Program { lanes: 600, ..PRODUCTS }, 30));
+    await_receipts(&mut world, everyone(4))?;
+    world.limits(3).step_bytes /= 2;
+    world.play([Step::Crash(set([3])), Step::Restart(set([3]))])?;
+    let senders = Rc::new(RefCell::new(PartySet::default()));
+    let seen = senders.clone();
+    world.set_snare(move |packet| {
+        if let Some(Request::In(_, Topic::Opening { batch: Batch::Step(..), .. })) = packet.answers
+        {
+            seen.borrow_mut().insert(packet.from);
+        }
+        false
+    });
+    world.finish()?;
+    assert_eq!(senders.take(), set(0..3));
+    assert!(world.delivery(3, 0).is_some());
     Ok(())
 }
