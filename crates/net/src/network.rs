@@ -77,7 +77,6 @@ pub struct Network(Arc<Handle>);
 
 struct Handle {
     shared: Arc<Shared>,
-    address: SocketAddr,
     buffers: SocketBuffers,
     /// Its sender is dropped once the socket is closed.
     running: watch::Receiver<()>,
@@ -102,7 +101,7 @@ impl Network {
         let poll = Poll::new()?;
         let port = Port::bind(config.listen, n - 1, poll.registry())
             .map_err(|error| StartError::Listen(config.listen, error))?;
-        let (address, buffers) = (port.address()?, port.buffers()?);
+        let buffers = port.buffers()?;
         let shared = Arc::new(Shared::new(n, Arc::new(Waker::new(poll.registry(), WAKER)?)));
         let driver = Driver::new(&identity, &config, port, shared.clone(), Box::new(sink));
         let (alive, running) = watch::channel(());
@@ -110,7 +109,7 @@ impl Network {
             driver.run(poll);
             drop(alive);
         })?;
-        Ok(Self(Arc::new(Handle { shared, address, buffers, running })))
+        Ok(Self(Arc::new(Handle { shared, buffers, running })))
     }
 
     /// Queues the message `head ++ body`. The head is copied and the body is shared. This never
@@ -140,11 +139,6 @@ impl Network {
     /// All UDP payload sent so far, with resends, parity and acknowledgements.
     pub fn bytes_sent(&self) -> u64 {
         self.0.shared.bytes_sent.load(Ordering::Relaxed)
-    }
-
-    /// The socket's address, which tells the port if 0 was asked for.
-    pub fn local_address(&self) -> SocketAddr {
-        self.0.address
     }
 
     /// The buffer sizes that the kernel granted.

@@ -62,10 +62,6 @@ impl Port {
         Ok(Self { members, readable: VecDeque::new() })
     }
 
-    pub fn address(&self) -> io::Result<SocketAddr> {
-        self.members[0].udp.local_addr()
-    }
-
     pub fn buffers(&self) -> io::Result<SocketBuffers> {
         let socket = socket2::SockRef::from(&self.members[0].udp);
         Ok(SocketBuffers { receive: socket.recv_buffer_size()?, send: socket.send_buffer_size()? })

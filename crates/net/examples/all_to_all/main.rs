@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, env, process::ExitCode};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Each setting, its default and its meaning.
-const DEFAULTS: [(&str, f64, &str); 14] = [
+const DEFAULTS: [(&str, f64, &str); 13] = [
     ("n", 16.0, "members"),
     ("dead", 0.0, "members that never start"),
     ("near", 50.0, "the first sender's one-way delay in ms"),

@@ -1,5 +1,8 @@
 //! Cuts one peer's streams into messages.
 
+#[cfg(test)]
+mod tests;
+
 use crate::{Lane, MAX_MESSAGE, Permit, meter::Meter, settings::Layout};
 use bytes::Bytes;
 use quinn_proto::{Chunks, Connection, Dir, ReadError, StreamId};
