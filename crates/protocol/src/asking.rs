@@ -4,7 +4,7 @@
 //! that is outstanding is asked again whenever its link is made anew. Nothing is accepted that was
 //! not asked for, so a flood of answers costs no memory.
 
-use crate::{Message, PART_BYTES, Part, Request};
+use crate::{Message, PART_BYTES, Part, Request, require};
 use bytes::Bytes;
 use std::{collections::BTreeMap, time::Duration};
 use tidewater_base::{Party, PartySet};
@@ -12,6 +12,7 @@ use tidewater_base::{Party, PartySet};
 /// The most requests in one message.
 const BATCH: usize = 512;
 
+#[derive(Default)]
 struct Want {
     ticket: u64,
     max_len: usize,
@@ -23,6 +24,13 @@ struct Want {
     first_answer: Option<Duration>,
     partial: BTreeMap<Party, (usize, BTreeMap<usize, Bytes>)>,
     arrived: Vec<(Party, Bytes)>,
+}
+
+/// What one peer has yet to be told.
+#[derive(Default)]
+struct News {
+    asks: Vec<(u64, Request)>,
+    drops: Vec<u64>,
 }
 
 pub(crate) struct Asking {
@@ -47,18 +55,7 @@ impl Asking {
         let want = self.wants.entry(request).or_insert_with_key(|request| {
             self.next_ticket += 1;
             self.tickets.insert(self.next_ticket, request.clone());
-            let (peers, asked, answered, partial, arrived) = Default::default();
-            Want {
-                ticket: self.next_ticket,
-                max_len,
-                renewed: true,
-                peers,
-                asked,
-                answered,
-                first_answer: None,
-                partial,
-                arrived,
-            }
+            Want { ticket: self.next_ticket, max_len, ..Want::default() }
         });
         want.renewed = true;
         want.peers = want.peers | peers;
@@ -69,18 +66,16 @@ impl Asking {
     pub fn receive(&mut self, now: Duration, from: Party, part: Part, bytes: Bytes) -> Option<()> {
         let want = self.wants.get_mut(self.tickets.get(&part.ticket)?)?;
         let count = part.total.div_ceil(PART_BYTES).max(1);
-        let expected = (want.peers - want.answered).contains(from)
-            && part.total <= want.max_len
-            && part.index < count;
-        (expected && bytes.len() == PART_BYTES.min(part.total - part.index * PART_BYTES))
-            .then_some(())?;
+        require((want.peers - want.answered).contains(from))?;
+        require(part.total <= want.max_len && part.index < count)?;
+        require(bytes.len() == PART_BYTES.min(part.total - part.index * PART_BYTES))?;
         let whole = if count == 1 {
             bytes
         } else {
             let (total, parts) = want.partial.entry(from).or_insert((part.total, BTreeMap::new()));
-            (*total == part.total).then_some(())?;
+            require(*total == part.total)?;
             parts.insert(part.index, bytes);
-            (parts.len() == count).then_some(())?;
+            require(parts.len() == count)?;
             want.partial.remove(&from)?.1.into_values().collect::<Vec<_>>().concat().into()
         };
         want.answered.insert(from);
@@ -106,24 +101,24 @@ impl Asking {
 
     /// Ends a turn: drops the wants that were not renewed, and asks for the new ones.
     pub fn flush(&mut self, reachable: PartySet) -> Vec<(Party, Message)> {
-        let mut news = BTreeMap::<Party, (Vec<_>, Vec<_>)>::new();
+        let mut news = BTreeMap::<Party, News>::new();
         self.wants.retain(|request, want| {
             if !std::mem::take(&mut want.renewed) {
                 self.tickets.remove(&want.ticket);
-                ((want.asked - want.answered) & reachable)
-                    .iter()
-                    .for_each(|peer| news.entry(peer).or_default().1.push(want.ticket));
+                for peer in ((want.asked - want.answered) & reachable).iter() {
+                    news.entry(peer).or_default().drops.push(want.ticket);
+                }
                 return false;
             }
             let fresh = (want.peers - want.asked - want.answered) & reachable;
-            fresh.iter().for_each(|peer| {
-                news.entry(peer).or_default().0.push((want.ticket, request.clone()))
-            });
+            for peer in fresh.iter() {
+                news.entry(peer).or_default().asks.push((want.ticket, request.clone()));
+            }
             want.asked = want.asked | fresh;
             true
         });
         let mut messages = Vec::new();
-        for (peer, (mut asks, drops)) in news {
+        for (peer, News { mut asks, drops }) in news {
             while asks.len() > BATCH {
                 messages.push((peer, Message::Ask(asks.split_off(asks.len() - BATCH), Vec::new())));
             }

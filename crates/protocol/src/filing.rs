@@ -121,7 +121,7 @@ impl Filings {
     /// newer than all it has. Versions cannot tell, because an empty disk starts them again.
     fn is_superseded(&self, cx: &Cx) -> bool {
         let session = cx.ledger.session_named(&self.name);
-        let accepted = session.and_then(|session| session.inputs_of(cx.me)[0]).map(|d| d.digest);
+        let accepted = session.and_then(|session| session.accepted_of(cx.me)).map(|d| d.digest);
         let knows =
             |entry: &Entry| entry.digest() == accepted || entry.replaces.contains(&accepted);
         accepted.is_some() && !self.entries.iter().any(knows)
@@ -257,7 +257,7 @@ impl Filings {
         let version = posted_version(cx, Some(session)) + 1;
         if self.fresh && session.takes_header(cx.me, Purpose::Input { version }) {
             self.update(cx.disk, |entry| (entry.version, entry.dealt) = (version, None));
-        } else if session.inputs_of(cx.me)[1].map(|pending| pending.digest)
+        } else if session.pending_of(cx.me).map(|pending| pending.digest)
             != self.newest().and_then(Entry::digest)
             || self.newest().is_some_and(|entry| entry.dealt.is_none())
         {

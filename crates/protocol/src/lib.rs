@@ -42,3 +42,10 @@ pub use message::*;
 pub use serving::parts;
 pub use status::*;
 pub use vote::*;
+
+/// With `?`, gives up unless a condition holds. Giving up is no error: a vote that breaks a rule is
+/// ignored, and a task that cannot go on looks again on the next turn.
+#[must_use]
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}

@@ -2,7 +2,7 @@
 
 use crate::{
     Accusation, Clock, Cutoff, Engine, Handover, Offence, Phase, SessionStatus, Stall, Status,
-    Terms, ledger::Session, work::Progress,
+    Terms, ledger::Session, require, work::Progress,
 };
 use tidewater_base::PartySet;
 
@@ -109,7 +109,7 @@ impl Engine {
     ) -> Option<Stall> {
         let (committee, grace) = (self.shared.identity.committee(), self.shared.limits.grace);
         let still = clock.now.saturating_sub(progress.moved);
-        (still >= grace * STALL_GRACES).then_some(())?;
+        require(still >= grace * STALL_GRACES)?;
         let unreachable = committee.all() - self.shared.io.reachable;
         let lag = self.shared.io.asking.lag(clock.now, committee.n);
         let silent = unreachable

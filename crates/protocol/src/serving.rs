@@ -92,7 +92,9 @@ impl Serving {
             if let Some(&oldest) = own.keys().next().filter(|_| waiting >= MAX_WAITING) {
                 self.drop_ticket(from, oldest);
                 let handed_back = self.handed_back.entry(from).or_default();
-                handed_back.extend((handed_back.len() < 16 * MAX_WAITING).then_some(oldest));
+                if handed_back.len() < 16 * MAX_WAITING {
+                    handed_back.push(oldest);
+                }
             }
             self.book.tickets[from].insert(ticket, request.clone());
             // The same request may wait under several tickets if messages overtook each other.
@@ -104,10 +106,8 @@ impl Serving {
     fn drop_ticket(&mut self, peer: Party, ticket: u64) {
         let Some(request) = self.book.tickets[peer].remove(&ticket) else { return };
         for pool in [&mut self.prompt, &mut self.overflow] {
-            if pool
-                .get_mut(&request)
-                .is_some_and(|askers| askers.remove(&(peer, ticket)) && askers.is_empty())
-            {
+            let Some(askers) = pool.get_mut(&request) else { continue };
+            if askers.remove(&(peer, ticket)) && askers.is_empty() {
                 pool.remove(&request);
             }
         }
@@ -128,11 +128,9 @@ impl Serving {
         sends: &mut Vec<(Party, Message)>,
         mut serve: impl FnMut(&Request, Party) -> Serve,
     ) -> Option<Duration> {
-        sends.extend(
-            std::mem::take(&mut self.handed_back)
-                .into_iter()
-                .map(|(peer, tickets)| (peer, Message::HandBack(tickets))),
-        );
+        for (peer, tickets) in std::mem::take(&mut self.handed_back) {
+            sends.push((peer, Message::HandBack(tickets)));
+        }
         if now >= self.book.forgotten + MEMORY {
             self.book.given.retain(|_, (when, _)| now < *when + MEMORY);
             self.book.forgotten = now;

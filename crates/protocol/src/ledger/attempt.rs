@@ -4,7 +4,7 @@ use super::{
     Blob, BlobKind, Env, Lot, LotPhase, LotUse, Record, Session, SliceState,
     lot::{GOOD_WEIGHT, layout},
 };
-use crate::{Checkpoint, Id, Limits, RATION};
+use crate::{Checkpoint, Id, Limits, RATION, require};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range};
 use tidewater_base::{Committee, Party, PartySet};
@@ -154,7 +154,7 @@ impl Session {
     }
 
     pub(super) fn log_disk_loss(&mut self, author: Party, attempt: Id) -> Option<()> {
-        self.takes_disk_loss(author).then_some(())?;
+        require(self.takes_disk_loss(author))?;
         self.attempt.named(attempt)?.tainted = true;
         *self.losses.entry(author).or_default() += 1;
         Some(())

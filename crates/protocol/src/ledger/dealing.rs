@@ -1,7 +1,7 @@
 //! Dealings in the ledger: headers, acks, dispersal, completion and complaints.
 
 use super::{Env, LotPhase, LotUse, Session};
-use crate::{Id, MAX_SUBMISSIONS, Purpose};
+use crate::{Id, MAX_SUBMISSIONS, Purpose, require};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Committee, Digest, Party, PartySet};
@@ -139,13 +139,12 @@ impl Session {
     ) -> Option<()> {
         let allowed =
             !env.record.convicts.contains_key(&dealer) && self.takes_header(dealer, purpose);
-        (allowed && header.is_well_formed(env.roster, &self.shape(dealer, purpose)))
-            .then_some(())?;
+        require(allowed && header.is_well_formed(env.roster, &self.shape(dealer, purpose)))?;
         let (id, digest) = (env.record.take_id(), Dealing::digest_of(purpose, header.digest()));
         match purpose {
             Purpose::Input { .. } => {
-                if let [_, Some(pending)] = self.inputs_of(dealer) {
-                    (pending.digest != digest).then_some(())?;
+                if let Some(pending) = self.pending_of(dealer) {
+                    require(pending.digest != digest)?;
                     self.remove_dealing(pending.id);
                 }
                 let filing = self.filings.entry(dealer).or_default();
@@ -190,7 +189,7 @@ impl Session {
         let needed = dealing.unacked(env.committee).contains(party)
             && !dealing.dispersed.contains_key(&party);
         let allowed = dealing.dealer == author && dealing.acks.len() >= env.committee.quorum();
-        (needed && allowed && root.len == length as u64).then_some(())?;
+        require(needed && allowed && root.len == length as u64)?;
         let blob = env.record.take_id();
         dealing.dispersed.insert(party, blob);
         self.blobs.insert(
@@ -234,9 +233,10 @@ impl Session {
         reveal: Reveal,
     ) -> Option<()> {
         let dealing = self.dealings.get_mut(&id)?;
-        (!dealing.upheld && !env.record.false_complainers.contains_key(&author)).then_some(())?;
-        let (upholders, rejecters) = Default::default();
-        dealing.complaints.entry(author).or_insert(Complaint { reveal, upholders, rejecters });
+        require(!dealing.upheld && !env.record.false_complainers.contains_key(&author))?;
+        let nobody = PartySet::default();
+        let complaint = Complaint { reveal, upholders: nobody, rejecters: nobody };
+        dealing.complaints.entry(author).or_insert(complaint);
         Some(())
     }
 
@@ -253,7 +253,7 @@ impl Session {
         let complaint = dealing.complaints.get_mut(&complainer)?;
         let side = if upheld { &mut complaint.upholders } else { &mut complaint.rejecters };
         side.insert(author);
-        (side.len() > env.committee.t()).then_some(())?;
+        require(side.len() > env.committee.t())?;
         if upheld {
             dealing.upheld = true;
             dealing.complaints.clear();
@@ -263,9 +263,9 @@ impl Session {
             }
         } else {
             env.record.false_complainers.entry(complainer).or_insert(dealing.digest);
-            self.dealings
-                .values_mut()
-                .for_each(|dealing| _ = dealing.complaints.remove(&complainer));
+            for dealing in self.dealings.values_mut() {
+                dealing.complaints.remove(&complainer);
+            }
         }
         Some(())
     }
@@ -296,7 +296,9 @@ impl Session {
                 );
             }
             Purpose::Lot { lot, .. } => {
-                _ = self.lots.get_mut(&lot).map(|lot| lot.dealings.remove(&dealing.dealer))
+                if let Some(lot) = self.lots.get_mut(&lot) {
+                    lot.dealings.remove(&dealing.dealer);
+                }
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Lots in the ledger: sealing, cutting into slices, closing, and the verdict.
 
 use super::{Blob, BlobKind, Env, Session};
-use crate::{Id, RATION};
+use crate::{Id, require};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -122,7 +122,7 @@ impl Lot {
     pub(super) fn post_proof(&mut self, king: Party, values: &[u8]) -> Option<()> {
         let slice = self.slices.get_mut(&king).filter(|slice| slice.product.is_some())?;
         let length = slice.layout.answer_len(Stage::Check) * slice.layout.field.bytes();
-        (self.phase == LotPhase::Reducing && values.len() == length).then_some(())?;
+        require(self.phase == LotPhase::Reducing && values.len() == length)?;
         slice.proof.get_or_insert_with(|| Bytes::copy_from_slice(values));
         Some(())
     }
@@ -178,74 +178,21 @@ impl Session {
             .collect()
     }
 
-    /// The repair lot of this party.
-    pub fn repair_of(&self, party: Party) -> Option<&Lot> {
-        self.lots
-            .values()
-            .find(|lot| matches!(lot.usage, LotUse::Repair(owner, _) if owner == party))
-    }
-
-    /// Whether a party has any of its ration left for repairs of this bank's input.
-    pub fn may_repair(&self, party: Party, bank: Party) -> bool {
-        self.filings
-            .get(&bank)
-            .and_then(|filing| filing.repairs.get(&party))
-            .is_none_or(|count| *count < RATION)
-    }
-
-    /// How many inputs one repair may cover.
-    pub fn repair_batch(&self, lot_bytes: u64) -> usize {
-        let input = self.terms.sections.iter().sum::<usize>() * self.terms.field.bytes();
-        (lot_bytes as usize / 8 / input.max(1)).max(1)
-    }
-
     pub(super) fn open_lot(&mut self, env: &mut Env, usage: LotUse, length: usize) {
         let id = env.record.take_id();
-        let (dealings, keys, slices, verdicts, seals, closes) = Default::default();
-        let phase = LotPhase::Dealing;
-        self.lots.insert(
+        let lot = Lot {
             id,
-            Lot { id, usage, length, phase, dealings, seals, keys, slices, closes, verdicts },
-        );
-    }
-
-    pub(super) fn open_repair(
-        &mut self,
-        env: &mut Env,
-        party: Party,
-        inputs: Vec<Id>,
-    ) -> Option<()> {
-        let rationed =
-            |id: &Id| self.accepted().any(|d| d.id == *id && self.may_repair(party, d.dealer));
-        let sized = (1..=self.repair_batch(env.limits.lot_bytes)).contains(&inputs.len());
-        (sized
-            && self.repair_of(party).is_none()
-            && inputs.is_sorted_by(|a, b| a < b)
-            && inputs.iter().all(rationed))
-        .then_some(())?;
-        let masks = inputs.len() * self.terms.sections.iter().sum::<usize>();
-        let length = masks.div_ceil(env.committee.quorum() - env.committee.t());
-        self.open_lot(env, LotUse::Repair(party, inputs), length);
-        Some(())
-    }
-
-    /// Only a finished repair uses up the ration, so a cheating dealer cannot exhaust it.
-    pub(super) fn close_repair(&mut self, party: Party, id: Id) -> Option<()> {
-        let LotUse::Repair(_, inputs) =
-            self.repair_of(party).filter(|lot| lot.id == id)?.usage.clone()
-        else {
-            return None;
+            usage,
+            length,
+            phase: LotPhase::Dealing,
+            dealings: BTreeMap::new(),
+            seals: PartySet::default(),
+            keys: BTreeMap::new(),
+            slices: BTreeMap::new(),
+            closes: PartySet::default(),
+            verdicts: BTreeMap::new(),
         };
-        for input in inputs {
-            *self
-                .filings
-                .get_mut(&self.dealings.get(&input)?.dealer)?
-                .repairs
-                .entry(party)
-                .or_default() += 1;
-        }
-        self.remove_lots(|lot| lot.id == id);
-        Some(())
+        self.lots.insert(id, lot);
     }
 
     pub(super) fn post_product(
@@ -258,7 +205,7 @@ impl Session {
         let lot = self.lots.get_mut(&lot).filter(|lot| lot.phase == LotPhase::Reducing)?;
         let slice = lot.slices.get_mut(&king).filter(|slice| slice.product.is_none())?;
         let length = slice.layout.answer_len(Stage::Product) * slice.layout.field.bytes();
-        (root.len == length as u64).then_some(())?;
+        require(root.len == length as u64)?;
         let blob = *slice.product.insert(env.record.take_id());
         self.attempt.moved();
         self.blobs.insert(
@@ -284,7 +231,7 @@ impl Session {
         let complete = self.complete_dealers(lot);
         let outstanding = lot.dealings.keys().copied().collect::<PartySet>() - complete;
         let prompt = outstanding.is_subset(env.record.late_dealers);
-        (complete.len() >= quorum && (prompt || lot.seals.len() >= quorum)).then_some(())?;
+        require(complete.len() >= quorum && (prompt || lot.seals.len() >= quorum))?;
         outstanding.iter().for_each(|dealer| self.remove_dealing(self.lots[&id].dealings[&dealer]));
         let lot = self.lots.get_mut(&id)?;
         lot.phase = LotPhase::Reducing;
@@ -300,7 +247,7 @@ impl Session {
         let (kings, ready) = (lot.kings(SliceState::Open), self.ready_kings(env.committee, lot));
         let prompt =
             (kings - env.record.late_kings).is_subset(ready) && ready.len() + t >= kings.len();
-        (ready.len() > t && (prompt || lot.closes.len() >= env.committee.quorum())).then_some(())?;
+        require(ready.len() > t && (prompt || lot.closes.len() >= env.committee.quorum()))?;
         let record = &mut *env.record;
         record.late_kings = (record.late_kings | kings) - ready;
         record.patience = if 2 * ready.len() < kings.len() {
@@ -327,8 +274,9 @@ impl Session {
         let lot = self.lots.get_mut(&id).filter(|lot| lot.phase == LotPhase::Checking)?;
         lot.verdicts.entry(author).or_insert(good);
         // t+1 matching verdicts include an honest one.
-        (lot.verdicts.values().filter(|verdict| **verdict == good).count() > env.committee.t())
-            .then_some(())?;
+        require(
+            lot.verdicts.values().filter(|verdict| **verdict == good).count() > env.committee.t(),
+        )?;
         let LotUse::Stock(item, _) = lot.usage else { return None };
         lot.phase = LotPhase::Decided;
         lot.verdicts.clear();
@@ -342,7 +290,6 @@ impl Session {
         for king in checked.iter() {
             if !good.contains(king) {
                 self.attempt.audits.entry(king).or_insert(id);
-
                 self.discard_slice(id, king, SliceState::Failed)?;
             } else if self.attempt.stock[item as usize] >= self.terms.demand[item as usize] {
                 self.discard_slice(id, king, SliceState::Abandoned)?;
@@ -358,7 +305,9 @@ impl Session {
     fn discard_slice(&mut self, lot: Id, king: Party, state: SliceState) -> Option<()> {
         let slice = self.lots.get_mut(&lot)?.slices.get_mut(&king)?;
         (slice.state, slice.proof) = (state, None);
-        slice.product.take().map(|blob| self.blobs.remove(&blob));
+        if let Some(blob) = slice.product.take() {
+            self.blobs.remove(&blob);
+        }
         Some(())
     }
 
@@ -376,10 +325,9 @@ impl Session {
 
     pub(super) fn remove_lots(&mut self, doomed: impl Fn(&Lot) -> bool) {
         for (_, lot) in self.lots.extract_if(.., |_, lot| doomed(lot)).collect::<Vec<_>>() {
-            lot.slices
-                .values()
-                .filter_map(|slice| slice.product)
-                .for_each(|blob| _ = self.blobs.remove(&blob));
+            for blob in lot.slices.values().filter_map(|slice| slice.product) {
+                self.blobs.remove(&blob);
+            }
             lot.dealings.values().for_each(|dealing| self.remove_dealing(*dealing));
         }
     }

@@ -7,6 +7,7 @@
 mod attempt;
 mod dealing;
 mod lot;
+mod repair;
 mod session;
 
 pub use attempt::{Attempt, TapeEntry};

@@ -1,7 +1,7 @@
 //! A session in the ledger: its inputs, its seal, and the routing of its votes.
 
 use super::{Attempt, Blob, Dealing, Env, Lot, Record};
-use crate::{Id, Motion, Terms};
+use crate::{Id, Motion, Terms, require};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Committee, Digest, Party, PartySet, Roster};
@@ -75,11 +75,24 @@ impl Session {
         self.filings.values().filter_map(|filing| filing.accepted).map(|id| &self.dealings[&id])
     }
 
+    /// A bank's newest complete input.
+    pub fn accepted_of(&self, bank: Party) -> Option<&Dealing> {
+        Some(&self.dealings[&self.filings.get(&bank)?.accepted?])
+    }
+
+    /// A newer input of the bank's that is not complete.
+    pub fn pending_of(&self, bank: Party) -> Option<&Dealing> {
+        Some(&self.dealings[&self.filings.get(&bank)?.pending?])
+    }
+
     /// A bank's accepted and pending inputs.
     pub fn inputs_of(&self, bank: Party) -> [Option<&Dealing>; 2] {
-        let ids =
-            self.filings.get(&bank).map_or([None; 2], |filing| [filing.accepted, filing.pending]);
-        ids.map(|id| id.map(|id| &self.dealings[&id]))
+        [self.accepted_of(bank), self.pending_of(bank)]
+    }
+
+    /// The field elements that a bank deals for one input, its proof included.
+    pub fn dealt_len(&self) -> usize {
+        self.terms.sections.iter().sum()
     }
 
     pub(super) fn is_over(&self, committee: Committee) -> bool {
@@ -117,12 +130,9 @@ impl Session {
             }
             Motion::DiskLoss(attempt) => self.log_disk_loss(author, attempt)?,
             Motion::Stalled(attempt, moves) => {
-                _ = self
-                    .attempt
-                    .named(attempt)
-                    .filter(|attempt| attempt.moves == moves)?
-                    .stalls
-                    .insert(author)
+                let attempt = self.attempt.named(attempt)?;
+                require(attempt.moves == moves)?;
+                attempt.stalls.insert(author);
             }
             Motion::Repair(inputs) => self.open_repair(env, author, inputs)?,
             Motion::Repaired(lot) => self.close_repair(author, lot)?,

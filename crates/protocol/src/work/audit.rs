@@ -8,7 +8,7 @@ use crate::{
 };
 use std::collections::BTreeMap;
 use tidewater_algebra::{Field, from_bytes, point};
-use tidewater_base::{Party, PartySet, codec};
+use tidewater_base::{Digest, Party, PartySet, codec};
 use tidewater_sharing::{
     decode::{self, Decoder},
     reduction::{self, Layout, Round, SliceSecret},
@@ -97,12 +97,9 @@ impl<F: Field> Audit<F> {
         self.secrets
             .extend(secrets.into_iter().map(|(member, bytes)| (member, codec::decode(&bytes))));
         if let Some(decoder) = &mut self.decoder {
-            for (holder, bytes) in cx.gather_in(
-                session,
-                Topic::Audit(lot),
-                cx.committee.all(),
-                self.layout.randoms() * F::BYTES,
-            ) {
+            let max_len = self.layout.randoms() * F::BYTES;
+            let answers = cx.gather_in(session, Topic::Audit(lot), cx.committee.all(), max_len);
+            for (holder, bytes) in answers {
                 decoder.add(holder, from_bytes(&bytes).unwrap_or_default());
             }
             let Some(shares) = decoder.decode(&owing.iter().map(point).collect::<Vec<F>>()) else {
@@ -117,15 +114,13 @@ impl<F: Field> Audit<F> {
             }
             (self.unjudged, self.decoder) = (owing.iter().zip(shares).collect(), None);
         }
+        let slice = session.slice_context(lot, cx.me);
         let mut judged = PartySet::default();
         for (member, secret) in std::mem::take(&mut self.secrets) {
             let Some(shares) = self.unjudged.remove(&member) else { continue };
             judged.insert(member);
-            if !secret.is_some_and(|secret| {
-                self.transcripts
-                    .iter()
-                    .all(|t| self.agrees(cx, session, lot, t, member, &secret, &shares))
-            }) {
+            let agrees = |secret| self.agrees(cx, slice, member, &secret, &shares);
+            if !secret.is_some_and(agrees) {
                 cx.accuse(
                     member,
                     Offence::BadPreprocessing,
@@ -138,35 +133,23 @@ impl<F: Field> Audit<F> {
         cx.io.reputation.update_debtors(cx.disk, owing, judged);
     }
 
-    #[expect(clippy::too_many_arguments, reason = "they are the inputs of one answer")]
+    /// Whether every answer of a member is what its revealed secret and true shares give.
     fn agrees(
         &self,
         cx: &Cx,
-        session: &Session,
-        lot: Id,
-        transcript: &Transcript,
+        slice: Digest,
         member: Party,
         secret: &SliceSecret,
         shares: &[F],
     ) -> bool {
-        let Some((key, digest)) = transcript.answers.get(&member) else { return true };
-        let keys = |party| transcript.answers[&party].0;
-        let members = transcript.answers.keys().copied().collect();
-        let round = Round {
-            slice: session.slice_context(lot, cx.me),
-            stage: transcript.stage,
-            members,
-            keys: &keys,
-            product: transcript.product,
-        };
-        secret.public() == *key
-            && decode::digest(&reduction::answer(
-                cx.committee,
-                &self.layout,
-                &round,
-                member,
-                secret,
-                shares,
-            )) == *digest
+        self.transcripts.iter().all(|&Transcript { stage, product, ref answers }| {
+            let Some((key, digest)) = answers.get(&member) else { return true };
+            let keys = |party| answers[&party].0;
+            let members = answers.keys().copied().collect();
+            let round = Round { slice, stage, members, keys: &keys, product };
+            let answer =
+                || reduction::answer(cx.committee, &self.layout, &round, member, secret, shares);
+            secret.public() == *key && decode::digest(&answer()) == *digest
+        })
     }
 }

@@ -46,12 +46,15 @@ pub(super) struct Blobs {
 
 impl Blobs {
     pub fn open(disk: &mut dyn Disk, session: Id) -> Self {
-        let (searches, corrupt, dispersals, lost) = Default::default();
-        let (fragments, wholes) = (
-            Shelf::open(disk, PUBLIC, session, "fragment"),
-            Shelf::open(disk, PUBLIC, session, "blob"),
-        );
-        Self { fragments, wholes, searches, corrupt, dispersals, lost, scanned: false }
+        Self {
+            fragments: Shelf::open(disk, PUBLIC, session, "fragment"),
+            wholes: Shelf::open(disk, PUBLIC, session, "blob"),
+            searches: BTreeMap::new(),
+            corrupt: BTreeSet::new(),
+            dispersals: Vec::new(),
+            lost: Vec::new(),
+            scanned: false,
+        }
     }
 
     pub fn has_loss(&self) -> bool {
@@ -82,7 +85,8 @@ impl Blobs {
         self.wholes.retain(cx.disk, live);
         self.searches.retain(|id, _| live(*id));
         self.corrupt.retain(|id| live(*id));
-        (self.dispersals, self.lost) = Default::default();
+        self.dispersals.clear();
+        self.lost.clear();
         for (id, blob) in &session.blobs {
             if self.fragments.has(*id) {
                 vouch(cx, session, *id, blob);
@@ -98,12 +102,8 @@ impl Blobs {
         let blob = &session.blobs[&id];
         let BlobKind::Delta(dealing, _) = blob.kind else { return None };
         let dealer = session.dealings[&dealing].dealer;
-        let fragment = cx.fetch(
-            session,
-            Topic::Dispersal(id),
-            dealer,
-            blob::fragment_len(cx.committee, blob.root.len),
-        )?;
+        let max_len = blob::fragment_len(cx.committee, blob.root.len);
+        let fragment = cx.fetch(session, Topic::Dispersal(id), dealer, max_len)?;
         if blob::verify(cx.committee, &blob.root, cx.me, &fragment) {
             self.fragments.put(cx.disk, id, fragment);
             vouch(cx, session, id, blob);
@@ -120,9 +120,11 @@ impl Blobs {
     /// Saves a whole blob and this party's fragment, if the bytes are that blob.
     pub fn adopt(&mut self, cx: &mut Cx, session: &Session, id: Id, bytes: Bytes) -> bool {
         let encoded = Encoded::new(cx.committee, &bytes);
-        (encoded.root() == session.blobs[&id].root)
-            .then(|| self.keep(cx, session, id, bytes, &encoded))
-            .is_some()
+        let genuine = encoded.root() == session.blobs[&id].root;
+        if genuine {
+            self.keep(cx, session, id, bytes, &encoded);
+        }
+        genuine
     }
 
     fn keep(&mut self, cx: &mut Cx, session: &Session, id: Id, bytes: Bytes, encoded: &Encoded) {
@@ -168,12 +170,9 @@ impl Blobs {
 
     fn rebuild(&mut self, cx: &mut Cx, session: &Session, id: Id, blob: &Blob) -> Whole {
         let found = &mut self.searches.entry(id).or_default().fragments;
-        for (holder, fragment) in cx.gather_in(
-            session,
-            Topic::Fragment(id),
-            cx.committee.all(),
-            blob::fragment_len(cx.committee, blob.root.len),
-        ) {
+        let max_len = blob::fragment_len(cx.committee, blob.root.len);
+        let fragments = cx.gather_in(session, Topic::Fragment(id), cx.committee.all(), max_len);
+        for (holder, fragment) in fragments {
             if blob::verify(cx.committee, &blob.root, holder, &fragment) {
                 found.insert(holder, fragment);
             } else {

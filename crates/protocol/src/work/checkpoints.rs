@@ -90,7 +90,9 @@ impl<F: Field> Checkpoints<F> {
             let (id, encoded) =
                 (blob_id(session, passed - 1), Encoded::new(cx.committee, as_bytes(&opened)));
             blobs.fragments.put(cx.disk, id, encoded.fragment(cx.me));
-            wires.into_iter().for_each(|wires| self.wires.put(cx.disk, id, wires.into()));
+            if let Some(wires) = wires {
+                self.wires.put(cx.disk, id, wires.into());
+            }
             self.reached.insert(passed - 1, Checkpoint { step, used, opened: encoded.root() });
         }
     }

@@ -5,6 +5,7 @@ use crate::{
     context::{Cx, Timer},
     filing::{Figures, Filings},
     ledger::{BlobKind, Dealing, Session},
+    require,
     results::pad_seed,
     serving::Serve,
 };
@@ -82,18 +83,15 @@ impl Dealer {
         if dealt_input.or_else(|| self.deal_lot::<F>(cx, session)).is_some() {
             cx.again();
         }
-        for draft in self
-            .drafts
-            .values()
-            .filter(|draft| posted.iter().all(|dealing| dealing.digest != draft.digest))
-        {
-            cx.motion(session, Motion::Deal(draft.purpose, draft.header.clone()));
+        for draft in self.drafts.values() {
+            if posted.iter().all(|dealing| dealing.digest != draft.digest) {
+                cx.motion(session, Motion::Deal(draft.purpose, draft.header.clone()));
+            }
         }
         let own = own.map(|(plan, filings)| (plan, &*filings));
-        posted
-            .into_iter()
-            .filter(|dealing| !dealing.complete)
-            .for_each(|dealing| self.chase::<F>(cx, session, own, dealing));
+        for dealing in posted.into_iter().filter(|dealing| !dealing.complete) {
+            self.chase::<F>(cx, session, own, dealing);
+        }
     }
 
     fn deal_input<F: Field>(
@@ -106,7 +104,7 @@ impl Dealer {
         let entry = filings.newest()?.clone();
         let drafted =
             self.drafts.get(&None).is_some_and(|draft| Some(draft.digest) == entry.digest());
-        (!drafted && session.takes_header(cx.me, entry.purpose())).then_some(())?;
+        require(!drafted && session.takes_header(cx.me, entry.purpose()))?;
         let shape = session.shape(cx.me, entry.purpose());
         let seeded = entry.dealt.map_or_else(|| choose_seeded(cx, &shape), |(seeded, _)| seeded);
         let figures = filings.figures(cx.disk)?;
@@ -126,13 +124,8 @@ impl Dealer {
         let lot = session.lots.keys().copied().find(undealt)?;
         let nonce = *cx.fresh("tidewater 1 lot nonce", &lot).first_chunk()?;
         let shape = session.shape(cx.me, Purpose::Lot { lot, nonce });
-        let dealt = dealing::deal::<F>(
-            &cx.identity.roster,
-            &shape,
-            choose_seeded(cx, &shape),
-            lot_seed(cx, &shape),
-            None,
-        );
+        let (seeded, seed) = (choose_seeded(cx, &shape), lot_seed(cx, &shape));
+        let dealt = dealing::deal::<F>(&cx.identity.roster, &shape, seeded, seed, None);
         self.drafts.insert(Some(lot), Draft::new(Purpose::Lot { lot, nonce }, dealt));
         Some(())
     }
@@ -202,14 +195,8 @@ impl Dealer {
         let (roster, shape, header) =
             (&cx.identity.roster, session.shape_of(dealing), &dealing.header);
         if shape.random {
-            return Some(dealing::redeal::<F>(
-                roster,
-                &shape,
-                header,
-                lot_seed(cx, &shape),
-                None,
-                party,
-            ));
+            let seed = lot_seed(cx, &shape);
+            return Some(dealing::redeal::<F>(roster, &shape, header, seed, None, party));
         }
         let (plan, filings) = own.filter(|(_, filings)| {
             filings.newest().is_some_and(|entry| entry.digest() == Some(dealing.digest))

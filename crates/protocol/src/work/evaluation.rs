@@ -10,7 +10,7 @@ use super::{
     checkpoints::{Checkpoints, Position, blob_id},
     chunks::Chunks,
 };
-use crate::{Id, Motion, context::Cx, ledger::Session, serving::Serve};
+use crate::{Id, Motion, context::Cx, ledger::Session, require, serving::Serve};
 use std::collections::BTreeMap;
 use tidewater_algebra::{Field, from_bytes};
 use tidewater_base::Party;
@@ -45,18 +45,18 @@ pub(super) struct Evaluation<F: Field> {
 impl<F: Field> Evaluation<F> {
     pub fn open(cx: &mut Cx, session: &Session) -> Self {
         let checkpoints = Checkpoints::open(cx, session);
-        let (machine, awaited, openings, stretch, recent, ahead) = Default::default();
+
         Self {
             attempt: session.attempt.id,
             position: checkpoints.floor,
             checkpoints,
-            machine,
-            awaited,
+            machine: None,
+            awaited: None,
             finished: false,
-            openings,
-            stretch,
-            recent,
-            ahead,
+            openings: BTreeMap::new(),
+            stretch: Stretch::default(),
+            recent: [Demand::default(); 2],
+            ahead: None,
         }
     }
 
@@ -104,8 +104,7 @@ impl<F: Field> Evaluation<F> {
     /// Asks one step ahead, and keeps listening one step behind for late liars.
     fn advance_openings(&mut self, cx: &mut Cx, session: &Session) -> Option<Vec<F>> {
         let step = self.position.step;
-        let stable = session.attempt.checkpoints.last().map_or(0, |checkpoint| checkpoint.step);
-        self.openings.retain(|at, _| *at >= stable.min(step));
+        self.openings.retain(|at, _| *at >= stable_step(session).min(step));
         for ahead in (step..=step + 1).filter(|_| !self.finished) {
             self.openings.entry(ahead).or_insert_with(|| Chunks::new(cx, self.attempt, ahead));
         }
@@ -123,7 +122,7 @@ impl<F: Field> Evaluation<F> {
         plan: &Plan,
         vault: &Vault,
     ) -> Option<Machine<F>> {
-        session.accepted().all(|input| vault.holdings.holds(input.id)).then_some(())?;
+        require(session.accepted().all(|input| vault.holdings.holds(input.id)))?;
         if self.position.passed > 0 {
             return Machine::restore(plan, &self.checkpoints.floor_wires(cx, session)?);
         }
@@ -157,9 +156,10 @@ impl<F: Field> Evaluation<F> {
             .map(|item| count[*item as usize] * session.item_bytes(*item))
             .sum::<u64>();
         // A failed read poisons the disk, so nothing computed from these zeros ever leaves.
-        let zeros = || vec![F::ZERO; session.terms.sections.iter().sum()];
+        let zeros = || vec![F::ZERO; session.dealt_len()];
         let mut inputs = |bank| {
-            session.inputs_of(bank)[0]
+            session
+                .accepted_of(bank)
                 .and_then(|input| vault.holdings.shares(cx, session, input))
                 .unwrap_or_else(zeros)
         };
@@ -196,7 +196,7 @@ impl<F: Field> Evaluation<F> {
         if self.stretch.replay.is_none() {
             session.attempt.checkpoints.get(self.position.passed)?;
             let blob = blob_id(session, self.position.passed);
-            (vault.blobs.obtain(cx, session, blob) == Whole::Here).then_some(())?;
+            require(vault.blobs.obtain(cx, session, blob) == Whole::Here)?;
             self.stretch.replay = from_bytes(&vault.blobs.wholes.get(cx.disk, blob)?);
             vault.blobs.wholes.remove(cx.disk, blob);
         }
@@ -214,16 +214,11 @@ impl<F: Field> Evaluation<F> {
         }
         self.awaited = None;
         self.position.step += 1;
-        if self.stretch.stock_bytes.max(size_of_val(&self.stretch.opened[..]) as u64)
-            >= cx.limits.checkpoint_bytes
-        {
+        let opened_bytes = size_of_val(&self.stretch.opened[..]) as u64;
+        if self.stretch.stock_bytes.max(opened_bytes) >= cx.limits.checkpoint_bytes {
             self.position.passed += 1;
-            self.checkpoints.pass(
-                session,
-                self.position,
-                std::mem::take(&mut self.stretch).opened,
-                || machine.save(),
-            );
+            let stretch = std::mem::take(&mut self.stretch);
+            self.checkpoints.pass(session, self.position, stretch.opened, || machine.save());
         }
         cx.again();
         Some(())
@@ -239,15 +234,13 @@ impl<F: Field> Evaluation<F> {
     ) -> Serve {
         match self.openings.get_mut(&step) {
             Some(chunks) => chunks.serve(chunk, hop, data, asker),
-            None if session
-                .attempt
-                .checkpoints
-                .last()
-                .is_some_and(|checkpoint| step < checkpoint.step) =>
-            {
-                Serve::Never
-            }
+            None if step < stable_step(session) => Serve::Never,
             None => Serve::Later,
         }
     }
+}
+
+/// The step of the newest checkpoint that a quorum has reached.
+fn stable_step(session: &Session) -> u64 {
+    session.attempt.checkpoints.last().map_or(0, |checkpoint| checkpoint.step)
 }

@@ -38,12 +38,14 @@ pub(super) struct Holdings {
 
 impl Holdings {
     pub fn open(disk: &mut dyn Disk, session: Id) -> Self {
-        let (seeded, bad, refused) = Default::default();
-        let (deltas, evidence) = (
-            Shelf::open(disk, SECRET, session, "delta"),
-            Shelf::open(disk, SECRET, session, "evidence"),
-        );
-        Self { deltas, evidence, seeded, bad, refused, loss: false }
+        Self {
+            deltas: Shelf::open(disk, SECRET, session, "delta"),
+            evidence: Shelf::open(disk, SECRET, session, "evidence"),
+            seeded: BTreeSet::new(),
+            bad: BTreeMap::new(),
+            refused: BTreeSet::new(),
+            loss: false,
+        }
     }
 
     pub fn tidy(&mut self, cx: &mut Cx, session: &Session) {
@@ -94,11 +96,8 @@ impl Holdings {
         shares: &[F],
     ) {
         let shape = session.shape_of(dealing);
-        self.deltas.put(
-            cx.disk,
-            dealing.id,
-            Key::own(cx.identity, &shape, &dealing.header).delta_for(cx.committee, &shape, shares),
-        );
+        let key = Key::own(cx.identity, &shape, &dealing.header);
+        self.deltas.put(cx.disk, dealing.id, key.delta_for(cx.committee, &shape, shares));
         cx.again();
     }
 
@@ -149,14 +148,8 @@ impl Holdings {
         if let Some(delta) = self.evidence.get(cx.disk, dealing.id) {
             return Some(Delta::Committed(delta));
         }
-        let (found, misled) = seek_delta(
-            cx,
-            session,
-            blobs,
-            dealing,
-            cx.me,
-            (Topic::Delta(dealing.id), dealing.dealer),
-        );
+        let source = (Topic::Delta(dealing.id), dealing.dealer);
+        let (found, misled) = seek_delta(cx, session, blobs, dealing, cx.me, source);
         if let Some(bytes) = misled {
             self.refused.insert(dealing.id);
             if !bytes.is_empty() {

@@ -47,19 +47,13 @@ impl Judge {
             let dealing = &session.dealings[&id];
             if !self.findings.contains_key(&(id, complainer)) && !refuted.contains(complainer) {
                 heard[complainer] += 1;
-                let finding = (heard[complainer] <= AT_ONCE)
-                    .then(|| {
-                        hear::<F>(
-                            cx,
-                            session,
-                            blobs,
-                            dealing,
-                            complainer,
-                            &dealing.complaints[&complainer],
-                        )
-                    })
-                    .flatten();
-                self.findings.extend(finding.map(|upheld| ((id, complainer), upheld)));
+                let complaint = &dealing.complaints[&complainer];
+                if heard[complainer] <= AT_ONCE
+                    && let Some(upheld) =
+                        hear::<F>(cx, session, blobs, dealing, complainer, complaint)
+                {
+                    self.findings.insert((id, complainer), upheld);
+                }
             }
             if let Some(&upheld) = self.findings.get(&(id, complainer)) {
                 cx.motion(session, Motion::Judge { dealing: id, complainer, upheld });
@@ -80,26 +74,10 @@ fn hear<F: Field>(
     complainer: Party,
     complaint: &Complaint,
 ) -> Option<bool> {
-    let (delta, _) = seek_delta(
-        cx,
-        session,
-        blobs,
-        dealing,
-        complainer,
-        (Topic::Evidence(dealing.id), complainer),
-    );
+    let source = (Topic::Evidence(dealing.id), complainer);
+    let (delta, _) = seek_delta(cx, session, blobs, dealing, complainer, source);
     let Delta::Committed(delta) = delta? else { return Some(true) };
-    let shape = session.shape_of(dealing);
-    let key = Key::from_reveal(
-        &cx.identity.roster,
-        &shape,
-        &dealing.header,
-        complainer,
-        &complaint.reveal,
-    );
-    Some(
-        key.is_some_and(|key| {
-            key.check::<F>(cx.committee, &shape, &dealing.header, &delta).is_none()
-        }),
-    )
+    let (shape, header) = (session.shape_of(dealing), &dealing.header);
+    let key = Key::from_reveal(&cx.identity.roster, &shape, header, complainer, &complaint.reveal);
+    Some(key.is_some_and(|key| key.check::<F>(cx.committee, &shape, header, &delta).is_none()))
 }

@@ -3,9 +3,10 @@
 
 use super::{blobs::Blobs, member};
 use crate::{
-    Motion, Offence, Topic,
+    Id, Motion, Offence, Topic,
     context::{Cx, Timer},
     ledger::{Lot, LotPhase, Session, Slice},
+    require,
     storage::Shelf,
 };
 use bytes::Bytes;
@@ -49,6 +50,25 @@ pub(super) struct King<F> {
     proof: Option<Bytes>,
 }
 
+impl<F: Field> Try<F> {
+    /// Adds the answers that have come to the sum.
+    fn collect(&mut self, cx: &mut Cx, session: &Session, lot: Id) {
+        let topic = Topic::Answer { lot, king: cx.me, stage: self.stage, members: self.members };
+        let length = self.sum.len();
+        for (member, bytes) in cx.gather_in(session, topic, self.members, length * F::BYTES) {
+            let Some(answer) = from_bytes::<F>(&bytes).filter(|answer| answer.len() == length)
+            else {
+                let evidence = format_args!("its answer in lot {lot} has the wrong length");
+                cx.accuse(member, Offence::BadPreprocessing, evidence);
+                continue;
+            };
+            vector::add(&mut self.sum, &answer);
+            self.digests.insert(member, decode::digest(&answer));
+            self.owing.remove(member);
+        }
+    }
+}
+
 impl<F: Field> King<F> {
     pub fn into_record(self) -> Vec<Transcript> {
         self.transcripts
@@ -71,13 +91,12 @@ impl<F: Field> King<F> {
             blobs.adopt(cx, session, blob, own);
             products.remove(cx.disk, lot.id);
         }
-        (lot.phase <= LotPhase::Reducing && slice.is_none_or(|slice| slice.proof.is_none()))
-            .then_some(())?;
-        self.ready = self.ready
-            | cx.gather_in(session, Topic::Ready(lot.id), cx.committee.all(), 0)
-                .iter()
-                .map(|(party, _)| *party)
-                .collect();
+        require(
+            lot.phase <= LotPhase::Reducing && slice.is_none_or(|slice| slice.proof.is_none()),
+        )?;
+        for (party, _) in cx.gather_in(session, Topic::Ready(lot.id), cx.committee.all(), 0) {
+            self.ready.insert(party);
+        }
         let slice = slice?;
         if slice.product.is_none() {
             if !products.has(lot.id) {
@@ -129,22 +148,7 @@ impl<F: Field> King<F> {
             self.choosing = Timer::default();
         }
         for attempt in &mut self.tries {
-            let topic = Topic::Answer { lot: lot.id, king: cx.me, stage, members: attempt.members };
-            for (member, bytes) in cx.gather_in(session, topic, attempt.members, length * F::BYTES)
-            {
-                let Some(answer) = from_bytes::<F>(&bytes).filter(|answer| answer.len() == length)
-                else {
-                    cx.accuse(
-                        member,
-                        Offence::BadPreprocessing,
-                        format_args!("its answer in lot {} has the wrong length", lot.id),
-                    );
-                    continue;
-                };
-                vector::add(&mut attempt.sum, &answer);
-                attempt.digests.insert(member, decode::digest(&answer));
-                attempt.owing.remove(member);
-            }
+            attempt.collect(cx, session, lot.id);
         }
         let Some(done) = self.tries.iter().position(|attempt| attempt.owing.is_empty()) else {
             // This starts the newest try's timer if its answers have just made that due.
@@ -158,8 +162,8 @@ impl<F: Field> King<F> {
         };
         let done = std::mem::take(&mut self.tries).swap_remove(done);
         for member in done.members.iter() {
-            cx.io.reputation.late_answers[member] =
-                cx.io.reputation.late_answers[member].saturating_sub(1);
+            let lateness = &mut cx.io.reputation.late_answers[member];
+            *lateness = lateness.saturating_sub(1);
         }
         let answers = done
             .digests
@@ -177,9 +181,8 @@ impl<F: Field> King<F> {
     /// Whether there is no try yet, or the newest is held up by at most t members.
     fn needs_try(&mut self, cx: &mut Cx) -> bool {
         self.tries.last_mut().is_none_or(|last| {
-            let gone = !last
-                .owing
-                .is_subset(cx.io.reachable - cx.io.reputation.guilty_of(Offence::BadPreprocessing));
+            let banned = cx.io.reputation.guilty_of(Offence::BadPreprocessing);
+            let gone = !last.owing.is_subset(cx.io.reachable - banned);
             last.owing.len() <= cx.committee.t()
                 && (gone || cx.after(&mut last.patience, cx.graces(2) + (cx.now() - last.since)))
         })
@@ -196,7 +199,7 @@ impl<F: Field> King<F> {
         let candidates = eligible & self.ready & lot.keys.keys().copied().collect();
         let suspects = reputation.suspects();
         let mut ranked: Vec<_> = candidates.iter().collect();
-        (ranked.len() >= size).then_some(())?;
+        require(ranked.len() >= size)?;
         let lottery = cx.lottery(&lot.id);
         ranked.sort_by_key(|&party| {
             (

@@ -8,7 +8,11 @@ use crate::{
     serving::Serve,
     storage::{PUBLIC, Shelf},
 };
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 use tidewater_algebra::Field;
 use tidewater_base::{Disk, Party, PublicKey};
 use tidewater_sharing::opening::Hop;
@@ -50,7 +54,7 @@ impl<F: Field> Lots<F> {
         self.products.retain(cx.disk, |id| id >= next_id || undecided(&id));
         let unjudged = self.audits.advance(cx, session);
         // A party that missed a lot may still be needed for its audits.
-        for lot in session.attempt.audits.values().collect::<std::collections::BTreeSet<_>>() {
+        for lot in session.attempt.audits.values().collect::<BTreeSet<_>>() {
             vault.obtain_lot::<F>(cx, session, &session.lots[lot]);
         }
         for lot in session.lots.values().filter(|lot| lot.phase != LotPhase::Decided) {
@@ -74,7 +78,9 @@ impl<F: Field> Lots<F> {
             if lot.phase == LotPhase::Checking && work.checking.is_none() && extracted && products {
                 work.checking = Checking::start(cx, session, lot, vault);
             }
-            work.checking.iter_mut().for_each(|checking| checking.advance(cx, session, lot));
+            if let Some(checking) = &mut work.checking {
+                checking.advance(cx, session, lot);
+            }
         }
     }
 

@@ -64,20 +64,16 @@ pub(super) fn serve_answer<F: Field>(
     {
         return Serve::Later;
     }
-    let randoms = round
-        .is_valid(cx.committee, cx.me)
-        .then(|| from_bytes::<F>(&vault.stock.slice(cx, id, king)?))
-        .flatten();
-    randoms.map_or(Serve::Never, |randoms| {
-        Serve::Now(into_bytes(reduction::answer(
-            cx.committee,
-            &slice.layout,
-            &round,
-            cx.me,
-            &secret(cx, session, id, king),
-            &randoms,
-        )))
-    })
+    if !round.is_valid(cx.committee, cx.me) {
+        return Serve::Never;
+    }
+    let Some(randoms) = vault.stock.slice(cx, id, king).and_then(|bytes| from_bytes::<F>(&bytes))
+    else {
+        return Serve::Never;
+    };
+    let secret = secret(cx, session, id, king);
+    let answer = reduction::answer(cx.committee, &slice.layout, &round, cx.me, &secret, &randoms);
+    Serve::Now(into_bytes(answer))
 }
 
 /// Runs `reveal` only if the ledger says that the asker's slice is burnt.

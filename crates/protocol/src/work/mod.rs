@@ -3,8 +3,8 @@
 //! [`dealer`] shares inputs and randomness, [`holdings`] receives and checks them, and [`judge`]
 //! and [`recovery`] deal with cheats and losses. [`stock`] extracts random sharings, [`king`] and
 //! [`member`] reduce them, [`check`] tests them and [`audit`] finds who spoilt them. [`evaluation`]
-//! then runs the program over [`opener`], in [`chunks`] and with [`checkpoints`].
-//! [`blobs`] keeps public bulk data available throughout.
+//! then reads them off the [`tape`] and runs the program over [`opener`], in [`chunks`] and with
+//! [`checkpoints`]. [`blobs`] keeps public bulk data available throughout.
 
 mod audit;
 mod blobs;
@@ -21,6 +21,7 @@ mod member;
 mod opener;
 mod recovery;
 mod stock;
+mod tape;
 
 use crate::{
     Batch, Motion, Topic,
@@ -38,6 +39,7 @@ use lots::Lots;
 use recovery::Recovery;
 use std::time::Duration;
 use stock::Stockroom;
+use tape::Cursors;
 use tidewater_algebra::{F61, F127, Field, FieldKind};
 use tidewater_base::Party;
 use tidewater_program::{Outcome, Plan};
@@ -90,6 +92,7 @@ struct Vault {
     blobs: Blobs,
     holdings: Holdings,
     stock: Stockroom,
+    cursors: Cursors,
 }
 
 struct Night<F: Field> {
@@ -112,6 +115,7 @@ impl<F: Field> Night<F> {
                 blobs: Blobs::open(cx.disk, session.id),
                 holdings: Holdings::open(cx.disk, session.id),
                 stock: Stockroom::open(cx.disk, session.id),
+                cursors: Cursors::default(),
             },
             dealer: Dealer::default(),
             judge: Judge::default(),

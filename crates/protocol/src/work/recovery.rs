@@ -9,13 +9,14 @@ use crate::{
     Id, Motion, Topic,
     context::{Cx, Timer},
     ledger::{Dealing, Lot, LotPhase, LotUse, Session},
+    require,
     serving::Serve,
 };
 use std::collections::BTreeMap;
 use tidewater_algebra::{Field, from_bytes, into_bytes, lagrange, point, vector};
 use tidewater_base::{Party, codec};
 use tidewater_sharing::{
-    dealing::{Key, Reveal},
+    dealing::{Header, Key, Reveal, Shape},
     decode::Decoder,
 };
 
@@ -85,31 +86,23 @@ impl<F: Field> Recovery<F> {
             cx.motion(session, Motion::Repaired(lot.id));
             return None;
         }
-        vault.stock.is_extracted(lot.id).then_some(())?;
-        let each = session.terms.sections.iter().sum::<usize>();
+        require(vault.stock.is_extracted(lot.id))?;
+        let each = session.dealt_len();
         self.repair.take_if(|(id, _)| *id != lot.id);
         let seed = cx.fresh("tidewater 1 repair decoding", &lot.id);
         let (_, decoder) = self
             .repair
             .get_or_insert_with(|| (lot.id, Decoder::new(cx.committee, each * inputs.len(), seed)));
-        for (helper, bytes) in cx.gather_in(
-            session,
-            Topic::Repair(lot.id),
-            cx.others(),
-            each * inputs.len() * F::BYTES,
-        ) {
-            decoder.add(helper, from_bytes(&bytes).unwrap_or_default());
+        let max_len = each * inputs.len() * F::BYTES;
+        for (holder, bytes) in cx.gather_in(session, Topic::Repair(lot.id), cx.others(), max_len) {
+            decoder.add(holder, from_bytes(&bytes).unwrap_or_default());
         }
         let mut shares = decoder.decode(&[point(cx.me)])?.pop()?;
         let masks = vault.stock.masks::<F>(cx, lot.id)?;
         vector::sub(&mut shares, &masks[..each * inputs.len()]);
         for (index, id) in inputs.iter().enumerate() {
-            vault.holdings.restore(
-                cx,
-                session,
-                &session.dealings[id],
-                &shares[index * each..][..each],
-            );
+            let own = &shares[index * each..][..each];
+            vault.holdings.restore(cx, session, &session.dealings[id], own);
         }
         Some(())
     }
@@ -119,27 +112,13 @@ impl<F: Field> Lack<F> {
     /// Interpolates from t+1 holders' shares, each checked against the header.
     fn expose(&mut self, cx: &mut Cx, session: &Session, input: &Dealing) -> Option<Vec<F>> {
         let (shape, header, committee) = (session.shape_of(input), &input.header, cx.committee);
-        for (holder, bytes) in cx.gather_in(
-            session,
-            Topic::Exposure(input.id),
-            cx.others(),
-            REVEAL_BYTES + shape.delta_len(committee),
-        ) {
-            let shares = codec::decode_prefix::<Reveal>(&bytes)
-                .filter(|(_, delta)| {
-                    if header.seeded.contains(holder) {
-                        delta.is_empty()
-                    } else {
-                        header.matches(&shape, committee, holder, delta)
-                    }
-                })
-                .and_then(|(reveal, delta)| {
-                    Key::from_reveal(&cx.identity.roster, &shape, header, holder, &reveal)?
-                        .check(committee, &shape, header, delta)
-                });
+        let max_len = REVEAL_BYTES + shape.delta_len(committee);
+        let answers = cx.gather_in(session, Topic::Exposure(input.id), cx.others(), max_len);
+        for (holder, bytes) in answers {
+            let shares = exposed_shares(cx, &shape, header, holder, &bytes);
             self.exposed.extend(shares.map(|shares| (holder, shares)));
         }
-        (self.exposed.len() > committee.t()).then_some(())?;
+        require(self.exposed.len() > committee.t())?;
         let (points, rows): (Vec<F>, Vec<&[F]>) = self
             .exposed
             .iter()
@@ -148,6 +127,25 @@ impl<F: Field> Lack<F> {
             .unzip();
         lagrange(&points, &[point(cx.me)]).apply(&rows).pop()
     }
+}
+
+/// A holder's shares from its revealed key and Δ, if they pass the header's check.
+fn exposed_shares<F: Field>(
+    cx: &Cx,
+    shape: &Shape,
+    header: &Header,
+    holder: Party,
+    bytes: &[u8],
+) -> Option<Vec<F>> {
+    let (reveal, delta) = codec::decode_prefix::<Reveal>(bytes)?;
+    let committed = if header.seeded.contains(holder) {
+        delta.is_empty()
+    } else {
+        header.matches(shape, cx.committee, holder, delta)
+    };
+    require(committed)?;
+    let key = Key::from_reveal(&cx.identity.roster, shape, header, holder, &reveal)?;
+    key.check(cx.committee, shape, header, delta)
 }
 
 /// The ledger keeps an upheld input only if it is sealed, and its dealer is a proven cheat.
