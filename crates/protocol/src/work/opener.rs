@@ -42,7 +42,7 @@ pub(super) struct Opener<F> {
 }
 
 fn spares(cx: &Cx) -> usize {
-    cx.committee.n
+    cx.committee.t().div_ceil(11)
 }
 
 /// The `count` most prompt of `parties`, with enough chance in it to spread the load.
