@@ -172,7 +172,7 @@ impl Link {
             self.parity.set_loss(self.repairs.loss());
         }
         let mtu = usize::from(self.connection.current_mtu());
-        let awaited = matches!(turn, Turn::Lane(Lane::Log)) || self.repeats_setup();
+        let awaited = matches!(turn, Turn::Lane(_)) || self.repeats_setup();
         let at_tail = self.up && turn == Turn::Chores && !self.has_data();
         while limit > 0 {
             wire.scratch.clear();
