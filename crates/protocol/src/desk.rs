@@ -24,6 +24,13 @@ pub(crate) struct Orders {
     pub handover: Option<Digest>,
 }
 
+impl Orders {
+    /// The orders that name a session.
+    fn count(&self) -> usize {
+        self.approvals.len() + self.cutoffs.len() + self.cancels.len()
+    }
+}
+
 pub(crate) struct Desk {
     pub orders: Orders,
     filings: BTreeMap<String, Filings>,
@@ -113,8 +120,8 @@ impl Desk {
         proposals.compile(cx.disk, terms.proposal, cx.committee.n);
         let filings =
             self.filings.entry(name.clone()).or_insert_with(|| Filings::load(cx.disk, name));
-        if self.orders.approvals.insert(name.clone(), terms.clone()).is_some_and(|old| old != terms)
-        {
+        let earlier = self.orders.approvals.insert(name.clone(), terms.clone());
+        if earlier.is_some_and(|earlier| earlier != terms) {
             filings.withdraw(cx.disk);
             self.orders.cutoffs.remove(name);
         }
@@ -161,12 +168,8 @@ impl Desk {
     }
 
     fn cut_off(&mut self, cx: &Cx, name: String) -> Result<(), Refusal> {
-        match cx
-            .ledger
-            .session_named(&name)
-            .map(|session| &session.terms)
-            .or(self.orders.approvals.get(&name))
-        {
+        let opened = cx.ledger.session_named(&name).map(|session| &session.terms);
+        match opened.or(self.orders.approvals.get(&name)) {
             Some(Terms { cutoff: Cutoff::Manual, .. }) => _ = self.orders.cutoffs.insert(name),
             Some(_) => {
                 return Err(Refusal::Conflict(format!(
@@ -183,8 +186,11 @@ impl Desk {
         match cx.ledger.session_named(&name) {
             Some(session) if session.sequence.is_none() => {}
             _ if cx.ledger.names.contains(&name) => return Err(Refusal::Closed(name)),
-            _ if self.orders.approvals.remove(&name).is_some() => {
-                self.filings.remove(&name).iter_mut().for_each(|filings| filings.withdraw(cx.disk))
+            _ if self.orders.approvals.contains_key(&name) => {
+                self.orders.approvals.remove(&name);
+                if let Some(mut filings) = self.filings.remove(&name) {
+                    filings.withdraw(cx.disk);
+                }
             }
             _ if self.orders.cancels.contains(&name) => {}
             _ => return Err(Refusal::Unknown(name)),
@@ -243,8 +249,7 @@ impl Desk {
 
     /// Erases the figures and orders of finished sessions.
     fn tidy(&mut self, cx: &mut Cx, results: &Results) {
-        let before =
-            self.orders.approvals.len() + self.orders.cutoffs.len() + self.orders.cancels.len();
+        let before = self.orders.count();
         let live = |name: &String| !results.is_finished(cx.ledger, name);
         self.filings.retain(|name, filings| {
             if !live(name) {
@@ -255,9 +260,7 @@ impl Desk {
         self.orders.approvals.retain(|name, _| self.filings.contains_key(name));
         self.orders.cutoffs.retain(live);
         self.orders.cancels.retain(live);
-        if before
-            != self.orders.approvals.len() + self.orders.cutoffs.len() + self.orders.cancels.len()
-        {
+        if before != self.orders.count() {
             storage::save(cx.disk, KEY, &self.orders);
         }
     }

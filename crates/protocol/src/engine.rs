@@ -159,7 +159,10 @@ impl Engine {
                 self.snapshots.extend(snapshot.then(|| (index, ledger.snapshot())));
             }
             Event::Restore { state, .. } => {
-                *ledger = Ledger::restore(&state).expect("an honest party vouched for the snapshot, so only a newer release can have made it unreadable");
+                *ledger = Ledger::restore(&state).expect(
+                    "an honest party vouched for the snapshot, so only a newer release can have \
+                     made it unreadable",
+                );
                 io.unordered.clear();
             }
             Event::CaughtUp => *active = true,
@@ -179,11 +182,11 @@ impl Engine {
     /// Hands this party's messages to itself straight back, and says whether there were any.
     fn loop_back(&mut self, clock: Clock, sends: &mut Vec<(Party, Message)>) -> bool {
         let me = self.shared.identity.me;
-        sends
-            .extract_if(.., |(to, _)| *to == me)
-            .map(|(_, message)| self.receive(clock, me, message))
-            .count()
-            > 0
+        let before = sends.len();
+        for (_, message) in sends.extract_if(.., |(to, _)| *to == me) {
+            self.receive(clock, me, message);
+        }
+        sends.len() < before
     }
 }
 
@@ -191,9 +194,11 @@ impl Conduct for Engine {
     fn handle(&mut self, clock: Clock, _: &mut dyn Disk, input: Input) {
         match input {
             Input::Log(event) => self.read_log(event),
-            Input::Message { from, bytes } => Message::decode(bytes)
-                .into_iter()
-                .for_each(|message| self.receive(clock, from, message)),
+            Input::Message { from, bytes } => {
+                if let Some(message) = Message::decode(bytes) {
+                    self.receive(clock, from, message);
+                }
+            }
             Input::LinkUp(peer) => {
                 self.shared.io.reachable.insert(peer);
                 self.shared.io.asking.link_reset(peer);
@@ -214,11 +219,8 @@ impl Conduct for Engine {
         if !self.shared.active {
             return Err(Refusal::CatchingUp);
         }
-        self.tasks.desk.command(
-            &mut self.shared.cx(clock, disk),
-            &mut self.tasks.proposals,
-            command,
-        )
+        let cx = &mut self.shared.cx(clock, disk);
+        self.tasks.desk.command(cx, &mut self.tasks.proposals, command)
     }
 
     fn turn(&mut self, clock: Clock, disk: &mut dyn Disk, backlog: &[usize]) -> Effects {

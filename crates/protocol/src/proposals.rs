@@ -53,7 +53,9 @@ impl Proposals {
         let pursuit = self.pursuits.entry(digest).or_default();
         let found =
             cx.pursue(pursuit, Request::Proposal(digest), cx.others(), Proposal::DOMAIN, digest);
-        found.map(|bytes| self.put(cx.disk, digest, bytes)).is_some()
+        let Some(bytes) = found else { return false };
+        self.put(cx.disk, digest, bytes);
+        true
     }
 
     /// The plan of a proposal that is here.

@@ -21,6 +21,7 @@ fn terms(name: &str, triples: u64) -> Terms {
         field: FieldKind::F61,
         sections: vec![2],
         demand: [triples, 0, 0],
+        method: Digest::default(),
     }
 }
 

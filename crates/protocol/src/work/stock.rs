@@ -116,16 +116,11 @@ impl Vault {
             self.shelve(cx, lot, [(0, randoms)]);
             return Some(());
         }
-        let slices = lot.slices.iter().filter(|(king, _)| is_needed(session, lot, **king)).map(
-            |(king, slice)| {
-                (
-                    *king,
-                    randoms.slice(
-                        slice.offset * F::BYTES..(slice.offset + slice.layout.randoms()) * F::BYTES,
-                    ),
-                )
-            },
-        );
+        let needed = lot.slices.iter().filter(|(king, _)| is_needed(session, lot, **king));
+        let slices = needed.map(|(king, slice)| {
+            let (start, end) = (slice.offset, slice.offset + slice.layout.randoms());
+            (*king, randoms.slice(start * F::BYTES..end * F::BYTES))
+        });
         let resident: usize =
             self.stock.resident.values().flat_map(BTreeMap::values).map(Bytes::len).sum();
         if (resident + randoms.len()) as u64 <= cx.limits.window_bytes + cx.limits.lot_bytes {
@@ -138,9 +133,9 @@ impl Vault {
 
     /// Replaces a lot's dealings on disk by these slices.
     fn shelve(&mut self, cx: &mut Cx, lot: &Lot, slices: impl IntoIterator<Item = (Party, Bytes)>) {
-        slices
-            .into_iter()
-            .for_each(|(king, shares)| self.stock.slices.put(cx.disk, place(lot.id, king), shares));
+        for (king, shares) in slices {
+            self.stock.slices.put(cx.disk, place(lot.id, king), shares);
+        }
         self.stock.extracted.put(cx.disk, lot.id, Bytes::new());
         lot.dealings.values().for_each(|dealing| self.holdings.release(cx, *dealing));
     }
