@@ -7,3 +7,4 @@ mod harness;
 mod operators;
 mod random;
 mod refusals;
+mod revision;

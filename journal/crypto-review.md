@@ -1,0 +1,79 @@
+# A review of the cryptographic code
+
+A model made this review by reading code that it had not written. It is no audit. It read the
+code against `docs/security.md`, and asked at each step what the argument assumes and which line checks it.
+
+## Findings that were fixed
+
+Each has a test that failed without the fix.
+
+### 1. One liar could split the log (critical)
+
+A block names its parents by author and round, with a *hint* (a digest) where a fork makes that ambiguous. `Dag::resolve`
+checked that the hinted block was present, but not that it was by that author. So a liar could name one block as its
+parent by everyone, and every quorum argument of the commit rule failed for its blocks.
+
+- As an anchor with that thin history, it made one honest view skip a slot that another had taken. From there the
+  ledgers differ, and so may the contributors and the use of stock.
+- It could also make rounds alone: 20 such blocks took an honest party's graph from round 5 to round 25.
+
+The random graphs and the twins missed it, because they build blocks from parents of distinct authors. `resolve` now
+compares the author. Tests: `an_anchor_cannot_pass_one_parent_off_as_a_quorum_to_split_the_order` and
+`a_liar_cannot_make_rounds_alone`.
+
+### 2. A bank's sum could wrap round the narrow field (high; not the clearing job)
+
+The compiler narrowed a sum of a `gross` input to ±2G because the bank proves that, and chose the field from the narrowed
+range. But the proof sees the sum modulo p. 4,096 entries of about 2^50 add up to 2p, and a random half of them to about p,
+so all 128 combinations looked small too. With G = 1.4·10^17 that book was counted, though its total is 0 in the field and
+33 times its bound in the integers. The field must now hold the sum of the proven entries. The clearing job already ran
+in the wide field. Test: `small_entries_whose_sum_would_wrap_round_the_field_are_caught`.
+
+A tighter rule is possible, since the attack needs G near p/√N. It would need its own proof, for a rare saving.
+
+### 3. A party with another release reused stock (medium; needs an operator's mistake)
+
+Each party compiled the proposal itself, and nothing compared the result or the size of a step. With half the step size,
+an honest party opened other values under the same triples, and was accused of wrong shares. t liars and that one share
+make t+1, so they would learn differences of secrets. A dealer that was upgraded in mid-night could also have dealt other
+values under the same pads. The terms now hold a digest of the plan and the step size, and a party that differs sits out.
+Tests: `a_party_whose_release_would_use_the_stock_otherwise_opens_nothing`, and
+`what_is_opened_changes_only_with_the_fingerprint` to keep the digest honest.
+
+## Findings that were not fixed
+
+All but the last two are now in `docs/security.md`. They come from reading, and none was reproduced.
+
+| Severity | Finding |
+| --- | --- |
+| Medium | Nothing compares the ledger's own rules and sizes between releases. A party with others has another ledger, and could answer an audit from the wrong slice. |
+| Low | The page understated a stolen key: the log alone gives seeded shares, dealt randomness and output pads. |
+| Low | Streams are within 1/p of uniform for each element, like comparison masks. Over 2^30 elements of the narrow field that bounds the distance only by about 2^-31. |
+| Low | A repaired share cannot serve an exposure. Several disk losses beside a cheating dealer can stall its victim. |
+| Low | An old result's private outputs are unpadded by the running release, which might choose another field. |
+| Low | redb commits in one phase under a non-cryptographic checksum. After a crash, a damaged newest commit opens as the one before. |
+| Low | Clients do not authenticate the API's port, and retired keys can sign another history. |
+| Low | Each liar that is asked for a proposal or an outcome can make the asker hold up to 256 MiB of parts. |
+| Low | Tickets start at a random 32-bit number, so an answer to an earlier incarnation could match a new request. |
+
+## What held
+
+- **Dealing.** The key, the pads and the blinding bind the roster, the context, the dealer and the seeded set. No
+  restart, backup, correction or new attempt that was traced puts two values under one pad.
+- **Challenges.** Each is hashed after all that it tests, in dealings, input proofs and the check of a slice.
+- **What leaves a node.** Every `Request` and `Topic` was traced to its guard. Secrets and audit shares go only to the king
+  of a burnt slice, repairs only to their party, and exposures only for an upheld, sealed input.
+- **Thresholds** hold for every n, not only 3t+1.
+- **Founding.** A rushing dealer cannot choose the key although only the sum is checked, as it cannot remove honest pads.
+- **Libraries**, from their sources. rustls 0.23 requires a client key by default, and verifies the handshake under the raw key
+  that the roster check saw. blstrs checks no subgroup in its `unchecked` parsers; the code checks the combined signature and
+  every commitment itself. A bad point can spoil only a combination, and the fallback then checks each share.
+- No panic on a peer's bytes was found in the log, the ledger, the engine or the parity layer.
+
+## Not covered
+
+- The AVX-512 kernels, the parity layer's field arithmetic, congestion control and scheduling.
+- The log's progress argument beyond a reading, and the cost of floods.
+- The file readers, the command line, the Python client, the status page and the lab, except for error texts, approval and `verify`.
+- quinn and the dalek crates were judged from their known interfaces, not from their sources.
+- Side channels, and any change to the engine after commit `b8ea0e0`.
