@@ -76,4 +76,4 @@ All but the last two are now in `docs/security.md`. They come from reading, and 
 - The log's progress argument beyond a reading, and the cost of floods.
 - The file readers, the command line, the Python client, the status page and the lab, except for error texts, approval and `verify`.
 - quinn and the dalek crates were judged from their known interfaces, not from their sources.
-- Side channels, and any change to the engine after commit `b8ea0e0`.
+- Side channels, and any change to the engine after commit `22b491d`.
