@@ -1,34 +1,68 @@
 //! The checkers can fail. Each fault here is planted on a disk or in the log, from outside.
 
 use crate::*;
-use tidewater_base::Disk;
-use tidewater_protocol::{Motion, Vote, ledger::LotPhase};
-use tidewater_sim::{Milestone, Promise, Traffic};
+use tidewater_algebra::{F61, extract, into_bytes};
+use tidewater_base::{Disk, MAX_PARTIES};
+use tidewater_protocol::{
+    Command, Motion, Vote,
+    ledger::{Dealing, LotPhase},
+};
+use tidewater_sharing::dealing::{Key, Reveal};
+use tidewater_sim::{Machine, Milestone, Promise, Traffic};
 
 fn broken(mut world: World) -> Option<Promise> {
     world.finish().err().map(|breach| breach.promise)
 }
 
-/// Once the stock is made, overwrites every party's shares of each slice of triples with its shares
-/// of the first. The triples are still good, so the result is still right.
+/// A party's shares of a dealing, from its disk and its keys.
+pub fn shares_of(world: &mut World, party: Party, dealing: &Dealing) -> Vec<F61> {
+    let session = world.session(0).unwrap();
+    let (shape, id) = (session.shape_of(dealing), session.id);
+    let delta = world.disk(party).get(&format!("session/shares/{id}/delta/{}", dealing.id));
+    assert_eq!(delta.is_none(), dealing.header.seeded.contains(party));
+    let own = world.identity(party);
+    Key::own(own, &shape, &dealing.header).shares(
+        own.committee(),
+        &shape,
+        &delta.unwrap_or_default(),
+    )
+}
+
+/// Restarts a party with its shares of the first lot's first slice in place of every other slice.
+fn duplicate_slice(world: &mut World, party: Party) -> Outcome {
+    world.play([Step::Crash(set([party]))])?;
+    let session = world.session(0).unwrap().clone();
+    let (folder, lot) =
+        (format!("session/shares/{}", session.id), session.lots.values().next().unwrap());
+    let dealt = lot.dealings.values().map(|id| shares_of(world, party, &session.dealings[id]));
+    let dealt: Vec<_> = dealt.collect();
+    let randoms = extract(&dealt.iter().map(Vec::as_slice).collect::<Vec<_>>(), 1);
+    let disk = world.disk(party);
+    for (king, slice) in &lot.slices {
+        let place = lot.id * MAX_PARTIES as u64 + *king as u64;
+        let first = into_bytes(randoms[..slice.layout.randoms()].to_vec());
+        disk.put(&format!("{folder}/slice/{place}"), first);
+    }
+    disk.put(&format!("{folder}/extracted/{}", lot.id), Default::default());
+    disk.commit().unwrap();
+    world.play([Step::Restart(set([party]))])
+}
+
+/// Once the stock is made, makes every slice of triples a copy of the first, on every party's disk.
+/// The triples are still good, so the result is still right.
 pub fn plant_reused_triples(world: &mut World) -> Outcome {
     world.reach(0, Milestone::Lot(LotPhase::Decided))?;
-    let session = world.session(0).unwrap().clone();
-    assert_eq!(session.sequence, None, "the evaluation must not have begun");
-    let keys = session.attempt.tapes[0].iter().map(|entry| {
-        let product = session.lots[&entry.lot].slices[&entry.king].product.unwrap();
-        let place = entry.lot * tidewater_base::MAX_PARTIES as u64 + entry.king as u64;
-        let id = session.id;
-        [format!("session/shares/{id}/slice/{place}"), format!("public/{id}/blob/{product}")]
-    });
-    let keys: Vec<_> = keys.collect();
+    let session = world.session(0).unwrap();
+    assert_eq!((session.sequence, session.lots.len()), (None, 1));
+    let products = session.lots.values().flat_map(|lot| lot.slices.values());
+    let products = products.filter_map(|slice| slice.product);
+    let keys: Vec<_> = products.map(|blob| format!("public/{}/blob/{blob}", session.id)).collect();
     for party in 0..4 {
         let disk = world.disk(party);
-        for (first, other) in keys[1..].iter().flat_map(|others| keys[0].iter().zip(others)) {
-            let value = disk.get(first).expect("the party has the slice");
-            assert_eq!(disk.get(other).map(|old| old.len()), Some(value.len()));
-            disk.put(other, value);
-        }
+        let first = disk.get(&keys[0]).expect("the party has the product");
+        keys.iter().for_each(|key| disk.put(key, first.clone()));
+        disk.commit().unwrap();
+        duplicate_slice(world, party)?;
     }
     Ok(())
 }
@@ -48,34 +82,26 @@ fn an_answer_that_changes_with_a_restart_is_caught() -> Outcome {
     let mut world = World::new(long_night(4, PRODUCTS, 20));
     world.play([Step::Gag(everyone(4), Traffic::Checks)])?;
     world.reach(0, Milestone::Lot(LotPhase::Checking))?;
-    world.play([Step::Wait(seconds(2)), Step::Crash(set([0]))])?;
-    let disk = world.disk(0);
-    let slices = disk.keys("session/shares/0/slice/");
-    let other = disk.get(&slices[1]).unwrap();
-    disk.put(&slices[0], other);
-    world.play([Step::Restart(set([0]))])?;
+    world.run_for(seconds(2))?;
+    duplicate_slice(&mut world, 0)?;
     let breach = world.run_for(seconds(10)).unwrap_err();
     assert!(breach.promise == Promise::Privacy && breach.detail.contains("a second version"));
     Ok(())
 }
 
-#[test]
-fn a_wrong_result_is_caught() -> Outcome {
-    let mut world = World::new(long_night(4, SUMS, 10));
+/// What breaks if bank 1's receipted book is replaced by these figures behind its client's back.
+fn swap_book(program: Program, figures: Vec<i128>) -> Result<Option<Promise>, Breach> {
+    let mut world = World::new(long_night(4, program, 10));
     await_receipts(&mut world, everyone(4))?;
-    let figures = vec![1, 2, 3, 4];
-    let forged =
-        tidewater_protocol::Command::Submit { session: Scenario::name(0), key: None, figures };
-    world.command(1, forged).unwrap();
-    assert_eq!(broken(world), Some(Promise::Acceptance));
+    world.command(1, Command::Submit { session: Scenario::name(0), key: None, figures }).unwrap();
+    Ok(broken(world))
+}
 
-    let mut world = World::new(long_night(4, Program { squares: true, ..SUMS }, 10));
-    await_receipts(&mut world, everyone(4))?;
-    let figures = vec![1, 20, 30, 40];
-    let forged =
-        tidewater_protocol::Command::Submit { session: Scenario::name(0), key: None, figures };
-    world.command(1, forged).unwrap();
-    assert_eq!(broken(world), Some(Promise::Correctness));
+#[test]
+fn a_replaced_input_and_a_wrong_result_are_caught() -> Outcome {
+    assert_eq!(swap_book(SUMS, vec![1, 20, 30, 40])?, Some(Promise::Acceptance));
+    let squares = Program { squares: true, ..SUMS };
+    assert_eq!(swap_book(squares, vec![1, 20, 30, 40])?, Some(Promise::Correctness));
     Ok(())
 }
 
@@ -91,12 +117,12 @@ fn a_stall_is_caught() -> Outcome {
 fn the_conviction_of_an_honest_party_is_caught() -> Outcome {
     let scenario = with_liars(long_night(4, SUMS, 60), set([2, 3]), How::FalseComplaint);
     let mut world = World::new(scenario);
-    world.play([Step::Deafen(set([0, 1]), Traffic::Of(tidewater_sim::Machine::Engine))])?;
+    world.play([Step::Deafen(set([0, 1]), Traffic::Of(Machine::Engine))])?;
     world.run_until(|world| world.session(0).is_some_and(|s| s.inputs_of(0)[1].is_some()))?;
     let session = world.session(0).unwrap();
     let (id, input) = (session.id, session.inputs_of(0)[1].unwrap());
     let shape = session.shape_of(input);
-    let reveal = tidewater_sharing::dealing::Reveal::new(world.identity(3), &shape, &input.header);
+    let reveal = Reveal::new(world.identity(3), &shape, &input.header);
     let dealing = input.id;
     world.cast(3, &Vote::In(id, Motion::Complain(dealing, reveal.into())));
     // More than t judges are corrupt.

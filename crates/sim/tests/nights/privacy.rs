@@ -4,12 +4,15 @@
 //! can interpolate. Each run reduces it to a few hundred counts, and each count is compared across
 //! runs with Welch's t-test. That finds a bias or a missing mask, not a subtle algebraic relation.
 
-use crate::{checkers::plant_reused_triples, *};
+use crate::{
+    checkers::{plant_reused_triples, shares_of},
+    *,
+};
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 use tidewater_algebra::{F61, Field, from_bytes, lagrange, point};
 use tidewater_base::Disk;
 use tidewater_protocol::{Batch, Message, Request, Topic};
-use tidewater_sharing::{dealing::Key, opening::Hop};
+use tidewater_sharing::opening::Hop;
 use tidewater_sim::{Milestone, Packet};
 
 const SPY: Party = 3;
@@ -73,15 +76,10 @@ impl Counts {
     }
 
     fn add_holdings(&mut self, world: &mut World) {
-        let (session, identity) = (world.session(0).unwrap().clone(), world.identity(SPY).clone());
         let disk = world.disk(SPY);
         disk.keys("").iter().for_each(|key| self.add_bytes("disk", &disk.get(key).unwrap()));
-        for input in session.accepted() {
-            let shape = session.shape_of(input);
-            let delta = disk.get(&format!("session/shares/{}/delta/{}", session.id, input.id));
-            let key = Key::own(&identity, &shape, &input.header);
-            let shares = key.shares(identity.committee(), &shape, &delta.unwrap_or_default());
-            self.add_values(&format!("input of {}", input.dealer), &shares);
+        for input in world.session(0).unwrap().clone().accepted() {
+            self.add_values(&format!("input of {}", input.dealer), &shares_of(world, SPY, input));
         }
     }
 }
