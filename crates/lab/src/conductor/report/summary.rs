@@ -1,0 +1,93 @@
+//! A report in words, for people.
+
+use super::{Figures, NightReport, Report};
+use std::fmt;
+
+impl NightReport {
+    pub fn in_brief(&self) -> String {
+        let Figures { total_s, after_cutoff_s, .. } = self.figures;
+        let [memory, disk] =
+            [self.figures.peak_memory_bytes_max, self.figures.peak_disk_bytes_max].map(mib);
+        let (night, counted) = (self.night, self.counted);
+        format!(
+            "night {night}: exact, {counted} counted, {total_s:.2} s, {after_cutoff_s:.2} s after the cut-off, memory {memory}, disk {disk}"
+        )
+    }
+}
+
+impl Report {
+    pub fn heading(&self) -> String {
+        let Self { banks, multiplications, layers, seed, .. } = self;
+        format!("{banks} banks, {multiplications} multiplications in {layers} layers, seed {seed}")
+    }
+}
+
+fn mib(bytes: u64) -> String {
+    format!("{:.1} MiB", bytes as f64 / f64::from(1 << 20))
+}
+
+/// The summary of a run that ended well.
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(night) = self.nights.last() else { return Ok(()) };
+        let (figures, multiplications) = (&night.figures, self.multiplications.max(1) as f64);
+        writeln!(f, "{}", self.heading())?;
+        let (counted, out_of_range, absent) =
+            (night.counted, night.out_of_range.len(), night.absent.len());
+        writeln!(
+            f,
+            "contributors  {counted} counted, {out_of_range} out of range, {absent} absent"
+        )?;
+        if !self.faults.is_empty() {
+            let fired = self.faults.iter().filter(|fault| fault.fired).count();
+            let lies =
+                self.faults.iter().filter(|fault| fault.fired && fault.detected.is_some()).count();
+            let detected = self.faults.iter().filter(|fault| fault.detected == Some(true)).count();
+            writeln!(
+                f,
+                "faults        {fired} of {} fired; {detected} of {lies} lies detected",
+                self.faults.len()
+            )?;
+        }
+        let stock = figures
+            .stock_full_s
+            .map_or(String::new(), |stock_s| format!(", stock full at {stock_s:.2} s"));
+        let Figures { total_s, after_cutoff_s, receipt_s_max, cpu_s_mean, .. } = figures;
+        writeln!(
+            f,
+            "time          {total_s:.2} s in all, {after_cutoff_s:.2} s after the cut-off"
+        )?;
+        writeln!(
+            f,
+            "              slowest receipt {receipt_s_max:.2} s{stock}, founding {:.2} s",
+            self.founding_s
+        )?;
+        let [mean, max] = [figures.bytes_sent_mean, figures.bytes_sent_max].map(mib);
+        let bytes_each = figures.bytes_sent_mean as f64 / multiplications;
+        writeln!(
+            f,
+            "sent per node {mean} on average ({bytes_each:.1} B per multiplication), {max} at most"
+        )?;
+        let threads =
+            figures.cpu_s_by_thread_mean.iter().filter(|(_, cpu_s)| **cpu_s >= cpu_s_mean / 50.0);
+        let threads: Vec<_> = threads.map(|(name, cpu_s)| format!("{name} {cpu_s:.2}")).collect();
+        let us_each = cpu_s_mean * 1e6 / multiplications;
+        writeln!(
+            f,
+            "CPU per node  {cpu_s_mean:.2} s ({us_each:.2} µs per multiplication): {}",
+            threads.join(", ")
+        )?;
+        let [memory, disk] = [figures.peak_memory_bytes_max, figures.peak_disk_bytes_max].map(mib);
+        writeln!(f, "peak per node {memory} of memory, {disk} of disk")?;
+        let nights = if self.nights.len() > 1 {
+            format!(" in each of {} nights", self.nights.len())
+        } else {
+            String::new()
+        };
+        write!(
+            f,
+            "exact         all {} honest nodes' results equal the cleartext evaluation{nights}",
+            night.nodes_checked
+        )
+    }
+}
