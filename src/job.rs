@@ -3,15 +3,10 @@
 use crate::context::{Context, names};
 use anyhow::Result;
 use clap::Args;
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::path::{Path, PathBuf};
 use tidewater_base::{MAX_PARTIES, MIN_PARTIES};
-use tidewater_program::{Job, Plan, library::Disclosure};
-use tidewater_tables::{DecimalMark, Source, lookalikes, read_catalogue, read_job};
-
-const MAX_WARNINGS: usize = 10;
+use tidewater_program::{Plan, compile, library::Disclosure};
+use tidewater_tables::{DecimalMark, Source, lookalikes, plan_program, read_catalogue};
 
 /// The clearing job over a catalogue, or any program with its tables.
 #[derive(Args)]
@@ -34,42 +29,31 @@ pub struct JobArgs {
 impl JobArgs {
     /// Reads the job's files, and compiles it for these banks.
     pub fn plan(&self, banks: &[String], format: &Format) -> Result<Plan> {
-        match (&self.catalogue, &self.program) {
+        let plan = match (&self.catalogue, &self.program) {
             (Some(path), _) => {
                 let job = read_catalogue(&format.open(path)?, self.disclose)?;
                 // The program is ours, so only the catalogue can be at fault.
-                compile(job, banks, path)
-                    .map_err(|error| tidewater_tables::Error { line: None, ..error }.into())
+                compile(job.into(), banks.len()).map_err(|error| tidewater_tables::Error {
+                    file: path.display().to_string(),
+                    line: None,
+                    cause: error.cause,
+                })?
             }
-            (None, Some(path)) => plan_program(path, &format.open_all(&self.tables)?, banks),
+            (None, Some(path)) => {
+                plan_program(&Source::open(path)?, banks, &format.open_all(&self.tables)?)?
+            }
             (None, None) => unreachable!("the argument group requires one"),
-        }
+        };
+        warn_of_lookalikes(&plan);
+        Ok(plan)
     }
-}
-
-/// Reads a program and its tables, and compiles it for these banks.
-pub fn plan_program(path: &Path, tables: &[Source], banks: &[String]) -> Result<Plan> {
-    let file = Source::open(path)?;
-    let source = file.text()?;
-    tidewater_program::declarations(&source).map_err(|error| locate(error, path))?;
-    Ok(compile(read_job(&source, banks, tables)?, banks, path)?)
-}
-
-fn compile(job: Job, banks: &[String], path: &Path) -> Result<Plan, tidewater_tables::Error> {
-    let plan = tidewater_program::compile(Arc::new(job), banks.len());
-    plan.map_err(|error| locate(error, path)).inspect(warn_of_lookalikes)
 }
 
 /// Points out identifiers that are probably meant to be one.
 pub fn warn_of_lookalikes(plan: &Plan) {
-    for warning in lookalikes(plan).iter().take(MAX_WARNINGS) {
+    for warning in lookalikes(plan) {
         eprintln!("warning: {warning}");
     }
-}
-
-fn locate(error: tidewater_program::Error, path: &Path) -> tidewater_tables::Error {
-    let (file, line) = (path.display().to_string(), Some(error.line.into()));
-    tidewater_tables::Error { file, line, cause: error.cause }
 }
 
 /// How the CSV files of a command spell their numbers.
@@ -111,7 +95,6 @@ impl Members {
         if self.banks.is_none() && folder.roster_path().exists() {
             return Ok(names(&folder.roster()?));
         }
-        let count = self.banks.map_or(MIN_PARTIES, usize::from);
-        Ok((0..count).map(|bank| format!("bank-{bank:03}")).collect())
+        Ok(tidewater_lab::bank_names(self.banks.map_or(MIN_PARTIES, usize::from)))
     }
 }

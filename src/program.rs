@@ -4,14 +4,14 @@ use crate::{
     context::{Context, aligned, write_out},
     failure::Kind,
     in_lab,
-    job::{Format, Members, plan_program, warn_of_lookalikes},
+    job::{Format, Members, warn_of_lookalikes},
 };
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use std::path::PathBuf;
 use tidewater_program::{Plan, library::EXAMPLES};
-use tidewater_tables::{Table, tabulate, to_json, write_tables};
+use tidewater_tables::{Source, Table, plan_program, tabulate, to_json, write_tables};
 
 /// How many rows of each table a dry run prints.
 const SHOWN_ROWS: usize = 20;
@@ -90,7 +90,8 @@ impl Command {
 impl Compile {
     fn run(self, context: &Context, describe: impl Fn(&Plan) -> String) -> Result<()> {
         let (tables, banks) = (self.format.open_all(&self.tables)?, self.members.names(context)?);
-        let plan = plan_program(&self.program, &tables, &banks)?;
+        let plan = plan_program(&Source::open(&self.program)?, &banks, &tables)?;
+        warn_of_lookalikes(&plan);
         let facts = json!({
             "banks": plan.banks(),
             "field_bits": plan.field().bits(),

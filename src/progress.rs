@@ -54,7 +54,7 @@ fn describe_status(status: &Status) -> String {
     facts.extend(status.liars.iter().map(|liar| {
         ("Liar", format!("{}: {} ({})", liar.bank, word(liar.offence), liar.evidence))
     }));
-    facts.extend(status.forkers.iter().map(|bank| ("Liar", format!("{bank}: forked the log"))));
+    facts.extend(status.forkers.iter().map(|bank| ("Fork", format!("{bank} forked the log"))));
     let facts: Vec<_> = facts.into_iter().map(|(name, fact)| vec![name.into(), fact]).collect();
     let peers = status.peers.iter().filter(|peer| peer.name != *bank);
     format!("{}\n{}", aligned(&facts), aligned(&peers.map(describe_peer).collect::<Vec<_>>()))

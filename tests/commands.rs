@@ -285,4 +285,13 @@ fn a_program_is_checked_explained_and_tried() {
                 output y: integer = s * s * s\n";
     desk.write("huge.tw", huge);
     desk.fails("program check huge.tw", 2, "huge.tw, line 3");
+    desk.fails("program dry-run huge.tw bids", 2, "huge.tw, line 3");
+}
+
+#[test]
+fn groups_that_look_alike_are_pointed_out() {
+    let desk = Desk::new();
+    desk.write("catalogue.csv", "cell,group,limit\nx,g,1\ny,G,1\n");
+    let (code, _, stderr) = desk.run("check book.csv --catalogue catalogue.csv");
+    assert!(code == Some(0) && stderr.contains(r#""g" and group "G" look alike"#), "{stderr}");
 }

@@ -89,7 +89,8 @@ fn bank_name(bank: Party) -> String {
     format!("bank-{bank:03}")
 }
 
-fn bank_names(banks: usize) -> Vec<String> {
+/// The names that made-up banks have: `bank-000` and so on.
+pub fn bank_names(banks: usize) -> Vec<String> {
     (0..banks).map(bank_name).collect()
 }
 

@@ -9,13 +9,15 @@ use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexSet;
 use std::slice;
 use tidewater_program::{
-    ArrayDeclaration, Declarations, Job, MapDeclaration, Plan, declarations,
+    ArrayDeclaration, Declarations, Job, MapDeclaration, Plan, compile, declarations,
     library::{self, Disclosure},
 };
 use unicode_normalization::UnicodeNormalization;
 
 /// The most entries in one axis, map or parameter, and so the most cells in a catalogue.
 pub const MAX_ENTRIES: usize = 1 << 22;
+/// More warnings than this would hide the rest of a preview.
+const MAX_WARNINGS: usize = 10;
 
 /// Reads a catalogue, with the columns `cell,group,limit`, into the clearing job.
 pub fn read_catalogue(catalogue: &Source, disclosure: Disclosure) -> Result<Job, Error> {
@@ -34,10 +36,22 @@ pub fn read_job(program: &str, banks: &[String], tables: &[Source]) -> Result<Jo
     read(program.into(), banks, &texts, Sign::Any)
 }
 
+/// Reads a program's file and its tables, and compiles it for these banks.
+pub fn plan_program(program: &Source, banks: &[String], tables: &[Source]) -> Result<Plan, Error> {
+    let locate = |error: tidewater_program::Error| Error {
+        line: Some(error.line.into()),
+        ..program.error(error.cause)
+    };
+    let source = program.text()?;
+    // `read_job` would find the same faults, but knows no file name to give them.
+    declarations(&source).map_err(locate)?;
+    compile(read_job(&source, banks, tables)?.into(), banks.len()).map_err(locate)
+}
+
 /// Warnings of groups that differ only in case, in a final period or in how Unicode spells them.
 ///
 /// Identifiers are opaque, so such a job is valid. But a group is made by merely naming it, so a
-/// slip of the keyboard splits one in two and hides its breach.
+/// slip of the keyboard splits one in two and hides its breach. Only the first few are reported.
 pub fn lookalikes(plan: &Plan) -> Vec<String> {
     let mut warnings = Vec::new();
     for (axis, labels) in &plan.job().axes {
@@ -52,6 +66,9 @@ pub fn lookalikes(plan: &Plan) -> Vec<String> {
                 warnings.push(format!(
                     "{axis} {twin:?} and {axis} {label:?} look alike, but count as two"
                 ));
+            }
+            if warnings.len() == MAX_WARNINGS {
+                return warnings;
             }
         }
     }

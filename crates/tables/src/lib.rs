@@ -18,7 +18,7 @@ mod source;
 pub use book::{Book, Totals, read_book};
 pub use column::MAX_LABEL_BYTES;
 pub use decimal::{DecimalMark, format_decimal};
-pub use job::{MAX_ENTRIES, lookalikes, read_catalogue, read_job};
+pub use job::{MAX_ENTRIES, lookalikes, plan_program, read_catalogue, read_job};
 pub use result::{Table, tabulate, to_json, write_tables};
 pub use source::{Error, MAX_FILE_BYTES, Source};
 

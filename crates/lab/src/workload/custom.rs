@@ -1,15 +1,12 @@
 //! A user's own program, with its tables and inputs in a folder.
 
-use super::{Book, Workload, count_banks, list, owner, plan_for};
+use super::{Book, Workload, count_banks, list, owner};
 use crate::{bank_name, bank_names};
-use anyhow::{Context, Result};
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use anyhow::Result;
+use std::path::{Path, PathBuf};
 use tidewater_base::Party;
-use tidewater_program::{Plan, declarations};
-use tidewater_tables::{Source, read_job};
+use tidewater_program::Plan;
+use tidewater_tables::{Source, plan_program};
 
 pub(crate) struct Custom {
     plan: Plan,
@@ -18,13 +15,8 @@ pub(crate) struct Custom {
 
 impl Custom {
     pub fn open(program: &Path, dir: &Path) -> Result<Self> {
-        let name = || program.display().to_string();
-        let source =
-            fs::read_to_string(program).with_context(|| format!("cannot read {}", name()))?;
-        declarations(&source).with_context(name)?;
-        let banks = count_banks(dir)?;
-        let job = read_job(&source, &bank_names(banks), &tables_in(dir)?)?;
-        Ok(Self { plan: plan_for(job, banks).with_context(name)?, dir: dir.to_owned() })
+        let (program, banks) = (Source::open(program)?, bank_names(count_banks(dir)?));
+        Ok(Self { plan: plan_program(&program, &banks, &tables_in(dir)?)?, dir: dir.to_owned() })
     }
 
     fn book(&self, bank: Party) -> Result<Book> {
