@@ -1,5 +1,6 @@
 import json
 import socket
+import warnings
 from datetime import datetime
 from decimal import Decimal
 from pathlib import Path
@@ -8,7 +9,7 @@ import pandas
 import pytest
 from conftest import tidewater
 
-from tidewater import Client, InvalidError, RefusedError, UnavailableError
+from tidewater import CatalogueWarning, Client, InvalidError, RefusedError, UnavailableError
 
 CATALOGUE = pandas.DataFrame(
     {"cell": ["007", "b", "c"], "group": ["g", "g", "h"], "limit": ["100.00", "0", "5"]}
@@ -89,6 +90,17 @@ def test_an_ambiguous_file_needs_its_decimal_mark(node: Client, tmp_path: Path) 
     with pytest.raises(InvalidError, match=r"my book\.csv, line 2: the amount is ambiguous"):
         node.check("draft", path)
     assert node.check("draft", path, decimal="comma")[0].net == 1234
+
+
+def test_groups_that_look_alike_give_a_warning_before_the_approval(node: Client) -> None:
+    twins = CATALOGUE.assign(group=["g", "G", "h"])
+    with warnings.catch_warnings(action="error"), pytest.raises(CatalogueWarning):
+        node.approve("twins", twins)
+    with pytest.raises(RefusedError, match="approved no session"):
+        node.check("twins", book(1))
+    with pytest.warns(CatalogueWarning, match='"g" and group "G" look alike'):
+        node.approve("twins", twins)
+    assert node.check("twins", book(1))[0].rows == 1
 
 
 def test_a_cutoff_needs_its_time_zone(node: Client) -> None:

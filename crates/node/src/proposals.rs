@@ -7,7 +7,7 @@ use crate::{
 use std::sync::Arc;
 use tidewater_program::{Demand, Job, compile};
 use tidewater_protocol::{Command, Cutoff, Proposal};
-use tidewater_tables::{Source, read_catalogue, read_job};
+use tidewater_tables::{Source, lookalikes, read_catalogue, read_job};
 
 /// Names go into URLs and file names as they are.
 pub(crate) fn check_name(name: &str) -> Result<(), String> {
@@ -51,6 +51,7 @@ pub(crate) fn preview(proposal: &Proposal, banks: usize) -> Result<Preview, Prob
             layers: cost.layers,
             opened: cost.opened,
         },
+        warnings: lookalikes(&plan),
     })
 }
 

@@ -5,10 +5,11 @@ same here as on the command line.
 """
 
 from ._client import Client
-from ._errors import InvalidError, RefusedError, TidewaterError, UnavailableError
+from ._errors import CatalogueWarning, InvalidError, RefusedError, TidewaterError, UnavailableError
 from ._values import Result, Submission, Table, Totals
 
 __all__ = [
+    "CatalogueWarning",
     "Client",
     "InvalidError",
     "RefusedError",

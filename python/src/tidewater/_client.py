@@ -8,13 +8,14 @@ import math
 import os
 import time
 import tomllib
+import warnings
 from collections.abc import Callable, Mapping
 from datetime import datetime
 from pathlib import Path
 from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode, urlsplit
 
-from ._errors import InvalidError, RefusedError, TidewaterError, UnavailableError
+from ._errors import CatalogueWarning, InvalidError, RefusedError, TidewaterError, UnavailableError
 from ._files import Data, DecimalMark, load
 from ._values import Result, Submission, Totals, read_table, read_totals
 
@@ -64,7 +65,8 @@ class Client:
     ) -> str:
         """Approves a clearing session, and returns what it reveals and costs, in words.
 
-        Without a `cutoff`, inputs close when a quorum has called `cut_off`.
+        Without a `cutoff`, inputs close when a quorum has called `cut_off`. A likely slip in the
+        catalogue gives a `CatalogueWarning` first, so a filter can make it stop the approval.
         """
         if cutoff is not None and cutoff.utcoffset() is None:
             raise InvalidError("the cut-off has no time zone; give it one, such as datetime.UTC")
@@ -74,6 +76,8 @@ class Client:
             "program": {"clearing": clearing},
             "cutoff_unix_s": None if cutoff is None else int(cutoff.timestamp()),
         }
+        for warning in self._request("POST", "/v1/preview", request)["warnings"]:
+            warnings.warn(warning, CatalogueWarning, stacklevel=2)
         return str(self._request("POST", "/v1/sessions", request)["explanation"])
 
     def check(

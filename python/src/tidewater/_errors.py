@@ -1,4 +1,4 @@
-"""Why a request failed."""
+"""Why a request failed, or may be a mistake."""
 
 
 class TidewaterError(Exception):
@@ -22,3 +22,7 @@ class RefusedError(TidewaterError):
 
 class UnavailableError(TidewaterError, ConnectionError):
     """The node is not running or not ready. The request is safe to send again."""
+
+
+class CatalogueWarning(UserWarning):
+    """A catalogue is valid but probably not as meant, as when two groups look alike."""

@@ -84,6 +84,8 @@ pub struct Preview {
     pub explanation: String,
     /// What it costs, in numbers.
     pub cost: Cost,
+    /// Likely slips in its tables that do not make it invalid, such as groups that look alike.
+    pub warnings: Vec<String>,
 }
 
 /// What a program costs.

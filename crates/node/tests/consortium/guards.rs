@@ -105,6 +105,20 @@ fn a_bad_proposal_is_refused_with_its_cause() {
 }
 
 #[test]
+fn a_preview_warns_of_groups_that_look_alike() {
+    let consortium = lone_node();
+    let client = consortium.banks[0].client();
+    let warnings = |catalogue: &str| client.preview(&clearing("a", catalogue)).unwrap().warnings;
+    assert_eq!(warnings(CATALOGUE), [""; 0]);
+    assert_eq!(
+        warnings("cell,group,limit\nx,acme,1\ny,ACME,1\n"),
+        [r#"group "acme" and group "ACME" look alike, but count as two"#]
+    );
+    let twins: String = (0..50).map(|i| format!("x{i},g{i},1\ny{i},G{i},1\n")).collect();
+    assert_eq!(warnings(&format!("cell,group,limit\n{twins}")).len(), 10);
+}
+
+#[test]
 fn a_lone_node_says_whom_it_waits_for() {
     let consortium = lone_node();
     let (client, wait, start) =
