@@ -37,6 +37,7 @@ impl<F: Field> Polynomials<F> {
     }
 
     /// The values at zero, unless the secrets are random.
+    #[cfg(test)]
     pub fn secrets_mut(&mut self) -> Option<&mut [F]> {
         self.rows.get_mut(self.seeded.len()).map(Row::values_mut)
     }
