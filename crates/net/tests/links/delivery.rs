@@ -46,7 +46,9 @@ fn packets_are_as_large_as_the_path_allows_and_no_larger() {
         sleep(Duration::from_millis(500));
         transfer(&a, &b, Lane::Bulk, 8);
         sleep(Duration::from_millis(600));
-        let mean = a.network.bytes_sent() / a.network.peers()[1].packets_sent;
+        // QUIC does not count the 8 parity packets that follow each full block of 120.
+        let datagrams = a.network.peers()[1].packets_sent * 128 / 120;
+        let mean = a.network.bytes_sent() / datagrams;
         assert!(payloads.contains(&mean), "{mean} at MTU {mtu:?}");
     }
 }
