@@ -92,9 +92,9 @@ impl Engine {
     /// Starts or restarts a party. `entropy` must be fresh each time.
     pub fn new(identity: Identity, limits: Limits, entropy: [u8; 32], disk: &mut dyn Disk) -> Self {
         let committee = identity.committee();
-        let [a, b, c, d, ..] = Digest::of("tidewater 1 first ticket", &entropy).0;
+        let [a, b, c, d, e, f, g, ..] = Digest::of("tidewater 1 first ticket", &entropy).0;
         let io = Io {
-            asking: Asking::new(u32::from_le_bytes([a, b, c, d]).into()),
+            asking: Asking::new(u64::from_le_bytes([a, b, c, d, e, f, g, 0])),
             reputation: Reputation::load(disk, committee.n),
             reachable: one(identity.me),
             unordered: BTreeSet::new(),
