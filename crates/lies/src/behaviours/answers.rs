@@ -3,7 +3,7 @@
 use crate::scene::{Lie, Scene};
 use bytes::Bytes;
 use tidewater_base::Party;
-use tidewater_protocol::{Id, Request, Topic};
+use tidewater_protocol::{Request, Topic};
 
 /// The error is the same for every asker, so that a coalition's lies support each other.
 pub(super) struct WrongOpenings;
@@ -28,7 +28,10 @@ impl Lie for BadPreprocessing {
     }
 }
 
-/// Lots come in waves, as many as a session makes at once. Each wave is one liar's to spoil.
+/// One liar spoils only two slices in three, so a large coalition forms this many teams.
+const TURNS: usize = 11;
+
+/// Each team spoils lots until the ledger records the setback, and then leaves it to the next.
 pub(super) struct TakeTurns;
 
 impl Lie for TakeTurns {
@@ -39,10 +42,11 @@ impl Lie for TakeTurns {
         of: &Request,
         truth: Bytes,
     ) -> Option<Bytes> {
-        let Request::In(session, Topic::Answer { lot, .. }) = of else { return Some(truth) };
-        let lots: Vec<_> = scene.engine.ledger().sessions[session].lots.keys().copied().collect();
-        let coalition = scene.cast.coalition;
-        if coalition.iter().cycle().nth(wave(&lots, *lot)) == Some(scene.identity.me) {
+        let Request::In(session, Topic::Answer { .. }) = of else { return Some(truth) };
+        let turn = scene.engine.ledger().sessions[session].attempt.setbacks as usize;
+        let coalition: Vec<_> = scene.cast.coalition.iter().collect();
+        let team = coalition.chunks(coalition.len().div_ceil(TURNS)).cycle().nth(turn);
+        if team.is_some_and(|team| team.contains(&scene.identity.me)) {
             BadPreprocessing.answer(scene, to, of, truth)
         } else {
             Some(truth)
@@ -50,27 +54,10 @@ impl Lie for TakeTurns {
     }
 }
 
-/// The first wave opens in one commit, so its ids are consecutive and give away its width.
-fn wave(lots: &[Id], lot: Id) -> usize {
-    let width = lots.chunk_by(|a, b| a + 1 == *b).next().map_or(1, <[Id]>::len);
-    lots.partition_point(|other| *other < lot) / width
-}
-
 pub(super) struct TwoFaced;
 
 impl Lie for TwoFaced {
     fn answer(&mut self, scene: &mut Scene, to: Party, _: &Request, truth: Bytes) -> Option<Bytes> {
         scene.spoilt(truth, to)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::wave;
-
-    #[test]
-    fn a_wave_is_as_wide_as_the_first() {
-        let lots = [7, 8, 9, 40, 55, 56, 90];
-        assert_eq!(lots.map(|lot| wave(&lots, lot)), [0, 0, 0, 1, 1, 1, 2]);
     }
 }
