@@ -1,0 +1,62 @@
+# Checking the promises from outside
+
+## The problem
+
+The lab checks a run from inside one process. It knows each bank's facts from a shared board, and its hosts
+stop together if one fails. That cannot test power loss on every host at once, where the clients die too.
+And it verifies receipts and certificates with the node's own code, so a mistake there would pass.
+
+## Decisions
+
+**A client is a fold over its own history.** It syncs each event before it acts on it, and all that it knows
+is replayed from that file. So resuming after SIGKILL is no special case. Hosts have no side channel: a bank
+calls the cut-off when all have filed, or 3 s after its own final receipt. That also makes slow banks'
+corrections race with the seal: 22 of them came late in 30 nights, beside 674 receipts.
+
+**A client is not forgiving.** The obvious client resubmits until it sees a result. It would hide a node that
+forgot an approval or a receipted book. This one repeats nothing that was acknowledged, unless it knows that
+the disk was lost, and any refusal but `closed` or `unavailable` is a breach.
+
+**Which book was counted?** A certificate names a dealing's digest, and only a receipt ties that to a book.
+A correction can be accepted while its client is dead, and then has no receipt.
+
+| Option | Why not, or why |
+| --- | --- |
+| Try every combination of the books without receipts | Exponential in the banks, and at level `alerts` two drafts can give the same result. Not built. |
+| Have the node say | Then the node checks itself. |
+| A program that reveals a tag, as the simulator has | It is not the clearing job. |
+| One cent in a cell of limit zero, for each book | Kept. The real job shows the counted book at every level, for 3n more cells. |
+
+**The checker rebuilds what is signed.** It encodes its own integer result and hashes that, where it could have
+hashed the outcome that the node served. So one comparison ties the quorum's signatures to the arithmetic.
+The price is that a change of the signed formats must be made twice, which is the point.
+
+**Books are recorded by hash.** They follow from the seed. With full results, a bank's history of 12 nights
+of 10,000 cells compresses to 0.8 MB.
+
+## What failed
+
+Neither failure was the node's.
+
+- *Seed 112 stalled at n = 4.* I had planned one lost disk a night, and assumed that this kept within t = 1.
+  But a bank's faults queue, so night 8's wipe struck 1.0 s before night 9's restore at another bank. Repair
+  needs 2t+1 other holders, so the night stalled, with no wrong result. The recorder now waits for a free
+  place among the t, and the same seed passes. Hosts cannot see each other's recoveries, so the checker also
+  prints the most that were faulty at once.
+- *Two of 16 recorders ran out of disk.* I gave each host 600 MB. With two nights of 10,000 cells open, a data
+  folder reached 165 MiB between nights, and a restore holds three copies. The run was repeated with 2 GB and
+  nothing else changed.
+
+## Wrong guesses
+
+- I expected a wiped node to be back in a few round trips. On the standard WAN it takes commands after 1 to 6 s,
+  but has repaired its shares only after about 20 s, and took up to 99 s among other faults. That is the time for
+  which it counts among the t.
+- I expected the disk to level off fully. It grows by 27 KB a night at 1,000 cells, over 300 nights at n = 4,
+  because every result is kept with its catalogue. Memory does level off: 145 to 217 MiB throughout.
+
+## Power loss on one machine
+
+SIGKILL keeps the page cache, so it tests no sync. Each host therefore got a network namespace and an ext4 image
+on a loop device. To cut the power, its processes were killed, the image was copied while still mounted, and the
+copy was mounted in its place. A file written without a sync just before was gone on all 16 hosts.
