@@ -26,6 +26,8 @@ pub(crate) struct Reputation {
     pub late_shares: Vec<f32>,
     /// How long openings have lately waited for data after 2t+1 parties had answered.
     pub data_wait: Duration,
+    /// A decaying count of the hops for which too few subscribers sent data in time.
+    pub shortfalls: f32,
 }
 
 impl Reputation {
@@ -37,6 +39,7 @@ impl Reputation {
             late_answers: vec![0; n],
             late_shares: vec![0.0; n],
             data_wait: Duration::ZERO,
+            shortfalls: 0.0,
         }
     }
 

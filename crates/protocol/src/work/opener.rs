@@ -18,6 +18,9 @@ const HOPS: [Hop; 2] = [Hop::First, Hop::Second];
 /// A row this short fits one packet, as a digest would.
 const ONE_PACKET: usize = 1024;
 
+/// Each spare costs a row, and an overloaded cluster must not answer by sending ever more.
+const MAX_EXTRA_SPARES: f32 = 3.0;
+
 /// The senders of one hop.
 #[derive(Default)]
 struct Senders {
@@ -41,8 +44,9 @@ pub(super) struct Opener<F> {
     opening: Option<Opening<F>>,
 }
 
+/// A few, and more for a while after too few subscribers came.
 fn spares(cx: &Cx) -> usize {
-    cx.committee.t().div_ceil(11)
+    cx.committee.t().div_ceil(11) + cx.io.reputation.shortfalls.round() as usize
 }
 
 /// The `count` most prompt of `parties`, with enough chance in it to spread the load.
@@ -170,6 +174,11 @@ impl Senders {
             *score = 0.8 * *score + if self.heard.contains(party) { 0.0 } else { 0.5 };
         }
         tracing::debug!(data = self.data.len(), waited = ?self.stuck.map(|since| cx.clock.now - since), "decoded a hop");
+        reputation.shortfalls = if self.widened {
+            MAX_EXTRA_SPARES.min(reputation.shortfalls + 1.0)
+        } else {
+            reputation.shortfalls * 0.98
+        };
         if let Some(since) = self.stuck {
             reputation.data_wait =
                 (reputation.data_wait * 3 + (cx.clock.now - since).min(cx.limits.grace * 10)) / 4;
