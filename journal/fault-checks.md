@@ -36,8 +36,12 @@ of 10,000 cells compresses to 0.8 MB.
 
 ## What failed
 
-Neither failure was the node's.
+One failure was the node's, and two were the rig's.
 
+- *A stall named too few.* With three of four nodes down, the last named two of them, in 3 runs of 8. It listed
+  the members missing from the log's round, and the third had sent its block before it died. In general the return
+  of those named would not have ended the stall. The node now also names every member whose link is down, and 24
+  runs of 24 pass.
 - *Seed 112 stalled at n = 4.* I had planned one lost disk a night, and assumed that this kept within t = 1.
   But a bank's faults queue, so night 8's wipe struck 1.0 s before night 9's restore at another bank. Repair
   needs 2t+1 other holders, so the night stalled, with no wrong result. The recorder now waits for a free

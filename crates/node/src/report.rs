@@ -130,10 +130,13 @@ fn log_stall(
         Readiness::Joining => "a quorum has yet to confirm that this node's disk is current",
         _ => "the log needs blocks from a quorum to finish its round",
     };
+    // A member that sent this round's block and then went down would hold up the next round.
+    let is_down = |party: &Party| *party != service.identity.me && !links[*party].up;
+    let awaited = log.status.waiting_for | (0..links.len()).filter(is_down).collect();
     (seconds >= LOG_STALL_S).then(|| Stall {
         seconds,
         reason: reason.to_owned(),
-        waiting_for: names(service, log.status.waiting_for.iter()),
+        waiting_for: names(service, awaited.iter()),
     })
 }
 
