@@ -105,6 +105,30 @@ Velox gave no output in two of these runs, each ended after 60 s. At 15:30 it ne
 was not found, and may lie in how we started it. At 15:36 the first party logged that its agreement had run out of
 coins, and no party finished. Neither counts against its rate.
 
+## Without the disk
+
+All of Tidewater's nodes share one disk here, while the peers store nothing. So the same commit then ran alternately
+with its data folders on the disk and, by `--data`, on a memory file system, which gives up durability. The peers did
+not run in between. Every result was exact.
+
+| UTC | Data | n | Millions | Wall s | Mult/s | CPU µs | Bytes | Load |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 15:40 | disk | 16 | 10 | 10.5 | 949,577 | 0.75 | 74 | 39 |
+| 15:40 | memory | 16 | 10 | 5.3 | 1,871,608 | 0.44 | 74 | 41 |
+| 15:40 | disk | 31 | 5 | 9.7 | 515,623 | 0.63 | 80 | 39 |
+| 15:40 | memory | 31 | 5 | 6.9 | 725,689 | 0.59 | 81 | 48 |
+| 15:40 | disk | 16 | 10 | 8.0 | 1,250,938 | 0.48 | 74 | 51 |
+| 15:41 | memory | 16 | 10 | 5.5 | 1,820,167 | 0.48 | 74 | 51 |
+| 15:41 | disk | 31 | 5 | 11.5 | 433,651 | 0.65 | 80 | 50 |
+| 15:41 | memory | 31 | 5 | 8.1 | 617,971 | 0.58 | 81 | 56 |
+| 15:41 | disk | 16 | 10 | 10.4 | 964,320 | 0.42 | 74 | 61 |
+| 15:41 | memory | 16 | 10 | 8.7 | 1,153,802 | 0.41 | 74 | 63 |
+| 15:41 | disk | 31 | 5 | 11.6 | 429,332 | 0.63 | 80 | 63 |
+| 15:41 | memory | 31 | 5 | 6.6 | 757,117 | 0.58 | 81 | 64 |
+
+In memory the medians are 1,820,000 mult/s at n = 16 and 726,000 at n = 31, against 964,000 and 434,000 on the disk.
+The slowest of these disk runs at n = 31 is 2.6 times the narrowed Velox's best.
+
 ## Trials
 
 These chose the peers' settings, on a much busier machine. Tidewater is `0793dc0` here. Velox's threads are I/O plus
@@ -144,7 +168,7 @@ compute. Larger runs and larger vectors helped the peers. No other setting stood
 - **This is not the newest Velox**, only the newest that could be fetched whole. Later commits share over 2^61−1 or
   2^31−1 and have AVX2 kernels. The narrowed build approximates the first change only, and the real one may be faster.
 - The machine was shared and noisy. The same Tidewater binary and command took 0.64 and 0.33 µs in two trials. The
-  later commit never came near the lower figure, and these runs cannot tell whether the code or the machine changed.
+  later commit took 0.42 to 0.75 at n = 16, and these runs cannot tell whether the code or the machine changed.
 - The first trials suggested a lead of only 1.9 over the narrowed Velox at n = 16. That compared runs under different
   loads, one of them Tidewater's slowest.
 - The peers' costs were still falling with M in the trials, so longer runs might narrow the lead somewhat.
