@@ -7,11 +7,16 @@ use crate::{
     schedule::Standing,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{path::Path, sync::Mutex};
+use std::{
+    path::Path,
+    sync::Mutex,
+    thread,
+    time::{Duration, Instant},
+};
 use tidewater_base::{Digest, Disk, DiskError, codec};
 use tidewater_program::Outcome;
 use tidewater_protocol::{Certificate, Proposal};
-use tidewater_store::Store;
+use tidewater_store::{Store, StoreError};
 
 /// A result in full.
 #[derive(Serialize, Deserialize)]
@@ -30,14 +35,24 @@ pub(crate) struct Archive {
     disk: Mutex<Box<dyn Disk + Send>>,
 }
 
+/// A killed node keeps its lock until its last write to a busy disk has returned.
+const LOCK_PATIENCE: Duration = Duration::from_secs(10);
+
 type Result<T> = std::result::Result<T, DiskError>;
 
 impl Archive {
     /// Opens the archive, which also locks the data folder against a second process.
     pub fn open(path: &Path) -> std::result::Result<Self, Error> {
         // It outlives rosters, so its owner is checked against the lineage in it instead.
-        let store = Store::open(path, Digest::of("tidewater 1 archive", &()), 0)
-            .map_err(|cause| Error::Start(cause.to_string()))?;
+        let began = Instant::now();
+        let store = loop {
+            match Store::open(path, Digest::of("tidewater 1 archive", &()), 0) {
+                Err(StoreError::InUse(_)) if began.elapsed() < LOCK_PATIENCE => {
+                    thread::sleep(LOCK_PATIENCE / 100)
+                }
+                opened => break opened.map_err(Error::start)?,
+            }
+        };
         let archive = Self { disk: Mutex::new(Box::new(store.disk("node"))) };
         match archive.get("format")? {
             Some(format) => check_format(format).map_err(|cause| Error::file(path, cause))?,
@@ -109,5 +124,23 @@ impl Archive {
         let mut disk = self.disk.lock().expect("the archive's lock is not poisoned");
         let value = work(disk.as_mut());
         disk.commit().map(|()| value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_waits_for_a_dying_predecessor_and_not_for_a_live_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let dying = Archive::open(folder.path()).unwrap();
+        thread::spawn(move || {
+            thread::sleep(Duration::from_millis(300));
+            drop(dying);
+        });
+        let _live = Archive::open(folder.path()).unwrap();
+        let refusal = Archive::open(folder.path()).err().unwrap();
+        assert!(refusal.to_string().contains("in use by another process"));
     }
 }
