@@ -1,0 +1,93 @@
+# The simulator
+
+## Problem
+
+A wrong result, a stall or a leak needs a rare order of events, which real processes seldom give and
+never repeat. The simulator has to run the product's own code, try thousands of schedules, and
+be able to fail. The last turned out to be the hard part: the protocol passed its first 4,800 seeds,
+which said as much about the seeds as about the protocol.
+
+## Choices
+
+| Question | Chosen | Not built, and why |
+| --- | --- | --- |
+| Which log? | The real one, from a founded disk image for each n | An ideal log would skip the signatures, but restarts, snapshots and forks are where the two machines meet |
+| Which submission did a result count? | Each book carries a tag, and the program reveals the tags | Rebuilding each input from the parties' disks would repeat the product's sharing code in its own checker |
+| What is the right result? | A few lines of integer arithmetic | `Plan::evaluate` shares the compiler with the thing under test |
+| Was a mask used twice? | Interpolate what honest parties sent. Secrets are small, so two values under one mask are close | Counting tape positions inside the engine trusts the engine's own books |
+| When do faults strike? | At points of the ledger, plus a random time | Fixed times miss the phases, as a night takes from 10 s to over 30 minutes of virtual time |
+
+A profile of 20 seeds put about half the time in curve25519 and a sixth in BLS, with nothing of the
+simulator's own in the top 25. Caching signature checks would have needed a hook in the product, so the sizes are
+weighted towards small n instead. One small night among four takes about 0.1 s.
+
+## Can it fail?
+
+Twenty bugs were planted, one at a time, in a throw-away copy of the protocol at 787eae8. Each got
+400 seeds at n = 4. The table gives the first seed that failed.
+
+| Planted bug | First draws | With themes and two more checks |
+| --- | --- | --- |
+| An audit reveals a good slice | 2 | |
+| An input is exposed without a conviction | 2 | |
+| A king forgets its product in a restart | 21 | |
+| A dealing completes without dispersal | 8 | |
+| One judge settles a complaint | 33 | |
+| Requests are not repeated on a new link | 0 | |
+| Stock is erased before a quorum has passed it | 6 | |
+| Saved wires outlive the result | 0 | |
+| Every step takes the first triples | 0 | |
+| Laggards cannot replay | 3 | |
+| One party's word ends a session | 2 | |
+| No exposure | 21 | |
+| t+1 votes make a checkpoint stable | 98 | |
+| A conviction does not allow a new attempt | missed | 271 |
+| One verdict decides a lot | missed | 67 |
+| A stale backup undoes a correction (bug 1 below) | missed | 164 |
+| Any backup undoes a correction | missed | 7 |
+| A repair has no masks | missed | 4 |
+| No disk loss is logged | missed | missed; one scripted test fails |
+| No repair | missed | missed; three scripted tests fail |
+
+Independent draws seldom line up three or four faults, so a seed may now draw a *theme* that does.
+The last two bugs break no promise within t: a party that never catches up still counts among the t,
+and the others finish without it.
+
+## Bugs found in the protocol
+
+All three were suspected from reading the code, and shown by a scripted test before the fix in df86e55.
+
+1. **A backup undid a receipted correction.** Versions only rise, but an empty disk starts them
+   again. A backup from before the wipe held an unsent draft of version 2, the correction had been
+   accepted as version 1, and restoring the backup replaced it. A submission now records the inputs
+   that it replaces, and one from an earlier run yields to an accepted input that it never knew.
+2. **A restored bank could not go back to its earlier figures.** Without a key, the node took them
+   for a repeat of its backup's newest book and showed that receipt, while a later book counted.
+3. **A wiped party reported `caught_up` without a result that it had voted delivered.** A quorum of
+   such votes ends the session and erases all shares, so wiping nodes in turn could have lost a
+   night for good.
+
+## Bugs in the simulator
+
+- A stall was first 30 virtual minutes after the last fault. Five seeds with 6 s of jitter were
+  still at work then, after 240 to 320 rounds of the log. It is now 20 minutes without
+  progress in the ledger.
+- The last checks could run before a node's turn after its delivery, and then found its figures.
+  The consortium now always settles for 30 s first.
+
+## Campaigns
+
+Each is `cargo run -p tidewater-sim -- … --threads 12`, on 12 cores of a busy machine, with n from 4 to 13.
+
+| Arguments | Commit | Passed | Failed | Time | Among what happened |
+| --- | --- | --- | --- | --- | --- |
+| `seeds liars --count 10000` | c5753d5 | 10,000 | 0 | 1,351 s | 3,086 convictions, 11,070 failed slices, 1,513 new attempts |
+| `seeds all --count 5000` | c5753d5 | 5,000 | 0 | 542 s | 8,901 crashes in a write, 3,766 empty and 5,945 old disks, 907 convictions |
+| `seeds all --from 5000 --count 1500` | 60e2bba | 1,500 | 0 | 132 s | |
+| `writes` | both | 993 | 0 | 8 s | 248 writes, before and after the commit, one party or all |
+
+## Not tested
+
+A party counts among the t only until it has caught up, yet a block that it signed and forgot may
+still be on its way. If the log stands in one round while more than t parties are wiped in turn, that
+round can get more than t forks. No seed showed a disagreement, but none was aimed at this.
