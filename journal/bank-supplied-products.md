@@ -53,3 +53,16 @@ choice now follows the range, and the length matters only where the roots' squar
 
 At the levels `alerts` and `groups`, over 97% of the remaining preprocessing is the secret alert on each cell. That depends
 on all the banks, so no one bank can supply it.
+
+## End to end, with and without faults
+
+The baseline uses plain Beaver triples and squares. It and 650c94c ran `lab night --generate 200000 --banks 16 --disclose cells`
+alternately, three times each, on an idle 32-core machine. The later commit has other changes too, which took a third off a
+plain circuit in the same series. Cells give medians.
+
+| Scenario | Design | Total | After cut-off | Sent per node | CPU per node |
+| --- | --- | --- | --- | --- | --- |
+| `wan` | Beaver | 36.2 s | 14.0 s | 727 MiB | 18.0 s |
+| `wan` | Supplied | 10.4 s | 3.8 s | 91 MiB | 2.7 s |
+| `wan-crashed` | Beaver | 52.6 s | 15.3 s | 1,016 MiB | 20.6 s |
+| `wan-crashed` | Supplied | 15.2 s | 4.2 s | 110 MiB | 2.5 s |
