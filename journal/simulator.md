@@ -71,7 +71,9 @@ All three were suspected from reading the code, and shown by a scripted test bef
 
 - A stall was first 30 virtual minutes after the last fault. Five seeds with 6 s of jitter were
   still at work then, after 240 to 320 rounds of the log. It is now 20 minutes without
-  progress in the ledger.
+  progress in the ledger. The wait for messages to cease went from 5 to 15 minutes with it. A second
+  model's reading found the new rule weaker, since a long but finite livelock would pass. So a whole
+  run must now also end within two hours. The campaigns below ran before that limit was added.
 - The last checks could run before a node's turn after its delivery, and then found its figures.
   The consortium now always settles for 30 s first.
 

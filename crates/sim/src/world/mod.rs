@@ -23,6 +23,8 @@ use tidewater_protocol::{Ledger, Status};
 const POLL: Duration = ms(250);
 /// A run has stalled if it goes on for this long with no fault and no progress in the ledger.
 const DEADLINE: Duration = ms(1_200_000);
+/// A run that lasts this long has failed, however much its ledger moves.
+const LONGEST_RUN: Duration = ms(7_200_000);
 /// A run that takes this many turns for each party is spinning.
 const MAX_TURNS: u64 = 200_000;
 /// A finished consortium has settled once it has sent nothing for this long.
@@ -225,6 +227,7 @@ impl World {
         self.advance_plots();
         let turns = MAX_TURNS * self.nodes.len() as u64;
         Promise::Completion.require(self.turns < turns, || "the parties spin".into())?;
+        Promise::Completion.require(now < LONGEST_RUN, || "the run never ends".into())?;
         Promise::Completion.require(now < self.last_change + DEADLINE, || "the run stalled".into())
     }
 
