@@ -21,6 +21,15 @@ const ONE_PACKET: usize = 1024;
 /// Each spare costs a row, and an overloaded cluster must not answer by sending ever more.
 const MAX_EXTRA_SPARES: f32 = 3.0;
 
+/// A party's part in an opening.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Role {
+    /// It decodes its row for the others.
+    Relay,
+    /// It asks only for the second hop.
+    Listener,
+}
+
 /// The senders of one hop.
 #[derive(Default)]
 struct Senders {
@@ -32,6 +41,8 @@ struct Senders {
     patience: Timer,
     widened: bool,
     scored: bool,
+    /// The answers that wait for the opening to start.
+    early: usize,
 }
 
 pub(super) struct Opener<F> {
@@ -79,9 +90,21 @@ impl<F: Field> Opener<F> {
             Some(Opening::new(cx.committee, cx.me, shares, seed, cx.limits.direct_bytes));
     }
 
+    /// Whether an honest party has passed the first hop, and this one has not started.
+    pub fn is_overtaken(&self, cx: &Cx) -> bool {
+        self.senders[1].early > cx.committee.t()
+    }
+
+    pub fn shed(&mut self) {
+        self.opening.iter_mut().for_each(Opening::shed);
+    }
+
     /// Returns the opened values, once. Calls after that still catch late liars.
-    pub fn advance(&mut self, cx: &mut Cx, session: &Session) -> Option<Vec<F>> {
-        for (hop, senders) in HOPS.into_iter().zip(&mut self.senders) {
+    pub fn advance(&mut self, cx: &mut Cx, session: &Session, role: Role) -> Option<Vec<F>> {
+        let direct = self.opening.as_ref().is_some_and(Opening::is_direct);
+        let skipped = usize::from(role == Role::Listener && !direct);
+        for (hop, senders) in HOPS.into_iter().zip(&mut self.senders).skip(skipped) {
+            senders.early = 0;
             for (data, peers) in [(true, senders.data), (false, senders.digests)] {
                 let request =
                     Request::In(session.id, Topic::Opening { batch: self.batch, hop, data });
@@ -92,6 +115,7 @@ impl<F: Field> Opener<F> {
                         senders.heard.insert(from);
                     }
                 }
+                senders.early += arrived.len();
             }
         }
         let opening = self.opening.as_mut()?;
@@ -108,7 +132,7 @@ impl<F: Field> Opener<F> {
         }
         let desperate =
             !opening.is_decoded(Hop::Second) && cx.after(&mut self.last_resort, cx.graces(10));
-        for (hop, senders) in HOPS.into_iter().zip(&mut self.senders) {
+        for (hop, senders) in HOPS.into_iter().zip(&mut self.senders).skip(skipped) {
             let before = (senders.data, senders.digests);
             if opening.is_decoded(hop) {
                 senders.score(cx, opening.is_direct() && hop == Hop::Second);
