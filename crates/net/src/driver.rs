@@ -194,6 +194,7 @@ impl Driver {
         let sending = self.scheduler.run(now, &mut self.peers.links, &mut self.wire);
         self.wire.socket.flush();
         self.shared.bytes_sent.store(self.wire.socket.bytes_sent, Ordering::Relaxed);
+        self.shared.packets_sent.store(self.wire.socket.packets_sent, Ordering::Relaxed);
         let deadlines = [self.peers.links.settle(), sending, self.wire.socket.deadline()];
         deadlines.into_iter().flatten().fold(self.next_tick, Instant::min)
     }

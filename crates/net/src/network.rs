@@ -46,6 +46,7 @@ pub(crate) struct Shared {
     pub commands: Mutex<Vec<Command>>,
     pub peers: Vec<Gauges>,
     pub bytes_sent: AtomicU64,
+    pub packets_sent: AtomicU64,
     waker: Arc<Waker>,
 }
 
@@ -57,7 +58,8 @@ impl Shared {
             unhandled: Lane::ALL.map(|lane| Meter::new(Layout::new(n).allowance(lane), &waker)),
         };
         let peers = (0..n).map(gauges).collect();
-        Self { commands: Mutex::default(), peers, bytes_sent: AtomicU64::new(0), waker }
+        let (commands, bytes_sent, packets_sent) = Default::default();
+        Self { commands, peers, bytes_sent, packets_sent, waker }
     }
 
     pub fn command(&self, command: Command) {
@@ -139,6 +141,11 @@ impl Network {
     /// All UDP payload sent so far, with resends, parity and acknowledgements.
     pub fn bytes_sent(&self) -> u64 {
         self.0.shared.bytes_sent.load(Ordering::Relaxed)
+    }
+
+    /// The number of packets that held it.
+    pub fn packets_sent(&self) -> u64 {
+        self.0.shared.packets_sent.load(Ordering::Relaxed)
     }
 
     /// The buffer sizes that the kernel granted.

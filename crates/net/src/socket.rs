@@ -44,7 +44,7 @@ pub(crate) struct Socket {
     now: Instant,
     /// UDP payload so far, counting what the imitation dropped.
     pub bytes_sent: u64,
-    packets_sent: u64,
+    pub packets_sent: u64,
 }
 
 impl Socket {

@@ -16,6 +16,10 @@ use std::{
 use tidewater_base::{Identity, Party};
 use tidewater_net::{Conditions, Config, Event, Impairment, Lane, MAX_MESSAGE, Network};
 
+/// A message with this tag stops its receiver's network thread for [`PAUSE`], as SIGSTOP would.
+pub const STOP: u64 = u64::MAX;
+pub const PAUSE: Duration = Duration::from_secs(2);
+
 /// A message that arrived.
 pub struct Arrival {
     pub from: Party,
@@ -69,6 +73,9 @@ impl Cluster {
                     let tag = u64::from_le_bytes(*bytes.first_chunk().unwrap());
                     let _ =
                         sender.send(Arrival { from, tag, len: bytes.len(), at: Instant::now() });
+                    if tag == STOP {
+                        thread::sleep(PAUSE);
+                    }
                 }
                 Event::Down(_) => _ = breaks.fetch_add(1, Ordering::Relaxed),
                 Event::Up(_) => {}
@@ -112,12 +119,18 @@ impl Cluster {
     /// Runs a workload that returns the bytes it delivered, and prints its cost.
     pub fn measure(&self, workload: impl FnOnce() -> usize) {
         let sent = || self.nodes.iter().map(|node| node.network.bytes_sent()).sum::<u64>();
+        let datagrams = || self.nodes.iter().map(|node| node.network.packets_sent()).sum::<u64>();
+        let datagrams_before = datagrams();
         let (start, cpu_before, sent_before) = (Instant::now(), cpu_seconds(), sent());
         let delivered = workload() as f64;
         let (cpu, sent) = (cpu_seconds() - cpu_before, (sent() - sent_before) as f64);
         print!("{:.2} cores", cpu / start.elapsed().as_secs_f64());
         if delivered > 0.0 {
             print!(", {:.2} CPU s/GB, {:.3} bytes a byte", cpu / delivered * 1e9, sent / delivered);
+            print!(
+                ", {:.0} packets a MB",
+                (datagrams() - datagrams_before) as f64 / delivered * 1e6
+            );
         }
         let links: Vec<_> = self
             .nodes

@@ -25,7 +25,7 @@ const DEFAULTS: [(&str, f64, &str); 13] = [
     ("budget", 1000.0, "the rate that each node believes it has"),
     ("mtu", 1500.0, "bytes"),
     ("seconds", 10.0, "how long to go on, except for bulk"),
-    ("kb", 600.0, "a large message in prompt"),
+    ("kb", 600.0, "a large message in prompt and pause"),
     ("large", 36.0, "large messages that a node sends in each round of prompt"),
     ("mb", 8.0, "what each peer gets in bulk"),
 ];
@@ -39,6 +39,7 @@ fn parse(arguments: &[String]) -> Option<(Workload, Settings)> {
         "log" => workloads::log,
         "prompt" => workloads::prompt,
         "bulk" => workloads::bulk,
+        "pause" => workloads::pause,
         "share" => workloads::share,
         _ => return None,
     };
@@ -52,7 +53,7 @@ fn parse(arguments: &[String]) -> Option<(Workload, Settings)> {
 
 fn main() -> ExitCode {
     let Some((workload, settings)) = parse(&env::args().skip(1).collect::<Vec<_>>()) else {
-        eprintln!("usage: all_to_all idle|log|prompt|bulk|share [setting=value]...");
+        eprintln!("usage: all_to_all idle|log|prompt|bulk|pause|share [setting=value]...");
         DEFAULTS.iter().for_each(|(name, value, meaning)| eprintln!("  {name}={value}: {meaning}"));
         return ExitCode::FAILURE;
     };

@@ -2,7 +2,7 @@
 
 use crate::{
     Settings,
-    cluster::{Arrival, Cluster, Node},
+    cluster::{Arrival, Cluster, Node, PAUSE, STOP},
 };
 use std::{
     collections::BTreeMap,
@@ -104,6 +104,40 @@ pub fn bulk(cluster: &Cluster, settings: &Settings) -> usize {
     println!("{:.1} MB/s a node", each as f64 / start.elapsed().as_secs_f64());
     print_quantiles("all received", times);
     each * MEGABYTE * cluster.nodes.len()
+}
+
+/// The middle node stops while every peer sends it `mb` in messages of `kb`. Once it has them all,
+/// it has a round with them as in [`prompt`], which shows whether its links are still slow.
+pub fn pause(cluster: &Cluster, settings: &Settings) -> usize {
+    let (sleeper, len) = (&cluster.nodes[cluster.nodes.len() / 2], settings["kb"] as usize * 1000);
+    let count = (settings["mb"] as usize * MEGABYTE).div_ceil(len);
+    let others = || cluster.peers(sleeper).map(|peer| &cluster.nodes[peer]);
+    let round = |what: &str| {
+        let start = Instant::now();
+        for node in others() {
+            cluster.send(sleeper, node.me, Lane::Prompt, 0, len);
+            cluster.send(node, sleeper.me, Lane::Prompt, 0, len);
+        }
+        print_quantiles(
+            what,
+            others().flat_map(|node| [node, sleeper]).map(|node| next(node).at - start).collect(),
+        );
+    };
+    round("a round before");
+    sleep(Duration::from_secs(1));
+    cluster.send(&cluster.nodes[0], sleeper.me, Lane::Log, STOP, 8);
+    let resumed = next(sleeper).at + PAUSE;
+    for _ in 0..count {
+        others().for_each(|node| cluster.send(node, sleeper.me, Lane::Prompt, 0, len));
+        sleep(PAUSE / 2 / count as u32);
+    }
+    let peers = others().count();
+    print_quantiles(
+        "the backlog",
+        (0..count * peers).map(|_| next(sleeper).at - resumed).collect(),
+    );
+    round("a round after");
+    (count + 4) * peers * len
 }
 
 /// The first node keeps all its links busy, which shows how they share its uplink. The first third
