@@ -27,8 +27,6 @@ use tidewater_base::Identity;
 const TICK: Duration = Duration::from_millis(250);
 /// Receiving gives way to sending after this long.
 const MAX_RECEIVING: Duration = Duration::from_millis(10);
-/// Packets share allocations of this size. One that QUIC keeps holds all of it, so it is small.
-const SLAB: usize = 16 << 10;
 /// A nap must be too short to matter beside the nearest peer's round trip.
 const NAPS_PER_ROUND_TRIP: u32 = 32;
 const MAX_NAP: Duration = Duration::from_millis(3);
@@ -101,25 +99,17 @@ impl Driver {
     /// Takes packets through the parity layer to their connections.
     fn dispatch(&mut self, inbox: &Inbox) {
         let (now, mut packets) = (Instant::now(), Vec::new());
-        for (route, burst, datagrams) in inbox.bursts() {
+        for (route, datagrams) in inbox.bursts() {
             let chosen = self.peers.by_address.get(&route.remote);
             let mut link = chosen.and_then(|&id| self.peers.links.get_mut(id));
-            let mut slab = BytesMut::new();
-            let mut keep = |packet: &[u8]| {
-                if slab.capacity() < packet.len() {
-                    slab = BytesMut::with_capacity(burst.min(SLAB));
-                }
-                slab.extend_from_slice(packet);
-                packets.push(slab.split());
-            };
             for datagram in datagrams {
                 match (Frame::parse(datagram), &mut link) {
-                    (None, _) => keep(datagram),
+                    (None, _) => packets.push(datagram.into()),
                     (Some((frame, shard)), Some(link)) => {
-                        link.repairs.take(frame, shard, &mut keep)
+                        link.repairs.take(frame, shard, &mut packets)
                     }
                     (Some((frame, shard)), None) => {
-                        frame.packet(shard).into_iter().for_each(&mut keep)
+                        packets.extend(frame.packet(shard).map(BytesMut::from))
                     }
                 }
             }

@@ -117,11 +117,16 @@ impl Inbox {
         Self { space: vec![0; BATCH_SIZE * RECEIVE_SLOT], meta, filled: 0 }
     }
 
-    /// Each run of packets from one sender, with its length in bytes.
-    pub fn bursts(&self) -> impl Iterator<Item = (Route, usize, impl Iterator<Item = &[u8]>)> {
-        self.meta[..self.filled].iter().zip(self.space.chunks(RECEIVE_SLOT)).map(|(meta, slot)| {
-            let route = Route { remote: meta.addr, local: meta.dst_ip };
-            (route, meta.len, slot[..meta.len].chunks(meta.stride.max(1)))
+    /// Each run of packets from one sender, whether or not the kernel has joined them.
+    pub fn bursts(&self) -> impl Iterator<Item = (Route, impl Iterator<Item = &[u8]>)> {
+        let route = |meta: &RecvMeta| Route { remote: meta.addr, local: meta.dst_ip };
+        let mut rest = &self.space[..];
+        self.meta[..self.filled].chunk_by(move |a, b| route(a) == route(b)).map(move |run| {
+            let slots = rest.chunks(RECEIVE_SLOT).zip(run);
+            rest = &rest[run.len() * RECEIVE_SLOT..];
+            let packets =
+                slots.flat_map(|(slot, meta)| slot[..meta.len].chunks(meta.stride.max(1)));
+            (route(&run[0]), packets)
         })
     }
 }

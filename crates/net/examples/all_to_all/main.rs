@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, env, process::ExitCode};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Each setting, its default and its meaning.
-const DEFAULTS: [(&str, f64, &str); 13] = [
+const DEFAULTS: [(&str, f64, &str); 14] = [
     ("n", 16.0, "members"),
     ("dead", 0.0, "members that never start"),
     ("near", 50.0, "the first sender's one-way delay in ms"),
@@ -27,6 +27,7 @@ const DEFAULTS: [(&str, f64, &str); 13] = [
     ("seconds", 10.0, "how long to go on, except for bulk"),
     ("kb", 600.0, "a large message in prompt and pause"),
     ("large", 36.0, "large messages that a node sends in each round of prompt"),
+    ("skip", 0.0, "messages that a round of prompt does not wait for"),
     ("mb", 8.0, "what each peer gets in bulk"),
 ];
 

@@ -57,22 +57,24 @@ pub fn log(cluster: &Cluster, settings: &Settings) -> usize {
     500 * count
 }
 
-/// Rounds in which each node sends a few peers much and the others little, and waits for all.
+/// Rounds in which each node sends a few peers much and the others little, and waits for all
+/// but `skip`.
 pub fn prompt(cluster: &Cluster, settings: &Settings) -> usize {
-    let (start, last) = (Instant::now(), AtomicU64::new(u64::MAX));
+    let (start, furthest, last) = (Instant::now(), AtomicU64::new(0), AtomicU64::new(u64::MAX));
+    let awaited = cluster.nodes.len() - 1 - settings["skip"] as usize;
     let results = cluster.each(|node| {
         let (mut counts, mut bytes, mut round) = (BTreeMap::new(), 0, 0);
         let mut ends = vec![Duration::ZERO];
         while round <= last.load(Ordering::SeqCst) {
-            // Nobody is more than one round ahead of this node.
+            let furthest = furthest.fetch_max(round, Ordering::SeqCst).max(round);
             if start.elapsed().as_secs_f64() > settings["seconds"] {
-                last.fetch_min(round + 1, Ordering::SeqCst);
+                last.fetch_min(furthest + 1, Ordering::SeqCst);
             }
             for (rank, peer) in cluster.peers(node).enumerate() {
                 let kb = if rank < settings["large"] as usize { settings["kb"] } else { 0.1 };
                 cluster.send(node, peer, Lane::Prompt, round, (kb * 1e3) as usize);
             }
-            while counts.get(&round) != Some(&cluster.peers(node).count()) {
+            while counts.get(&round).is_none_or(|&count| count < awaited) {
                 let arrival = next(node);
                 *counts.entry(arrival.tag).or_insert(0) += 1;
                 bytes += arrival.len;

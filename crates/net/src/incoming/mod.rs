@@ -53,14 +53,20 @@ impl Reader {
 
 /// Reads until `bytes` is `len` long, and says whether it is.
 fn fill(chunks: &mut Chunks<'_>, bytes: &mut Vec<u8>, len: usize) -> Result<bool, Violation> {
-    while bytes.len() < len {
-        match chunks.next(len - bytes.len()) {
-            Ok(Some(chunk)) => bytes.extend_from_slice(&chunk.bytes),
-            Err(ReadError::Blocked) => return Ok(false),
+    let (mut pieces, mut wanted) = (Vec::new(), len - bytes.len());
+    while wanted > 0 {
+        match chunks.next(wanted) {
+            Ok(Some(chunk)) => {
+                wanted -= chunk.bytes.len();
+                pieces.push(chunk.bytes);
+            }
+            Err(ReadError::Blocked) => break,
             Ok(None) | Err(ReadError::Reset(_)) => return Err(ENDED),
         }
     }
-    Ok(true)
+    // Dropping a piece is an atomic operation, which would wait for each copy to reach memory.
+    pieces.iter().for_each(|piece| bytes.extend_from_slice(piece));
+    Ok(wanted == 0)
 }
 
 fn with_stream<T>(

@@ -10,14 +10,14 @@ use super::{
 };
 use std::iter;
 
-/// c(j, i) = x / (x + i) with x = 128 + j. Every square part of this matrix is invertible. Its first
+/// c(j, i) = x / (x + i) with x = 255 - j. Every square part of this matrix is invertible. Its first
 /// column is all ones, so the parity of a lone shard is that shard.
 static COEFFICIENTS: [[u8; MAX_PARITIES]; MAX_SOURCES] = {
     let mut table = [[0; MAX_PARITIES]; MAX_SOURCES];
     let mut cell = 0;
     while cell < MAX_SOURCES * MAX_PARITIES {
         let (i, j) = (cell / MAX_PARITIES, cell % MAX_PARITIES);
-        let x = 128 + j as u8;
+        let x = 255 - j as u8;
         table[i][j] = field::mul(x, field::inverse(x ^ i as u8));
         cell += 1;
     }
@@ -70,7 +70,7 @@ impl Sums {
         let mut equations: Vec<_> = rows.iter().map(equation).collect();
         for k in 0..missing.len() {
             // No pivot is zero, since every square part of the matrix is invertible.
-            let mut pivot = vec![Word::default(); 1 + self.stride()];
+            let mut pivot = vec![field::ZERO; 1 + self.stride()];
             field::mul_add(&mut pivot, field::inverse(equations[k][0][k]), &equations[k]);
             for equation in &mut equations {
                 let factor = equation[0][k];
@@ -91,7 +91,7 @@ impl Sums {
         self.len = self.len.max(len).max(1);
         let stride = self.stride();
         if stride > narrow {
-            let mut wide = vec![Word::default(); (1 + self.rows) * stride];
+            let mut wide = vec![field::ZERO; (1 + self.rows) * stride];
             for (wide, row) in wide.chunks_mut(stride).zip(self.words.chunks(narrow.max(1))) {
                 wide[..narrow].copy_from_slice(row);
             }

@@ -1,14 +1,15 @@
 //! Arithmetic in GF(256), on bytes and on long rows of them.
 
 /// Rows are made of these, so that the kernel has no ragged end.
-pub(super) type Word = [u8; 32];
+pub(super) type Word = [u8; 64];
+pub(super) const ZERO: Word = [0; 64];
 
-/// The product, modulo x⁸ + x⁴ + x³ + x² + 1.
+/// The product, modulo x⁸ + x⁴ + x³ + x + 1, which is the field of the GFNI instructions.
 pub(super) const fn mul(mut a: u8, mut b: u8) -> u8 {
     let mut product = 0;
     while b != 0 {
         product ^= a * (b & 1);
-        a = (a << 1) ^ (0x1d * (a >> 7));
+        a = (a << 1) ^ (0x1b * (a >> 7));
         b >>= 1;
     }
     product
@@ -43,8 +44,11 @@ static HALVES: [[[u8; 16]; 2]; 256] = {
 pub(super) fn mul_add(sum: &mut [Word], factor: u8, row: &[Word]) {
     let halves = &HALVES[usize::from(factor)];
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx2") {
-        #[allow(unsafe_code)]
+    #[allow(unsafe_code)]
+    if is_x86_feature_detected!("gfni") && is_x86_feature_detected!("avx512f") {
+        // SAFETY: the function needs only GFNI and AVX-512F, which this processor has.
+        return unsafe { mul_add_gfni(sum, factor, row) };
+    } else if is_x86_feature_detected!("avx2") {
         // SAFETY: the function needs only AVX2, which this processor has.
         return unsafe { mul_add_avx2(sum, halves, row) };
     }
@@ -64,7 +68,8 @@ fn mul_add_avx2(sum: &mut [Word], halves: &[[u8; 16]; 2], row: &[Word]) {
     use std::arch::x86_64::*;
     let (low, high) = (cast([halves[0]; 2]), cast([halves[1]; 2]));
     let mask = _mm256_set1_epi8(15);
-    for (sum, &word) in sum.iter_mut().zip(row) {
+    let sum = sum.as_flattened_mut().as_chunks_mut::<32>().0;
+    for (sum, &word) in sum.iter_mut().zip(row.as_flattened().as_chunks::<32>().0) {
         let word = cast(word);
         let product = _mm256_xor_si256(
             _mm256_shuffle_epi8(low, _mm256_and_si256(word, mask)),
@@ -74,20 +79,40 @@ fn mul_add_avx2(sum: &mut [Word], halves: &[[u8; 16]; 2], row: &[Word]) {
     }
 }
 
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "gfni,avx512f")]
+fn mul_add_gfni(sum: &mut [Word], factor: u8, row: &[Word]) {
+    use bytemuck::cast;
+    use std::arch::x86_64::*;
+    let factor = _mm512_set1_epi8(factor as i8);
+    for (sum, &word) in sum.iter_mut().zip(row) {
+        *sum = cast(_mm512_xor_si512(cast(*sum), _mm512_gf2p8mul_epi8(cast(word), factor)));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn both_kernels_agree_with_the_definition_on_every_pair() {
+    fn the_kernels_agree_with_the_definition_on_every_pair() {
         let bytes: [u8; 256] = std::array::from_fn(|i| i as u8);
         let row = bytes.as_chunks().0;
         for factor in bytes {
-            let (mut fast, mut portable) = ([[5; 32]; 8], [[5; 32]; 8]);
-            mul_add(&mut fast, factor, row);
-            mul_add_portable(&mut portable, &HALVES[usize::from(factor)], row);
-            assert_eq!(fast.as_flattened(), bytes.map(|byte| 5 ^ mul(factor, byte)));
-            assert_eq!(fast, portable);
+            let halves = &HALVES[usize::from(factor)];
+            let check = |kernel: &dyn Fn(&mut [Word])| {
+                let mut sum = [[5; 64]; 4];
+                kernel(&mut sum);
+                assert_eq!(sum.as_flattened(), bytes.map(|byte| 5 ^ mul(factor, byte)));
+            };
+            check(&|sum| mul_add(sum, factor, row));
+            check(&|sum| mul_add_portable(sum, halves, row));
+            #[cfg(target_arch = "x86_64")]
+            #[allow(unsafe_code)]
+            if is_x86_feature_detected!("avx2") {
+                // SAFETY: the function needs only AVX2, which this processor has.
+                check(&|sum| unsafe { mul_add_avx2(sum, halves, row) });
+            }
             assert!(factor == 0 || mul(factor, inverse(factor)) == 1);
         }
     }

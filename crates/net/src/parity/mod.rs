@@ -21,11 +21,10 @@ pub(crate) use sender::Sender;
 pub(crate) const HEADER: usize = FIELDS + 2;
 const FIELDS: usize = 8;
 
-/// quinn takes a packet that comes more than 128 late for a duplicate, so a longer block could be
-/// rebuilt but not used.
-const MAX_SOURCES: usize = 120;
+/// Each source and each parity row takes one element of the field.
+const MAX_SOURCES: usize = 256 - MAX_PARITIES;
 /// Enough for a full block at [`MAX_LOSS`], and no more coefficients than fit a [`field::Word`].
-const MAX_PARITIES: usize = 32;
+const MAX_PARITIES: usize = 42;
 
 /// Loss is reported in units of this, and up to [`MAX_LOSS`] units.
 const LOSS_UNIT: f64 = 0.0025;

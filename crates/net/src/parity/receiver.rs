@@ -1,6 +1,7 @@
 //! Collects blocks, rebuilds their lost packets and measures the loss.
 
-use super::{Frame, LOSS_UNIT, MAX_LOSS, MAX_SOURCES, code::Sums, packet_of};
+use super::{Frame, LOSS_UNIT, MAX_LOSS, MAX_PARITIES, MAX_SOURCES, code::Sums, packet_of};
+use bytes::BytesMut;
 use std::{collections::VecDeque, mem};
 
 /// The oldest block is forgotten beyond this many.
@@ -13,20 +14,27 @@ const MAX_REORDERING: i32 = 4096;
 const LONGEST_RANDOM_GAP: i32 = 4;
 /// The loss is averaged over about this many frames.
 const MEMORY: f64 = 4096.0;
+/// quinn takes a packet that comes more than 128 late for a duplicate. So a source this far past a
+/// lost one waits for the repair.
+const MAX_LEAD: usize = 120;
 
 struct Block {
     id: u32,
     /// Without rows once the block is whole.
     sums: Sums,
-    /// A bit for each source and each parity row that has come.
-    sources: u128,
-    parities: u128,
+    /// Which sources and which parity rows have come.
+    sources: [bool; MAX_SOURCES],
+    parities: [bool; MAX_PARITIES],
+    /// The first source that has not.
+    gap: usize,
     /// The number of sources, which the first parity frame tells.
     count: Option<usize>,
 }
 
 pub(crate) struct Receiver {
     blocks: VecDeque<Block>,
+    /// The packets of the newest block that are more than [`MAX_LEAD`] past its gap.
+    held: Vec<BytesMut>,
     newest: u32,
     expected: f64,
     received: f64,
@@ -36,7 +44,14 @@ pub(crate) struct Receiver {
 impl Receiver {
     pub fn new() -> Self {
         // Starting with some history keeps one early loss from looking like a heavy rate.
-        Self { blocks: VecDeque::new(), newest: 0, expected: 128.0, received: 128.0, reported: 0 }
+        Self {
+            blocks: VecDeque::new(),
+            held: Vec::new(),
+            newest: 0,
+            expected: 128.0,
+            received: 128.0,
+            reported: 0,
+        }
     }
 
     /// The loss that we see from the peer, and the loss that it last reported from us.
@@ -46,17 +61,25 @@ impl Receiver {
     }
 
     /// Takes a frame, and delivers the packets that it brings or lets us rebuild.
-    pub fn take(&mut self, frame: Frame, shard: &[u8], mut deliver: impl FnMut(&[u8])) {
-        // This comes first, so that no forged frame can shut out a real packet.
-        if frame.sources == 0 {
-            frame.packet(shard).into_iter().for_each(&mut deliver);
+    ///
+    /// Held packets need no timer: if the parity is lost, QUIC's next probe begins another block.
+    pub fn take(&mut self, frame: Frame, shard: &[u8], out: &mut Vec<BytesMut>) {
+        let packet = frame.packet(shard).filter(|_| frame.sources == 0).map(BytesMut::from);
+        if frame.rows == 0 || shard.len() > MAX_SHARD {
+            return out.extend(packet);
         }
-        if frame.rows > 0 && shard.len() <= MAX_SHARD {
-            self.count(frame);
-            let block = self.block(frame);
-            if block.add(frame, shard).is_some() {
-                block.repair(deliver);
-            }
+        self.count(frame);
+        let position = self.position(frame, out);
+        let block = &mut self.blocks[position];
+        let is_new = block.add(frame, shard).is_some();
+        // No forged frame can shut out a real packet: it is delivered now or with those held.
+        if is_new && position == 0 && usize::from(frame.index) > block.gap + MAX_LEAD {
+            self.held.extend(packet);
+        } else {
+            out.extend(packet);
+        }
+        if is_new && block.repair(out).is_some() && position == 0 {
+            out.append(&mut self.held);
         }
     }
 
@@ -75,15 +98,21 @@ impl Receiver {
         self.reported = frame.loss;
     }
 
-    fn block(&mut self, frame: Frame) -> &mut Block {
-        let id = frame.block;
-        let position = self.blocks.iter().position(|block| block.id == id).unwrap_or_else(|| {
-            let sums = Sums::new(frame.rows.into());
+    /// Finds the frame's block. A new one ends the wait for the repair of the last.
+    fn position(&mut self, frame: Frame, out: &mut Vec<BytesMut>) -> usize {
+        self.blocks.iter().position(|block| block.id == frame.block).unwrap_or_else(|| {
+            out.append(&mut self.held);
             self.blocks.truncate(MAX_BLOCKS - 1);
-            self.blocks.push_front(Block { id, sums, sources: 0, parities: 0, count: None });
+            self.blocks.push_front(Block {
+                id: frame.block,
+                sums: Sums::new(frame.rows.into()),
+                sources: [false; MAX_SOURCES],
+                parities: [false; MAX_PARITIES],
+                gap: 0,
+                count: None,
+            });
             0
-        });
-        &mut self.blocks[position]
+        })
     }
 }
 
@@ -95,39 +124,30 @@ impl Block {
             return None;
         }
         if count == 0 {
-            mark(&mut self.sources, index, MAX_SOURCES)?;
+            mark(&mut self.sources, index)?;
+            self.gap += self.sources[self.gap..].iter().take_while(|&&came| came).count();
             self.sums.add_source(index, &[], shard);
         } else {
             let row = index.checked_sub(count)?;
-            mark(&mut self.parities, row, self.sums.rows())?;
+            mark(&mut self.parities[..self.sums.rows()], row)?;
             self.sums.add_parity(row, shard);
             self.count = Some(count);
         }
         Some(())
     }
 
-    fn repair(&mut self, mut deliver: impl FnMut(&[u8])) {
-        let Some(count) = self.count else { return };
-        let missing = !self.sources & ((1 << count) - 1);
-        if missing.count_ones() > self.parities.count_ones() {
-            return;
-        }
-        let sums = mem::take(&mut self.sums);
-        if missing != 0 {
-            let missing: Vec<_> = members(missing).collect();
-            let rows: Vec<_> = members(self.parities).take(missing.len()).collect();
-            sums.solve(&missing, &rows, |shard| {
-                packet_of(shard).into_iter().for_each(&mut deliver)
-            });
-        }
+    /// Rebuilds the missing sources, if enough parity has come.
+    fn repair(&mut self, out: &mut Vec<BytesMut>) -> Option<()> {
+        let missing: Vec<_> = (self.gap..self.count?).filter(|&i| !self.sources[i]).collect();
+        let rows: Vec<_> = (0..MAX_PARITIES).filter(|&j| self.parities[j]).collect();
+        let rows = rows.get(..missing.len())?;
+        let rebuilt = |shard: &[u8]| out.extend(packet_of(shard).map(BytesMut::from));
+        mem::take(&mut self.sums).solve(&missing, rows, rebuilt);
+        Some(())
     }
 }
 
-/// Sets a bit, unless it is set already or not below `limit`.
-fn mark(bits: &mut u128, bit: usize, limit: usize) -> Option<()> {
-    (bit < limit && *bits >> bit & 1 == 0).then(|| *bits |= 1 << bit)
-}
-
-fn members(bits: u128) -> impl Iterator<Item = usize> {
-    (0..128).filter(move |bit| bits >> bit & 1 == 1)
+/// Sets a flag, unless it is set already or there is none.
+fn mark(flags: &mut [bool], index: usize) -> Option<()> {
+    (!mem::replace(flags.get_mut(index)?, true)).then_some(())
 }

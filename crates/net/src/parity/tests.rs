@@ -14,12 +14,45 @@ fn frames(sender: &mut Sender, packets: &[Vec<u8>]) -> Vec<Vec<u8>> {
     frames
 }
 
-fn receive(receiver: &mut Receiver, frames: &[Vec<u8>]) -> BTreeSet<Vec<u8>> {
-    let mut packets = BTreeSet::new();
+fn receive_in_order(receiver: &mut Receiver, frames: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    let mut packets = Vec::new();
     for (frame, shard) in frames.iter().filter_map(|frame| Frame::parse(frame)) {
-        receiver.take(frame, shard, |packet| _ = packets.insert(packet.to_vec()));
+        receiver.take(frame, shard, &mut packets);
     }
-    packets
+    packets.into_iter().map(Vec::from).collect()
+}
+
+fn receive(receiver: &mut Receiver, frames: &[Vec<u8>]) -> BTreeSet<Vec<u8>> {
+    receive_in_order(receiver, frames).into_iter().collect()
+}
+
+/// A full block whose packets hold their numbers, and then a block of one more.
+fn numbered_frames() -> Vec<Vec<u8>> {
+    let packets: Vec<_> = (0..=MAX_SOURCES as u8).map(|number| vec![number; 30]).collect();
+    frames(&mut Sender::new(0), &packets)
+}
+
+#[test]
+fn no_rebuilt_packet_is_too_late_for_quic() {
+    for lost in 0..MAX_SOURCES - 1 {
+        let mut frames = numbered_frames();
+        frames.remove(MAX_SOURCES - 1);
+        frames.remove(lost);
+        let packets = receive_in_order(&mut Receiver::new(), &frames);
+        assert_eq!(packets.len(), MAX_SOURCES + 1);
+        let mut newest = 0;
+        for packet in packets {
+            newest = packet[0].max(newest);
+            assert!(newest - packet[0] <= 120, "{} after {newest}", packet[0]);
+        }
+    }
+}
+
+#[test]
+fn the_next_block_frees_what_waited_for_a_failed_repair() {
+    let mut frames = numbered_frames();
+    frames.drain(..MAX_PARITIES);
+    assert_eq!(receive(&mut Receiver::new(), &frames).len(), MAX_SOURCES + 1 - MAX_PARITIES);
 }
 
 #[test]
@@ -40,7 +73,7 @@ fn any_frames_in_any_order_rebuild_a_block_if_there_are_enough() {
 
 #[test]
 fn parity_grows_with_the_block_and_the_loss() {
-    assert_eq!([1, 2, 44, 120].map(|sources| parities(sources, 0)), [2, 2, 5, 8]);
+    assert_eq!([1, 2, 44, 120, 214].map(|sources| parities(sources, 0)), [2, 2, 5, 8, 10]);
     assert!((17..MAX_PARITIES).contains(&parities(120, 20)));
     assert!(parities(MAX_SOURCES, MAX_LOSS) < MAX_PARITIES);
 }

@@ -46,8 +46,8 @@ fn packets_are_as_large_as_the_path_allows_and_no_larger() {
         sleep(Duration::from_millis(500));
         transfer(&a, &b, Lane::Bulk, 8);
         sleep(Duration::from_millis(600));
-        // QUIC does not count the 8 parity packets that follow each full block of 120.
-        let datagrams = a.network.peers()[1].packets_sent * 128 / 120;
+        // QUIC does not count the 10 parity packets that follow each full block of 214.
+        let datagrams = a.network.peers()[1].packets_sent * 224 / 214;
         let mean = a.network.bytes_sent() / datagrams;
         assert!(payloads.contains(&mean), "{mean} at MTU {mtu:?}");
     }
