@@ -55,7 +55,12 @@ impl Driver {
         Self {
             peers: Peers::new(identity, config, shared.clone(), sink),
             wire: Wire { socket, scratch: Vec::new() },
-            scheduler: Scheduler::new(bytes_per_second(config.mbit_s), Instant::now()),
+            scheduler: Scheduler::new(
+                identity.me,
+                identity.committee(),
+                bytes_per_second(config.mbit_s),
+                Instant::now(),
+            ),
             shared,
             next_tick: Instant::now(),
             last_wait: Instant::now(),
@@ -64,7 +69,7 @@ impl Driver {
     }
 
     pub fn run(mut self, mut poll: Poll) {
-        let (mut events, mut inbox) = (Events::with_capacity(32), Inbox::new());
+        let (mut events, mut inbox) = (Events::with_capacity(64), Inbox::new());
         loop {
             self.wire.socket.advance(Instant::now());
             let until = Instant::now() + MAX_RECEIVING;
@@ -173,6 +178,7 @@ impl Driver {
         if self.next_tick <= now {
             self.next_tick = now + TICK;
             self.peers.tick(now, &mut self.wire);
+            self.scheduler.rank(&mut self.peers.links);
             let links = self.peers.links.iter().map(|(_, link)| link).filter(|link| link.up);
             let nearest = links.map(|link| link.connection.min_rtt()).min().unwrap_or_default();
             self.nap = (nearest / NAPS_PER_ROUND_TRIP).min(MAX_NAP);

@@ -61,6 +61,8 @@ pub(crate) struct Link {
     /// QUIC may have packets of its own to send: acknowledgements, repairs or the handshake.
     pub has_chores: bool,
     pub pacer: Pacer,
+    /// Where the scheduler puts the link among its equals.
+    pub rank: usize,
     pub incoming: Incoming,
     /// Present once this end has chosen the connection.
     pub outgoing: Option<Outgoing>,
@@ -85,6 +87,7 @@ impl Link {
             held_back: false,
             has_chores: true,
             pacer: Pacer::new(now),
+            rank: 0,
             incoming: Incoming::new(layout),
             outgoing: None,
             repairs: parity::Receiver::new(),
@@ -136,16 +139,17 @@ impl Link {
         let (rate, mtu) = (self.rate(), usize::from(self.connection.current_mtu()));
         let burst = if turn == Turn::Chores { 0 } else { (rate * BURST_TIME) as usize };
         let packets = (burst.min(MAX_BATCH) / (mtu + parity::HEADER)).max(2);
+        let mut stint_ended = false;
         if let (Turn::Lane(lane), Some(outgoing)) = (turn, &mut self.outgoing)
             && (lane == Lane::Log || !self.behind)
         {
-            outgoing.feed(&mut self.connection, lane, packets * (mtu - QUIC_OVERHEAD));
+            stint_ended =
+                !outgoing.feed(&mut self.connection, lane, packets * (mtu - QUIC_OVERHEAD));
         }
         let had_data = turn != Turn::Chores || self.behind;
         let before = wire.socket.wire_bytes();
         self.transmit(now, packets + 2, turn, wire);
-        let goes_on = self.has_data();
-        if turn == Turn::Lane(Lane::Log) || !goes_on || now - self.block_began > MAX_BLOCK_AGE {
+        if stint_ended || !self.has_data() || now - self.block_began > MAX_BLOCK_AGE {
             self.close_block(wire);
         }
         wire.socket.flush();

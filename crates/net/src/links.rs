@@ -47,6 +47,11 @@ impl Links {
         self.links.iter().enumerate().filter_map(|(id, link)| Some((id, link.as_deref()?)))
     }
 
+    /// Gives each connection a rank, which makes none busy.
+    pub fn set_ranks(&mut self, rank: impl Fn(&Link) -> usize) {
+        self.links.iter_mut().flatten().for_each(|link| link.rank = rank(link));
+    }
+
     /// The handles of the connections that pass a test.
     pub fn find(&self, test: impl Fn(&Link) -> bool) -> Vec<usize> {
         self.iter().filter(|(_, link)| test(link)).map(|(id, _)| id).collect()

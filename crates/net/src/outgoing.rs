@@ -10,8 +10,11 @@ use std::collections::VecDeque;
 
 /// A body up to this long is copied, as QUIC's send buffer is slow with many small pieces.
 const COPIED_BODY: usize = 1024;
-/// A lane moves to its next stream after this much, which spreads data over all their windows.
-const STINT: usize = 256 << 10;
+/// A stint ends with the message that takes it past this. Then other links have their turn, and the
+/// lane moves to its next stream, which spreads data over all their windows.
+const STINT: usize = 128 << 10;
+/// A queue this short does not wait for other links' stints.
+const SHORT: usize = 16 << 10;
 
 /// What is still to be written of a message.
 pub(crate) struct Message {
@@ -28,6 +31,10 @@ impl Message {
             [[&prefix, head].concat().into(), body]
         };
         Self { pieces, _queued: queued }
+    }
+
+    fn len(&self) -> usize {
+        self.pieces.iter().map(Bytes::len).sum()
     }
 }
 
@@ -58,11 +65,16 @@ impl Stream {
     }
 }
 
+#[derive(Default)]
 struct Queue {
     waiting: VecDeque<Message>,
     streams: Vec<Stream>,
     current: usize,
+    /// The bytes not yet written, and those written in this stint.
+    queued: usize,
     stint: usize,
+    /// Counts stints, on a scale that all links share.
+    round: u64,
     /// Whether [`Self::next_stream`] has an answer. The scheduler asks very often.
     ready: bool,
 }
@@ -96,13 +108,14 @@ impl Outgoing {
                 Some(Stream { id, message: None, blocked: false })
             };
             let streams = layout.streams(lane).map(open).collect::<Option<_>>()?;
-            Some(Queue { waiting: VecDeque::new(), streams, current: 0, stint: 0, ready: false })
+            Some(Queue { streams, ..Queue::default() })
         });
         Some(Self { lanes: [log?, prompt?, bulk?] })
     }
 
     pub fn push(&mut self, lane: Lane, message: Message) {
         let queue = &mut self.lanes[lane as usize];
+        queue.queued += message.len();
         queue.waiting.push_back(message);
         queue.refresh();
     }
@@ -121,22 +134,33 @@ impl Outgoing {
         self.lanes[lane as usize].ready
     }
 
-    /// Hands up to `room` bytes of a lane to QUIC.
-    pub fn feed(&mut self, connection: &mut Connection, lane: Lane, mut room: usize) {
+    /// Whether the lane's queue is long, and the round of its stint, which is raised to `floor`.
+    pub fn place(&mut self, lane: Lane, floor: u64) -> (bool, u64) {
         let queue = &mut self.lanes[lane as usize];
-        while let Some(index) = queue.next_stream().filter(|_| room > 0) {
+        queue.round = queue.round.max(floor);
+        (queue.queued > SHORT, queue.round)
+    }
+
+    /// Hands up to `room` bytes of a lane to QUIC, and says whether the stint goes on.
+    pub fn feed(&mut self, connection: &mut Connection, lane: Lane, mut room: usize) -> bool {
+        let queue = &mut self.lanes[lane as usize];
+        let round = queue.round;
+        while let Some(index) = queue.next_stream().filter(|_| room > 0 && queue.round == round) {
             let stream = &mut queue.streams[index];
             if stream.message.is_none() {
                 stream.message = queue.waiting.pop_front();
             }
             let written = stream.write(connection, room);
             room -= written;
+            queue.queued -= written;
             queue.stint += written;
             queue.current = index;
             if stream.message.is_none() && queue.stint >= STINT {
                 (queue.current, queue.stint) = ((index + 1) % queue.streams.len(), 0);
+                queue.round += 1;
             }
         }
         queue.refresh();
+        queue.ready && queue.round == round
     }
 }

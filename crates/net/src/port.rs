@@ -16,8 +16,8 @@ use std::{
 
 /// The kernel grants as much of this as it is set up to allow.
 const WANTED_BUFFER: usize = 32 << 20;
-const MAX_SOCKETS: usize = 12;
-const PEERS_PER_SOCKET: usize = 3;
+const MAX_SOCKETS: usize = 48;
+const PEERS_PER_SOCKET: usize = 2;
 const RECEIVE_SLOT: usize = 1 << 16;
 
 struct Member {

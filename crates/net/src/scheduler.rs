@@ -1,15 +1,21 @@
-//! Spends the node's rate budget: the most urgent lane first, and within a lane each link in turn.
+//! Spends the node's rate budget: the most urgent lane first, and within a lane a stint for each
+//! link in turn.
+//!
+//! Were the links to share the budget evenly, every message of a round would end with the last.
+//! Sent one after another, and along the longest paths first, most travel while the rest are sent.
 
 use crate::{
     Lane,
-    link::{Turn, Wire},
+    link::{Link, Turn, Wire},
     links::Links,
     pacer::Pacer,
 };
 use std::{
-    collections::VecDeque,
+    cmp::Reverse,
+    collections::BinaryHeap,
     time::{Duration, Instant},
 };
+use tidewater_base::{Committee, Party};
 
 /// The kinds of turn in order, with how far each may run ahead of the rates. The log and the
 /// acknowledgements are small, and should not wait for the debt of a bulk burst. Chores come last
@@ -25,39 +31,85 @@ const CLASSES: [(Turn, Duration); 5] = [
 /// The lanes send this much at most before the driver reads the socket again, and so do the chores.
 const MAX_RUN: usize = 512 << 10;
 
+/// Round trips are compared in steps of this many milliseconds.
+const RTT_STEP: u128 = 10;
+
+/// The order in which `me` serves peers with these round trips.
+///
+/// A round waits only for the nearest quorum, so that goes first, from its far end. A few spare
+/// peers count with it, in case one fails. Equals follow in a circle from `me`, so that the nodes do
+/// not all pick the same receiver at once.
+fn order(me: Party, committee: Committee, mut peers: Vec<(Party, Duration)>) -> Vec<Party> {
+    peers.sort_by_key(|&(_, rtt)| rtt);
+    let step = |rtt: Duration| rtt.as_millis() / RTT_STEP;
+    let needed = committee.quorum() - 1 + committee.t().div_ceil(8);
+    let edge = peers.iter().take(needed).next_back().map_or(0, |&(_, rtt)| step(rtt));
+    peers.sort_by_key(|&(party, rtt)| {
+        (step(rtt) > edge, step(rtt).abs_diff(edge), party.wrapping_sub(me))
+    });
+    peers.into_iter().map(|(party, _)| party).collect()
+}
+
+/// A link's place in the queue for a kind of turn.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Place {
+    Stint {
+        long: bool,
+        round: u64,
+        rank: usize,
+    },
+    /// QUIC's own packets go first from the link that has been quiet for longest.
+    Quiet(Instant),
+}
+
 pub(crate) struct Scheduler {
+    me: Party,
+    committee: Committee,
     budget: f64,
     pacer: Pacer,
-    /// For each class, the link that had the last turn.
-    cursors: [usize; CLASSES.len()],
+    /// For each lane, the round before the latest one served. No link may lag further, or it could
+    /// save up turns.
+    floors: [u64; Lane::ALL.len()],
 }
 
 impl Scheduler {
-    pub fn new(budget: f64, now: Instant) -> Self {
-        Self { budget, pacer: Pacer::new(now), cursors: [0; CLASSES.len()] }
+    pub fn new(me: Party, committee: Committee, budget: f64, now: Instant) -> Self {
+        Self { me, committee, budget, pacer: Pacer::new(now), floors: Default::default() }
+    }
+
+    /// Orders the links by their present round trips.
+    pub fn rank(&self, links: &mut Links) {
+        let up = links.iter().filter(|(_, link)| link.up);
+        let peers = up.filter_map(|(_, link)| Some((link.party?, link.connection.min_rtt())));
+        let order = order(self.me, self.committee, peers.collect());
+        links.set_ranks(|link| {
+            order.iter().position(|&party| Some(party) == link.party).unwrap_or(0)
+        });
     }
 
     /// Sends what the rates allow, and says when they allow more of what is waiting.
     pub fn run(&mut self, now: Instant, links: &mut Links, wire: &mut Wire) -> Option<Instant> {
         let mut wake = None;
         let mut sent = 0;
-        for (cursor, (turn, lead)) in self.cursors.iter_mut().zip(CLASSES) {
+        for (turn, lead) in CLASSES {
             if turn == Turn::Chores {
                 sent = 0;
             }
-            let mut turns = VecDeque::from(links.find_busy(|link| link.wants(turn)));
-            turns.rotate_left(turns.partition_point(|id| id <= cursor));
-            while let Some(id) = turns.pop_front() {
-                let Some(link) = links.get_mut(id).filter(|link| link.wants(turn)) else {
-                    continue;
-                };
+            let mut turns = self.line_up(turn, links);
+            while let Some(Reverse((place, id))) = turns.pop() {
+                let link = links.get_mut(id).expect("no link ends during a run");
                 let free_at = self.pacer.free_at.max(link.pacer.free_at);
                 if free_at <= now + lead && sent < MAX_RUN {
                     let bytes = link.send(now, turn, wire);
                     self.pacer.pay(now, bytes, self.budget);
                     sent += bytes;
-                    *cursor = id;
-                    turns.push_back(id);
+                    if let (Turn::Lane(lane), Place::Stint { round, .. }) = (turn, place) {
+                        let floor = &mut self.floors[lane as usize];
+                        *floor = round.saturating_sub(1).max(*floor);
+                    }
+                    if link.wants(turn) {
+                        turns.push(Reverse((self.place(turn, link), id)));
+                    }
                 } else {
                     let due = now + free_at.saturating_duration_since(now + lead);
                     wake = Some(wake.map_or(due, |wake: Instant| wake.min(due)));
@@ -65,5 +117,48 @@ impl Scheduler {
             }
         }
         wake
+    }
+
+    /// The links that want such a turn.
+    fn line_up(&mut self, turn: Turn, links: &mut Links) -> BinaryHeap<Reverse<(Place, usize)>> {
+        let wanting = links.find_busy(|link| link.wants(turn));
+        if let (Turn::Lane(lane), true) = (turn, wanting.is_empty()) {
+            // No link is further ahead than this, so all start level again.
+            self.floors[lane as usize] += 2;
+        }
+        let entry = |id| Some(Reverse((self.place(turn, links.get_mut(id)?), id)));
+        wanting.into_iter().filter_map(entry).collect()
+    }
+
+    fn place(&self, turn: Turn, link: &mut Link) -> Place {
+        match (turn, &mut link.outgoing) {
+            (Turn::Lane(lane), Some(outgoing)) => {
+                let (long, round) = outgoing.place(lane, self.floors[lane as usize]);
+                Place::Stint { long, round, rank: link.rank }
+            }
+            _ => Place::Quiet(link.pacer.free_at),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn order_of(me: Party, n: usize, rtts_ms: &[u64]) -> Vec<Party> {
+        let peers = rtts_ms.iter().map(|&ms| Duration::from_millis(ms)).enumerate();
+        order(me, Committee { n }, peers.filter(|&(party, _)| party != me).collect())
+    }
+
+    #[test]
+    fn the_nearest_quorum_and_a_spare_go_first_from_their_far_end() {
+        let rtts = [0, 100, 200, 300, 400, 500, 600, 700, 800, 900];
+        assert_eq!(order_of(0, 10, &rtts), [7, 6, 5, 4, 3, 2, 1, 8, 9]);
+        assert_eq!(order_of(0, 10, &rtts[..7]), [6, 5, 4, 3, 2, 1]);
+    }
+
+    #[test]
+    fn equals_follow_in_a_circle() {
+        assert_eq!(order_of(2, 5, &[1, 3, 0, 4, 2]), [3, 4, 0, 1]);
     }
 }
