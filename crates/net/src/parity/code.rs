@@ -99,7 +99,10 @@ impl Sums {
         }
         let (shard, rows) = self.words.split_at_mut(stride);
         let bytes = shard.as_flattened_mut();
-        bytes[..head.len()].copy_from_slice(head);
+        // A copy of no bytes from nowhere costs some processors more than the whole packet.
+        if !head.is_empty() {
+            bytes[..head.len()].copy_from_slice(head);
+        }
         bytes[head.len()..len].copy_from_slice(body);
         bytes[len..].fill(0);
         (shard, rows.chunks_mut(stride))

@@ -46,9 +46,7 @@ fn packets_are_as_large_as_the_path_allows_and_no_larger() {
         sleep(Duration::from_millis(500));
         transfer(&a, &b, Lane::Bulk, 8);
         sleep(Duration::from_millis(600));
-        // QUIC does not count the 10 parity packets that follow each full block of 214.
-        let datagrams = a.network.peers()[1].packets_sent * 224 / 214;
-        let mean = a.network.bytes_sent() / datagrams;
+        let mean = a.network.bytes_sent() / a.network.packets_sent();
         assert!(payloads.contains(&mean), "{mean} at MTU {mtu:?}");
     }
 }
