@@ -108,6 +108,12 @@ impl Peer {
         (!self.asked && self.failures < 2).then(|| (since + PATIENCE).max(self.not_before))
     }
 
+    /// Whether its newest block needs hints. Waiting will not bring them, and another peer's
+    /// answer brings them only once that peer has built on the block.
+    fn owes_hints(&self) -> bool {
+        self.orphans.last_key_value().is_some_and(|(_, (gap, _))| *gap == Gap::Hints)
+    }
+
     fn first_wanted(&self, dag: &Dag) -> u64 {
         let oldest = self.orphans.keys().next().map_or(u64::MAX, |(round, _)| *round);
         let depth = match u64::from(self.misses) {
@@ -210,6 +216,12 @@ impl Fetcher {
         if let Some(peer) = favourite.filter(|&p| self.peers[p].due().is_some_and(|due| due <= now))
         {
             self.ask(now, peer, dag, forkers, out);
+        }
+        for party in 0..self.peers.len() {
+            let peer = &self.peers[party];
+            if peer.owes_hints() && peer.due().is_some() && peer.not_before <= now {
+                self.ask(now, party, dag, forkers, out);
+            }
         }
         let due = self.peers.iter().enumerate().filter_map(|(party, peer)| {
             let due = peer.due().filter(|due| alarm.is_due(*due))?;

@@ -4,14 +4,24 @@ use crate::quota::{Alarm, Bucket};
 use std::time::Duration;
 use tidewater_base::{Party, PartySet};
 
-/// How long the first fork is held against its author. It may have been restored from a backup.
-const FIRST_PERIOD: Duration = Duration::from_secs(2);
+/// How long a party puts up with a stalled round rather than point at a first-time forker, which
+/// may have been restored from a backup. It doubles with each new offence.
+const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+/// A forker that no round needs is ignored for this many times the patience.
+const SENTENCE: u32 = 64;
 /// Forks that may pile up before an idle party runs rounds just to prune them.
 const LITTER_BYTES: usize = 8 << 20;
 
+/// What is held against one author.
+#[derive(Clone, Default)]
+struct Grudge {
+    /// Zero before the first offence.
+    patience: Duration,
+    until: Duration,
+}
+
 pub struct Forks {
-    /// For each author, how many periods it has been ignored, and when the last one ends.
-    periods: Vec<(u32, Duration)>,
+    grudges: Vec<Grudge>,
     /// What each peer may still pass on. An honest peer may have to pass on anyone's forks.
     allowances: Vec<Bucket>,
     litter: usize,
@@ -21,7 +31,7 @@ pub struct Forks {
 impl Forks {
     pub fn new(n: usize) -> Self {
         Self {
-            periods: vec![Default::default(); n],
+            grudges: vec![Grudge::default(); n],
             allowances: vec![Bucket::for_forks(n); n],
             litter: 0,
             authors: PartySet::default(),
@@ -49,10 +59,11 @@ impl Forks {
         self.allowances[from].charge(now, size);
         self.litter += size;
         self.authors.insert(author);
-        let (count, end) = &mut self.periods[author];
-        if now >= *end {
-            *end = now + FIRST_PERIOD * (1 << (*count).min(20));
-            *count += 1;
+        let grudge = &mut self.grudges[author];
+        if now >= grudge.until {
+            grudge.patience =
+                (2 * grudge.patience).clamp(FIRST_PATIENCE, FIRST_PATIENCE * (1 << 20));
+            grudge.until = now + grudge.patience * SENTENCE;
         }
     }
 
@@ -67,14 +78,23 @@ impl Forks {
 
     /// The authors not to point at.
     pub fn ignored(&self, now: Duration) -> PartySet {
-        self.authors.iter().filter(|author| self.periods[*author].1 > now).collect()
+        self.authors.iter().filter(|author| self.grudges[*author].until > now).collect()
     }
 
-    /// Asks for a turn when the next period ends.
-    pub fn wake_on_pardon(&self, alarm: &mut Alarm) {
-        for author in self.authors.iter() {
-            alarm.is_due(self.periods[author].1);
-        }
+    /// The ignored authors for whose sake a round that stalled at `since` has waited long enough.
+    /// There will be a turn when there are more.
+    pub fn pardonable(&self, alarm: &mut Alarm, since: Duration) -> PartySet {
+        let ignored = self.ignored(alarm.now);
+        let is_due = |author: &Party| {
+            let Grudge { patience, until } = self.grudges[*author];
+            alarm.is_due(until.min(since + patience))
+        };
+        ignored.iter().filter(is_due).collect()
+    }
+
+    /// Stops ignoring these authors, until they fork again.
+    pub fn pardon(&mut self, authors: PartySet) {
+        authors.iter().for_each(|author| self.grudges[author].until = Duration::ZERO);
     }
 }
 
@@ -82,14 +102,31 @@ impl Forks {
 mod tests {
     use super::*;
 
+    const TICK: Duration = Duration::from_millis(1);
+
     #[test]
     fn the_period_doubles_with_each_new_offence() {
         let (mut forks, mut now) = (Forks::new(4), Duration::ZERO);
         for factor in [1, 2, 4, 8] {
             forks.record(now, 0, 2, 1000);
-            forks.record(now + FIRST_PERIOD / 2, 1, 2, 1000);
-            now += FIRST_PERIOD * factor;
-            assert_eq!(forks.ignored(now - Duration::from_millis(1)), PartySet::from_iter([2]));
+            forks.record(now + FIRST_PATIENCE / 2, 1, 2, 1000);
+            now += FIRST_PATIENCE * SENTENCE * factor;
+            assert_eq!(forks.ignored(now - TICK), PartySet::from_iter([2]));
+            assert!(forks.ignored(now).is_empty());
+        }
+    }
+
+    #[test]
+    fn a_stalled_round_pardons_sooner_and_waits_twice_as_long_next_time() {
+        let (mut forks, mut now) = (Forks::new(4), Duration::ZERO);
+        for factor in [1, 2, 4, 8] {
+            forks.record(now, 0, 2, 1000);
+            let stalled = now + FIRST_PATIENCE;
+            now = stalled + FIRST_PATIENCE * factor;
+            let mut early = Alarm { now: now - TICK, wake: None };
+            assert!(forks.pardonable(&mut early, stalled).is_empty());
+            assert_eq!(early.wake, Some(now));
+            forks.pardon(forks.pardonable(&mut Alarm { now, wake: None }, stalled));
             assert!(forks.ignored(now).is_empty());
         }
     }

@@ -75,6 +75,11 @@ impl Cursor {
         })
     }
 
+    /// Whether this many rounds in a row have been ordered without a block by `author`.
+    pub fn has_left_out(&self, author: Party, rounds: usize) -> bool {
+        self.ordered.iter().take_while(|authors| !authors.contains(author)).count() >= rounds
+    }
+
     /// The round of the next snapshot, unless more votes bring it forward.
     pub fn next_snapshot(&self, config: &Config) -> u64 {
         // However fast liars fill the log, they cannot make us snapshot all the time.

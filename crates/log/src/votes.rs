@@ -48,7 +48,11 @@ impl OwnVotes {
 
     /// Keeps one bundle of overdue votes with the other parties, until it is ordered.
     pub fn chase(&mut self, identity: &Identity, cursor: &Cursor, out: &mut Outbox) {
-        let late = self.in_blocks.extract_if(.., |(round, _), _| round + OVERDUE <= cursor.round);
+        // A party that nobody points at would wait for each block in vain.
+        let left_out = cursor.has_left_out(identity.me, OVERDUE as usize);
+        let late = self
+            .in_blocks
+            .extract_if(.., |(round, _), _| left_out || round + OVERDUE <= cursor.round);
         self.overdue.extend(late.flat_map(|(_, votes)| votes));
         let (sequence, digest) = cursor.last_bundle(identity.me);
         // An earlier incarnation may have used the same number for other votes.

@@ -4,6 +4,7 @@ use super::Replica;
 use crate::Event;
 use crate::quota::Alarm;
 use crate::wire::{Body, Hinted, Message, Outbox, others};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 use tidewater_base::{Disk, PartySet};
 
@@ -22,6 +23,8 @@ pub struct Pace {
     caution: (u64, Duration),
     /// Rounds are made up to this one even without votes.
     run_until: u64,
+    /// Since when a round has been wanted, and no quorum of trusted parents has been there.
+    stalled: Option<Duration>,
 }
 
 impl Replica {
@@ -37,10 +40,31 @@ impl Replica {
         if self.forks.take_litter() {
             self.pace.run_until = self.dag.top() + 2 * self.config.snapshot_rounds;
         }
-        let mut trusted = self.identity.committee().all() - self.forks.ignored(alarm.now);
-        trusted.insert(self.identity.me);
-        let next = self.next_round(alarm, trusted).filter(|round| self.is_time_for(alarm, *round));
+        self.pardon_if_needed(alarm);
+        let trusted = self.trusted(alarm.now);
+        let next = self.next_round(trusted).filter(|round| self.is_time_for(alarm, *round));
         next.inspect(|round| self.make_block(alarm.now, *round, trusted)).is_some()
+    }
+
+    /// The authors to point at.
+    fn trusted(&self, now: Duration) -> PartySet {
+        let mut trusted = self.identity.committee().all() - self.forks.ignored(now);
+        trusted.insert(self.identity.me);
+        trusted
+    }
+
+    /// Trusts forkers again if a round has long been waiting, and they would complete its quorum.
+    fn pardon_if_needed(&mut self, alarm: &mut Alarm) {
+        let trusted = self.trusted(alarm.now);
+        if self.wanted_rounds().is_empty() || self.next_round(trusted).is_some() {
+            self.pace.stalled = None;
+            return;
+        }
+        let pardonable = self.forks.pardonable(alarm, *self.pace.stalled.get_or_insert(alarm.now));
+        if let Some(round) = self.next_round(trusted | pardonable) {
+            self.forks.pardon(pardonable & self.dag.authors(round - 1));
+            self.pace.stalled = None;
+        }
     }
 
     fn finish_joining(&mut self, now: Duration) {
@@ -76,21 +100,20 @@ impl Replica {
             || self.dag.top() < self.pace.run_until
     }
 
-    fn next_round(&self, alarm: &mut Alarm, trusted: PartySet) -> Option<u64> {
+    fn wanted_rounds(&self) -> RangeInclusive<u64> {
+        let next = (self.dag.newest_round(self.identity.me) + 1).max(self.dag.floor());
+        next..=self.dag.top() + u64::from(self.is_busy())
+    }
+
+    fn next_round(&self, trusted: PartySet) -> Option<u64> {
         if self.joining.is_some() {
             return None;
         }
         let quorum = self.identity.committee().quorum();
         let is_possible =
             |round: &u64| *round == 1 || (self.dag.authors(round - 1) & trusted).len() >= quorum;
-        let next = (self.dag.newest_round(self.identity.me) + 1).max(self.dag.floor());
-        let wanted = next..=self.dag.top() + u64::from(self.is_busy());
-        let Some(highest) = wanted.clone().rfind(is_possible) else {
-            if !wanted.is_empty() {
-                self.forks.wake_on_pardon(alarm);
-            }
-            return None;
-        };
+        let mut wanted = self.wanted_rounds();
+        let (next, highest) = (*wanted.start(), wanted.rfind(is_possible)?);
         // An empty slot takes longer to decide than a slightly late block.
         let fill = highest == next + 1 && is_possible(&next) && next > self.pace.caution.0;
         Some(if fill { next } else { highest })

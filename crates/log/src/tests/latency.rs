@@ -2,8 +2,10 @@
 
 use super::cluster::{Cluster, Scheduler, ms};
 use crate::Config;
+use crate::wire::Message;
 use rand::{Rng, seq::SliceRandom};
 use std::time::{Duration, Instant};
+use tidewater_base::Identity;
 
 /// Each sender has its own delay, from 50 to 400 ms, and up to 10% of jitter. Packets hold 1,400
 /// bytes and 1% are lost. The transport adds two parity packets to a message, and a loss that they
@@ -19,57 +21,83 @@ fn wide_area(delays: Vec<Duration>) -> Scheduler {
     })
 }
 
-/// Returns the median seconds from a vote's submission to its commit, over the honest nodes.
-fn measure(n: usize, dead: usize, twins: usize, vote_len: usize) -> f64 {
+/// Has these parties show every other peer a second version of each of their blocks.
+fn splitting(liars: Vec<Identity>, mut network: Scheduler) -> Scheduler {
+    Box::new(move |now, packet, rng| {
+        if let Some(liar) = liars.iter().find(|liar| liar.me == packet.from)
+            && let Message::Block(mut hinted) = packet.message()
+            && (packet.to as u64 + hinted.block.body.round).is_multiple_of(2)
+        {
+            hinted.block.body.share.0[0] ^= 1;
+            hinted.block = hinted.block.body.sign(liar);
+            packet.bytes = Message::Block(hinted).encode();
+        }
+        network(now, packet, rng)
+    })
+}
+
+/// Returns the median and the 99th percentile of the seconds from a vote's submission to its
+/// commit, over the honest nodes. The faulty parties of each kind are the first ones.
+fn measure(n: usize, [dead, twins, splitters]: [usize; 3], vote_len: usize) -> (f64, f64) {
     let started = Instant::now();
     let mut cluster = Cluster::founded(n, 1, Config::default());
     let founding = started.elapsed() / n as u32;
     let mut delays: Vec<_> = (0..n).map(|i| ms(50 + 350 * i as u64 / (n as u64 - 1))).collect();
     delays.shuffle(&mut cluster.rng);
     delays.extend_from_within(..twins);
-    cluster.scheduler = wide_area(delays);
+    let liars = cluster.nodes[..splitters].iter().map(|node| node.identity.clone()).collect();
+    cluster.scheduler = splitting(liars, wide_area(delays));
+    let faulty = dead + twins + splitters;
     (0..dead).for_each(|node| cluster.crash(node));
     (0..twins).for_each(|node| _ = cluster.twin(node));
     let (voters, started, bytes) = (cluster.running(), Instant::now(), cluster.bytes_sent);
     // About one vote a second for each process. Twins differ in their parents alone.
     for _ in 0..15 * voters.len() {
-        let voter = cluster.rng.random_range(dead + twins..n);
+        let voter = cluster.rng.random_range(faulty..n);
         cluster.vote(voter, vote_len);
         cluster.run_for(ms(1000) / voters.len() as u32);
     }
     let rounds_in_load = cluster.log(n - 1).status().round;
     cluster.settle();
-    cluster.assert_complete(&(dead + twins..n).collect::<Vec<_>>());
+    cluster.assert_complete(&(faulty..n).collect::<Vec<_>>());
     let node_rounds = cluster.log(n - 1).status().round as usize * voters.len();
     let mut waits: Vec<_> = (cluster.timings.iter())
         .flat_map(|(sent, ordered)| ordered.iter().map(move |(party, time)| (party, *time - *sent)))
-        .filter_map(|(party, wait)| (*party >= twins).then_some(wait.as_secs_f64()))
+        .filter_map(|(party, wait)| (*party >= faulty).then_some(wait.as_secs_f64()))
         .collect();
     waits.sort_by(f64::total_cmp);
     let [median, p90, p99] = [50, 90, 99].map(|percent| waits[waits.len() * percent / 100]);
     println!(
-        "n {n}, dead {dead}, twins {twins}, votes of {vote_len} B: median {median:.2} s, \
-         p90 {p90:.2} s, p99 {p99:.2} s, round {} ms; per node and round {:.1?} and {} KB sent; \
-         founding {founding:.0?} per node",
+        "n {n}, dead {dead}, twins {twins}, splitters {splitters}, votes of {vote_len} B: \
+         median {median:.2} s, p90 {p90:.2} s, p99 {p99:.2} s, round {} ms; \
+         per node and round {:.1?} and {} KB sent; founding {founding:.0?} per node",
         15_000 / rounds_in_load,
         started.elapsed() / node_rounds as u32,
         (cluster.bytes_sent - bytes) / node_rounds / 1000,
     );
-    median
+    (median, p99)
 }
 
 #[test]
 fn votes_commit_within_the_target_on_a_lossy_wide_area_network() {
-    assert!(measure(16, 0, 0, 100) < 2.5);
-    assert!(measure(16, 5, 0, 100) < 2.5);
+    assert!(measure(16, [0, 0, 0], 100).0 < 2.5);
+    assert!(measure(16, [5, 0, 0], 100).0 < 2.5);
 }
 
-/// `LOG_CASE` is `parties,dead,twins,vote bytes`.
+#[test]
+fn parties_that_fork_in_every_round_slow_the_order_only_once() {
+    let (median, worst) = measure(16, [0, 0, 3], 100);
+    assert!(median < 2.0 && worst < 5.0);
+}
+
+/// `LOG_CASE` is `parties,dead,twins,splitters,vote bytes`.
 #[test]
 #[ignore = "a benchmark: run it with --release -- --ignored --nocapture"]
 fn benchmark() {
-    let case = std::env::var("LOG_CASE").unwrap_or("100,0,0,100".to_owned());
+    let case = std::env::var("LOG_CASE").unwrap_or("100,0,0,0,100".to_owned());
     let numbers: Vec<usize> = case.split(',').map(|number| number.parse().unwrap()).collect();
-    let [n, dead, twins, vote_len] = numbers[..] else { panic!("LOG_CASE needs four numbers") };
-    measure(n, dead, twins, vote_len);
+    let [n, dead, twins, splitters, vote_len] = numbers[..] else {
+        panic!("LOG_CASE needs five numbers")
+    };
+    measure(n, [dead, twins, splitters], vote_len);
 }

@@ -130,15 +130,17 @@ fn two_halves_that_each_build_on_a_different_fork_come_together() {
     }
 }
 
-#[test]
-fn a_party_that_forked_by_accident_is_heard_again_when_it_is_needed() {
+/// Party 0 is restored from a backup and signs a round twice.
+fn accidental_fork(is_needed: bool) -> Cluster {
     let mut cluster = Cluster::founded(4, 6, Config::default());
     let backup = cluster.nodes[0].disk.clone();
     cluster.scheduler = Box::new(|_, _, _| None);
     cluster.vote(0, 8);
     let delayed = std::mem::take(&mut cluster.held);
     cluster.crash(0);
-    cluster.crash(3);
+    if is_needed {
+        cluster.crash(3);
+    }
     cluster.nodes[0].disk = backup;
     cluster.heal();
     cluster.start(0);
@@ -146,8 +148,28 @@ fn a_party_that_forked_by_accident_is_heard_again_when_it_is_needed() {
     cluster.settle();
     delayed.into_iter().for_each(|packet| cluster.deliver(packet));
     assert!(cluster.log(1).status().forkers.contains(0));
+    cluster
+}
+
+#[test]
+fn a_party_that_forked_by_accident_is_heard_again_when_it_is_needed() {
+    let mut cluster = accidental_fork(true);
     cluster.vote(0, 8);
+    cluster.run_for(ms(3000));
+    cluster.assert_complete(&[0, 1, 2]);
     cluster.finish();
+}
+
+#[test]
+fn a_forker_that_nobody_needs_or_points_at_still_has_its_votes_ordered() {
+    let mut cluster = accidental_fork(false);
+    for _ in 0..3 {
+        cluster.vote(0, 8);
+        cluster.run_for(ms(1500));
+        cluster.assert_complete(&[0, 1, 2, 3]);
+    }
+    let dag = dag(cluster.log(1));
+    assert_eq!(dag.node(dag.newest(1).unwrap()).body().lags[0], 0);
 }
 
 #[test]
