@@ -37,7 +37,7 @@ struct Draft {
 struct Chase {
     since: Duration,
     patience: Timer,
-    /// The shorter wait for a party that acks nothing at all.
+    /// The shorter wait for a suspect, or a party that acks nothing at all.
     brief: Timer,
     dispersals: BTreeMap<Party, Encoded>,
 }
@@ -142,15 +142,17 @@ impl Dealer {
             return;
         }
         let late = cx.after(&mut chase.patience, cx.graces(2) + (cx.now() - chase.since));
-        let mut awaited = if late { PartySet::default() } else { cx.io.reachable };
+        // A complainer never acks, and its judges may be waiting for the dispersal.
+        let complainers = dealing.complaints.keys().copied().collect();
+        let mut awaited = if late { PartySet::default() } else { cx.io.reachable - complainers };
         // Even a slow party acks the dealings in which it is seeded, as they need no transfer.
         if cx.after(&mut chase.brief, cx.graces(1)) {
             let dealings = session
                 .dealings
                 .range(dealing.id.saturating_sub(NEARBY)..)
                 .take(2 * NEARBY as usize);
-            awaited =
-                awaited & dealings.fold(PartySet::default(), |acks, (_, other)| acks | other.acks);
+            let ackers = dealings.fold(PartySet::default(), |acks, (_, other)| acks | other.acks);
+            awaited = awaited & (ackers - cx.io.reputation.suspects());
         }
         let overdue = dealing.unacked(cx.committee) - awaited;
         for party in overdue.iter().filter(|party| !dealing.dispersed.contains_key(party)) {

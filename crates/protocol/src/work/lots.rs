@@ -23,6 +23,8 @@ struct InFlight<F: Field> {
     /// When the lot was first seen in this phase.
     since: Duration,
     patience: Timer,
+    /// The acks of its dealings, and the wait for more.
+    lull: (usize, Timer),
     keys: Option<Arc<[PublicKey]>>,
     king: King<F>,
     checking: Option<Checking<F>>,
@@ -110,6 +112,7 @@ impl<F: Field> InFlight<F> {
             phase: lot.phase,
             since: cx.now(),
             patience: Timer::default(),
+            lull: Default::default(),
             keys: None,
             king: King::default(),
             checking: None,
@@ -132,8 +135,23 @@ impl<F: Field> InFlight<F> {
             ),
             _ => return,
         };
-        if could_move && cx.after(&mut self.patience, grace * (1 << doublings)) {
+        let in_vain =
+            lot.phase == LotPhase::Dealing && self.is_becalmed(cx, session, lot, grace / 2);
+        if could_move && (in_vain || cx.after(&mut self.patience, grace * (1 << doublings))) {
             cx.motion(session, motion);
         }
+    }
+
+    /// Whether no outstanding dealing is getting anywhere: none has gained an ack towards its
+    /// quorum during `wait`, and none has a quorum and a dealer who could still disperse it.
+    fn is_becalmed(&mut self, cx: &mut Cx, session: &Session, lot: &Lot, wait: Duration) -> bool {
+        let (dealings, quorum) =
+            (lot.dealings.values().map(|id| &session.dealings[id]), cx.committee.quorum());
+        let acks = dealings.clone().map(|dealing| dealing.acks.len().min(quorum)).sum();
+        if self.lull.0 != acks {
+            self.lull = (acks, Timer::default());
+        }
+        let mut dispersing = dealings.filter(|d| !d.complete && d.acks.len() >= quorum);
+        cx.after(&mut self.lull.1, wait) && !dispersing.any(|d| cx.io.reachable.contains(d.dealer))
     }
 }
