@@ -53,7 +53,7 @@ const FORGERIES: &[Forgery] = &[
     }),
     ("Order", true, |history| verdict(history)["previous"] = json!("00")),
     ("Durability", false, |history| {
-        history.push(json!({"ms": 0, "event": "listed", "disk": 0, "sessions": ["night-000"]}))
+        history.push(json!({"ms": 0, "event": "listed", "disk": 0, "sessions": ["night-000"], "receipts": []}))
     }),
     ("Durability", false, |history| {
         history
@@ -73,21 +73,120 @@ const FORGERIES: &[Forgery] = &[
     }),
 ];
 
+/// The night that runs `products.tw`.
+const PRODUCTS: usize = 2;
+
+/// The same, with words of the breach, where its promise alone would not show which check fired.
+const WORDED: &[(&str, Forgery)] = &[
+    (
+        "night-002: the tables are not",
+        ("Exactness", true, |history| {
+            let csv = &mut products(history)["tables"]["cells"];
+            *csv = json!(csv.as_str().unwrap().replacen("\nc1,", "0\nc1,", 1));
+        }),
+    ),
+    (
+        "node read book",
+        ("Exactness", false, |history| first(history, "saved")["totals"] = json!("")),
+    ),
+    (
+        "other terms",
+        ("Certificates", true, |history| first(history, "approved")["source"] = json!("")),
+    ),
+    (
+        "not for the exact result",
+        ("Certificates", true, |history| products(history)["padded"][0] = json!("1")),
+    ),
+    (
+        "late, replaced or never sent",
+        ("Receipts", true, |history| {
+            let sent: History =
+                history.iter().filter(|line| line["event"] == "sent").cloned().collect();
+            for mut line in sent {
+                (line["event"], line["fate"], line["disk"]) =
+                    (json!("settled"), json!("replaced"), json!(0));
+                history.push(line);
+            }
+        }),
+    ),
+    (
+        "two receipts for version",
+        ("Once", false, |history| {
+            let mut again = receipt(history).clone();
+            again["fate"]["accepted"]["statement"]["input"] = json!("00");
+            history.push(again);
+        }),
+    ),
+    (
+        "lost a receipt",
+        ("Durability", false, |history| {
+            let sessions = ["night-000", "night-001", "night-002"];
+            history.push(json!({"ms": 0, "event": "listed", "disk": 0, "sessions": sessions, "receipts": []}));
+        }),
+    ),
+    (
+        "lost a result",
+        ("Durability", false, |history| {
+            history.retain(|line| !is_receipt(line));
+            history.push(
+                json!({"ms": 0, "event": "listed", "disk": 0, "sessions": [], "receipts": []}),
+            );
+        }),
+    ),
+    (
+        "changed in a restart",
+        ("Durability", false, |history| {
+            let mut result = products(history).clone();
+            result["tables"]["own"] = json!("");
+            history.push(json!({"ms": 0, "event": "reread", "disk": 0, "result": result}));
+        }),
+    ),
+    (
+        "when 0 honest banks had called",
+        ("CutOff", true, |history| {
+            history.retain(|line| line["event"] != "cutting-off");
+        }),
+    ),
+    ("has an input of convict", ("Convictions", true, convict_all)),
+    ("never reports convict", ("Convictions", false, convict_all)),
+    (
+        "not its own row alone",
+        ("Privacy", false, |history| {
+            let csv = &mut products(history)["tables"]["own"];
+            *csv = json!(format!("{}bank-003,1\n", csv.as_str().unwrap()));
+        }),
+    ),
+    (
+        "does not hide",
+        ("Privacy", true, |history| {
+            let result = products(history);
+            let table = result["tables"]["own"].as_str().unwrap().to_owned();
+            // Whether or not this bank was counted, its entry now shows what it must not.
+            result["padded"] = json!(["1", "1", "1", "1"]);
+            for (bank, total) in table.lines().skip(1).filter_map(|row| row.split_once(',')) {
+                result["padded"][bank["bank-".len()..].parse::<usize>().unwrap()] = json!(total);
+            }
+        }),
+    ),
+];
+
 #[test]
 fn each_forgery_breaks_its_promise() {
-    let run = Run::plan("--banks 4 --nights 2 --cells 300 --seed 7");
+    let run = Run::plan("--banks 4 --nights 3 --cells 300 --seed 7");
     run.finish();
     let genuine: Vec<_> = (0..4).map(|bank| run.history(bank)).collect();
     let holder = (0..4).find(|bank| genuine[*bank].iter().any(is_receipt)).unwrap();
-    for (number, (promise, everywhere, forge)) in FORGERIES.iter().enumerate() {
+    let forgeries = FORGERIES.iter().map(|forgery| ("", *forgery)).chain(WORDED.iter().copied());
+    for (number, (words, (promise, everywhere, forge))) in forgeries.enumerate() {
         for (bank, mut history) in genuine.iter().cloned().enumerate() {
-            if *everywhere || bank == holder {
+            if everywhere || bank == holder {
                 forge(&mut history);
             }
             write(&run, bank, &history);
         }
         let (clean, report) = run.check();
-        assert!(!clean && broken(&report).contains(promise), "forgery {number}:\n{report}");
+        let caught = broken(&report).contains(&promise) && report.contains(words);
+        assert!(!clean && caught, "forgery {number}:\n{report}");
     }
 }
 
@@ -103,11 +202,12 @@ fn a_stall_that_names_nobody_breaks_its_promise() {
                 json!({"ms": 40_000, "event": "back"}),
             ],
             None => vec![
-                json!({"ms": 0, "event": "approved", "night": 0, "disk": 0, "proposal": ""}),
+                json!({"ms": 0, "event": "approved", "night": 0, "disk": 0, "proposal": "", "source": ""}),
                 json!({"ms": 11_000, "event": "stalled", "reason": "", "waiting_for": []}),
             ],
         };
         write(&run, bank, &history);
+        fs::write(run.history_path(bank).with_extension("log"), "").unwrap();
     }
     assert!(broken(&run.check().1).contains(&"Stalls"));
 }
@@ -131,6 +231,15 @@ fn receipt(history: &mut History) -> &mut Value {
 
 fn verdict(history: &mut History) -> &mut Value {
     &mut first(history, "delivered")["result"]["certificate"]["statement"]
+}
+
+fn products(history: &mut History) -> &mut Value {
+    &mut history.iter_mut().find(|line| line["result"]["index"] == PRODUCTS).unwrap()["result"]
+}
+
+fn convict_all(history: &mut History) {
+    let convicts = ["bank-000", "bank-001", "bank-002", "bank-003"];
+    history.push(json!({"ms": 0, "event": "cutting-off", "night": 0, "convicts": convicts}));
 }
 
 fn signatures(history: &mut History) -> &mut Vec<Value> {

@@ -1,9 +1,12 @@
 //! Each night's catalogue and books, and the way in which each bank files.
 //!
 //! Every book holds one cent in a *mark*: a cell with limit zero that no other book holds. So a
-//! result's alerts show exactly which books were counted, at every disclosure level.
+//! result's first column shows exactly which books were counted, whatever the job.
 
-use crate::{bank_name, plan::Load};
+use crate::{
+    bank_name,
+    plan::{Job, Load},
+};
 use rand::Rng;
 use std::fmt::Write;
 
@@ -49,14 +52,20 @@ impl Catalogue {
         self.load.cells + bank * MAX_BOOKS + book
     }
 
+    /// The decimal places of a figure. Elements of a field have none, and no sign.
+    pub fn places(&self) -> u32 {
+        if Load::terms(self.night).0 == Job::Products { 0 } else { 2 }
+    }
+
     /// A book's figures in cents. Some groups have a giant, and some have few holders.
     pub fn book(&self, bank: usize, book: usize) -> Vec<i128> {
         let mut rng = self.load.stream("book", &[self.night, bank, book]);
         let mut figures = vec![0; self.cells.len()];
         for (group, cells) in figures[..self.load.cells].chunks_mut(GROUP_SIZE).enumerate() {
             let most = if group % (3 * self.load.banks) == bank { 1000 * FIGURE } else { FIGURE };
+            let least = if self.places() == 0 { 0 } else { -most };
             if group % 3 != 2 || rng.random_bool(0.5) {
-                cells.fill_with(|| rng.random_range(-most..=most));
+                cells.fill_with(|| rng.random_range(least..=most));
             }
         }
         figures[self.mark(bank, book)] = 1;
@@ -75,7 +84,7 @@ impl Catalogue {
         let mut text = "cell,amount\n".to_owned();
         for (cell, figure) in self.cells.iter().zip(self.book(bank, book)) {
             if figure != 0 {
-                let _ = writeln!(text, "{},{}", cell.name, decimal(figure, 2));
+                let _ = writeln!(text, "{},{}", cell.name, decimal(figure, self.places()));
             }
         }
         text

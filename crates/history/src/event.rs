@@ -7,6 +7,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
+/// The offence for which the log convicts a dealer.
+pub(crate) const CONVICTION: &str = "bad-dealing";
+
 /// An event with its time, in milliseconds since the Unix epoch.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -39,10 +42,16 @@ pub(crate) enum Event {
         memory_bytes: u64,
         disk_bytes: u64,
     },
-    /// The node takes commands after a start, and lists these results.
+    /// The node takes commands after a start, and lists these results, and receipts by night and version.
     Listed {
         disk: usize,
         sessions: Vec<String>,
+        receipts: Vec<(usize, u32)>,
+    },
+    /// After a start, the node gives again the newest result that it gave before.
+    Reread {
+        disk: usize,
+        result: Box<Delivery>,
     },
     /// The node says that it holds all that it should.
     CaughtUp {
@@ -52,6 +61,8 @@ pub(crate) enum Event {
         night: usize,
         disk: usize,
         proposal: String,
+        /// The program's text, as the node showed it.
+        source: String,
     },
     /// A book is about to be sent. It follows from the seed, so its hash stands for it.
     Sent {
@@ -65,6 +76,8 @@ pub(crate) enum Event {
         book: usize,
         key: String,
         version: u32,
+        /// The control totals of what the node read.
+        totals: String,
     },
     /// The same, but the client acts as if the reply were lost.
     Unheard {
@@ -77,7 +90,13 @@ pub(crate) enum Event {
         night: usize,
         book: usize,
         key: String,
+        disk: usize,
         fate: Fate,
+    },
+    /// The cut-off is about to be called. The node shows the night as open, and these as convicted.
+    CuttingOff {
+        night: usize,
+        convicts: Vec<String>,
     },
     CutOff {
         night: usize,
@@ -107,6 +126,24 @@ pub(crate) enum Event {
     },
 }
 
+impl Event {
+    /// The night of a request, or of its answer.
+    pub fn night(&self) -> Option<usize> {
+        match self {
+            Self::Approved { night, .. }
+            | Self::Sent { night, .. }
+            | Self::Saved { night, .. }
+            | Self::Unheard { night, .. }
+            | Self::Settled { night, .. }
+            | Self::CuttingOff { night, .. }
+            | Self::CutOff { night, .. }
+            | Self::Evaluating { night }
+            | Self::Refused { night, .. } => Some(*night),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum Fate {
@@ -123,6 +160,16 @@ pub(crate) struct Delivery {
     pub certificate: Signed<Verdict>,
     /// Each table's CSV, by name.
     pub tables: BTreeMap<String, String>,
+    /// All banks' private outputs as the evidence has them, in decimal. `None` was not opened.
+    pub padded: Vec<Option<String>>,
+}
+
+impl Delivery {
+    /// All that must be the same at every bank. Any quorum's signatures will do.
+    pub fn public(&self) -> impl PartialEq + '_ {
+        let tables = self.tables.iter().filter(|(name, _)| *name != crate::plan::PRIVATE_TABLE);
+        (self.index, &self.certificate.statement, Vec::from_iter(tables), &self.padded)
+    }
 }
 
 /// A receipt or a certificate. Digests and signatures are in hex.
@@ -154,6 +201,11 @@ pub(crate) struct Verdict {
 
 pub(crate) fn history_path(records: &Path, bank: usize) -> PathBuf {
     records.join(crate::bank_name(bank)).with_extension("jsonl")
+}
+
+/// Where a bank's node logs.
+pub(crate) fn log_path(records: &Path, bank: usize) -> PathBuf {
+    history_path(records, bank).with_extension("log")
 }
 
 /// A history's entries, and the length of its whole lines. A crash may have torn the last.

@@ -2,7 +2,7 @@
 //!
 //! A `plan` fixes the nights, the `books` and the `faults` from one seed. `record` runs a node and
 //! a client for each bank, and appends every `event` to that bank's history. `check` reads only the
-//! plan and the histories. It shares no arithmetic, hashing or signature code with the nodes.
+//! plan, the histories and the logs. It shares no arithmetic, hashing or signature code with the nodes.
 
 mod books;
 mod check;

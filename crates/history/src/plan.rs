@@ -74,16 +74,31 @@ pub(crate) enum Level {
     Cells,
 }
 
+/// What a night computes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Job {
+    Clearing(Level),
+    /// The program [`PRODUCTS`].
+    Products,
+}
+
+/// A deep program in the narrow field, with a private output.
+pub(crate) const PRODUCTS: &str = include_str!("products.tw");
+/// Its table of which each bank gets only its own row.
+pub(crate) const PRIVATE_TABLE: &str = "own";
+
 impl Load {
     /// How many banks may be faulty.
     pub fn t(&self) -> usize {
         (self.banks - 1) / 3
     }
 
-    /// A night's level, and whether it is cold. Level `cells` needs no stock, so it is the rarest.
-    pub fn terms(night: usize) -> (Level, bool) {
-        use Level::*;
-        ([Groups, Groups, Alerts, Groups, Cells, Alerts, Groups][night % 7], night % 2 == 1)
+    /// A night's job, and whether it is cold. Level `cells` needs no stock, so it is the rarest.
+    pub fn terms(night: usize) -> (Job, bool) {
+        let [alerts, groups, cells] =
+            [Level::Alerts, Level::Groups, Level::Cells].map(Job::Clearing);
+        let week = [groups, groups, Job::Products, alerts, cells, Job::Products, groups];
+        (week[night % week.len()], night % 2 == 1)
     }
 
     /// A generator for one purpose.

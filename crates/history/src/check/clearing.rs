@@ -1,19 +1,7 @@
 //! The clearing job in plain integers.
 
-use crate::{
-    books::{Catalogue, decimal},
-    plan::Level,
-};
-use std::collections::BTreeMap;
-
-/// One column of a result. `None` is a suppressed value.
-pub(super) struct Column {
-    pub table: &'static str,
-    pub axis: &'static str,
-    pub name: &'static str,
-    pub places: u32,
-    pub values: Vec<Option<i128>>,
-}
+use super::columns::Column;
+use crate::{books::Catalogue, plan::Level};
 
 /// What the counted banks' figures in one cell or group add up to.
 #[derive(Clone, Default)]
@@ -37,7 +25,7 @@ impl Totals {
 /// The columns that a level discloses, in their order.
 pub(super) fn evaluate(
     catalogue: &Catalogue,
-    books: impl Iterator<Item = Vec<i128>>,
+    books: &[Vec<i128>],
     level: Level,
     t: usize,
 ) -> Vec<Column> {
@@ -50,7 +38,7 @@ pub(super) fn evaluate(
     for book in books {
         let mut positions = vec![0; groups.len()];
         for ((cell, totals), figure) in catalogue.cells.iter().zip(&mut cells).zip(book) {
-            totals.add(figure);
+            totals.add(*figure);
             positions[cell.group] += figure;
         }
         groups.iter_mut().zip(positions).for_each(|(totals, position)| totals.add(position));
@@ -86,25 +74,4 @@ fn column(
     let shown = |row: &Totals| places == 0 || row.holders >= least_holders;
     let values = rows.iter().map(|row| shown(row).then(|| value(row))).collect();
     Column { table, axis, name, places, values }
-}
-
-/// The CSV of each table, by name.
-pub(super) fn tables(catalogue: &Catalogue, columns: &[Column]) -> BTreeMap<String, String> {
-    let cells = catalogue.cells.iter().map(|cell| &cell.name).collect();
-    let labels: [(_, _, Vec<_>); 2] =
-        [("cells", "cell", cells), ("groups", "group", catalogue.groups.iter().collect())];
-    let table = |(table, axis, labels): (&str, &str, Vec<&String>)| {
-        let own = || columns.iter().filter(|column| column.table == table);
-        let mut text = own().fold(axis.to_owned(), |text, column| text + "," + column.name) + "\n";
-        for (row, label) in labels.into_iter().enumerate() {
-            text += label;
-            for column in own() {
-                text += ",";
-                text.extend(column.values[row].map(|value| decimal(value, column.places)));
-            }
-            text += "\n";
-        }
-        (table.to_owned(), text)
-    };
-    labels.into_iter().map(table).collect()
 }

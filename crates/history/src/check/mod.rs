@@ -1,8 +1,12 @@
 //! Checks the histories of a run against each promise.
 
 mod clearing;
+mod columns;
+mod filing;
+mod logs;
 mod nights;
 mod nodes;
+mod products;
 mod report;
 mod signatures;
 
@@ -50,12 +54,14 @@ impl Records {
 
 pub(crate) fn check(dir: &Path) -> Result<Report> {
     let plan = Plan::read(dir)?;
-    let read = |bank| Ok(event::read(&event::history_path(&dir.join("records"), bank))?.0);
+    let dir = &dir.join("records");
+    let read = |bank| Ok(event::read(&event::history_path(dir, bank))?.0);
     let histories = (0..plan.load.banks).map(read).collect::<Result<_>>()?;
     let records = Records { signers: Signers::new(&plan.roster), plan, histories };
     let mut report = Report::new(&records);
     (0..records.plan.load.nights).for_each(|night| nights::check(&records, night, &mut report));
     records.honest().for_each(|bank| nodes::check(&records, bank, &mut report));
     nodes::check_stalls(&records, &mut report);
+    records.honest().try_for_each(|bank| logs::check(&records, dir, bank, &mut report))?;
     Ok(report)
 }

@@ -1,32 +1,34 @@
-//! The promises about one night's result, and the inputs in it.
+//! The promises about one night's result.
 
 use super::{
     Records, clearing,
+    columns::{self, Column},
+    products,
     report::{Promise::*, Report},
-    signatures::{STATUSES, acceptance_digest, outcome_digest},
+    signatures::{STATUSES, outcome_digest},
 };
 use crate::{
     bank_name,
     books::{Catalogue, MAX_BOOKS},
-    event::{Acceptance, Delivery, Event, Fate, Signed},
+    event::{CONVICTION, Delivery, Event},
     night_name,
-    plan::Load,
+    plan::{Job, Load, PRIVATE_TABLE},
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 const COUNTED: usize = 0;
 const ABSENT: usize = 2;
 
-struct Night<'a> {
-    records: &'a Records,
-    index: usize,
-    name: String,
-    catalogue: Catalogue,
-    result: &'a Delivery,
+pub(super) struct Night<'a> {
+    pub records: &'a Records,
+    pub index: usize,
+    pub name: String,
+    pub catalogue: Catalogue,
+    pub result: &'a Delivery,
     /// Each bank's place in [`STATUSES`].
     statuses: Vec<usize>,
     /// For each bank, the books whose marks the result shows.
-    marked: Vec<Vec<usize>>,
+    pub marked: Vec<Vec<usize>>,
 }
 
 pub(super) fn check(records: &Records, index: usize, report: &mut Report) {
@@ -38,8 +40,7 @@ pub(super) fn check(records: &Records, index: usize, report: &mut Report) {
     // A night that nobody delivered is reported for each bank, as incomplete.
     let Some((first, result)) = copies.next() else { return };
     for (bank, copy) in copies {
-        let same = (&copy.tables, &copy.certificate.statement, copy.index)
-            == (&result.tables, &result.certificate.statement, result.index);
+        let same = copy.public() == result.public();
         report.expect(Agreement, same, || format!("{name}: banks {first} and {bank} differ"));
     }
     let Some(night) = Night::read(records, index, result) else {
@@ -47,6 +48,8 @@ pub(super) fn check(records: &Records, index: usize, report: &mut Report) {
     };
     night.check_contributors(report);
     night.check_arithmetic(report);
+    night.check_cut_off(report);
+    night.check_convictions(report);
     records.honest().for_each(|bank| night.check_filing(bank, report));
 }
 
@@ -67,6 +70,11 @@ impl<'a> Night<'a> {
         };
         let marked = (0..load.banks).map(marks).collect();
         Some(Self { records, index, name, catalogue, result, statuses, marked })
+    }
+
+    /// What a bank sent and heard about this night.
+    pub fn events(&self, bank: usize) -> impl Iterator<Item = &Event> {
+        self.records.events(bank).filter(|event| event.night() == Some(self.index))
     }
 
     fn check_contributors(&self, report: &mut Report) {
@@ -92,18 +100,29 @@ impl<'a> Night<'a> {
 
     /// The tables and the certified digest are those of the marked books.
     fn check_arithmetic(&self, report: &mut Report) {
-        let counted =
-            (0..self.marked.len()).filter_map(|bank| Some((bank, *self.marked[bank].first()?)));
-        let books = counted.map(|(bank, book)| self.catalogue.book(bank, book));
-        let (level, t) = (Load::terms(self.index).0, self.records.plan.load.t());
-        let columns = clearing::evaluate(&self.catalogue, books, level, t);
-        let mut tables = clearing::tables(&self.catalogue, &columns);
+        let books = self.counted_books();
+        let (mut columns, private) = match Load::terms(self.index).0 {
+            Job::Clearing(level) => (
+                clearing::evaluate(&self.catalogue, &books, level, self.records.plan.load.t()),
+                None,
+            ),
+            Job::Products => {
+                let (columns, totals) = products::evaluate(&books);
+                (columns, Some(totals))
+            }
+        };
+        let mut tables = columns::tables(&self.catalogue, &columns);
         let rows = self.statuses.iter().enumerate();
         let rows =
             rows.map(|(bank, status)| format!("{},{}\n", bank_name(bank), STATUSES[*status]));
         tables.insert("contributors".into(), format!("bank,status\n{}", String::from_iter(rows)));
         let name = &self.name;
-        report.expect(Exactness, tables == self.result.tables, || {
+        let mut given = self.result.tables.clone();
+        if let Some(totals) = private {
+            given.remove(PRIVATE_TABLE);
+            columns.push(self.check_private(&totals, report));
+        }
+        report.expect(Exactness, tables == given, || {
             format!("{name}: the tables are not those of the counted books")
         });
         let certified = &self.result.certificate.statement.outcome;
@@ -112,82 +131,76 @@ impl<'a> Night<'a> {
         });
     }
 
-    fn check_filing(&self, bank: usize, report: &mut Report) {
-        let (name, counted) = (&self.name, self.marked[bank].first().copied());
-        let (mut keys, mut versions) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::new());
-        let (mut receipts, mut late) = (Vec::new(), BTreeSet::new());
-        for event in self.records.events(bank) {
-            match event {
-                Event::Approved { night, proposal, .. } if *night == self.index => {
-                    let same = *proposal == self.result.certificate.statement.proposal;
-                    report.expect(Certificates, same, || {
-                        format!("{name}: bank {bank} approved other terms than were certified")
-                    });
-                }
-                Event::Sent { night, book, key, hash } if *night == self.index => {
-                    keys.entry(*book).or_default().insert(key);
-                    let planned = blake3::hash(self.catalogue.book_csv(bank, *book).as_bytes());
-                    report.expect(Exactness, planned.to_string() == *hash, || {
-                        format!("{name}: bank {bank} sent a book that is not the plan's")
-                    });
-                }
-                Event::Saved { night, key, version, .. }
-                | Event::Unheard { night, key, version }
-                    if *night == self.index =>
-                {
-                    if let Some(before) = versions.insert(key, version) {
-                        report.expect(Once, before == version, || {
-                            format!("{name}: bank {bank}'s {key} is version {before} and {version}")
-                        });
-                    }
-                }
-                Event::Settled { night, book, key, fate } if *night == self.index => match fate {
-                    Fate::Accepted(receipt) => receipts.push((*book, receipt)),
-                    Fate::Late => _ = late.insert(key),
-                    Fate::Replaced => {}
-                },
-                _ => {}
-            }
-        }
-        let sent_as = counted.and_then(|book| keys.remove(&book)).unwrap_or_default();
-        report.expect(Receipts, counted.is_none() || !sent_as.is_subset(&late), || {
-            format!("{name}: a book of bank {bank} counts that was late or never sent")
-        });
-        for (book, receipt) in receipts {
-            self.check_receipt(bank, book, receipt, sent_as.len(), report);
-        }
+    /// Each bank's figures, or zeros if it is not counted.
+    fn counted_books(&self) -> Vec<Vec<i128>> {
+        let book = |(bank, books): (usize, &Vec<usize>)| match books.first() {
+            Some(book) => self.catalogue.book(bank, *book),
+            None => vec![0; self.catalogue.cells.len()],
+        };
+        self.marked.iter().enumerate().map(book).collect()
     }
 
-    /// A later book may count without a receipt, if the client died or lost it. An earlier may not.
-    fn check_receipt(
-        &self,
-        bank: usize,
-        book: usize,
-        receipt: &Signed<Acceptance>,
-        dealings: usize,
-        report: &mut Report,
-    ) {
-        let (name, said, verdict) =
-            (&self.name, &receipt.statement, &self.result.certificate.statement);
-        let signed = self.records.signers.vouch_for(
-            receipt,
-            &acceptance_digest(said),
-            self.records.quorum(),
-        );
-        let own = (&said.session, &said.proposal, said.bank) == (name, &verdict.proposal, bank);
-        report.expect(Certificates, signed && own, || {
-            format!("{name}: bank {bank}'s receipt for book {book} does not verify")
-        });
-        let counted = self.marked[bank].first().copied();
-        let named = verdict.inputs[bank].as_ref() == Some(&said.input);
-        // A book that was sent to two disks is dealt twice, and has a digest for each time.
-        let kept = if counted == Some(book) {
-            named || dealings > 1
-        } else {
-            counted > Some(book) && !named
+    /// A bank gets its own total alone, and the evidence shows nobody's. Returns what it shows.
+    fn check_private(&self, totals: &[i128], report: &mut Report) -> Column {
+        let name = &self.name;
+        let padded = self.result.padded.iter().map(|value| value.as_ref()?.parse().ok());
+        let padded: Vec<Option<i128>> = padded.collect();
+        for (bank, total) in totals.iter().enumerate() {
+            let total = (self.statuses[bank] == COUNTED).then_some(*total);
+            let hidden = padded.get(bank).is_some_and(|shown| match shown {
+                Some(_) => total.is_some() && *shown != total,
+                None => total.is_none(),
+            });
+            report.expect(Privacy, hidden, || {
+                format!("{name}: the evidence does not hide bank {bank}'s private output")
+            });
+            if self.records.plan.is_liar(bank) {
+                continue;
+            }
+            let row = total.map(|total| format!("{},{total}\n", bank_name(bank)));
+            let table = format!("bank,total\n{}", row.unwrap_or_default());
+            for copy in self.records.deliveries(bank).filter(|copy| copy.session == *name) {
+                report.expect(Privacy, copy.tables.get(PRIVATE_TABLE) == Some(&table), || {
+                    format!("{name}: bank {bank}'s private table is not its own row alone")
+                });
+            }
+        }
+        products::private_column(padded)
+    }
+
+    /// A liar may vote without its client, but the rest of the quorum must have been told to.
+    fn check_cut_off(&self, report: &mut Report) {
+        let called = |bank: &usize| {
+            self.events(*bank).any(|event| matches!(event, Event::CuttingOff { .. }))
         };
-        report.expect(Receipts, kept, || {
-            format!("{name}: bank {bank} has a receipt for book {book}, and {counted:?} counts")
+        let callers = self.records.honest().filter(called).count();
+        let enough = callers + self.records.plan.liars().count() >= self.records.quorum();
+        report.expect(CutOff, enough, || {
+            format!("{} was sealed when {callers} honest banks had called its cut-off", self.name)
         });
+    }
+
+    /// A conviction that preceded the seal is in the log of every bank that has the result.
+    fn check_convictions(&self, report: &mut Report) {
+        let (name, records) = (&self.name, self.records);
+        let events = records.honest().flat_map(|bank| self.events(bank));
+        let convicts = events.flat_map(|event| match event {
+            Event::CuttingOff { convicts, .. } => &convicts[..],
+            _ => &[],
+        });
+        for convict in BTreeSet::from_iter(convicts) {
+            let mut statuses = self.statuses.iter().enumerate();
+            let out =
+                statuses.any(|(bank, status)| bank_name(bank) == *convict && *status == ABSENT);
+            report.expect(Convictions, out, || format!("{name} has an input of convict {convict}"));
+            for bank in records.honest() {
+                let reported = records.events(bank).any(|event| {
+                    matches!(event, Event::Accused { bank, offence, .. } if bank == convict && offence == CONVICTION)
+                });
+                report.expect(Convictions, reported, || {
+                    format!("bank {bank} never reports convict {convict}")
+                });
+            }
+        }
     }
 }

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     bank_name,
-    event::{Delivery, Entry, Event},
+    event::{Delivery, Entry, Event, Fate},
     faults::Kind,
     night_name,
 };
@@ -17,6 +17,7 @@ use std::{collections::BTreeMap, ops::Range};
 const NOTICE_MS: u64 = 25_000;
 
 pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
+    check_restarts(records, bank, report);
     let mut by_disk = BTreeMap::<usize, Vec<&Delivery>>::new();
     for event in records.events(bank) {
         match event {
@@ -24,12 +25,6 @@ pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
                 let before = by_disk.entry(*disk).or_default();
                 check_link(records, bank, before, result, report);
                 before.push(result);
-            }
-            Event::Listed { disk, sessions } => {
-                let mut held = by_disk.get(disk).into_iter().flatten().enumerate();
-                let kept = held.all(|(index, result)| sessions.get(index) == Some(&result.session));
-                report
-                    .expect(Durability, kept, || format!("bank {bank} lost a result in a restart"));
             }
             Event::Refused { night, closed, message } => {
                 report.expect(Durability, *closed, || {
@@ -53,6 +48,42 @@ pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
     for name in (0..records.plan.load.nights).map(night_name) {
         let once = held.iter().filter(|result| result.session == name).count() == 1;
         report.expect(Completion, once, || format!("bank {bank} does not end with {name}"));
+    }
+}
+
+/// After a restart a node still has the results and the receipts that the same disk gave.
+fn check_restarts(records: &Records, bank: usize, report: &mut Report) {
+    let mut by_disk = BTreeMap::<usize, (Vec<&Delivery>, Vec<(usize, u32)>)>::new();
+    for event in records.events(bank) {
+        match event {
+            Event::Delivered { disk, result } => by_disk.entry(*disk).or_default().0.push(result),
+            Event::Settled { night, disk, fate: Fate::Accepted(receipt), .. } => {
+                by_disk.entry(*disk).or_default().1.push((*night, receipt.statement.version));
+            }
+            Event::Listed { disk, sessions, receipts } => {
+                let (results, given) = by_disk.entry(*disk).or_default();
+                let kept = results
+                    .iter()
+                    .map(|result| &result.session)
+                    .eq(sessions.iter().take(results.len()));
+                report
+                    .expect(Durability, kept, || format!("bank {bank} lost a result in a restart"));
+                let kept = given.iter().all(|receipt| receipts.contains(receipt));
+                report.expect(Durability, kept, || {
+                    format!("bank {bank} lost a receipt in a restart")
+                });
+            }
+            Event::Reread { disk, result } => {
+                let before = by_disk.entry(*disk).or_default().0.get(result.index);
+                let same = before.is_some_and(|before| {
+                    before.public() == result.public() && before.tables == result.tables
+                });
+                report.expect(Durability, same, || {
+                    format!("bank {bank}'s {} changed in a restart", result.session)
+                });
+            }
+            _ => {}
+        }
     }
 }
 

@@ -22,7 +22,7 @@ pub(super) enum Promise {
     Exactness,
     /// At least n−t banks contribute, and they are the ones published.
     Contributors,
-    /// A receipted book counts, unless a later one does. A late one does not.
+    /// A receipted book counts, unless a later one does. A late or replaced one does not.
     Receipts,
     /// A repeat is the same submission, and one book of a bank counts.
     Once,
@@ -36,6 +36,12 @@ pub(super) enum Promise {
     Completion,
     /// No honest bank is accused, or found out of range.
     Innocence,
+    /// A convicted dealer's unsealed inputs do not count, and every honest bank reports it.
+    Convictions,
+    /// A night is sealed only once a quorum has called its cut-off.
+    CutOff,
+    /// A private output reaches its own bank, exactly, and no other. No node logs a figure.
+    Privacy,
     /// A stalled node names whom it waits for.
     Stalls,
 }

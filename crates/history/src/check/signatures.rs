@@ -1,7 +1,12 @@
 //! What receipts and certificates sign, worked out again from the hash and signature libraries.
 
-use super::clearing::Column;
-use crate::event::{Acceptance, Signed, Verdict};
+use super::columns::Column;
+use crate::{
+    books::Catalogue,
+    event::{Acceptance, Signed, Verdict},
+    night_name,
+    plan::{Job, Load, PRIVATE_TABLE},
+};
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -33,9 +38,23 @@ pub(super) fn verdict_digest(said: &Verdict) -> String {
     digest("certificate", &fields)
 }
 
+/// The digest of a night's name, program, catalogue and manner.
+pub(super) fn proposal_digest(night: usize, source: &str, catalogue: &Catalogue) -> String {
+    let ((job, cold), cells) = (Load::terms(night), || catalogue.cells.iter());
+    let mut axes = vec![("cell", Vec::from_iter(cells().map(|cell| &cell.name)))];
+    let (mut maps, mut params) = (Vec::new(), Vec::new());
+    if job != Job::Products {
+        axes.push(("group", catalogue.groups.iter().collect()));
+        maps.push(("group_of", Vec::from_iter(cells().map(|cell| cell.group))));
+        params.push(("limit", Vec::from_iter(cells().map(|cell| cell.limit))));
+    }
+    let manual_cut_off = 0_u8;
+    digest("proposal", &(night_name(night), (source, axes, maps, params), manual_cut_off, cold))
+}
+
 pub(super) fn outcome_digest(statuses: &[usize], columns: &[Column]) -> String {
     let outputs = columns.iter().map(|Column { table, axis, name, places, values }| {
-        (format!("{table}.{name}"), vec![axis], places, false, values)
+        (format!("{table}.{name}"), vec![axis], places, *table == PRIVATE_TABLE, values)
     });
     digest("outcome", &(statuses, outputs.collect::<Vec<_>>()))
 }

@@ -6,10 +6,10 @@
 use super::{Bank, Line, Run, TICK};
 use crate::{
     books::{Catalogue, Habits},
-    event::{Delivery, Event, Fate},
+    event::{CONVICTION, Delivery, Event, Fate},
     faults::Moment,
     night_name,
-    plan::Load,
+    plan::{Job, Load, PRODUCTS},
 };
 use anyhow::Result;
 use serde::{Serialize, de::DeserializeOwned};
@@ -21,7 +21,10 @@ use std::{
 };
 use tidewater_node::{
     ClientError,
-    api::{Book, Code, Phase, Readiness, Session, Status, SubmissionState, TextFile, word},
+    api::{
+        Book, Code, Liar, Phase, Preview, Readiness, ResultSummary, Session, Status,
+        SubmissionState, Submitted, TextFile, word,
+    },
 };
 
 /// How long a bank that has filed waits for the others before it calls the cut-off.
@@ -61,8 +64,7 @@ impl<'a> Client<'a> {
         self.fetch(line)?;
         let nights = self.bank.journal().open_nights();
         for night in nights {
-            let session = status.sessions.iter().find(|found| found.name == night_name(night));
-            let Err(error) = self.advance(line, night, session) else { continue };
+            let Err(error) = self.advance(line, night, &status) else { continue };
             match error.downcast_ref() {
                 Some(ClientError::Refused(problem)) if problem.code != Code::Unavailable => {
                     let (closed, message) = (problem.code == Code::Closed, problem.to_string());
@@ -97,30 +99,44 @@ impl<'a> Client<'a> {
     /// Fetches each result that this disk has not yet given, so all of them after a lost disk.
     fn fetch(&mut self, line: &Line) -> Result<()> {
         let (results, disk) = (line.api.results(0, Duration::ZERO)?, line.disk);
-        if self.listed.replace(line.life) != Some(line.life) {
-            let sessions = results.iter().map(|result| result.name.clone()).collect();
-            self.note(Event::Listed { disk, sessions })?;
-        }
         let fetched = self.bank.journal().fetched;
-        for summary in results.into_iter().skip(fetched) {
-            let (index, session) = (summary.index as usize, summary.name);
-            let mut tables = BTreeMap::new();
-            for table in line.api.overview(&session)?.tables {
-                let csv = String::from_utf8(line.api.table_csv(&session, &table)?)?;
-                tables.insert(table, csv);
+        if self.listed != Some(line.life) {
+            let sessions = results.iter().map(|result| result.name.clone()).collect();
+            self.note(Event::Listed { disk, sessions, receipts: self.held_receipts(line)? })?;
+            if let Some(newest) = results.iter().take(fetched).next_back() {
+                self.note(Event::Reread { disk, result: read_result(line, newest)? })?;
             }
-            let certificate = as_sent(&line.api.certificate(&session)?)?;
-            let result = Box::new(Delivery { index, session, certificate, tables });
-            self.note(Event::Delivered { disk, result })?;
+            self.listed = Some(line.life);
+        }
+        for summary in results.iter().skip(fetched) {
+            self.note(Event::Delivered { disk, result: read_result(line, summary)? })?;
         }
         Ok(())
     }
 
-    fn advance(&mut self, line: &Line, night: usize, session: Option<&Session>) -> Result<()> {
+    /// The accepted versions that the node shows, in each night for which this disk gave a receipt.
+    fn held_receipts(&self, line: &Line) -> Result<Vec<(usize, u32)>> {
+        let mut held = Vec::new();
+        for night in 0..self.run.plan.load.nights {
+            if self.bank.journal().nights[night].receipt_disk != Some(line.disk) {
+                continue;
+            }
+            let submissions = match line.api.submissions(&night_name(night)) {
+                Err(error) if error.code() == Some(Code::NotFound) => continue,
+                answer => answer?,
+            };
+            let accepted = submissions.iter().filter(|found| found.receipt.is_some());
+            held.extend(accepted.map(|found| (night, found.version)));
+        }
+        Ok(held)
+    }
+
+    fn advance(&mut self, line: &Line, night: usize, status: &Status) -> Result<()> {
         if self.run.is_due(self.bank, night, Moment::Start) {
             return Ok(());
         }
         let known = self.bank.journal().nights[night].clone();
+        let session = status.sessions.iter().find(|found| found.name == night_name(night));
         let sealed = session.is_some_and(|session| session.phase > Phase::Open);
         if sealed && known.moment < Some(Moment::Evaluating) {
             self.note(Event::Evaluating { night })?;
@@ -134,19 +150,33 @@ impl<'a> Client<'a> {
         let filed = known.closed || self.file(line, night)?;
         match session.filter(|session| session.phase == Phase::Open) {
             Some(session) if filed && known.cut_off != Some(line.disk) => {
-                self.cut_off(line, night, session)
+                self.cut_off(line, night, session, &status.liars)
             }
             _ => Ok(()),
         }
     }
 
     fn approve(&self, line: &Line, night: usize) -> Result<()> {
-        let (disclose, cold) = Load::terms(night);
+        let (job, cold) = Load::terms(night);
         let catalogue = TextFile::new("catalogue.csv", self.catalogue(night).csv());
-        let program = json!({"clearing": {"catalogue": catalogue, "disclose": disclose}});
+        let program = match job {
+            Job::Clearing(level) => {
+                json!({"clearing": {"catalogue": catalogue, "disclose": level}})
+            }
+            Job::Products => {
+                let source = TextFile::new("products.tw", PRODUCTS);
+                json!({"custom": {"source": source, "tables": [catalogue]}})
+            }
+        };
         let request = json!({"name": night_name(night), "program": program, "cold": cold});
-        let proposal = line.api.approve(&serde_json::from_value(request)?)?.proposal.to_string();
-        self.note(Event::Approved { night, disk: line.disk, proposal })
+        let Preview { proposal, source, .. } =
+            line.api.approve(&serde_json::from_value(request)?)?;
+        self.note(Event::Approved {
+            night,
+            disk: line.disk,
+            proposal: proposal.to_string(),
+            source,
+        })
     }
 
     /// Sends the next book that the bank's habits call for. True once the final one has a receipt.
@@ -172,11 +202,13 @@ impl<'a> Client<'a> {
         let hash = blake3::hash(text.as_bytes()).to_string();
         self.note(Event::Sent { night, book, key: key.clone(), hash })?;
         let files = Book::Files(vec![TextFile::new("book.csv", text)]);
-        let version = line.api.submit(&night_name(night), &files, Some(&key))?.version;
+        let Submitted { version, book: read } =
+            line.api.submit(&night_name(night), &files, Some(&key))?;
         if habits.loses_replies && !known.sent.contains_key(&key) {
             self.note(Event::Unheard { night, key, version })?;
         } else {
-            self.note(Event::Saved { night, book, key, version })?;
+            let totals = read.totals.iter().map(ToString::to_string).collect();
+            self.note(Event::Saved { night, book, key, version, totals })?;
         }
         Ok(false)
     }
@@ -195,13 +227,19 @@ impl<'a> Client<'a> {
                 SubmissionState::Replaced => Fate::Replaced,
                 SubmissionState::Late => Fate::Late,
             };
-            self.note(Event::Settled { night, book, key, fate })?;
+            self.note(Event::Settled { night, book, key, disk: line.disk, fate })?;
         }
         Ok(())
     }
 
     /// A quorum's word is enough, so the slowest banks' corrections race with the seal.
-    fn cut_off(&mut self, line: &Line, night: usize, session: &Session) -> Result<()> {
+    fn cut_off(
+        &mut self,
+        line: &Line,
+        night: usize,
+        session: &Session,
+        liars: &[Liar],
+    ) -> Result<()> {
         if self.run.hold == Some(night) && !self.filed_at.contains_key(&night) {
             println!("bank {} has filed, and holds night {night}", self.bank.index);
         }
@@ -209,6 +247,9 @@ impl<'a> Client<'a> {
         let stocked = Load::terms(night).1 || session.stock.covers(session.demand);
         let all_filed = session.filed.len() == self.run.plan.load.banks;
         if stocked && (all_filed || waited) && !self.run.holds(night) {
+            let convicts = liars.iter().filter(|liar| word(liar.offence) == CONVICTION);
+            let convicts = convicts.map(|liar| liar.bank.clone()).collect();
+            self.note(Event::CuttingOff { night, convicts })?;
             line.api.cut_off(&night_name(night))?;
             self.note(Event::CutOff { night, disk: line.disk })?;
         }
@@ -222,6 +263,20 @@ impl<'a> Client<'a> {
     fn note(&self, event: Event) -> Result<()> {
         self.bank.journal().note(event)
     }
+}
+
+fn read_result(line: &Line, summary: &ResultSummary) -> Result<Box<Delivery>> {
+    let (index, session) = (summary.index as usize, summary.name.clone());
+    let mut tables = BTreeMap::new();
+    for table in line.api.overview(&session)?.tables {
+        let csv = String::from_utf8(line.api.table_csv(&session, &table)?)?;
+        tables.insert(table, csv);
+    }
+    let certificate = as_sent(&line.api.certificate(&session)?)?;
+    let outputs = line.api.evidence(&session)?.outcome.outputs;
+    let private = outputs.iter().filter(|output| output.private).flat_map(|output| &output.values);
+    let padded = private.map(|value| value.map(|value| value.to_string())).collect();
+    Ok(Box::new(Delivery { index, session, certificate, tables, padded }))
 }
 
 /// Reads an answer again from its JSON, into the history's own types.

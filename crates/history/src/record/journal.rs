@@ -40,6 +40,8 @@ pub(super) struct Night {
     /// The disks that hold the approval and the cut-off.
     pub approved: Option<usize>,
     pub cut_off: Option<usize>,
+    /// The last disk that gave a receipt.
+    pub receipt_disk: Option<usize>,
     /// How often each key was sent.
     pub sent: BTreeMap<String, usize>,
     /// The book that the bank is filing. It never goes back.
@@ -125,14 +127,19 @@ impl<'a> Journal<'a> {
                 *night.sent.entry(key).or_default() += 1;
                 night.book = night.book.max(book);
             }
-            Event::Saved { night, book, key, version } => {
+            Event::Saved { night, book, key, version, .. } => {
                 self.reach(night, Moment::Saved);
                 let night = &mut self.nights[night];
                 if key == night.key(book, self.disk) && night.saved.insert(key.clone()) {
                     night.dealing.insert(key, (book, version));
                 }
             }
-            Event::Settled { night, book, key, fate } => self.settle(night, book, &key, &fate),
+            Event::Settled { night, book, key, disk, fate } => {
+                if matches!(fate, Fate::Accepted(_)) {
+                    self.nights[night].receipt_disk = Some(disk);
+                }
+                self.settle(night, book, &key, &fate);
+            }
             Event::CutOff { night, disk } => self.nights[night].cut_off = Some(disk),
             Event::Evaluating { night } => self.reach(night, Moment::Evaluating),
             Event::Refused { night, .. } => self.nights[night].closed = true,

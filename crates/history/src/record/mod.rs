@@ -6,7 +6,7 @@ mod client;
 mod journal;
 mod keeper;
 
-use crate::{bank_name, faults::Moment, plan::Plan};
+use crate::{bank_name, event::log_path, faults::Moment, plan::Plan};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use journal::Journal;
@@ -102,7 +102,7 @@ pub(crate) fn run(args: &RecordArgs) -> Result<()> {
         Ok(Bank {
             index,
             folder: Folder::at(args.dir.join("nodes").join(bank_name(index))),
-            log: records.join(bank_name(index)).with_extension("log"),
+            log: log_path(&records, index),
             journal: Mutex::new(Journal::open(plan, index, &records)?),
             line: Mutex::default(),
             busy: AtomicBool::default(),

@@ -1,0 +1,35 @@
+//! The columns of a result, and the tables that hold them.
+
+use crate::books::{Catalogue, decimal};
+use std::collections::BTreeMap;
+
+/// One column of a result. `None` is a suppressed value.
+pub(super) struct Column {
+    pub table: &'static str,
+    pub axis: &'static str,
+    pub name: &'static str,
+    pub places: u32,
+    pub values: Vec<Option<i128>>,
+}
+
+/// The CSV of each table, by name.
+pub(super) fn tables(catalogue: &Catalogue, columns: &[Column]) -> BTreeMap<String, String> {
+    let cells = catalogue.cells.iter().map(|cell| &cell.name).collect();
+    let labels: [(_, _, Vec<_>); 2] =
+        [("cells", "cell", cells), ("groups", "group", catalogue.groups.iter().collect())];
+    let table = |(table, axis, labels): (&str, &str, Vec<&String>)| {
+        let own = || columns.iter().filter(|column| column.table == table);
+        let mut text = own().fold(axis.to_owned(), |text, column| text + "," + column.name) + "\n";
+        for (row, label) in labels.into_iter().enumerate() {
+            text += label;
+            for column in own() {
+                text += ",";
+                text.extend(column.values[row].map(|value| decimal(value, column.places)));
+            }
+            text += "\n";
+        }
+        (table.to_owned(), text)
+    };
+    let used = |(table, ..): &(&str, _, _)| columns.iter().any(|column| column.table == *table);
+    labels.into_iter().filter(used).map(table).collect()
+}

@@ -1,0 +1,140 @@
+//! The promises about what one honest bank approved and filed in one night.
+
+use super::{
+    nights::Night,
+    report::{Promise::*, Report},
+    signatures::{acceptance_digest, proposal_digest},
+};
+use crate::{
+    books::decimal,
+    event::{Acceptance, Event, Fate, Signed},
+    plan::{Job, Load, PRODUCTS},
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+impl Night<'_> {
+    pub(super) fn check_filing(&self, bank: usize, report: &mut Report) {
+        for event in self.events(bank) {
+            match event {
+                Event::Approved { proposal, source, .. } => {
+                    self.check_terms(bank, proposal, source, report)
+                }
+                Event::Sent { book, hash, .. } => {
+                    let planned = blake3::hash(self.catalogue.book_csv(bank, *book).as_bytes());
+                    report.expect(Exactness, planned.to_string() == *hash, || {
+                        format!("{}: bank {bank} sent a book that is not the plan's", self.name)
+                    });
+                }
+                Event::Saved { book, totals, .. } => {
+                    report.expect(Exactness, *totals == self.control_totals(bank, *book), || {
+                        format!("{}: bank {bank}'s node read book {book} as {totals}", self.name)
+                    });
+                }
+                _ => {}
+            }
+        }
+        self.check_versions(bank, report);
+        self.check_fates(bank, report);
+    }
+
+    fn check_terms(&self, bank: usize, proposal: &str, source: &str, report: &mut Report) {
+        let as_sent = (Load::terms(self.index).0 != Job::Products || source == PRODUCTS)
+            && proposal == proposal_digest(self.index, source, &self.catalogue);
+        report.expect(
+            Certificates,
+            as_sent && proposal == self.result.certificate.statement.proposal,
+            || format!("{}: bank {bank} approved other terms than were certified", self.name),
+        );
+    }
+
+    fn control_totals(&self, bank: usize, book: usize) -> String {
+        let figures = self.catalogue.book(bank, book);
+        let rows = figures.iter().filter(|figure| **figure != 0).count();
+        let sums = [figures.iter().sum(), figures.iter().map(|figure| figure.abs()).sum()];
+        let [net, gross] = sums.map(|sum| decimal(sum, self.catalogue.places()));
+        format!("amount: {rows} rows, {rows} non-zero entries, net {net}, gross {gross}")
+    }
+
+    /// A key has one version, and a version has one receipted dealing, on whichever disk.
+    fn check_versions(&self, bank: usize, report: &mut Report) {
+        let (name, mut versions, mut dealings) = (&self.name, BTreeMap::new(), BTreeMap::new());
+        for event in self.events(bank) {
+            match event {
+                Event::Saved { key, version, .. } | Event::Unheard { key, version, .. } => {
+                    if let Some(before) = versions.insert(key, version) {
+                        report.expect(Once, before == version, || {
+                            format!("{name}: bank {bank}'s {key} is version {before} and {version}")
+                        });
+                    }
+                }
+                Event::Settled { book, fate: Fate::Accepted(receipt), .. } => {
+                    let Acceptance { version, input, .. } = &receipt.statement;
+                    let first = *dealings.entry(version).or_insert((book, input));
+                    report.expect(Once, first == (book, input), || {
+                        format!("{name}: bank {bank} has two receipts for version {version}")
+                    });
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The counted book is one that the bank was not told to give up, and no receipt outranks it.
+    fn check_fates(&self, bank: usize, report: &mut Report) {
+        let counted = self.marked[bank].first().copied();
+        let (mut sent_as, mut failed, mut receipts) =
+            (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        for event in self.events(bank) {
+            match event {
+                Event::Sent { book, key, .. } if Some(*book) == counted => _ = sent_as.insert(key),
+                Event::Settled { book, fate: Fate::Accepted(receipt), .. } => {
+                    receipts.push((*book, receipt))
+                }
+                Event::Settled { key, .. } => _ = failed.insert(key),
+                _ => {}
+            }
+        }
+        report.expect(Receipts, counted.is_none() || !sent_as.is_subset(&failed), || {
+            format!(
+                "{}: a book of bank {bank} counts that was late, replaced or never sent",
+                self.name
+            )
+        });
+        for (book, receipt) in receipts {
+            self.check_receipt(bank, book, receipt, sent_as.len(), report);
+        }
+    }
+
+    /// A later book may count without a receipt, if the client died or lost it. An earlier may not.
+    fn check_receipt(
+        &self,
+        bank: usize,
+        book: usize,
+        receipt: &Signed<Acceptance>,
+        dealings: usize,
+        report: &mut Report,
+    ) {
+        let (name, said, verdict) =
+            (&self.name, &receipt.statement, &self.result.certificate.statement);
+        let signed = self.records.signers.vouch_for(
+            receipt,
+            &acceptance_digest(said),
+            self.records.quorum(),
+        );
+        let own = (&said.session, &said.proposal, said.bank) == (name, &verdict.proposal, bank);
+        report.expect(Certificates, signed && own, || {
+            format!("{name}: bank {bank}'s receipt for book {book} does not verify")
+        });
+        let counted = self.marked[bank].first().copied();
+        let named = verdict.inputs[bank].as_ref() == Some(&said.input);
+        // A book that was sent to two disks is dealt twice, and has a digest for each time.
+        let kept = if counted == Some(book) {
+            named || dealings > 1
+        } else {
+            counted > Some(book) && !named
+        };
+        report.expect(Receipts, kept, || {
+            format!("{name}: bank {bank} has a receipt for book {book}, and {counted:?} counts")
+        });
+    }
+}

@@ -1,0 +1,35 @@
+//! The program `products.tw` in plain integers.
+
+use super::columns::Column;
+
+const MODULUS: i128 = (1 << 61) - 1;
+const LAYERS: usize = 12;
+
+/// The public columns, and each bank's private total. A bank that is not counted has zeros.
+pub(super) fn evaluate(books: &[Vec<i128>]) -> (Vec<Column>, Vec<i128>) {
+    let total = sum(books.iter().flatten());
+    let (mut nets, mut mixed, mut totals) = (Vec::new(), Vec::new(), vec![0; books.len()]);
+    for cell in 0..books[0].len() {
+        let mut own: Vec<_> = books.iter().map(|book| book[cell]).collect();
+        let net = sum(&own);
+        let [mut a, mut b] = [net, total].map(|start| (start + cell as i128) % MODULUS);
+        for _ in 0..LAYERS {
+            own.iter_mut().for_each(|own| *own = (*own * a + b) % MODULUS);
+            (a, b) = ((a * b + b * b + sum(&own)) % MODULUS, a);
+        }
+        nets.push(Some(net));
+        mixed.push(Some(a));
+        totals.iter_mut().zip(own).for_each(|(total, own)| *total = (*total + own) % MODULUS);
+    }
+    let column = |(name, values)| Column { table: "cells", axis: "cell", name, places: 0, values };
+    ([("net", nets), ("mixed", mixed)].map(column).into(), totals)
+}
+
+/// The private output, with the values that a certificate covers.
+pub(super) fn private_column(values: Vec<Option<i128>>) -> Column {
+    Column { table: crate::plan::PRIVATE_TABLE, axis: "bank", name: "total", places: 0, values }
+}
+
+fn sum<'a>(values: impl IntoIterator<Item = &'a i128>) -> i128 {
+    values.into_iter().sum::<i128>() % MODULUS
+}
