@@ -67,7 +67,7 @@ impl Command {
         match self {
             Self::Check(args) => args.run(context, |plan| {
                 let (banks, bits) = (plan.banks(), plan.field().bits());
-                let items: u64 = plan.cost().demand.iter().sum();
+                let items = plan.cost().multiplications();
                 format!(
                     "The program is valid for {banks} banks. Every value fits the {bits}-bit \
                      field, and it takes at most {items} multiplications."

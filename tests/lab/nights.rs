@@ -121,7 +121,7 @@ fn the_circuit_is_exact_and_measured() {
     scratch.succeed("lab circuit --banks 4 --multiplications 200000 --layers 5 --out out --seed 3");
     let report = scratch.report();
     assert_eq!((&report["banks"], &report["layers"]), (&4.into(), &5.into()));
-    assert_eq!(report["multiplications_by_kind"]["triples"], 200_000);
+    assert_eq!(report["multiplications_by_kind"]["bundled"], 200_000);
     let figure = |key: &str| report[key].as_f64().unwrap_or_else(|| panic!("no {key}"));
     assert!(0.0 < figure("after_cutoff_s") && figure("after_cutoff_s") < figure("total_s"));
     // Each multiplication opens two field elements of eight bytes.

@@ -15,12 +15,14 @@ use anyhow::{Result, anyhow};
 use std::{sync::Arc, thread, time::Duration};
 use tidewater_base::{Card, Committee, Digest, Roster};
 use tidewater_node::api::{Program, SessionRequest};
-use tidewater_program::Job;
+use tidewater_program::{Cost, Job, Plan};
 use tidewater_protocol::{Cutoff, Limits, Proposal};
 
 /// What every part of a run shares.
 pub(crate) struct Run<'a> {
     pub workload: &'a dyn Workload,
+    /// What a night costs, which depends on whether it is cold.
+    pub cost: Cost,
     pub scenario: Scenario,
     pub board: &'a Board,
     pub nights: usize,
@@ -45,14 +47,14 @@ impl Run<'_> {
 
     /// The rounds of openings that follow one another.
     pub fn layers(&self) -> u64 {
-        self.workload.plan().cost().layers
+        self.cost.layers
     }
 
     /// The steps that an evaluation takes at least: a wide layer is opened in several.
     pub fn steps(&self) -> u64 {
         let plan = self.workload.plan();
         self.layers().max(
-            plan.cost().opened * plan.field().bytes() as u64 / Limits::default().step_bytes as u64,
+            self.cost.opened * plan.field().bytes() as u64 / Limits::default().step_bytes as u64,
         )
     }
 
@@ -69,10 +71,12 @@ impl Run<'_> {
 
     /// The digest that a night's certificate must name.
     pub fn proposal(&self, night: usize) -> Digest {
-        let job = self.workload.plan().job().clone();
-        Proposal { name: session_name(night), job, cutoff: Cutoff::Manual, cold: self.cold }
-            .digest()
+        proposal(self.workload.plan(), night, self.cold).digest()
     }
+}
+
+fn proposal(plan: &Plan, night: usize, cold: bool) -> Proposal {
+    Proposal { name: session_name(night), job: plan.job().clone(), cutoff: Cutoff::Manual, cold }
 }
 
 /// Runs this host's part. Only the first host has a report.
@@ -105,12 +109,9 @@ pub(crate) fn run<W: Workload>(
 
     let report = workload(seed).and_then(|workload| {
         let (plan, nights) = (workload.plan(), args.nights.into());
-        let scenario = scenario(Extent {
-            committee: Committee { n: plan.banks() },
-            cost: plan.cost(),
-            nights,
-            seed,
-        })?;
+        let cost = proposal(plan, 0, args.cold).compile(&Limits::default(), plan.banks())?.cost();
+        let scenario =
+            scenario(Extent { committee: Committee { n: plan.banks() }, cost, nights, seed })?;
         let agreed = (
             plan.banks(),
             plan.job(),
@@ -122,6 +123,7 @@ pub(crate) fn run<W: Workload>(
         let setup = Digest::of("tidewater 1 lab setup", &agreed);
         let run = Run {
             workload: &workload,
+            cost,
             scenario,
             board: &board,
             nights,

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_algebra::FieldKind;
+use tidewater_algebra::{FieldKind, Pattern};
 use tidewater_base::{Digest, Identity, Party, PartySet, PublicKey};
 use tidewater_protocol::{
     Batch, Checkpoint, Cutoff, Id, Ledger, Message, Motion, Part, Purpose, Request, Terms, Topic,
@@ -177,6 +177,7 @@ impl<'a> Arbitrary<'a> {
             field: if self.flip() { FieldKind::F61 } else { FieldKind::F127 },
             sections: (0..self.below(6)).map(|_| self.size()).collect(),
             demand: self.numbers(),
+            pattern: if self.flip() { Pattern::TRIPLE } else { Pattern::SQUARE },
             method: self.digest(),
         }
     }
@@ -207,8 +208,8 @@ impl<'a> Arbitrary<'a> {
         self.number() as usize
     }
 
-    fn numbers(&mut self) -> [u64; 3] {
-        [(); 3].map(|()| self.number())
+    fn numbers<const N: usize>(&mut self) -> [u64; N] {
+        [(); N].map(|()| self.number())
     }
 
     fn session(&mut self) -> Option<&'a Session> {

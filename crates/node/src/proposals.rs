@@ -5,8 +5,8 @@ use crate::{
     hub::Hub,
 };
 use std::sync::Arc;
-use tidewater_program::{Demand, Job, compile};
-use tidewater_protocol::{Command, Cutoff, Proposal};
+use tidewater_program::{Demand, Job};
+use tidewater_protocol::{Command, Cutoff, Limits, Proposal};
 use tidewater_tables::{Source, lookalikes, read_catalogue, read_job};
 
 /// Names go into URLs and file names as they are.
@@ -35,7 +35,8 @@ pub(crate) fn job(program: Program, banks: &[String]) -> Result<Arc<Job>, Proble
 /// Compiles a proposal, and says what it reveals and costs.
 pub(crate) fn preview(proposal: &Proposal, banks: usize) -> Result<Preview, Problem> {
     check_name(&proposal.name).map_err(Problem::invalid)?;
-    let plan = compile(proposal.job.clone(), banks)
+    let plan = proposal
+        .compile(&Limits::default(), banks)
         .map_err(|cause| Problem::invalid(format_args!("the program, {cause}")))?;
     let cost = plan.cost();
     Ok(Preview {
@@ -73,8 +74,8 @@ pub(crate) fn cutoff_unix_s(cutoff: Cutoff) -> Option<u64> {
 }
 
 impl From<Demand> for Stock {
-    fn from([triples, squares, bits]: Demand) -> Self {
-        Self { triples, squares, bits }
+    fn from([triples, squares, bits, bundles]: Demand) -> Self {
+        Self { triples, squares, bits, bundles }
     }
 }
 

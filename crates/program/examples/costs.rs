@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 use tidewater_algebra::{F61, F127, Field, Prg};
 use tidewater_program::library::{Disclosure, clearing, yardstick};
-use tidewater_program::{Contributor, Demand, Job, Machine, Prover, Step, Stock, compile};
+use tidewater_program::{Contributor, Demand, Job, Machine, Plan, Prover, Step, Stock, compile};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -36,13 +36,16 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
     result
 }
 
-fn stock<F: Field>(needs: Demand, prg: &mut Prg) -> Stock<F> {
-    let [triples, squares, bits] = needs.map(|count| count as usize);
+fn stock<F: Field>(plan: &Plan, needs: Demand, prg: &mut Prg) -> Stock<F> {
+    let [triples, squares, bits, bundles] = needs.map(|count| count as usize);
     let [a, b, root, coins] = [triples, triples, squares, bits].map(|len| prg.vector::<F>(len));
     let product = |a: &[F], b: &[F]| a.iter().zip(b).map(|(&a, &b)| a * b).collect();
     let (ab, square) = (product(&a, &b), product(&root, &root));
     let bits = coins.iter().map(|coin| F::from_u128(coin.to_u128() & 1)).collect();
-    Stock { triples: [a, b, ab], squares: [root, square], bits }
+    let pattern = plan.pattern();
+    let mut bundles: Vec<Vec<F>> = (0..pattern.masks()).map(|_| prg.vector(bundles)).collect();
+    pattern.pairs().for_each(|[a, b]| bundles.push(product(&bundles[a], &bundles[b])));
+    Stock { triples: [a, b, ab], squares: [root, square], bits, bundles }
 }
 
 fn measure<F: Field>(name: &str, job: Job) {
@@ -64,9 +67,10 @@ fn measure<F: Field>(name: &str, job: Job) {
     let mut machine = Machine::new(&plan, contributors.collect(), STEP_BYTES);
     let (mut prg, mut steps) = (Prg::new([0; 32]), 0);
     let outcome = loop {
-        let stock = stock(machine.needs(), &mut prg);
+        let stock = stock(&plan, machine.needs(), &mut prg);
         match timed(&mut running, || machine.step(stock, &mut |_| dealt.clone())) {
             Step::Open(values) => timed(&mut running, || machine.resume(&values)),
+            Step::Drawn => continue,
             Step::Done(outcome) => break outcome,
         }
         steps += 1;

@@ -30,7 +30,11 @@ impl Plan {
             );
         }
         let (cost, field) = (self.cost(), self.field());
-        let [triples, squares, bits] = cost.demand;
+        let [triples, squares, bits, bundles] = cost.demand;
+        let bundles = match bundles {
+            0 => String::new(),
+            _ => format!(", {bundles} bundles of {} products", self.pattern().products()),
+        };
         let dealt: usize = self.sections().iter().sum();
         lines.extend([
             format!("Cost, in the field 2^{}-1:", field.bits()),
@@ -39,7 +43,9 @@ impl Plan {
                 field.bytes(),
                 cost.proved
             ),
-            format!("  preprocessing: {triples} triples, {squares} squares, {bits} random bits"),
+            format!(
+                "  preprocessing: {triples} triples, {squares} squares, {bits} random bits{bundles}"
+            ),
             format!(
                 "  after the cut-off: {} values opened in {} layers\n",
                 cost.opened, cost.layers

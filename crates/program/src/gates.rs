@@ -12,6 +12,8 @@ pub(crate) struct Gate {
     /// The nodes that it computes. Only floors of one source share a gate.
     pub nodes: Vec<NodeId>,
     pub len: usize,
+    /// The most rounds on any path to it.
+    pub layer: usize,
 }
 
 #[derive(Debug, Serialize)]
@@ -19,6 +21,12 @@ pub(crate) enum GateKind {
     Open(NodeId),
     Multiply(NodeId, NodeId),
     Square(NodeId),
+    /// Opens an operand of a group of products under its mask. It computes no node itself.
+    Operand {
+        source: NodeId,
+        group: usize,
+        mask: usize,
+    },
     /// Floors that share one mask, each with its offset and shift.
     Floors(NodeId, Vec<(NodeId, u32)>),
 }
@@ -39,7 +47,7 @@ impl Price {
 
     /// Its part of a step, which may hold twice as much stock as it opens.
     pub fn weight(self) -> usize {
-        let [triples, squares, bits] = self.demand.map(|count| count as usize);
+        let [triples, squares, bits, _] = self.demand.map(|count| count as usize);
         self.opened.max((3 * triples + 2 * squares + bits).div_ceil(2))
     }
 }
@@ -72,7 +80,7 @@ impl Gate {
 
     pub fn price(&self, round: usize, field_bits: u32) -> Price {
         match &self.kind {
-            GateKind::Open(_) => Price { opened: 1, ..Price::default() },
+            GateKind::Open(_) | GateKind::Operand { .. } => Price { opened: 1, ..Price::default() },
             GateKind::Multiply(..) => Price::of(Item::Triple, 1, 2),
             GateKind::Square(_) => Price::of(Item::Square, 1, 1),
             GateKind::Floors(_, floors) if round == 0 => {
@@ -104,7 +112,7 @@ pub(crate) fn gates(nodes: &[Node], joint: &[NodeId]) -> (Vec<Gate>, usize) {
             }
             _ => continue,
         };
-        let gate = Gate { kind, nodes: vec![id], len: nodes[id].len };
+        let gate = Gate { kind, nodes: vec![id], len: nodes[id].len, layer: depth[id] };
         // Floors that start at one depth cannot depend on one another. To end together too, they
         // must take as many rounds.
         let (start, rounds) = (depth[id], gate.rounds());

@@ -16,6 +16,7 @@
 //! ```
 
 mod build;
+mod bundles;
 mod circuit;
 mod compute;
 mod declarations;
@@ -33,11 +34,12 @@ mod plan;
 mod proof;
 mod syntax;
 
+pub use bundles::Allowance;
 pub use declarations::{
     ArrayDeclaration, AxisDeclaration, Declarations, InputDeclaration, MapDeclaration,
     OutputDeclaration, declarations,
 };
 pub use job::{Cost, Demand, Error, Item, Job, Outcome, Output, Status};
 pub use machine::{Contributor, Machine, Step, Stock};
-pub use plan::{Plan, compile};
+pub use plan::{Plan, compile, compile_within};
 pub use proof::Prover;

@@ -1,15 +1,16 @@
 //! A compiled program.
 
+use crate::bundles::Bundles;
 use crate::circuit::{Circuit, Node, NodeId};
 use crate::gates::{Gate, gates};
 use crate::layout::Layout;
 use crate::limits::MAX_DEALT_LEN;
 use crate::proof::Grid;
 use crate::syntax::{Decimal, StatementKind, parse};
-use crate::{Cost, Declarations, Error, Job};
+use crate::{Allowance, Cost, Declarations, Error, Item, Job};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tidewater_algebra::{Extension, F61, F127, Field, FieldKind};
+use tidewater_algebra::{Extension, F61, F127, Field, FieldKind, Pattern};
 use tidewater_base::{Digest, MAX_PARTIES};
 
 /// Raise this whenever the prover deals, or the machine opens, anything else for the same circuit.
@@ -28,12 +29,18 @@ struct Compiled {
     layout: Layout,
     grid: Grid,
     gates: Vec<Gate>,
+    bundles: Bundles,
     depth: usize,
     fingerprint: Digest,
 }
 
 /// Compiles a job, or says which line is at fault. Every party gets the same plan from it.
 pub fn compile(job: Arc<Job>, banks: usize) -> Result<Plan, Error> {
+    compile_within(job, banks, Allowance::default())
+}
+
+/// Like [`compile`], with another allowance for bundles. That changes the cost, and no result.
+pub fn compile_within(job: Arc<Job>, banks: usize, allowance: Allowance) -> Result<Plan, Error> {
     if !(1..=MAX_PARTIES).contains(&banks) {
         return Err(Error::new(1, format!("a program runs for 1 to {MAX_PARTIES} banks")));
     }
@@ -47,8 +54,10 @@ pub fn compile(job: Arc<Job>, banks: usize) -> Result<Plan, Error> {
     let field = choose_field(layout.live.iter().map(|&id| &circuit.nodes[id]), wrapping)?;
     let grid = Grid::new(&circuit.nodes, &layout.products);
     let (gates, depth) = gates(&circuit.nodes, &layout.joint);
+    let bundles = Bundles::choose(&gates, allowance, field.bytes());
+    let gates = bundles.rewrite(gates);
     let declarations = Declarations::of(&statements);
-    let compiled = (REVISION, field, &circuit.nodes, &circuit.outputs, &layout, &gates);
+    let compiled = (REVISION, field, &circuit.nodes, &circuit.outputs, &layout, &gates, &bundles);
     let fingerprint = Digest::of("tidewater 1 plan", &compiled);
     Ok(Plan(Arc::new(Compiled {
         job,
@@ -59,6 +68,7 @@ pub fn compile(job: Arc<Job>, banks: usize) -> Result<Plan, Error> {
         layout,
         grid,
         gates,
+        bundles,
         depth,
         fingerprint,
     })))
@@ -135,14 +145,21 @@ impl Plan {
         self.layout().live.len()
     }
 
+    /// The pattern of its bundles. Without any, it is a triple's.
+    pub fn pattern(&self) -> Pattern {
+        self.bundles().pattern
+    }
+
     /// What a run costs.
     pub fn cost(&self) -> Cost {
         let mut cost = Cost {
+            bundled: self.bundles().count() * self.pattern().products() as u64,
             proved: self.grid().claims as u64,
             layers: self.0.depth as u64 + u64::from(self.grid().claims > 0),
             opened: (self.banks() * self.queries_len()) as u64,
             ..Cost::default()
         };
+        cost.demand[Item::Bundle as usize] = self.bundles().count();
         for gate in self.gates() {
             for price in (0..gate.rounds()).map(|round| gate.price(round, self.field().bits())) {
                 cost.opened += (price.opened * gate.len) as u64;
@@ -224,6 +241,10 @@ impl Plan {
 
     pub(crate) fn grid(&self) -> &Grid {
         &self.0.grid
+    }
+
+    pub(crate) fn bundles(&self) -> &Bundles {
+        &self.0.bundles
     }
 
     pub(crate) fn gates(&self) -> &[Gate] {

@@ -11,7 +11,6 @@ use std::{
     time::Duration,
 };
 use tidewater_base::{Digest, Disk, codec};
-use tidewater_program::compile;
 
 const KEY: &str = "desk";
 
@@ -117,7 +116,7 @@ impl Desk {
             None => {}
         }
         proposals.put(cx.disk, terms.proposal, encoded.into());
-        proposals.compile(cx.disk, terms.proposal, cx.committee.n);
+        proposals.compile(cx.disk, cx.limits, terms.proposal, cx.committee.n);
         let filings =
             self.filings.entry(name.clone()).or_insert_with(|| Filings::load(cx.disk, name));
         let earlier = self.orders.approvals.insert(name.clone(), terms.clone());
@@ -281,7 +280,8 @@ fn terms_of(cx: &Cx, proposal: &Proposal) -> Result<(Terms, Vec<u8>), Refusal> {
             MAX_DOCUMENT >> 20
         )));
     }
-    let plan = compile(proposal.job.clone(), cx.committee.n)
+    let plan = proposal
+        .compile(cx.limits, cx.committee.n)
         .map_err(|error| Refusal::Invalid(error.to_string()))?;
     let terms = Terms {
         name: proposal.name.clone(),
@@ -291,6 +291,7 @@ fn terms_of(cx: &Cx, proposal: &Proposal) -> Result<(Terms, Vec<u8>), Refusal> {
         field: plan.field(),
         sections: plan.sections(),
         demand: plan.cost().demand,
+        pattern: plan.pattern(),
         method: cx.limits.method(&plan),
     };
     Ok((terms, encoded))

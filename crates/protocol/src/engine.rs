@@ -103,7 +103,7 @@ impl Engine {
         };
         let (desk, mut proposals) = (Desk::load(disk), Proposals::open(disk));
         for terms in desk.orders.approvals.values() {
-            proposals.compile(disk, terms.proposal, committee.n);
+            proposals.compile(disk, &limits, terms.proposal, committee.n);
         }
         Self {
             shared: Shared {
@@ -257,7 +257,7 @@ impl Tasks {
             }
             let proposal = session.terms.proposal;
             if self.proposals.plan(proposal).is_none() && self.proposals.obtain(cx, proposal) {
-                self.proposals.compile(cx.disk, proposal, cx.committee.n);
+                self.proposals.compile(cx.disk, cx.limits, proposal, cx.committee.n);
             }
             let plan = self.proposals.agreed_plan(cx.limits, &session.terms);
             let work = self.works.entry(session.id).or_insert_with(|| work::start(cx, session));

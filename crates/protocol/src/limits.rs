@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 use tidewater_base::Digest;
-use tidewater_program::Plan;
+use tidewater_program::{Allowance, Plan};
 
 /// The longest session name, in bytes.
 pub const MAX_NAME: usize = 128;
@@ -32,6 +32,8 @@ pub struct Limits {
     pub step_bytes: usize,
     /// Openings that cost a party at most this many bytes go in one hop.
     pub direct_bytes: usize,
+    /// When products with a common operand share its mask. In a cold session they never do.
+    pub bundles: Allowance,
     /// The unit of patience: a little over a slow round trip.
     pub grace: Duration,
 }
@@ -45,6 +47,7 @@ impl Default for Limits {
             checkpoint_bytes: 24 << 20,
             step_bytes: 32 << 20,
             direct_bytes: 1 << 20,
+            bundles: Allowance::default(),
             grace: Duration::from_secs(1),
         }
     }
@@ -66,6 +69,7 @@ impl Limits {
             checkpoint_bytes: 1 << 10,
             step_bytes: 8 << 10,
             direct_bytes: 1 << 10,
+            bundles: Allowance { held_bytes: 64 << 10, least_saving: 0 },
             ..Self::default()
         }
     }

@@ -8,7 +8,7 @@ use crate::{
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use tidewater_base::{Digest, Disk};
-use tidewater_program::{Plan, compile};
+use tidewater_program::{Allowance, Error, Plan, compile_within};
 
 const PREFIX: &str = "proposal/";
 
@@ -20,6 +20,14 @@ pub(crate) struct Proposals {
 
 fn key(digest: Digest) -> String {
     format!("{PREFIX}{digest}")
+}
+
+impl Proposal {
+    /// Its plan. A cold session gets no bundles: a group of them would outgrow its window.
+    pub fn compile(&self, limits: &Limits, banks: usize) -> Result<Plan, Error> {
+        let allowance = if self.cold { Allowance::NONE } else { limits.bundles };
+        compile_within(self.job.clone(), banks, allowance)
+    }
 }
 
 impl Proposals {
@@ -59,10 +67,18 @@ impl Proposals {
     }
 
     /// The plan of a proposal that is here.
-    pub fn compile(&mut self, disk: &mut dyn Disk, digest: Digest, banks: usize) -> Option<&Plan> {
+    pub fn compile(
+        &mut self,
+        disk: &mut dyn Disk,
+        limits: &Limits,
+        digest: Digest,
+        banks: usize,
+    ) -> Option<&Plan> {
         Some(match self.plans.entry(digest) {
             Entry::Occupied(plan) => plan.into_mut(),
-            Entry::Vacant(slot) => slot.insert(compile(Self::load(disk, digest)?.job, banks).ok()?),
+            Entry::Vacant(slot) => {
+                slot.insert(Self::load(disk, digest)?.compile(limits, banks).ok()?)
+            }
         })
     }
 

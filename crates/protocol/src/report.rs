@@ -72,7 +72,7 @@ impl Engine {
             phase: Phase::Approving,
             approved: self.tasks.desk.approves(terms),
             filed: Vec::new(),
-            stock: [0; 3],
+            stock: Default::default(),
             demand: terms.demand,
             lots: 0,
             attempt: 0,

@@ -53,9 +53,9 @@ pub struct SessionStatus {
     pub approved: bool,
     /// The banks with an accepted input.
     pub filed: Vec<Party>,
-    /// Checked triples, squares and bits made so far for this attempt.
+    /// Checked triples, squares, bits and bundles made so far for this attempt.
     pub stock: Demand,
-    /// The triples, squares and bits that the program needs.
+    /// The triples, squares, bits and bundles that the program needs.
     pub demand: Demand,
     /// Lots being made now.
     pub lots: usize,

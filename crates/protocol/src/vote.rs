@@ -4,7 +4,7 @@ use crate::Cutoff;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use tidewater_algebra::FieldKind;
+use tidewater_algebra::{FieldKind, Pattern};
 use tidewater_base::{Digest, Party, PartySet, PublicKey, codec};
 use tidewater_program::Demand;
 use tidewater_sharing::{
@@ -32,6 +32,8 @@ pub struct Terms {
     pub sections: Vec<usize>,
     /// The stock that the program needs.
     pub demand: Demand,
+    /// The pattern of its bundles. Decoding bounds it.
+    pub pattern: Pattern,
     /// The [`Limits::method`](crate::Limits::method) of the approvers.
     pub method: Digest,
 }

@@ -23,7 +23,7 @@ fn main() {
     dealing::<F127>(vec![500_000, 15_000, 5000], false);
     opening::<F61>(4_000_000);
     opening::<F127>(2_000_000);
-    for (kind, items) in [(Kind::Triple, 100), (Kind::Triple, 60_000), (Kind::Bit, 100_000)] {
+    for (kind, items) in [(Kind::TRIPLE, 100), (Kind::TRIPLE, 60_000), (Kind::Bit, 100_000)] {
         slice::<F61>(kind, items);
         slice::<F127>(kind, items);
     }

@@ -235,9 +235,7 @@ fn view(session: &api::Session) -> View {
     View {
         phase: Some(session.phase),
         filed: session.filed.len(),
-        stock: stock.triples.min(demand.triples)
-            + stock.squares.min(demand.squares)
-            + stock.bits.min(demand.bits),
+        stock: stock.towards(demand),
         demand: demand.total(),
         step: session.step,
         attempt: session.attempt,

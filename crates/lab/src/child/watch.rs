@@ -141,7 +141,7 @@ fn trips(wire: Wire, session: &SessionStatus, half_dealt: bool) -> bool {
     match wire {
         Wire::Preprocessing => {
             sealed
-                || open && (session.lots > 0 || session.stock != [0; 3] || session.demand == [0; 3])
+                || open && (session.lots > 0 || session.stock != [0; _] || session.demand == [0; _])
         }
         Wire::HalfDealt => sealed || half_dealt,
         Wire::Filed(banks) => sealed || session.filed.len() >= banks,

@@ -63,7 +63,7 @@ fn spread(committee: Committee) -> impl Iterator<Item = Party> {
 
 /// Each kind in turn, of those that the program gives a chance to tell.
 fn lie(index: usize, extent: Extent) -> (Kind, When) {
-    let (bounded, stocked) = (extent.cost.proved > 0, extent.cost.demand != [0; 3]);
+    let (bounded, stocked) = (extent.cost.proved > 0, extent.cost.demand != [0; _]);
     let possible = LIES
         .into_iter()
         .filter(|how| (bounded || *how != How::OutOfRange) && (stocked || !how.needs_lots()));

@@ -112,17 +112,27 @@ pub struct Stock {
     pub squares: u64,
     /// Random bits.
     pub bits: u64,
+    /// Bundles: masks with several products of them, for products with common operands.
+    pub bundles: u64,
 }
 
 impl Stock {
     /// All items together.
     pub fn total(self) -> u64 {
-        self.triples + self.squares + self.bits
+        self.triples + self.squares + self.bits + self.bundles
+    }
+
+    /// How many of the items in `demand` are here.
+    pub fn towards(self, demand: Self) -> u64 {
+        self.triples.min(demand.triples)
+            + self.squares.min(demand.squares)
+            + self.bits.min(demand.bits)
+            + self.bundles.min(demand.bundles)
     }
 
     /// Whether there is enough of each kind.
     pub fn covers(self, demand: Self) -> bool {
-        self.triples >= demand.triples && self.squares >= demand.squares && self.bits >= demand.bits
+        self.towards(demand) == demand.total()
     }
 }
 

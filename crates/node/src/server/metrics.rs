@@ -66,8 +66,8 @@ fn sessions(page: &mut Page, sessions: &[Session]) {
     });
     let mut items = |name, help, stock: fn(&Session) -> Stock| {
         let samples = sessions.iter().flat_map(|one| {
-            let Stock { triples, squares, bits } = stock(one);
-            [("triple", triples), ("square", squares), ("bit", bits)]
+            let Stock { triples, squares, bits, bundles } = stock(one);
+            [("triple", triples), ("square", squares), ("bit", bits), ("bundle", bundles)]
                 .map(|(kind, count)| (vec![label(one), ("kind", kind.to_owned())], count as f64))
         });
         page.family(name, help, samples);

@@ -11,17 +11,14 @@ pub(super) fn mask<F: Field>(values: &[F], masks: &[F], shares: &mut Vec<F>) {
     );
 }
 
-/// x·y = ab + d·(b + e) + e·a, where d = x − a and e = y − b were opened in that order.
-pub(super) fn products<F: Field>(a: &[F], mut b: Vec<F>, mut ab: Vec<F>, opened: &[F]) -> Vec<F> {
-    let (d, e) = opened.split_at(a.len());
-    let [a, d, e] = [a, d, e].map(|values| values.par_chunks(GRAIN));
-    (ab.par_chunks_mut(GRAIN), a, b.par_chunks_mut(GRAIN), d, e).into_par_iter().for_each(
-        |(ab, a, b, d, e)| {
-            vector::add(b, e);
-            vector::mul_add(ab, d, b);
-            vector::mul_add(ab, e, a);
-        },
-    );
+/// x·y = ab + d·e + d·b + e·a, where d = x − a and e = y − b were opened.
+pub(super) fn products<F: Field>([a, b]: [&[F]; 2], mut ab: Vec<F>, [d, e]: [&[F]; 2]) -> Vec<F> {
+    let [a, b, d, e] = [a, b, d, e].map(|values| values.par_chunks(GRAIN));
+    (ab.par_chunks_mut(GRAIN), a, b, d, e).into_par_iter().for_each(|(ab, a, b, d, e)| {
+        vector::mul_add(ab, d, e);
+        vector::mul_add(ab, d, b);
+        vector::mul_add(ab, e, a);
+    });
     ab
 }
 

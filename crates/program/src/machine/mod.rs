@@ -7,6 +7,7 @@
 
 mod beaver;
 mod floors;
+mod hands;
 mod intake;
 mod schedule;
 mod stock;
@@ -39,6 +40,8 @@ pub struct Contributor {
 pub enum Step<F> {
     /// Open these shares, and pass their values to [`Machine::resume`]. There may be none.
     Open(Vec<F>),
+    /// The machine only took bundles. Nothing is opened, and there is nothing to resume.
+    Drawn,
     /// The result, with private outputs still under their pads.
     Done(Outcome),
 }
@@ -114,6 +117,11 @@ impl<F: Field> Machine<F> {
         let mut shares = match &mut state.phase {
             _ if !state.unsent.is_empty() => std::mem::take(&mut state.unsent),
             Phase::Intake(intake) => intake.read(plan, &mut state.wires, state.budget, inputs),
+            Phase::Gates(schedule) if schedule.is_drawing() => {
+                schedule.draw(plan, stock);
+                schedule.advance(plan, &mut state.wires, &state.statuses, state.budget);
+                return Step::Drawn;
+            }
             Phase::Gates(schedule) if schedule.is_idle() => {
                 return Step::Done(read_outcome(plan, &state.wires, &state.statuses));
             }

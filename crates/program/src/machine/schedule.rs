@@ -2,13 +2,16 @@
 //!
 //! Every gate starts as soon as its operands are there, so independent gates share openings. A gate
 //! too wide for one step runs in pieces. Pieces under way go first, which keeps steps full and
-//! bounds the half-done comparisons in memory by a few steps' worth.
+//! bounds the half-done comparisons in memory by a few steps' worth. Bundles are drawn between
+//! steps, so they delay no opening.
 
 use super::Stock;
+use super::hands::Hands;
 use super::task::Task;
 use crate::compute::Wires;
+use crate::gates::{Gate, GateKind};
 use crate::outcome::{compute_joint, readers, release};
-use crate::{Demand, Plan, Status};
+use crate::{Demand, Item, Plan, Status};
 use serde::{Deserialize, Serialize};
 use tidewater_algebra::Field;
 
@@ -19,7 +22,7 @@ pub(super) struct Schedule<F: Field> {
     done: Vec<bool>,
     /// For each node, how many readers have yet to finish.
     readers: Vec<u32>,
-    /// The nodes still to compute that need no opening.
+    /// The nodes still to compute that are no gate of their own.
     linear: Vec<usize>,
     /// The gates with entries that are not under way, and the first such entry.
     waiting: Vec<(usize, usize)>,
@@ -27,6 +30,9 @@ pub(super) struct Schedule<F: Field> {
     tasks: Vec<Task<F>>,
     /// How many of the tasks take part in the coming step.
     active: usize,
+    hands: Hands<F>,
+    /// The bundles to draw next. No step begins until there are none.
+    due: usize,
 }
 
 impl<F: Field> Schedule<F> {
@@ -43,6 +49,8 @@ impl<F: Field> Schedule<F> {
             waiting: (0..plan.gates().len()).map(|gate| (gate, 0)).collect(),
             tasks: Vec::new(),
             active: 0,
+            hands: Hands::default(),
+            due: 0,
         }
     }
 
@@ -50,8 +58,18 @@ impl<F: Field> Schedule<F> {
         self.tasks.is_empty()
     }
 
+    pub fn is_drawing(&self) -> bool {
+        self.due > 0
+    }
+
+    pub fn draw(&mut self, plan: &Plan, stock: Stock<F>) {
+        assert_eq!(stock.bundles.len(), plan.pattern().columns(), "not this plan's bundles");
+        self.hands.draw(&stock.bundles);
+    }
+
     pub fn needs(&self, plan: &Plan) -> Demand {
         let mut total = Demand::default();
+        total[Item::Bundle as usize] = self.due as u64;
         self.tasks[..self.active].iter().for_each(|task| task.add_needs(plan, &mut total));
         total
     }
@@ -60,7 +78,9 @@ impl<F: Field> Schedule<F> {
     pub fn begin(&mut self, plan: &Plan, wires: &Wires<F>, mut stock: Stock<F>) -> Vec<F> {
         let tasks = &mut self.tasks[..self.active];
         let mut shares = Vec::with_capacity(tasks.iter().map(|task| task.opened(plan)).sum());
-        tasks.iter_mut().for_each(|task| task.begin(plan, wires, &mut stock, &mut shares));
+        tasks
+            .iter_mut()
+            .for_each(|task| task.begin(plan, wires, &self.hands, &mut stock, &mut shares));
         shares
     }
 
@@ -69,11 +89,14 @@ impl<F: Field> Schedule<F> {
         let resting = self.tasks.split_off(self.active);
         for mut task in std::mem::take(&mut self.tasks) {
             let own = opened.split_off(..task.opened(plan)).expect("not what the step opened");
-            let Some(results) = task.finish(plan, wires, own) else {
+            let Some(mut results) = task.finish(plan, wires, own) else {
                 self.tasks.push(task);
                 continue;
             };
             let gate = &plan.gates()[task.gate];
+            if let GateKind::Operand { group, mask, .. } = gate.kind {
+                append(self.hands.opened(group, mask), results.remove(0), gate.len);
+            }
             for (&id, entries) in gate.nodes.iter().zip(results) {
                 append(wires[id].to_mut(), entries, gate.len);
                 if wires[id].len() == gate.len {
@@ -94,7 +117,14 @@ impl<F: Field> Schedule<F> {
         plan.nodes()[id].op.operands().all(|operand| self.done[operand])
     }
 
-    /// Computes all that needs no opening, and then fills the coming step.
+    fn can_start(&self, plan: &Plan, gate: &Gate) -> bool {
+        match gate.kind {
+            GateKind::Operand { source, group, .. } => self.done[source] && self.hands.holds(group),
+            _ => gate.nodes.iter().all(|&id| self.is_ready(plan, id)),
+        }
+    }
+
+    /// Computes all that needs no opening, and then prepares a draw or else fills the coming step.
     pub fn advance(
         &mut self,
         plan: &Plan,
@@ -103,15 +133,26 @@ impl<F: Field> Schedule<F> {
         budget: usize,
     ) {
         for id in std::mem::take(&mut self.linear) {
-            if self.is_ready(plan, id) {
-                wires[id] = compute_joint(plan, id, wires, statuses).into();
+            let computed = match plan.bundles().places.get(&id) {
+                Some(&(group, pair)) => self.hands.multiply(plan.bundles(), group, pair),
+                None => self.is_ready(plan, id).then(|| compute_joint(plan, id, wires, statuses)),
+            };
+            if let Some(entries) = computed {
+                wires[id] = entries.into();
                 self.complete(plan, wires, id);
             } else {
                 self.linear.push(id);
             }
         }
-        let mut room = budget;
+        self.hands.begin(plan.bundles());
+        self.due = self.hands.missing().min((budget / plan.pattern().columns()).max(1));
         self.active = 0;
+        if !self.is_drawing() {
+            self.fill_step(plan, budget);
+        }
+    }
+
+    fn fill_step(&mut self, plan: &Plan, mut room: usize) {
         for task in &self.tasks {
             if task.weight(plan) > room && self.active > 0 {
                 return;
@@ -125,7 +166,7 @@ impl<F: Field> Schedule<F> {
     fn start_gates(&mut self, plan: &Plan, mut room: usize) {
         for (index, start) in std::mem::take(&mut self.waiting) {
             let (gate, mut end) = (&plan.gates()[index], start);
-            if gate.nodes.iter().all(|&id| self.is_ready(plan, id)) {
+            if self.can_start(plan, gate) {
                 // A piece is sized for its heaviest round, so that each of its rounds fits a step.
                 let weights = (0..gate.rounds()).map(|round| gate.price(round, F::BITS).weight());
                 let fitting = room / weights.max().expect("a gate has a round");

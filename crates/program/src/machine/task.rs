@@ -1,6 +1,7 @@
 //! One gate's work on a run of its entries, a round at a time.
 
 use super::floors::{Masked, Tree, digit_sums, masked};
+use super::hands::Hands;
 use super::{Stock, beaver};
 use crate::compute::Wires;
 use crate::gates::{Gate, GateKind, Price, digits};
@@ -49,15 +50,19 @@ impl<F: Field> Task<F> {
         &mut self,
         plan: &Plan,
         wires: &Wires<F>,
+        hands: &Hands<F>,
         stock: &mut Stock<F>,
         shares: &mut Vec<F>,
     ) {
         let mut needs = Demand::default();
         self.add_needs(plan, &mut needs);
-        let Stock { triples: [a, b, ab], squares: [root, square], bits } = stock.take(needs);
+        let Stock { triples: [a, b, ab], squares: [root, square], bits, .. } = stock.take(needs);
         let run = |id: usize| &wires[id][self.entries.clone()];
         match &plan.gates()[self.gate].kind {
             &GateKind::Open(source) => shares.extend(run(source)),
+            &GateKind::Operand { source, group, mask } => {
+                beaver::mask(run(source), hands.mask(group, mask, self.entries.clone()), shares);
+            }
             &GateKind::Multiply(x, y) => {
                 beaver::mask(run(x), &a, shares);
                 beaver::mask(run(y), &b, shares);
@@ -84,8 +89,11 @@ impl<F: Field> Task<F> {
         let [first, second, last] =
             std::mem::take(&mut self.held).try_into().expect("the round was begun");
         match gate.kind {
-            GateKind::Open(_) => Some(vec![opened.to_vec()]),
-            GateKind::Multiply(..) => Some(vec![beaver::products(&first, second, last, opened)]),
+            GateKind::Open(_) | GateKind::Operand { .. } => Some(vec![opened.to_vec()]),
+            GateKind::Multiply(..) => {
+                let (d, e) = opened.split_at(first.len());
+                Some(vec![beaver::products([&first, &second], last, [d, e])])
+            }
             GateKind::Square(_) => Some(vec![beaver::squares(&first, last, opened)]),
             GateKind::Floors(..) => {
                 let (differences, opened) = opened.split_at(first.len());

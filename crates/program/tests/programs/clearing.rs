@@ -230,7 +230,7 @@ fn level_cells_needs_no_preprocessing_and_deals_little_beyond_its_squares() {
     let group_of = (0..200_000).map(|cell| cell / 100).collect();
     let night = Night { group_of, limits: vec![0; 200_000], books: vec![None; 256] };
     let plan = night.plan(Disclosure::Cells);
-    assert_eq!(plan.cost().demand, [0; 3]);
+    assert_eq!(plan.cost().demand, [0; 4]);
     assert!(plan.sections().iter().sum::<usize>() < 460_000);
 }
 

@@ -119,7 +119,7 @@ fn the_yardstick_multiplies_distinct_non_zero_secrets_with_banks_absent() {
     let (banks, lanes, layers, parts) = (7, 50, 6, 8);
     let (plan, mut rng) = (plan(yardstick(banks, 300, 6), banks), rng(3));
     let cost = plan.cost();
-    assert_eq!((plan.field(), cost.demand, cost.layers), (FieldKind::F61, [300, 0, 0], 7));
+    assert_eq!((plan.field(), cost.demand, cost.layers), (FieldKind::F61, [300, 0, 0, 0], 7));
     assert_eq!(plan.sections(), [2 * parts]);
     let book =
         |bank| (bank % 3 != 1).then(|| (0..2 * parts).map(|_| rng.random_range(0..P)).collect());

@@ -61,6 +61,8 @@ pub struct Run {
     pub layers: u64,
     /// Every value opened.
     pub opened: Vec<i128>,
+    /// With restarts, the most bytes that a machine saved.
+    pub most_saved: usize,
 }
 
 /// The outcome, once the cleartext evaluator and the machine agree on it.
@@ -101,8 +103,8 @@ fn deal<F: Field>(
     (Contributor { bank, challenges }, dealt)
 }
 
-fn stocks<F: Field>(needs: Demand, setup: &Setup, prg: &mut Prg) -> Vec<Stock<F>> {
-    let [triples, squares, bits] = needs.map(|count| count as usize);
+fn stocks<F: Field>(plan: &Plan, needs: Demand, setup: &Setup, prg: &mut Prg) -> Vec<Stock<F>> {
+    let [triples, squares, bits, bundles] = needs.map(|count| count as usize);
     let [a, b, root, coins] = [triples, triples, squares, bits].map(|len| prg.vector::<F>(len));
     let product = |a: &[F], b: &[F]| a.iter().zip(b).map(|(&a, &b)| a * b).collect::<Vec<F>>();
     let bits = coins
@@ -111,10 +113,16 @@ fn stocks<F: Field>(needs: Demand, setup: &Setup, prg: &mut Prg) -> Vec<Stock<F>
         .collect();
     let mut columns = [product(&a, &b), a, b, product(&root, &root), root, bits]
         .map(|column| share(&column, HOLDERS, DEGREE, prg));
+    let pattern = plan.pattern();
+    let masks: Vec<Vec<F>> = (0..pattern.masks()).map(|_| prg.vector(bundles)).collect();
+    let products: Vec<_> = pattern.pairs().map(|[a, b]| product(&masks[a], &masks[b])).collect();
+    let bundles: Vec<_> =
+        masks.iter().chain(&products).map(|column| share(column, HOLDERS, DEGREE, prg)).collect();
     let stock = |holder: usize| {
         let [ab, a, b, square, root, bits] =
             columns.each_mut().map(|column| std::mem::take(&mut column[holder]));
-        Stock { triples: [a, b, ab], squares: [root, square], bits }
+        let bundles = bundles.iter().map(|column| column[holder].clone()).collect();
+        Stock { triples: [a, b, ab], squares: [root, square], bits, bundles }
     };
     (0..HOLDERS).map(stock).collect()
 }
@@ -132,15 +140,19 @@ fn run_in<F: Field>(plan: &Plan, books: &Books, setup: &Setup) -> Run {
     let mut machines: Vec<Machine<F>> =
         (0..HOLDERS).map(|_| Machine::new(plan, contributors.clone(), setup.step_bytes)).collect();
     let (mut used, mut layers, mut all_opened) = (Demand::default(), 0, Vec::new());
+    let mut most_saved = 0;
     loop {
         let needs = machines[0].needs();
-        (0..3).for_each(|item| used[item] += needs[item]);
-        let stock_bytes = (3 * needs[0] + 2 * needs[1] + needs[2]) as usize * F::BYTES;
+        (0..needs.len()).for_each(|item| used[item] += needs[item]);
+        let columns = [3, 2, 1, plan.pattern().columns()];
+        let stock_bytes: usize =
+            (0..4).map(|item| needs[item] as usize * columns[item] * F::BYTES).sum();
         assert!(stock_bytes <= (2 * setup.step_bytes).max(256 * F::BYTES));
         let (mut shares, mut outcomes) = (Vec::new(), Vec::new());
-        for (holder, stock) in stocks(needs, setup, &mut prg).into_iter().enumerate() {
+        for (holder, stock) in stocks(plan, needs, setup, &mut prg).into_iter().enumerate() {
             match machines[holder].step(stock, &mut |bank| inputs[&bank][holder].clone()) {
                 Step::Open(own) => shares.push(own),
+                Step::Drawn => {}
                 Step::Done(outcome) => outcomes.push(outcome),
             }
         }
@@ -148,7 +160,10 @@ fn run_in<F: Field>(plan: &Plan, books: &Books, setup: &Setup) -> Run {
             assert_eq!(outcomes, vec![outcome.clone(); HOLDERS - 1]);
             assert_eq!(used, plan.cost().demand);
             assert!(all_opened.len() as u64 <= plan.cost().opened);
-            return Run { outcome, layers, opened: all_opened };
+            return Run { outcome, layers, opened: all_opened, most_saved };
+        }
+        if shares.is_empty() {
+            continue;
         }
         let opened = reconstruct(&[0, 1], &[&shares[0], &shares[1]]);
         assert_eq!(opened, reconstruct(&[2, 3], &[&shares[2], &shares[3]]), "the degree grew");
@@ -157,7 +172,9 @@ fn run_in<F: Field>(plan: &Plan, books: &Books, setup: &Setup) -> Run {
         all_opened.extend(opened.iter().map(|value| value.to_i128()));
         machines.iter_mut().for_each(|machine| machine.resume(&opened));
         if setup.restarts {
-            machines[1] = Machine::restore(plan, &machines[1].save()).unwrap();
+            let saved = machines[1].save();
+            most_saved = most_saved.max(saved.len());
+            machines[1] = Machine::restore(plan, &saved).unwrap();
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Whole programs, in the clear and on Shamir shares, against plain integer arithmetic.
 
+mod bundles;
 mod cheats;
 mod clearing;
 mod examples;

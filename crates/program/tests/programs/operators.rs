@@ -155,7 +155,7 @@ fn comparisons_of_one_value_share_a_mask_and_revealed_values_cost_nothing() {
         cost("output a: integer = abs(net) > 5  output b: integer = net < 2"),
     );
     assert_eq!((one.demand[2], two.demand[2], one.layers), (61, 61, two.layers));
-    assert_eq!(cost("output a: integer = abs(net) > 5  output b: integer = net").demand, [0; 3]);
+    assert_eq!(cost("output a: integer = abs(net) > 5  output b: integer = net").demand, [0; 4]);
 }
 
 #[test]

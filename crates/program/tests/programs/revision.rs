@@ -17,7 +17,7 @@ fn what_is_opened_changes_only_with_the_fingerprint() {
     let digests = [plan.fingerprint(), Digest::of("test opened", &opened)];
     assert_eq!(
         digests.map(|digest| format!("{digest:?}")),
-        ["aa7e45c9", "dcb60652"],
+        ["c526c3df", "dcb60652"],
         "if only the second differs, raise REVISION in plan.rs; then update both"
     );
 }

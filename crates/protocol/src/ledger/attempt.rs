@@ -1,8 +1,7 @@
 //! An attempt at a session: its tape of stock, its checkpoints, and the lots that feed it.
 
 use super::{
-    Blob, BlobKind, Env, Lot, LotPhase, LotUse, Record, Session, SliceState,
-    lot::{GOOD_WEIGHT, layout},
+    Blob, BlobKind, Env, Lot, LotPhase, LotUse, Record, Session, SliceState, lot::GOOD_WEIGHT,
 };
 use crate::{Checkpoint, Id, Limits, RATION, require};
 use serde::{Deserialize, Serialize};
@@ -23,7 +22,7 @@ pub struct Attempt {
     /// The attempts before it.
     pub number: u32,
     /// The good slices of each item, in order. A slice is assigned once, ever.
-    pub tapes: [Vec<TapeEntry>; 3],
+    pub tapes: [Vec<TapeEntry>; Item::ALL.len()],
     /// The items on each tape.
     pub stock: Demand,
     /// The checkpoints that a quorum has reached.
@@ -119,12 +118,7 @@ impl Session {
 
     /// The bytes of a party's shares of one item.
     pub fn item_bytes(&self, item: Item) -> u64 {
-        let shares = match item {
-            Item::Triple => 3,
-            Item::Square => 2,
-            Item::Bit => 1,
-        };
-        shares * self.terms.field.bytes() as u64
+        (self.terms.layout(item, 1).kind.columns() * self.terms.field.bytes()) as u64
     }
 
     /// How long this item's tape should be by now.
@@ -227,7 +221,7 @@ impl Session {
         let (n, t, quorum) = (env.committee.n, env.committee.t(), env.committee.quorum());
         let is_small = items < self.items_in(item, env.limits.lot_bytes / 8);
         let dealers = if is_small { quorum } else { env.record.dealers };
-        let slice = |items| layout(item, self.terms.field, items).randoms();
+        let slice = |items| self.terms.layout(item, items).randoms();
         let planned = (slice((items as usize).div_ceil(dealers)) * dealers).div_ceil(dealers - t);
         // Even a bad king among n good ones, with only a quorum dealing, must get one item.
         planned.max((slice(1) * GOOD_WEIGHT * n).div_ceil(quorum - t))

@@ -1,11 +1,10 @@
 //! Lots in the ledger: sealing, cutting into slices, closing, and the verdict.
 
 use super::{Blob, BlobKind, Env, Session};
-use crate::{Id, require};
+use crate::{Id, Terms, require};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
-use tidewater_algebra::FieldKind;
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
 use tidewater_program::Item;
 use tidewater_sharing::{
@@ -93,14 +92,17 @@ pub enum SliceState {
     Abandoned,
 }
 
-/// The layout of a slice of `items` items.
-pub(super) fn layout(item: Item, field: FieldKind, items: usize) -> Layout {
-    let kind = match item {
-        Item::Triple => Kind::Triple,
-        Item::Square => Kind::Square,
-        Item::Bit => Kind::Bit,
-    };
-    Layout { kind, field, items }
+impl Terms {
+    /// The layout of a slice of `items` items.
+    pub(super) fn layout(&self, item: Item, items: usize) -> Layout {
+        let kind = match item {
+            Item::Triple => Kind::TRIPLE,
+            Item::Square => Kind::SQUARE,
+            Item::Bit => Kind::Bit,
+            Item::Bundle => Kind::Products(self.pattern),
+        };
+        Layout { kind, field: self.field, items }
+    }
 }
 
 impl Lot {
@@ -128,7 +130,7 @@ impl Lot {
     }
 
     /// Gives each sealed dealer one slice of the extracted sharings.
-    fn cut(&mut self, env: &Env, field: FieldKind) {
+    fn cut(&mut self, env: &Env, terms: &Terms) {
         let LotUse::Stock(item, items) = self.usage else { return };
         let weight =
             |king: &Party| if env.record.bad_kings.contains(*king) { 1 } else { GOOD_WEIGHT };
@@ -136,12 +138,12 @@ impl Lot {
         let sharings = (self.dealings.len() - env.committee.t()) * self.length;
         let mut offset = 0;
         for king in self.dealings.keys() {
-            let wanted = layout(item, field, (items as usize * weight(king)).div_ceil(total));
+            let wanted = terms.layout(item, (items as usize * weight(king)).div_ceil(total));
             let room = sharings * weight(king) / total;
             let layout = if wanted.randoms() <= room {
                 wanted
             } else {
-                Layout::fitting(wanted.kind, field, room)
+                Layout::fitting(wanted.kind, terms.field, room)
             };
             self.slices.insert(
                 *king,
@@ -235,7 +237,7 @@ impl Session {
         outstanding.iter().for_each(|dealer| self.remove_dealing(self.lots[&id].dealings[&dealer]));
         let lot = self.lots.get_mut(&id)?;
         lot.phase = LotPhase::Reducing;
-        lot.cut(env, self.terms.field);
+        lot.cut(env, &self.terms);
         env.record.late_dealers = (env.record.late_dealers | outstanding) - complete;
         env.record.dealers = complete.len();
         Some(())

@@ -20,7 +20,8 @@ fn terms(name: &str, triples: u64) -> Terms {
         cold: false,
         field: FieldKind::F61,
         sections: vec![2],
-        demand: [triples, 0, 0],
+        demand: [triples, 0, 0, 0],
+        pattern: tidewater_algebra::Pattern::TRIPLE,
         method: Digest::default(),
     }
 }

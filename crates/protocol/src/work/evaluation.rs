@@ -193,6 +193,7 @@ impl<F: Field> Evaluation<F> {
                 }
                 None
             }
+            Step::Drawn => None,
             Step::Done(outcome) => {
                 (self.finished, self.machine) = (true, None);
                 self.openings.retain(|_, chunks| chunks.is_started());

@@ -21,9 +21,9 @@ const LOTS_AT_ONCE: usize = 3;
 pub(super) struct Cursors {
     attempt: Id,
     /// The entries that are here or used up.
-    ready: [usize; 3],
+    ready: [usize; Item::ALL.len()],
     /// The entries that are used up and erased.
-    pub erased: [usize; 3],
+    pub erased: [usize; Item::ALL.len()],
 }
 
 impl Vault {
@@ -91,11 +91,13 @@ impl Vault {
             tapes[index][..self.cursors.ready[index]].last().map_or(0, |entry| entry.span.end)
         };
         require(
-            (0..3).all(|index| count[index] == 0 || used[index] + count[index] <= here(index)),
+            (0..count.len())
+                .all(|index| count[index] == 0 || used[index] + count[index] <= here(index)),
         )?;
-        let mut stock = Stock::default();
-        let columns =
-            [&mut stock.triples[..], &mut stock.squares[..], std::slice::from_mut(&mut stock.bits)];
+        let bundles = vec![Vec::new(); session.terms.pattern.columns()];
+        let mut stock = Stock { bundles, ..Stock::default() };
+        let bits = std::slice::from_mut(&mut stock.bits);
+        let columns = [&mut stock.triples[..], &mut stock.squares, bits, &mut stock.bundles];
         for (index, columns) in columns.into_iter().enumerate() {
             if count[index] > 0 {
                 self.read(

@@ -29,7 +29,9 @@ pub fn answer<F: Field>(
         (Stage::Check, Some(product)) => check::masked_h(layout, round.slice, product, &parts),
         _ => {
             let mut z = parts.r.map_or_else(|| crate::zeros(layout.items), <[F]>::to_vec);
-            vector::mul_add(&mut z, parts.a, parts.b);
+            for (z, [a, b]) in z.chunks_mut(layout.items).zip(layout.kind.pattern().pairs()) {
+                vector::mul_add(z, parts.masks[a], parts.masks[b]);
+            }
             z
         }
     };
@@ -52,27 +54,28 @@ pub fn publish<F: Field>(layout: &Layout, stage: Stage, mut sum: Vec<F>) -> Vec<
 
 /// This party's shares of some items of a good slice, from the whole published product `z`.
 ///
-/// The columns are `[a, b, a*b]`, `[a, a*a]` or `[bit]`. There are none if `z` is malformed, which
-/// the check rules out. Panics if `range` goes past the items.
+/// The columns are the masks and then the products, or `[bit]`. There are none if `z` is malformed,
+/// which the check rules out. Panics if `range` goes past the items.
 pub fn items<F: Field>(
     layout: &Layout,
     randoms: &[F],
     z: &[F],
     range: Range<usize>,
 ) -> Vec<Vec<F>> {
-    if z.len() != layout.items {
+    if z.len() != layout.products() {
         return Vec::new();
     }
     let parts = layout.split(randoms);
-    let (a, mut last) = (&parts.a[range.clone()], z[range.clone()].to_vec());
+    let masks = parts.masks.iter().map(|mask| mask[range.clone()].to_vec());
     let Some(r) = parts.r else {
-        return bits(a, last).into_iter().collect();
+        return bits(&parts.masks[0][range.clone()], z[range].to_vec()).into_iter().collect();
     };
-    vector::sub(&mut last, &r[range.clone()]);
-    match layout.kind {
-        Kind::Triple => vec![a.to_vec(), parts.b[range].to_vec(), last],
-        _ => vec![a.to_vec(), last],
-    }
+    let products = (0..layout.kind.pattern().products()).map(|pair| {
+        let mut product = z[pair * layout.items..][range.clone()].to_vec();
+        vector::sub(&mut product, &r[pair * layout.items..][range.clone()]);
+        product
+    });
+    masks.chain(products).collect()
 }
 
 /// `a` over a root of its square is 1 or -1, and nobody knows which.

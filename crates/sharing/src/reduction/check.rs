@@ -40,7 +40,7 @@ impl<F: Field> Check<F> {
         z: &[F],
         posted: &[F],
     ) -> Self {
-        let malformed = z.len() != layout.items
+        let malformed = z.len() != layout.products()
             || posted.len() != layout.answer_len(Stage::Check)
             || layout.kind == Kind::Bit && z.contains(&F::ZERO);
         if malformed || layout.items == 0 {
@@ -55,9 +55,9 @@ impl<F: Field> Check<F> {
         let powers = powers::<F>(rho, layout.width());
 
         let at_x = lagrange_at(&nodes::<F>(rows), x);
-        let b = combine(layout, &at_x, parts.b);
-        let p =
-            if layout.kind == Kind::Triple { combine(layout, &at_x, parts.a) } else { b.clone() };
+        let (a, b) = parts.factors(layout.kind.pattern());
+        let b = combine(layout, &at_x, &b);
+        let p = a.map_or_else(|| b.clone(), |a| combine(layout, &at_x, &a));
         let vanishing = vanishing::<F>(rows, x);
         let a = iter::zip(p, lift(parts.hiding)).map(|(p, hiding)| p + hiding * vanishing);
 
@@ -104,14 +104,14 @@ pub(super) fn masked_h<F: Field>(
 
     let nodes = nodes::<F>(2 * rows);
     let extension = lagrange(&nodes[..rows], &nodes[rows..]);
+    let (a, b) = parts.factors(layout.kind.pattern());
     let extend = |values| {
         let mut grid = layout.grid(values);
         let beyond = extension.apply(&borrow(&grid));
         grid.extend(beyond.into_iter().map(Cow::Owned));
         grid
     };
-    let b = extend(parts.b);
-    let p = (layout.kind == Kind::Triple).then(|| extend(parts.a));
+    let (p, b) = (a.as_deref().map(extend), extend(&b));
     let p = p.as_ref().unwrap_or(&b);
 
     let at_node = |index: usize| {

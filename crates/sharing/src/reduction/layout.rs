@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
-use tidewater_algebra::{Extension, F61, F127, Field, FieldKind};
+use tidewater_algebra::{Extension, F61, F127, Field, FieldKind, Pattern};
 
 /// More rows make the check open less, but compute more for each item and post more in the log.
 const MAX_ROWS: usize = 32;
@@ -10,12 +10,33 @@ const MAX_ROWS: usize = 32;
 /// What a slice makes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Kind {
-    /// Random `a` and `b`, and their product.
-    Triple,
-    /// A random `a` and its square.
-    Square,
+    /// Random masks, and these products of them.
+    Products(Pattern),
     /// A random 0 or 1.
     Bit,
+}
+
+impl Kind {
+    /// Random `a` and `b`, and their product.
+    pub const TRIPLE: Self = Self::Products(Pattern::TRIPLE);
+    /// A random `a` and its square.
+    pub const SQUARE: Self = Self::Products(Pattern::SQUARE);
+
+    /// The shares in one item, which is also the random sharings that it consumes.
+    pub fn columns(&self) -> usize {
+        match self {
+            Self::Products(pattern) => pattern.columns(),
+            Self::Bit => 1,
+        }
+    }
+
+    /// What the king multiplies for one item.
+    pub(super) fn pattern(&self) -> &Pattern {
+        match self {
+            Self::Products(pattern) => pattern,
+            Self::Bit => &Pattern::SQUARE,
+        }
+    }
 }
 
 /// One of a slice's two reductions.
@@ -55,18 +76,13 @@ impl Layout {
 
     /// The random sharings that the slice consumes.
     pub fn randoms(&self) -> usize {
-        let per_item = match self.kind {
-            Kind::Triple => 3,
-            Kind::Square => 2,
-            Kind::Bit => 1,
-        };
-        per_item * self.items + self.opened_len() + self.answer_len(Stage::Check)
+        self.kind.columns() * self.items + self.opened_len() + self.answer_len(Stage::Check)
     }
 
     /// The field elements in a member's answer, and in what the king publishes.
     pub fn answer_len(&self, stage: Stage) -> usize {
         match stage {
-            Stage::Product => self.items,
+            Stage::Product => self.products(),
             Stage::Check => 2 * self.rows() * self.degree(),
         }
     }
@@ -76,14 +92,21 @@ impl Layout {
         self.width() * self.degree()
     }
 
+    /// The products in all its items. They go pair by pair, and within a pair item by item.
+    pub(super) fn products(&self) -> usize {
+        self.items * self.kind.pattern().products()
+    }
+
     /// The number of rows that costs the fewest random sharings.
     pub(super) fn rows(&self) -> usize {
-        let choices = 1..=self.items.min(MAX_ROWS);
-        choices.min_by_key(|&rows| self.items.div_ceil(rows) + 2 * rows).unwrap_or(0)
+        let products = self.products();
+        (1..=products.min(MAX_ROWS))
+            .min_by_key(|&rows| products.div_ceil(rows) + 2 * rows)
+            .unwrap_or(0)
     }
 
     pub(super) fn width(&self) -> usize {
-        self.items.div_ceil(self.rows().max(1))
+        self.products().div_ceil(self.rows().max(1))
     }
 
     /// The base elements in an element of the check field.
@@ -94,7 +117,7 @@ impl Layout {
         }
     }
 
-    /// Cuts one value for each item into the rows, and fills the last ones with zeros.
+    /// Cuts one value for each product into the rows, and fills the last ones with zeros.
     pub(super) fn grid<'a, F: Field>(&self, values: &'a [F]) -> Vec<Cow<'a, [F]>> {
         let width = self.width();
         let mut rows: Vec<_> = values.chunks(width).map(Cow::Borrowed).collect();
@@ -109,11 +132,9 @@ impl Layout {
     pub(super) fn split<'a, F: Field>(&self, mut randoms: &'a [F]) -> Parts<'a, F> {
         assert_eq!(self.field, F::KIND, "the layout is of another field");
         let mut take = |len| randoms.split_off(..len).expect("as many randoms as the layout needs");
-        let a = take(self.items);
         Parts {
-            a,
-            b: if self.kind == Kind::Triple { take(self.items) } else { a },
-            r: (self.kind != Kind::Bit).then(|| take(self.items)),
+            masks: (0..self.kind.pattern().masks()).map(|_| take(self.items)).collect(),
+            r: (self.kind != Kind::Bit).then(|| take(self.products())),
             hiding: take(self.opened_len()),
             check_masks: take(self.answer_len(Stage::Check)),
         }
@@ -122,13 +143,23 @@ impl Layout {
 
 /// A party's shares of a slice's random values.
 pub(super) struct Parts<'a, F> {
-    pub(super) a: &'a [F],
-    /// The same as `a`, except for triples.
-    pub(super) b: &'a [F],
+    /// Each mask of the pattern, for every item.
+    pub(super) masks: Vec<&'a [F]>,
     /// Hides the products from the king. A bit's square needs no hiding.
     pub(super) r: Option<&'a [F]>,
     /// The random term of each `A_k`.
     pub(super) hiding: &'a [F],
     /// Hides `H` from the king.
     pub(super) check_masks: &'a [F],
+}
+
+impl<'a, F: Field> Parts<'a, F> {
+    /// The factors `a` and `b` of every product. There is no `a` if they are all squares.
+    pub(super) fn factors(&self, pattern: &Pattern) -> (Option<Cow<'a, [F]>>, Cow<'a, [F]>) {
+        let side = |side: usize| {
+            let columns: Vec<_> = pattern.pairs().map(|pair| self.masks[pair[side]]).collect();
+            if let [only] = columns[..] { only.into() } else { columns.concat().into() }
+        };
+        (pattern.pairs().any(|[a, b]| a != b).then(|| side(0)), side(1))
+    }
 }

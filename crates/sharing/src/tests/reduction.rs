@@ -6,6 +6,7 @@ use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
 in_both_fields!(
     honest_slices_pass_and_give_right_items,
     wrong_products_are_caught,
+    every_product_of_a_bundle_is_checked,
     a_king_cannot_cover_a_wrong_product,
     malformed_data_fails_at_the_usual_lengths,
     an_audit_finds_the_lying_member,
@@ -13,8 +14,15 @@ in_both_fields!(
     the_check_hides_the_items_in_the_whole_check_field,
 );
 
-const KINDS: [Kind; 3] = [Kind::Triple, Kind::Square, Kind::Bit];
 const SLICE: Digest = Digest([7; 32]);
+
+fn bundle() -> Kind {
+    Kind::Products(vec![[0, 1], [1, 2], [2, 2], [0, 2]].try_into().unwrap())
+}
+
+fn kinds() -> [Kind; 4] {
+    [Kind::TRIPLE, Kind::SQUARE, Kind::Bit, bundle()]
+}
 
 struct Slice<F> {
     committee: Committee,
@@ -79,7 +87,7 @@ fn sum<F: Field>(mut answers: Vec<Vec<F>>) -> Vec<F> {
 }
 
 fn honest_slices_pass_and_give_right_items<F: Field>() {
-    for (committee, kind) in committees().flat_map(|c| KINDS.map(|kind| (c, kind))) {
+    for (committee, kind) in committees().flat_map(|c| kinds().map(|kind| (c, kind))) {
         let sizes: &[usize] = if committee.n < 100 { &[0, 1, 2, 7, 101, 9001] } else { &[101] };
         for &len in sizes {
             let slice = Slice::<F>::new(committee, kind, len);
@@ -88,15 +96,17 @@ fn honest_slices_pass_and_give_right_items<F: Field>() {
             let own = |shares: &Vec<F>| items(&slice.layout, shares, &z, len / 3..len).concat();
             let opened = open(committee, &slice.shares.iter().map(own).collect::<Vec<_>>());
             let count = len - len / 3;
-            let (a, rest) = opened.split_at(count);
-            let (b, c) = match kind {
-                Kind::Triple => rest.split_at(count),
-                Kind::Square => (a, rest),
-                Kind::Bit => (a, a),
+            assert_eq!(opened.len(), count * kind.columns());
+            let column = |index: usize| &opened[index * count..][..count];
+            let claims: Vec<_> = match kind {
+                Kind::Products(pattern) => pattern.pairs().zip(pattern.masks()..).collect(),
+                Kind::Bit => vec![([0, 0], 0)],
             };
-            assert!(c.len() == count && (0..count).all(|i| a[i] * b[i] == c[i]));
+            for [a, b, c] in claims.into_iter().map(|([a, b], c)| [a, b, c].map(column)) {
+                assert!((0..count).all(|i| a[i] * b[i] == c[i]));
+            }
             if kind == Kind::Bit && count > 1000 {
-                let ones = a.iter().filter(|&&bit| bit == F::ONE).count();
+                let ones = opened.iter().filter(|&&bit| bit == F::ONE).count();
                 assert!(ones.abs_diff(count / 2) < 200, "five standard deviations");
             }
         }
@@ -104,7 +114,7 @@ fn honest_slices_pass_and_give_right_items<F: Field>() {
 }
 
 fn wrong_products_are_caught<F: Field>() {
-    for (committee, kind) in committees().take(5).flat_map(|c| KINDS.map(|kind| (c, kind))) {
+    for (committee, kind) in committees().take(5).flat_map(|c| kinds().map(|kind| (c, kind))) {
         let slice = Slice::<F>::new(committee, kind, 53);
         let width = slice.layout.opened_len() / F::Check::DEGREE;
         // One error, then pairs that would cancel if two items had the same weight.
@@ -116,9 +126,23 @@ fn wrong_products_are_caught<F: Field>() {
     }
 }
 
+fn every_product_of_a_bundle_is_checked<F: Field>() {
+    let slice = Slice::<F>::new(Committee { n: 4 }, bundle(), 7);
+    let honest = slice.product();
+    assert_eq!(honest.len(), 4 * 7);
+    for index in 0..honest.len() {
+        // One error, then a second in the same bundle that would cancel it.
+        let mut z = honest.clone();
+        z[index] += F::ONE;
+        assert_eq!(slice.verdict(&z, &slice.posting(&z)), [true, false]);
+        z[(index + 7) % honest.len()] -= F::ONE;
+        assert_eq!(slice.verdict(&z, &slice.posting(&z)), [true, false]);
+    }
+}
+
 fn a_king_cannot_cover_a_wrong_product<F: Field>() {
     for committee in committees() {
-        let slice = Slice::<F>::new(committee, Kind::Triple, 20);
+        let slice = Slice::<F>::new(committee, Kind::TRIPLE, 20);
         let mut z = slice.product();
         let honest = slice.posting(&z);
         for index in 0..honest.len() {
@@ -135,7 +159,7 @@ fn a_king_cannot_cover_a_wrong_product<F: Field>() {
 }
 
 fn malformed_data_fails_at_the_usual_lengths<F: Field>() {
-    for kind in KINDS {
+    for kind in kinds() {
         let slice = Slice::<F>::new(Committee { n: 4 }, kind, 20);
         let z = slice.product();
         let posted = slice.posting(&z);
@@ -159,10 +183,10 @@ fn malformed_data_fails_at_the_usual_lengths<F: Field>() {
 }
 
 fn an_audit_finds_the_lying_member<F: Field>() {
-    for kind in KINDS {
+    for kind in kinds() {
         let slice = Slice::<F>::new(Committee { n: 7 }, kind, 30);
         let mut answers = slice.answers(None);
-        answers[2][11] += F::ONE;
+        answers[2][slice.layout.answer_len(Stage::Product) - 19] += F::ONE;
         let z = publish(&slice.layout, Stage::Product, sum(answers.clone()));
         assert!(!slice.verdict(&z, &slice.posting(&z))[1]);
         let differs = answers.iter().zip(slice.answers(None)).map(|(got, due)| *got != due);
@@ -172,7 +196,7 @@ fn an_audit_finds_the_lying_member<F: Field>() {
 
 fn a_layout_is_the_largest_that_fits<F: Field>() {
     for (kind, randoms) in
-        KINDS.iter().flat_map(|&k| (0..2500).chain([300_000]).map(move |r| (k, r)))
+        kinds().into_iter().flat_map(|k| (0..2500).chain([300_000]).map(move |r| (k, r)))
     {
         let layout = Layout::fitting(kind, F::KIND, randoms);
         assert!(layout.randoms() <= randoms);
@@ -186,13 +210,17 @@ fn a_layout_is_the_largest_that_fits<F: Field>() {
 
 /// With the items fixed, what the check opens and what the king sums must still vary freely.
 fn the_check_hides_the_items_in_the_whole_check_field<F: Field>() {
-    let slice = Slice::<F>::new(Committee { n: 4 }, Kind::Triple, 9);
+    [Kind::TRIPLE, bundle()].into_iter().for_each(check_hides::<F>);
+}
+
+fn check_hides<F: Field>(kind: Kind) {
+    let slice = Slice::<F>::new(Committee { n: 4 }, kind, 9);
     let (layout, z) = (slice.layout, slice.product());
     let (posted, hiding) = (slice.posting(&z), layout.opened_len());
     let view = |sample: usize, unused: std::ops::Range<usize>| {
         let mut fresh = random::<F>(sample, hiding + posted.len());
         fresh[unused].fill(F::ZERO);
-        let randoms = [&random("items", 27)[..], &fresh].concat();
+        let randoms = [&random("items", 9 * kind.columns())[..], &fresh].concat();
         let slice = Slice { shares: vec![randoms.clone(); 4], keys: slice.keys.clone(), ..slice };
         let opened = Check::new(&layout, SLICE, name(&z), &randoms, &z, &posted).first();
         [opened, slice.posting(&z)].concat()
@@ -208,7 +236,7 @@ fn the_check_hides_the_items_in_the_whole_check_field<F: Field>() {
 
 #[test]
 fn an_invalid_key_blocks_nobody_and_an_invalid_round_gets_no_answer() {
-    let slice = Slice::<F61>::new(Committee { n: 4 }, Kind::Triple, 5);
+    let slice = Slice::<F61>::new(Committee { n: 4 }, Kind::TRIPLE, 5);
     let keys = |party| if party == 2 { PublicKey([0xff; 32]) } else { slice.keys[party] };
     let ask = |members: &[Party], stage| {
         let members: PartySet = members.iter().copied().collect();

@@ -52,6 +52,8 @@ struct Multiplications {
     triples: u64,
     squares: u64,
     bits: u64,
+    /// Products that share masks.
+    bundled: u64,
     /// Products that the banks work out themselves and prove, all banks together.
     proved: u64,
 }
@@ -250,9 +252,9 @@ impl NightReport {
 
 impl Report {
     pub(super) fn new(run: &Run, scenario: Option<String>, hosts: usize) -> Self {
-        let (cost, banks) = (run.workload.plan().cost(), run.committee().n);
-        let [triples, squares, bits] = Item::ALL.map(|item| cost.demand[item as usize]);
-        let proved = cost.proved * banks as u64;
+        let (cost, banks) = (run.cost, run.committee().n);
+        let [triples, squares, bits, _] = Item::ALL.map(|item| cost.demand[item as usize]);
+        let (bundled, proved) = (cost.bundled, cost.proved * banks as u64);
         Self {
             format: FORMAT,
             exact: false,
@@ -262,8 +264,8 @@ impl Report {
             seed: run.seed,
             scenario,
             cold: run.cold,
-            multiplications: triples + squares + bits + proved,
-            multiplications_by_kind: Multiplications { triples, squares, bits, proved },
+            multiplications: cost.multiplications() + proved,
+            multiplications_by_kind: Multiplications { triples, squares, bits, bundled, proved },
             layers: run.workload.layers(),
             founding_s: 0.0,
             last: None,

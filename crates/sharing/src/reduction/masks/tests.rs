@@ -47,7 +47,7 @@ impl Attack {
     /// Every honest answer to every set in both stages, without the masks that the king knows. With
     /// a `planted` edge key, its masks take the place of the real ones.
     fn view<F: Field>(&self, sample: usize, planted: Option<EdgeKey>) -> Vec<F> {
-        let layout = Layout { kind: Kind::Triple, field: F::KIND, items: 1 };
+        let layout = Layout { kind: Kind::TRIPLE, field: F::KIND, items: 1 };
         let secret = |party: Party| SliceSecret::from_seed(seed((sample, party)));
         let owner = |party| self.copy.filter(|copy| copy.0 == party).map_or(party, |copy| copy.1);
         let public: Vec<_> =

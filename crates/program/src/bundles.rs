@@ -1,0 +1,191 @@
+//! Finds products with common operands, so that each such operand is masked and opened only once.
+//!
+//! A *group* is a few whole-array products that are linked by their operands. Each of its entries
+//! takes one *bundle* of stock: a mask for each operand, and for each product that of its two masks.
+//! All bundles of a plan have one pattern. Products that fit no group take triples or squares.
+
+use crate::circuit::NodeId;
+use crate::gates::{Gate, GateKind};
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use tidewater_algebra::Pattern;
+
+/// When a plan may use bundles.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    /// The most bytes of bundles that a machine holds at once. Beside a mask it may hold the value
+    /// opened under it.
+    pub held_bytes: usize,
+    /// The fewest masks that they must save, to be worth lots of their own.
+    pub least_saving: usize,
+}
+
+impl Allowance {
+    /// No bundles.
+    pub const NONE: Self = Self { held_bytes: 0, least_saving: 0 };
+}
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self { held_bytes: 176 << 20, least_saving: 1 << 14 }
+    }
+}
+
+/// A plan's groups.
+#[derive(Debug, Serialize)]
+pub(crate) struct Bundles {
+    pub pattern: Pattern,
+    /// In the order of their first layers.
+    pub groups: Vec<Group>,
+    /// The group of each product in one, and its pair in the pattern.
+    pub places: BTreeMap<NodeId, (usize, usize)>,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Group {
+    /// The node that each mask hides.
+    pub operands: Vec<NodeId>,
+    /// The node that each pair gives.
+    products: Vec<NodeId>,
+    pub len: usize,
+    /// From the first layer of its products to the last.
+    pub layers: Range<usize>,
+}
+
+/// A gate that multiplies shares.
+struct Product {
+    node: NodeId,
+    factors: [NodeId; 2],
+    len: usize,
+    layer: usize,
+}
+
+impl Bundles {
+    /// The groups that save the most masks within the allowance.
+    pub fn choose(gates: &[Gate], allowance: Allowance, element_bytes: usize) -> Self {
+        let products: Vec<_> = gates.iter().filter_map(Product::of).collect();
+        let (mut best, mut to_beat) = ((Pattern::TRIPLE, Vec::new()), allowance.least_saving);
+        for size in 2..=Pattern::MAX_PRODUCTS {
+            let mut alike = BTreeMap::<_, Vec<_>>::new();
+            for (pattern, group) in link(&products, size).iter().map(|linked| describe(linked)) {
+                alike.entry(pattern).or_default().push(group);
+            }
+            for (pattern, groups) in alike {
+                let groups = fit(groups, allowance.held_bytes / element_bytes / pattern.columns());
+                let saving = saved(&pattern) * groups.iter().map(|group| group.len).sum::<usize>();
+                if saving > to_beat {
+                    (best, to_beat) = ((pattern, groups), saving);
+                }
+            }
+        }
+        let (pattern, groups) = best;
+        let places = groups.iter().enumerate().flat_map(|(index, group)| {
+            group.products.iter().enumerate().map(move |(pair, &node)| (node, (index, pair)))
+        });
+        Self { pattern, places: places.collect(), groups }
+    }
+
+    /// The number of bundles that a run takes.
+    pub fn count(&self) -> u64 {
+        self.groups.iter().map(|group| group.len as u64).sum()
+    }
+
+    /// The two masks of a pair.
+    pub fn masks_of(&self, pair: usize) -> [usize; 2] {
+        self.pattern.pairs().nth(pair).expect("the pattern has this pair")
+    }
+
+    /// Replaces the gates of each group's products by one opening for each of its operands.
+    pub fn rewrite(&self, gates: Vec<Gate>) -> Vec<Gate> {
+        let (mut rewritten, mut opened) = (Vec::new(), BTreeSet::new());
+        for gate in gates {
+            let Some(&(group, pair)) = self.places.get(&gate.nodes[0]) else {
+                rewritten.push(gate);
+                continue;
+            };
+            let fresh =
+                self.masks_of(pair).into_iter().filter(|&mask| opened.insert((group, mask)));
+            rewritten.extend(fresh.map(|mask| {
+                let source = self.groups[group].operands[mask];
+                Gate { kind: GateKind::Operand { source, group, mask }, nodes: Vec::new(), ..gate }
+            }));
+        }
+        rewritten
+    }
+}
+
+impl Product {
+    fn of(gate: &Gate) -> Option<Self> {
+        let factors = match gate.kind {
+            GateKind::Multiply(a, b) => [a, b],
+            GateKind::Square(a) => [a, a],
+            _ => return None,
+        };
+        Some(Self { node: gate.nodes[0], factors, len: gate.len, layer: gate.layer })
+    }
+}
+
+/// Goes through the program, and adds each product to a set of fewer than `size` that already has
+/// one of its factors, or better both.
+fn link(products: &[Product], size: usize) -> Vec<Vec<&Product>> {
+    let (mut sets, mut latest) = (Vec::<Vec<&Product>>::new(), BTreeMap::<NodeId, usize>::new());
+    for product in products {
+        let known = |set: &usize| {
+            let has = |factor: &&NodeId| sets[*set].iter().any(|p| p.factors.contains(factor));
+            product.factors.iter().filter(has).count()
+        };
+        let candidates = product.factors.iter().filter_map(|factor| latest.get(factor).copied());
+        let set = candidates.filter(|&set| sets[set].len() < size).max_by_key(known);
+        let set = set.unwrap_or_else(|| {
+            sets.push(Vec::new());
+            sets.len() - 1
+        });
+        sets[set].push(product);
+        latest.extend(product.factors.map(|factor| (factor, set)));
+    }
+    sets.retain(|set| set.len() > 1);
+    sets
+}
+
+/// Masks are numbered by the products that use them, so that sets of one shape get one pattern
+/// whichever way round their factors are.
+fn describe(set: &[&Product]) -> (Pattern, Group) {
+    let mut uses = BTreeMap::<NodeId, u32>::new();
+    for (pair, product) in set.iter().enumerate() {
+        product.factors.iter().for_each(|&factor| *uses.entry(factor).or_default() |= 1 << pair);
+    }
+    let mut operands: Vec<NodeId> = uses.keys().copied().collect();
+    operands.sort_by_key(|operand| uses[operand]);
+    let mask = |factor| operands.iter().position(|&o| o == factor).expect("it is listed") as u8;
+    let pairs = set.iter().map(|product| product.factors.map(mask));
+    let pairs: Vec<_> = pairs.map(|[a, b]| [a.min(b), a.max(b)]).collect();
+    let layers = set.iter().fold(set[0].layer..0, |layers, product| {
+        layers.start.min(product.layer)..layers.end.max(product.layer + 1)
+    });
+    let products = set.iter().map(|product| product.node).collect();
+    let pattern = pairs.try_into().expect("a set is small, and uses each of its operands");
+    (pattern, Group { operands, products, len: set[0].len, layers })
+}
+
+/// Leaves out groups until those that span any one layer take at most `room` bundles.
+fn fit(mut groups: Vec<Group>, mut room: usize) -> Vec<Group> {
+    let mut freed_at = BTreeMap::<usize, usize>::new();
+    groups.sort_by_key(|group| group.layers.start);
+    groups.retain(|group| {
+        let freed = freed_at.extract_if(..=group.layers.start, |_, _| true);
+        room += freed.map(|(_, len)| len).sum::<usize>();
+        let fits = group.len <= room;
+        if fits {
+            room -= group.len;
+            *freed_at.entry(group.layers.end).or_default() += group.len;
+        }
+        fits
+    });
+    groups
+}
+
+/// How many fewer masks a bundle has than the triples and squares that it replaces.
+fn saved(pattern: &Pattern) -> usize {
+    pattern.pairs().map(|[a, b]| if a == b { 1 } else { 2 }).sum::<usize>() - pattern.masks()
+}
