@@ -141,15 +141,21 @@ impl Congestion {
         self.unanswered_since.get_or_insert(now);
     }
 
+    /// How long beyond the round trip data has waited for any acknowledgement.
+    pub fn overdue(&self, now: Instant) -> Duration {
+        let waited = self.unanswered_since.map_or(Duration::ZERO, |since| now - since);
+        waited.saturating_sub(self.least_rtt())
+    }
+
     fn acked(&mut self, now: Instant, sent: Instant, bytes: f64) {
         if now - self.period > RTT_MEMORY {
             (self.period, self.least_rtts) = (now, [Duration::MAX, self.least_rtts[0]]);
         }
         self.least_rtts[0] = self.least_rtts[0].min(now - sent);
-        let patience = self.least_rtt() + OUTAGE;
-        if self.unanswered_since.take().is_some_and(|since| now - since > patience) {
+        if self.overdue(now) > OUTAGE {
             (self.epoch, self.cut) = (Epoch::new(now), None);
         }
+        self.unanswered_since = None;
         if let Some(epoch) = self.epoch_of(sent) {
             epoch.acked += bytes;
             epoch.least_rtt = epoch.least_rtt.min(now - sent);

@@ -27,6 +27,8 @@ const QUIC_OVERHEAD: usize = 40;
 const LONGEST_ACK: usize = 300;
 /// On a slow link a block ends after this long, so that its repair still beats a round trip.
 const MAX_BLOCK_AGE: Duration = Duration::from_millis(250);
+/// A peer whose acknowledgement is this late has stalled.
+const STALL: Duration = Duration::from_millis(250);
 
 /// What a link's turn to send is for.
 #[derive(Clone, Copy, PartialEq)]
@@ -71,6 +73,8 @@ pub(crate) struct Link {
     block_began: Instant,
     /// QUIC had more than the last burst could take, so new data would only pile up in it.
     behind: bool,
+    /// The peer had stalled at the last probe.
+    stalled: bool,
     congestion: Arc<Mutex<Congestion>>,
 }
 
@@ -94,12 +98,29 @@ impl Link {
             parity: parity::Sender::new(rand::random()),
             block_began: now,
             behind: false,
+            stalled: false,
         }
     }
 
     /// Bytes a second.
     pub fn rate(&self) -> f64 {
         self.congestion.lock().rate
+    }
+
+    /// Whether the peer has stalled, or had at the last probe.
+    pub fn needs_probe(&self, now: Instant) -> bool {
+        self.up && (self.stalled || self.has_stalled(now))
+    }
+
+    fn has_stalled(&self, now: Instant) -> bool {
+        self.congestion.lock().overdue(now) > STALL
+    }
+
+    /// QUIC sees a loss only once a later packet is acknowledged. Its own probes come seconds apart
+    /// during a stall, and after it too, as it takes the stall for a long round trip.
+    pub fn probe(&mut self, now: Instant) {
+        self.connection.ping();
+        (self.stalled, self.has_chores) = (self.has_stalled(now), true);
     }
 
     /// Takes QUIC's events, and says whether the handshake has just finished.

@@ -96,7 +96,7 @@ impl Peers {
         Some((id, self.links.get_mut(id).filter(|link| link.up)?))
     }
 
-    /// Dials, gives up on silent or stuck connections, and refreshes the figures.
+    /// Dials, probes stalled connections, gives up on silent or stuck ones, and refreshes the figures.
     pub fn tick(&mut self, now: Instant, wire: &mut Wire) {
         for (_, link) in self.links.iter() {
             if let Some(party) = link.party.filter(|_| link.up) {
@@ -111,6 +111,9 @@ impl Peers {
         };
         for id in self.links.find(is_dead) {
             self.end(now, id, LinkError::Unreachable, wire);
+        }
+        for id in self.links.find(|link| link.needs_probe(now)) {
+            self.links.get_mut(id).expect("just found").probe(now);
         }
         for party in 0..self.peers.len() {
             let peer = &self.peers[party];

@@ -79,6 +79,22 @@ fn a_short_outage_loses_nothing_and_a_long_one_breaks_the_link() {
 }
 
 #[test]
+fn what_an_outage_swallowed_follows_soon_after_it() {
+    let (a, b) = Cluster::new().pair(wan(50, 0.0));
+    // No schedule of probes that backs off, or waits for a keep-alive, is lucky in all of these.
+    for outage_ms in [1900, 2300, 2700] {
+        sleep(Duration::from_millis(500));
+        b.impairment.set(cut_off());
+        a.send(1, Lane::Prompt, pattern(300_000));
+        sleep(Duration::from_millis(outage_ms));
+        b.impairment.set(wan(50, 0.0));
+        let end = Instant::now();
+        assert_eq!(b.message().2, pattern(300_000));
+        assert!(end.elapsed() < Duration::from_millis(900), "{:?}", end.elapsed());
+    }
+}
+
+#[test]
 fn each_reason_for_a_missing_link_is_named() {
     let cluster = Cluster::new();
     let clean = Conditions::default();
