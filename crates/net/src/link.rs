@@ -198,7 +198,6 @@ impl Link {
         }
         let mtu = usize::from(self.connection.current_mtu());
         let awaited = matches!(turn, Turn::Lane(_)) || self.repeats_setup();
-        let at_tail = self.up && turn == Turn::Chores && !self.has_data();
         while limit > 0 {
             wire.scratch.clear();
             let Some(transmit) = self.connection.poll_transmit(now, limit, &mut wire.scratch)
@@ -209,9 +208,8 @@ impl Link {
                 |head: &[u8], body: &[u8]| wire.socket.push((&transmit).into(), head, body);
             let segment = transmit.segment_size.unwrap_or(transmit.size);
             for packet in wire.scratch[..transmit.size].chunks(segment) {
-                // A long packet with no new data behind it is a resend. Losing it again
-                // would cost another round trip, whatever its lane.
-                let resend = at_tail && packet.len() > LONGEST_ACK;
+                // A long packet outside a lane's turn is a resend, which must not be lost again.
+                let resend = self.up && packet.len() > LONGEST_ACK;
                 if packet.len() > mtu {
                     self.parity.wrap(packet, &mut emit);
                 } else if !(awaited || resend || self.parity.is_open()) {
