@@ -1,6 +1,8 @@
 //! The inner loops. Each is written once over [`Lanes`], and runs on the best that the processor has.
 
 #[cfg(target_arch = "x86_64")]
+mod float;
+#[cfg(target_arch = "x86_64")]
 mod ifma;
 mod portable;
 mod product;
@@ -33,7 +35,7 @@ pub trait Kernel: Sized {
 impl Kernel for F61 {
     fn run(task: Task<Self>) {
         #[cfg(target_arch = "x86_64")]
-        let Some(task) = ifma::try_f61(task) else { return };
+        let Some(task) = ifma::try_f61(task).and_then(float::attempt) else { return };
         execute::<Self>(task);
     }
 }
@@ -41,7 +43,7 @@ impl Kernel for F61 {
 impl Kernel for F127 {
     fn run(task: Task<Self>) {
         #[cfg(target_arch = "x86_64")]
-        let Some(task) = ifma::try_f127(task) else { return };
+        let Some(task) = ifma::try_f127(task).and_then(float::attempt) else { return };
         execute::<Self>(task);
     }
 }
@@ -69,8 +71,6 @@ trait Lanes: Copy {
     fn load(values: &[Self::F]) -> Self;
     /// Overwrites the first `WIDTH` of at least one value.
     fn store(self, values: &mut [Self::F]);
-    /// Hints that the value at `index`, if there is one, will be needed soon.
-    fn prefetch(_values: &[Self::F], _index: usize) {}
 
     fn reduce(self) -> Self;
     fn add(self, other: Self) -> Self;
@@ -87,6 +87,18 @@ trait Lanes: Copy {
     #[inline(always)]
     fn times(self, left: Self::Left) -> Self {
         Self::finish(Self::accumulate(Self::empty_sum(), left, self.right()))
+    }
+}
+
+/// Hints that the value at `index`, if there is one, will be needed soon.
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+fn prefetch<F>(values: &[F], index: usize) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a hint reads nothing, and every x86-64 processor takes it.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(values.as_ptr().wrapping_add(index).cast());
     }
 }
 

@@ -20,7 +20,7 @@ pub fn multiply<L: Lanes>(outputs: &mut [&mut [L::F]], matrix: &Matrix<L::F>, in
         for (col, input) in inputs.iter().enumerate() {
             for step in 0..steps {
                 let at = start + step * L::WIDTH;
-                L::prefetch(input, at + AHEAD_BYTES / size_of::<L::F>());
+                prefetch_step::<L>(input, at);
                 factors[step * cols + col] = L::load(&input[at..]);
             }
         }
@@ -34,6 +34,14 @@ pub fn multiply<L: Lanes>(outputs: &mut [&mut [L::F]], matrix: &Matrix<L::F>, in
                 _ => block.fill::<1>(outputs, row),
             };
         }
+    }
+}
+
+#[inline(always)]
+fn prefetch_step<L: Lanes>(row: &[L::F], at: usize) {
+    let size = size_of::<L::F>();
+    for line in 0..(L::WIDTH * size).div_ceil(64) {
+        super::prefetch(row, at + (AHEAD_BYTES + 64 * line) / size);
     }
 }
 
@@ -60,7 +68,7 @@ impl<L: Lanes> Block<'_, L> {
                 let factors = &self.factors[step * self.cols + from..][..terms];
                 let sums = self.sums::<ROWS>(first * self.cols + from, factors);
                 for row in 0..ROWS {
-                    L::prefetch(outputs[row], at + AHEAD_BYTES / size_of::<L::F>());
+                    prefetch_step::<L>(outputs[row], at);
                     let (slots, sum) = (&mut outputs[row][at..], L::finish(sums[row]));
                     if from == 0 { sum } else { sum.add(L::load(slots)) }.store(slots);
                 }

@@ -65,6 +65,7 @@ fn check_all<F: Field>(run: fn(Task<F>)) {
         check_vectors(run, &edges, &vec![edge; edges.len()], &vec![edge; edges.len()]);
         // Equal terms drive each part of an unreduced sum as far as it can go.
         check_product(run, &[edge; 128], &edges.repeat(128), edges.len());
+        check_product(run, &[edge; 6 * 128], &edges.repeat(128), edges.len());
     }
     for style in 0..3 {
         for len in (0..40).chain([1023, 40_001, 70_000]) {
@@ -98,4 +99,23 @@ fn fastest_f61() {
 #[test]
 fn fastest_f127() {
     check_all(F127::run);
+}
+
+/// Whatever the processor lacks is left to the portable lanes.
+#[cfg(target_arch = "x86_64")]
+fn check_floats<F: float::Limbs<K>, const K: usize>() {
+    check_all::<F>(|task| float::attempt(task).map_or((), execute::<F>));
+    check_all::<F>(|task| float::attempt_narrow(task).map_or((), execute::<F>));
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn float_f61() {
+    check_floats::<F61, 3>();
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn float_f127() {
+    check_floats::<F127, 6>();
 }

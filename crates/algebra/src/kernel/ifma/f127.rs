@@ -78,12 +78,6 @@ impl Lanes for Eight {
     }
 
     #[inline(always)]
-    fn prefetch(values: &[F127], index: usize) {
-        Words::prefetch(values, index);
-        Words::prefetch(values, index + 4);
-    }
-
-    #[inline(always)]
     fn reduce(self) -> Self {
         self.low_127_bits().add(Self::small(self.high >> 63))
     }

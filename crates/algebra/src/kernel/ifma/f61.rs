@@ -48,11 +48,6 @@ impl Lanes for Eight {
     }
 
     #[inline(always)]
-    fn prefetch(values: &[F61], index: usize) {
-        Words::prefetch(values, index);
-    }
-
-    #[inline(always)]
     fn reduce(self) -> Self {
         from_below_2p(rotate(self.0, 0))
     }

@@ -44,12 +44,6 @@ impl Words {
         }
     }
 
-    /// Hints that the value at `index` will be needed. A hint past the end is harmless.
-    #[inline(always)]
-    pub fn prefetch<T>(values: &[T], index: usize) {
-        simd!(_mm_prefetch::<_MM_HINT_T1>(values.as_ptr().wrapping_add(index).cast()));
-    }
-
     /// Adds bits 0 to 51 of the product of the low 52 bits of `a` and `b`.
     #[inline(always)]
     pub fn add_low(self, a: Self, b: Self) -> Self {
