@@ -4,6 +4,7 @@ use crate::Field;
 use crate::kernel::Task;
 use crate::vector::CHUNK;
 use bytes::Bytes;
+use std::borrow::Cow;
 
 /// The encoding of `values`, without a copy.
 pub fn as_bytes<F: Field>(values: &[F]) -> &[u8] {
@@ -33,4 +34,27 @@ pub fn from_bytes<F: Field>(bytes: &[u8]) -> Option<Vec<F>> {
         F::run(Task::Reduce(&mut values[start..]));
     }
     Some(values)
+}
+
+/// Like [`from_bytes`], but without a copy if the bytes are aligned and canonical.
+pub fn view<F: Field>(bytes: &[u8]) -> Option<Cow<'_, [F]>> {
+    match bytemuck::try_cast_slice(bytes) {
+        Ok(words) if are_canonical(words) => Some(Cow::Borrowed(words)),
+        _ => from_bytes(bytes).map(Cow::Owned),
+    }
+}
+
+fn are_canonical<F: Field>(words: &[F]) -> bool {
+    let mut buffer = [F::ZERO; CHUNK];
+    words.chunks(CHUNK).all(|chunk| {
+        let reduced = &mut buffer[..chunk.len()];
+        decode_into(reduced, as_bytes(chunk));
+        as_bytes(reduced) == as_bytes(chunk)
+    })
+}
+
+/// Overwrites `target` as [`from_bytes`] would fill it. Panics if the lengths differ.
+pub fn decode_into<F: Field>(target: &mut [F], bytes: &[u8]) {
+    bytemuck::cast_slice_mut(target).copy_from_slice(bytes);
+    F::run(Task::Reduce(target));
 }

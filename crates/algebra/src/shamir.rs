@@ -25,23 +25,36 @@ pub fn reconstruct<F: Field>(parties: &[usize], shares: &[&[F]]) -> Vec<F> {
     lagrange(&from, &[F::ZERO]).apply(shares).swap_remove(0)
 }
 
-/// Turns equally long vectors from different dealers into `dealt.len() - t` vectors, concatenated,
-/// that are uniformly random if all but `t` of the dealers' were.
+/// Turns equally long vectors from different dealers into t fewer vectors, which are uniformly
+/// random if all but t of the dealers' were.
 ///
 /// The matrix is an identity beside a Cauchy matrix. Every square part of a Cauchy matrix is
-/// invertible, so any `dealt.len() - t` columns of the whole are too.
-pub fn extract<F: Field>(dealt: &[&[F]], t: usize) -> Vec<F> {
-    let (kept, mixed) = dealt.split_at(dealt.len() - t);
-    let len = dealt.first().map_or(0, |values| values.len());
-    if t == 0 || len == 0 {
-        return kept.concat();
+/// invertible, so the whole is too, without any t of its columns.
+pub struct Extractor<F>(Matrix<F>);
+
+impl<F: Field> Extractor<F> {
+    /// For at least `t` dealers.
+    pub fn new(dealers: usize, t: usize) -> Self {
+        let mut inverses: Vec<F> = (0..dealers).map(point).collect();
+        assert!(batch_inverse(&mut inverses), "no party's point is zero");
+        Self(Matrix::from_fn(dealers - t, t, |row, col| inverses[row + col]))
     }
-    let mut inverses: Vec<F> = (0..dealt.len()).map(point).collect();
-    assert!(batch_inverse(&mut inverses), "no party's point is zero");
-    let cauchy = Matrix::from_fn(kept.len(), t, |row, col| inverses[row + col]);
-    let mut output = bytemuck::zeroed_vec(kept.len() * len);
-    let mut rows: Vec<&mut [F]> = output.chunks_mut(len).collect();
-    cauchy.apply_into(mixed, &mut rows);
-    rows.iter_mut().zip(kept).for_each(|(row, kept)| vector::add(row, kept));
+
+    /// Overwrites `outputs`.
+    pub fn apply_into(&self, dealt: &[&[F]], outputs: &mut [&mut [F]]) {
+        let (kept, mixed) = dealt.split_at(self.0.rows());
+        self.0.apply_into(mixed, outputs);
+        outputs.iter_mut().zip(kept).for_each(|(output, kept)| vector::add(output, kept));
+    }
+}
+
+/// The outputs of an [`Extractor`], concatenated.
+pub fn extract<F: Field>(dealt: &[&[F]], t: usize) -> Vec<F> {
+    let len = dealt.first().map_or(0, |values| values.len());
+    let mut output = bytemuck::zeroed_vec((dealt.len() - t) * len);
+    if len > 0 {
+        let mut rows: Vec<&mut [F]> = output.chunks_mut(len).collect();
+        Extractor::new(dealt.len(), t).apply_into(dealt, &mut rows);
+    }
     output
 }

@@ -72,10 +72,16 @@ fn the_challenge_field_is_a_field<F: Field>() {
 fn any_whole_words_decode<F: Field>() {
     let values = prg().vector::<F>(1500);
     let unaligned = [&[0][..], &into_bytes(values.clone())].concat();
+    assert_eq!(view::<F>(&unaligned[1..]).unwrap(), values);
+    assert_eq!(view::<F>(as_bytes(&values)).unwrap().as_ptr(), values.as_ptr());
     assert_eq!(from_bytes(&unaligned[1..]), Some(values));
+    assert_eq!(view::<F>(&unaligned), None);
     assert_eq!(from_bytes::<F>(&unaligned), None);
     let largest = F::from_u128(u128::MAX >> (128 - 8 * F::BYTES));
     assert_eq!(from_bytes(&vec![0xff; 9 * F::BYTES]), Some(vec![largest; 9]));
+    let mut words = vec![0; 1500 * F::BYTES / 16];
+    *words.last_mut().unwrap() = u128::MAX;
+    assert_eq!(view::<F>(bytemuck::cast_slice(&words)).unwrap()[1499], largest);
 }
 
 fn the_stream_is_the_same_however_it_is_read<F: Field>() {
@@ -100,6 +106,9 @@ fn fingerprints_are_linear_and_see_every_value<F: Field>() {
         vector::add(&mut sum, &forms(&b));
         vector::add(&mut a, &b);
         assert_eq!(forms(&a), sum);
+        let mut stream = Prg::new([3; 32]);
+        let streamed = fingerprints_of([1; 32], 2, len, |row| stream.fill::<F>(row));
+        assert_eq!(streamed, forms(&Prg::new([3; 32]).vector(len)));
 
         // Each place must have weights of its own, or two errors could cancel.
         let mut weights = std::collections::BTreeSet::from([0]);

@@ -11,9 +11,6 @@ use tidewater_algebra::{Field, Prg, as_bytes, into_bytes, lagrange};
 use tidewater_base::{Committee, Digest, Party, PartySet, Roster};
 use zeroize::Zeroizing;
 
-/// The columns that are drawn, evaluated and padded together, while they are in the cache.
-const STRIPE: usize = 1024;
-
 /// Gives the secrets of each section in turn, from that section's challenge.
 pub type Source<'a, F> = &'a mut dyn FnMut([u8; 32]) -> Vec<F>;
 
@@ -147,11 +144,8 @@ impl<'a, F: Field> Dealer<'a, F> {
         let span = self.span();
         let parties: Vec<_> = self.deltas.keys().copied().collect();
         let matrix = lagrange(&self.shape.basis(self.header.seeded), &crate::points(&parties));
-        let mut pieces: Vec<_> =
-            self.deltas.values_mut().map(|delta| delta[span.clone()].chunks_mut(STRIPE)).collect();
-        let stripes: Vec<(_, Vec<_>)> = crate::ranges(span.len(), STRIPE)
-            .map(|stripe| (stripe, pieces.iter_mut().filter_map(Iterator::next).collect()))
-            .collect();
+        let sections = self.deltas.values_mut().map(|delta| &mut delta[span.clone()]);
+        let stripes = super::stripes(sections, span.len());
         let scratch = || vec![Vec::new(); matrix.cols()];
         stripes.into_par_iter().for_each_init(scratch, |scratch, (stripe, mut deltas)| {
             let rows = polynomials.rows().iter().zip(scratch);
@@ -183,7 +177,7 @@ impl<'a, F: Field> Dealer<'a, F> {
             LinearCheck::new(self.challenge(), &deltas, self.shape.repetitions(self.committee));
         let checks: Vec<_> = (polynomials.rows().par_iter())
             .with_min_len(self.rows_per_task())
-            .map_init(Vec::new, |scratch, row| check.apply(row.read(0..self.span().len(), scratch)))
+            .map(|row| check.apply::<F>(row.reader(), self.span().len()))
             .collect();
         let checks = into_bytes(checks.concat());
         self.header.sections.push(Section { deltas, checks });
@@ -206,7 +200,7 @@ impl<'a, F: Field> Dealer<'a, F> {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::reader::Reader, *};
     use tidewater_algebra::{F61, FieldKind, vector};
     use tidewater_base::Identity;
 
@@ -228,7 +222,8 @@ mod tests {
         let (honest, repetitions) = (deal_with(&[]), shape.repetitions(committee));
         let challenge = honest.header.challenges(&shape)[0];
         let known = LinearCheck::new(challenge, &honest.header.sections[0].deltas, repetitions);
-        let weights = known.apply(&[vec![F61::ONE], vec![F61::ZERO; repetitions]].concat());
+        let unit = [vec![F61::ONE], vec![F61::ZERO; repetitions]].concat();
+        let weights = known.apply(Reader::Plain(as_bytes(&unit)), unit.len());
         let cheat = deal_with(&[vec![-F61::ONE], weights].concat());
 
         let (key, delta) = (Key::own(&victim, &shape, &honest.header), &cheat.deltas[&3]);

@@ -1,11 +1,12 @@
 //! What everyone knows about a dealing.
 
+use super::reader::Reader;
 use crate::curve::{self, Proof};
 use bytes::Bytes;
 use curve25519_dalek::{RistrettoPoint, constants::RISTRETTO_BASEPOINT_POINT};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use tidewater_algebra::{Field, FieldKind, fingerprints, from_bytes, point, vector};
+use tidewater_algebra::{Field, FieldKind, fingerprints_of, from_bytes, point, vector};
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey, Roster};
 
 /// An inconsistent dealing passes at any set of parties with probability below 2 to the minus this.
@@ -183,11 +184,13 @@ impl LinearCheck {
         Self { seed: Digest::of("tidewater 1 dealing check", &(challenge, deltas)).0, repetitions }
     }
 
-    /// The value of each check polynomial, at the point whose blinded section is `values`.
-    pub(super) fn apply<F: Field>(&self, values: &[F]) -> Vec<F> {
-        let (shares, blinding) = values.split_at(values.len() - self.repetitions);
-        let mut sums = fingerprints(self.seed, self.repetitions, shares);
-        vector::add(&mut sums, blinding);
+    /// The value of each check polynomial, at the point whose blinded section is the next `len` values.
+    pub(super) fn apply<F: Field>(&self, mut values: Reader, len: usize) -> Vec<F> {
+        let shares = len - self.repetitions;
+        let mut sums = fingerprints_of(self.seed, self.repetitions, shares, |row| values.read(row));
+        let mut blinding = vec![F::ZERO; self.repetitions];
+        values.read(&mut blinding);
+        vector::add(&mut sums, &blinding);
         sums
     }
 }

@@ -1,12 +1,14 @@
 //! A receiver's side of a dealing: its key, its check and its complaint.
 
 use super::header::{Header, LinearCheck, Shape};
+use super::{STRIPE, reader::Reader};
 use crate::curve::{self, Proof};
 use bytes::Bytes;
 use curve25519_dalek::{RistrettoPoint, constants::RISTRETTO_BASEPOINT_POINT};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::fmt;
-use tidewater_algebra::{Field, Prg, from_bytes, into_bytes, lagrange, point};
+use tidewater_algebra::{Field, Prg, into_bytes, lagrange, point};
 use tidewater_base::{Committee, Digest, Identity, Party, PublicKey, Roster};
 use zeroize::Zeroizing;
 
@@ -43,10 +45,33 @@ impl Key {
         reveal.proof.holds(binding, &pairs).then(|| Self::derive(binding, party, shared))
     }
 
-    /// The shares, if they lie on the header's check polynomials. `None` proves the dealer a cheat.
+    /// Whether the shares lie on the header's check polynomials. If not, the dealer is a cheat.
     ///
     /// `delta` **must** have passed [`Header::matches`]: it is not hashed again here, and the check
     /// says nothing about a delta that was chosen after the header.
+    pub fn verifies<F: Field>(
+        &self,
+        committee: Committee,
+        shape: &Shape,
+        header: &Header,
+        delta: &[u8],
+    ) -> bool {
+        assert_eq!(shape.field, F::KIND, "the shape is of another field");
+        let expected =
+            if header.seeded.contains(self.party) { 0 } else { shape.delta_len(committee) };
+        if !header.fits(shape, committee) || delta.len() != expected {
+            return false;
+        }
+        let weights = lagrange(&shape.basis::<F>(header.seeded), &[point(self.party)]);
+        let places = shape.spans(committee).into_iter().zip(header.challenges(shape));
+        header.sections.iter().zip(places).all(|(section, (span, challenge))| {
+            let check = LinearCheck::new(challenge, &section.deltas, shape.repetitions(committee));
+            let found = check.apply(self.reader::<F>(delta, span.start), span.len());
+            Some(found) == section.checks_at(weights.row(0))
+        })
+    }
+
+    /// The shares, if [`Key::verifies`] holds.
     pub fn check<F: Field>(
         &self,
         committee: Committee,
@@ -54,26 +79,23 @@ impl Key {
         header: &Header,
         delta: &[u8],
     ) -> Option<Vec<F>> {
-        let expected =
-            if header.seeded.contains(self.party) { 0 } else { shape.delta_len(committee) };
-        if !header.fits(shape, committee) || delta.len() != expected {
-            return None;
-        }
-        let blinded = self.blinded::<F>(committee, shape, delta);
-        let weights = lagrange(&shape.basis::<F>(header.seeded), &[point(self.party)]);
-        let places = shape.spans(committee).into_iter().zip(header.challenges(shape));
-        for (section, (span, challenge)) in header.sections.iter().zip(places) {
-            let check = LinearCheck::new(challenge, &section.deltas, shape.repetitions(committee));
-            if check.apply(&blinded[span]) != section.checks_at(weights.row(0))? {
-                return None;
-            }
-        }
-        Some(drop_blinding(committee, shape, blinded))
+        self.verifies::<F>(committee, shape, header, delta)
+            .then(|| self.shares(committee, shape, delta))
     }
 
     /// The shares, with no check. An empty delta, or any other of the wrong length, counts as zero.
     pub fn shares<F: Field>(&self, committee: Committee, shape: &Shape, delta: &[u8]) -> Vec<F> {
-        drop_blinding(committee, shape, self.blinded(committee, shape, delta))
+        assert_eq!(shape.field, F::KIND, "the shape is of another field");
+        let delta = if delta.len() == shape.delta_len(committee) { delta } else { &[] };
+        let mut shares = crate::zeros(shape.sections.iter().sum());
+        let mut rest = &mut shares[..];
+        for (span, &len) in shape.spans(committee).into_iter().zip(&shape.sections) {
+            let section = rest.split_off_mut(..len).expect("room for every section");
+            section.par_chunks_mut(STRIPE).enumerate().with_min_len(32).for_each(|(at, stripe)| {
+                self.reader::<F>(delta, span.start + at * STRIPE).read(stripe)
+            });
+        }
+        shares
     }
 
     /// A delta for which [`Key::shares`] gives `shares`. It does not match the header, because its
@@ -99,29 +121,13 @@ impl Key {
         Prg::at::<F>(*self.seed, offset)
     }
 
-    fn blinded<F: Field>(&self, committee: Committee, shape: &Shape, delta: &[u8]) -> Vec<F> {
-        assert_eq!(shape.field, F::KIND, "the shape is of another field");
-        let len = shape.blinded_len(committee);
-        match (delta.len() == len * F::BYTES).then(|| from_bytes(delta)).flatten() {
-            Some(mut values) => {
-                self.pad::<F>(0).add_to(&mut values);
-                values
-            }
-            None => self.pad::<F>(0).vector(len),
+    /// The blinded shares from element `offset` on. A delta that ends before it counts as zero.
+    pub(super) fn reader<'a, F: Field>(&self, delta: &'a [u8], offset: usize) -> Reader<'a> {
+        match delta.get(offset * F::BYTES..) {
+            None | Some([]) => Reader::Pad(self.pad::<F>(offset)),
+            Some(rest) => Reader::Padded(self.pad::<F>(offset), rest),
         }
     }
-}
-
-fn drop_blinding<F: Field>(committee: Committee, shape: &Shape, mut values: Vec<F>) -> Vec<F> {
-    let mut end = 0;
-    for (span, &len) in shape.spans(committee).into_iter().zip(&shape.sections) {
-        if span.start != end {
-            values.copy_within(span.start..span.start + len, end);
-        }
-        end += len;
-    }
-    values.truncate(end);
-    values
 }
 
 /// A party's Diffie-Hellman value for one dealing, with a proof that it is right. It lets anyone

@@ -9,17 +9,36 @@
 //! hashed from those digests. The random polynomials `g` are dealt at the end of the section, and
 //! keep `h` from revealing anything. Share vectors that leave this module omit them.
 //!
-//! A receiver calls [`Header::is_well_formed`], [`Header::matches`] and [`Key::check`], in that
+//! A receiver calls [`Header::is_well_formed`], [`Header::matches`] and [`Key::verifies`], in that
 //! order. Each relies on the ones before it.
 
 mod dealer;
+mod extraction;
 mod header;
 mod key;
 mod polynomials;
 #[cfg(test)]
 mod privacy;
+mod reader;
 
 pub use dealer::{Dealer, Dealing, Source, deal, redeal};
+pub use extraction::extract;
 pub use header::{Header, Shape};
 pub use key::{Key, Reveal};
 pub use polynomials::Polynomials;
+
+use std::ops::Range;
+
+/// The columns that are drawn, evaluated and padded together, while they are in the cache.
+const STRIPE: usize = 1024;
+
+/// Cuts rows of `len` into stripes, each with its columns and its piece of every row.
+fn stripes<'a, F>(
+    rows: impl Iterator<Item = &'a mut [F]>,
+    len: usize,
+) -> Vec<(Range<usize>, Vec<&'a mut [F]>)> {
+    let mut pieces: Vec<_> = rows.map(|row| row.chunks_mut(STRIPE)).collect();
+    crate::ranges(len, STRIPE)
+        .map(|stripe| (stripe, pieces.iter_mut().filter_map(Iterator::next).collect()))
+        .collect()
+}

@@ -1,8 +1,8 @@
 //! The polynomials of one section of a dealing.
 
-use super::Key;
+use super::{Key, reader::Reader};
 use std::ops::Range;
-use tidewater_algebra::Field;
+use tidewater_algebra::{Field, as_bytes};
 use tidewater_base::Party;
 
 /// One section's polynomials, blinding ones last, as their values at t+1 points: the seeded
@@ -57,6 +57,13 @@ impl<F: Field> Row<F> {
                 key.pad::<F>(span.start + columns.start).fill(scratch);
                 scratch
             }
+        }
+    }
+
+    pub(super) fn reader(&self) -> Reader<'_> {
+        match self {
+            Self::Values(values) => Reader::Plain(as_bytes(values)),
+            Self::Pad { key, span } => Reader::Pad(key.pad::<F>(span.start)),
         }
     }
 

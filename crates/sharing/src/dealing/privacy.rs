@@ -4,10 +4,10 @@
 //! check polynomials. If no linear function of the resulting view is constant, it cannot tell that
 //! guess from any other by linear algebra.
 
-use super::header::LinearCheck;
 use super::{Dealer, Key, Polynomials, Shape};
+use super::{header::LinearCheck, reader::Reader};
 use crate::tests::{choose, has_full_rank, in_both_fields, random, seed};
-use tidewater_algebra::{Field, from_bytes, lagrange, vector};
+use tidewater_algebra::{Field, as_bytes, from_bytes, lagrange, vector};
 use tidewater_base::{Digest, Identity, PartySet};
 
 in_both_fields!(a_coalition_learns_nothing, a_missing_blinding_polynomial_is_caught);
@@ -82,7 +82,7 @@ impl Experiment {
             guess.resize(guess.len() + repetitions, F::ZERO);
             let mut residue = section.checks_at(to_zero.row(0)).unwrap();
             let check = LinearCheck::new(challenge, &section.deltas, repetitions);
-            vector::sub(&mut residue, &check.apply(&guess));
+            vector::sub(&mut residue, &check.apply(Reader::Plain(as_bytes(&guess)), guess.len()));
             view.extend(residue);
         }
         view

@@ -1,5 +1,5 @@
 use super::{choose, committees, in_both_fields, open, random, random_bytes, seed};
-use crate::dealing::{Dealer, Dealing, Header, Key, Reveal, Shape, Source, deal, redeal};
+use crate::dealing::{Dealer, Dealing, Header, Key, Reveal, Shape, Source, deal, extract, redeal};
 use bytes::Bytes;
 use tidewater_algebra::{F61, Field, FieldKind};
 use tidewater_base::{Committee, Digest, Identity, MAX_PARTIES, Party, PartySet, codec};
@@ -8,6 +8,7 @@ in_both_fields!(
     every_party_gets_consistent_shares,
     exactly_the_cheated_parties_can_prove_it,
     a_delta_can_be_made_again,
+    extraction_by_stripes_is_extraction_from_the_shares,
     changed_headers_and_deltas_are_refused,
 );
 
@@ -115,6 +116,20 @@ fn exactly_the_cheated_parties_can_prove_it<F: Field>() {
                 assert_eq!(setting.check(&dealing, &revealed, party), own);
             }
         }
+    }
+}
+
+fn extraction_by_stripes_is_extraction_from_the_shares<F: Field>() {
+    let committee = Committee { n: 7 };
+    for len in [0, 5, 1024, 20_000] {
+        let setting = Setting::new::<F>(committee, &[len], true);
+        let dealing = setting.deal::<F>();
+        let held = |party| (setting.key(&dealing.header, party), delta(&dealing, party));
+        let held: Vec<_> = (0..committee.n).map(held).collect();
+        let shares: Vec<Vec<F>> =
+            held.iter().map(|(key, delta)| key.shares(committee, &setting.shape, delta)).collect();
+        let rows: Vec<_> = shares.iter().map(Vec::as_slice).collect();
+        assert_eq!(extract::<F>(&held, len, 2), tidewater_algebra::extract(&rows, 2));
     }
 }
 
