@@ -1,6 +1,9 @@
 //! The engine's thread.
 
-use super::{Service, log, pace::batch};
+use super::{
+    Service, log,
+    pace::{Spacing, batch},
+};
 use crate::{
     Hooks,
     api::{ResultSummary, Submission, SubmissionState},
@@ -160,13 +163,17 @@ pub(super) fn drive(
     inbox: &Receiver<Work>,
 ) -> Result<Seat, DiskError> {
     let (mut due, mut published) = (Duration::ZERO, None);
+    let mut spacing = Spacing::default();
     loop {
+        spacing.wait(due.saturating_sub(seat.start.elapsed()));
         let works = batch(inbox, due.saturating_sub(seat.start.elapsed()));
         let began = Instant::now();
         let Some(held) = seat.feed(works) else { return Ok(seat) };
         // A query alone takes no turn, or a long poll would keep waking itself.
         if held.inputs > 0 || !held.replies.is_empty() || seat.start.elapsed() >= due {
+            let fed = Instant::now();
             let effects = seat.turn(service);
+            spacing.note(fed.elapsed());
             service.engine_meter.commit(began, &mut *seat.disk)?;
             let wake = release(service, effects);
 

@@ -17,6 +17,38 @@ pub(super) fn batch<T>(inbox: &Receiver<T>, patience: Duration) -> impl Iterator
     inbox.recv_timeout(patience).ok().into_iter().chain(inbox.try_iter()).take(MAX_BATCH)
 }
 
+/// Spaces turns out, so that a steady trickle of inputs is taken in batches.
+///
+/// A turn looks at all that is pending, however little has come. The cheapest of the recent turns
+/// shows what that costs, and the gap keeps it to a small part of a core.
+#[derive(Default)]
+pub(super) struct Spacing {
+    recent: [Duration; 16],
+    ended: Option<Instant>,
+}
+
+impl Spacing {
+    const TIMES_THE_COST: u32 = 32;
+    const MAX_GAP: Duration = Duration::from_millis(5);
+
+    /// Notes a turn that has just ended.
+    pub(super) fn note(&mut self, cost: Duration) {
+        self.recent.rotate_right(1);
+        (self.recent[0], self.ended) = (cost, Some(Instant::now()));
+    }
+
+    fn gap(&self) -> Duration {
+        let cheapest = self.recent.into_iter().min().unwrap_or_default();
+        Self::MAX_GAP.min(cheapest * Self::TIMES_THE_COST)
+    }
+
+    /// Sleeps out the gap after the last turn, or `patience` if that is shorter.
+    pub(super) fn wait(&self, patience: Duration) {
+        let left = self.ended.map(|ended| self.gap().saturating_sub(ended.elapsed()));
+        std::thread::sleep(left.unwrap_or_default().min(patience));
+    }
+}
+
 /// Where a loop's time goes.
 #[derive(Default)]
 pub(crate) struct Meter {
@@ -46,5 +78,23 @@ impl Meter {
 
     pub fn committing(&self) -> Duration {
         Duration::from_micros(self.commit_us.load(Relaxed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_gap_follows_the_cheapest_recent_turn_and_is_capped() {
+        let mut spacing = Spacing::default();
+        let mut gap_after = |micros, turns| {
+            (0..turns).for_each(|_| spacing.note(Duration::from_micros(micros)));
+            spacing.gap().as_micros()
+        };
+        assert_eq!(gap_after(10, 16), 320);
+        assert_eq!(gap_after(900_000, 15), 320);
+        assert_eq!(gap_after(900_000, 1), 5000);
+        assert_eq!(gap_after(10, 1), 320);
     }
 }

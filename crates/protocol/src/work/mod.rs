@@ -24,7 +24,7 @@ mod stock;
 mod tape;
 
 use crate::{
-    Batch, Motion, Topic,
+    Batch, Id, Motion, Topic,
     context::{Cx, Timer},
     filing::Filings,
     ledger::Session,
@@ -87,6 +87,15 @@ pub(crate) fn start(cx: &mut Cx, session: &Session) -> Box<dyn Work> {
     }
 }
 
+fn inputs(session: &Session) -> Vec<Id> {
+    session
+        .filings
+        .values()
+        .flat_map(|filing| [filing.accepted, filing.pending])
+        .flatten()
+        .collect()
+}
+
 /// What a party has saved for a session.
 struct Vault {
     blobs: Blobs,
@@ -98,6 +107,8 @@ struct Vault {
 struct Night<F: Field> {
     vault: Vault,
     dealer: Dealer,
+    /// The inputs that were not held when last looked at. The others need a look only after a commit.
+    sought_inputs: Option<Vec<Id>>,
     judge: Judge,
     recovery: Recovery<F>,
     lots: Lots<F>,
@@ -118,6 +129,7 @@ impl<F: Field> Night<F> {
                 cursors: Cursors::default(),
             },
             dealer: Dealer::default(),
+            sought_inputs: None,
             judge: Judge::default(),
             recovery: Recovery::default(),
             lots: Lots::open(cx.disk, session.id),
@@ -139,7 +151,7 @@ impl<F: Field> Night<F> {
             attempt.id,
             attempt.moves,
             step,
-            session.accepted().count() as u64,
+            session.filings.values().filter_map(|filing| filing.accepted).count() as u64,
             session.sequence.is_some().into(),
         ];
         if std::mem::replace(&mut self.position, position) != position {
@@ -149,7 +161,8 @@ impl<F: Field> Night<F> {
         // A delivered session has no work, so a vote that it is done means that the result was lost.
         self.progress.whole = !lost
             && !session.done.contains(cx.me)
-            && session.accepted().all(|input| self.vault.holdings.holds(input.id));
+            && (self.sought_inputs.as_ref().is_some_and(Vec::is_empty)
+                || session.accepted().all(|input| self.vault.holdings.holds(input.id)));
         let busy = session.sequence.is_some() || session.lots_in_flight().next().is_some();
         let patience = cx.graces(STALL_GRACES << attempt.number.min(5));
         if attempt.tainted
@@ -180,9 +193,10 @@ impl<F: Field> Work for Night<F> {
         }
         vault.blobs.advance(cx, session);
         self.dealer.advance::<F>(cx, session, plan.zip(filings));
-        for input in session.filings.keys().flat_map(|bank| session.inputs_of(*bank)).flatten() {
-            vault.holdings.obtain::<F>(cx, session, &mut vault.blobs, input);
-        }
+        self.sought_inputs.take_if(|_| cx.changed);
+        self.sought_inputs.get_or_insert_with(|| inputs(session)).retain(|id| {
+            !vault.holdings.obtain::<F>(cx, session, &mut vault.blobs, &session.dealings[id])
+        });
         self.judge.advance::<F>(cx, session, &mut vault.blobs);
         self.lots.advance(cx, session, vault);
         self.recovery.advance(cx, session, vault);
