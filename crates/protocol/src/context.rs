@@ -30,6 +30,9 @@ pub(crate) struct Cx<'a> {
     pub ledger: &'a Ledger,
     /// Whether the ledger may have changed since the last turn.
     pub changed: bool,
+    /// Whether this turn should also look over what is long decided. One such turn follows every
+    /// change, and it counts as changed too.
+    pub thorough: bool,
     pub entropy: &'a [u8; 32],
     pub disk: &'a mut dyn Disk,
     pub io: &'a mut Io,

@@ -10,6 +10,7 @@ use crate::{
     proposals::Proposals,
     reputation::Reputation,
     results::Results,
+    review::Review,
     serving::{Serve, Serving},
     storage,
     work::{self, Work},
@@ -46,6 +47,7 @@ pub struct Engine {
     pub(crate) shared: Shared,
     pub(crate) tasks: Tasks,
     serving: Serving,
+    review: Review,
     snapshots: Vec<(u64, Bytes)>,
 }
 
@@ -81,6 +83,7 @@ impl Shared {
             limits,
             ledger,
             changed: *changed,
+            thorough: false,
             entropy,
             disk,
             io,
@@ -123,6 +126,7 @@ impl Engine {
                 swept: None,
             },
             serving: Serving::new(committee.n),
+            review: Review::default(),
             snapshots: Vec::new(),
         }
     }
@@ -164,6 +168,7 @@ impl Engine {
                      made it unreadable",
                 );
                 io.unordered.clear();
+                self.review = Review::default();
             }
             Event::CaughtUp => *active = true,
         }
@@ -229,7 +234,10 @@ impl Conduct for Engine {
         if !self.shared.active {
             return effects;
         }
-        self.tasks.advance(&mut self.shared.cx(clock, disk));
+        let mut cx = self.shared.cx(clock, disk);
+        cx.thorough = self.review.begins(clock.now, cx.changed, cx.ledger, cx.limits);
+        cx.changed |= cx.thorough;
+        self.tasks.advance(&mut cx);
         self.shared.changed = false;
         effects.sends = self.shared.io.asking.flush(self.shared.io.reachable);
         self.loop_back(clock, &mut effects.sends);
@@ -238,7 +246,8 @@ impl Conduct for Engine {
         let serve = |request: &Request, asker| self.tasks.serve(&mut cx, request, asker);
         let retry = self.serving.answer(clock.now, backlog, &mut effects.sends, serve);
         let at_once = self.loop_back(clock, &mut effects.sends).then_some(clock.now);
-        effects.wake = [at_once, retry, self.shared.io.wake.take()].into_iter().flatten().min();
+        let wakes = [at_once, retry, self.shared.io.wake.take(), self.review.wake()];
+        effects.wake = wakes.into_iter().flatten().min();
         effects.votes = std::mem::take(&mut self.shared.io.votes);
         effects
     }

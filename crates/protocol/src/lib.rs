@@ -27,6 +27,7 @@ mod proposals;
 mod report;
 mod reputation;
 mod results;
+mod review;
 mod serving;
 mod status;
 mod storage;

@@ -137,8 +137,7 @@ impl Session {
 
     /// The lots being made for stock.
     pub fn lots_in_flight(&self) -> impl Iterator<Item = &Lot> {
-        self.lots
-            .values()
+        self.recent_lots()
             .filter(|lot| lot.phase != LotPhase::Decided && matches!(lot.usage, LotUse::Stock(..)))
     }
 

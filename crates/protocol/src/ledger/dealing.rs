@@ -201,7 +201,9 @@ impl Session {
 
     pub(super) fn complete_dealings(&mut self, env: &Env) {
         let mut replaced = Vec::new();
-        for dealing in self.dealings.values_mut().filter(|dealing| !dealing.complete) {
+        let incomplete = self.recent_dealings().filter(|dealing| !dealing.complete);
+        for id in incomplete.map(|dealing| dealing.id).collect::<Vec<_>>() {
+            let Some(dealing) = self.dealings.get_mut(&id) else { continue };
             let covered = |party| {
                 dealing
                     .dispersed
@@ -277,7 +279,7 @@ impl Session {
             Purpose::Lot { lot, .. } => self.lots[&lot].phase == LotPhase::Dealing,
         };
         let convicted =
-            self.dealings.values().filter(|d| env.record.convicts.contains_key(&d.dealer));
+            self.recent_dealings().filter(|d| env.record.convicts.contains_key(&d.dealer));
         let void: Vec<_> = convicted.filter(unsealed).map(|dealing| dealing.id).collect();
         void.into_iter().for_each(|id| self.remove_dealing(id));
     }

@@ -218,7 +218,7 @@ impl Session {
     }
 
     pub(super) fn settle_lots(&mut self, env: &mut Env) {
-        for id in self.lots.keys().copied().collect::<Vec<_>>() {
+        for id in self.recent_lots().map(|lot| lot.id).collect::<Vec<_>>() {
             match self.lots[&id].phase {
                 LotPhase::Dealing => self.seal_lot(env, id),
                 LotPhase::Reducing => self.close_lot(env, id),

@@ -7,6 +7,7 @@
 mod attempt;
 mod dealing;
 mod lot;
+mod recent;
 mod repair;
 mod session;
 

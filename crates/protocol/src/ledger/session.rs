@@ -27,6 +27,8 @@ pub struct Session {
     pub blobs: BTreeMap<Id, Blob>,
     /// The live lots.
     pub lots: BTreeMap<Id, Lot>,
+    /// Every lot below this id is decided.
+    pub recent_from: Id,
     /// The current attempt at evaluating it.
     pub attempt: Attempt,
     /// The disk losses that each party has logged.
@@ -63,6 +65,7 @@ impl Session {
             dealings: BTreeMap::new(),
             blobs: BTreeMap::new(),
             lots: BTreeMap::new(),
+            recent_from: id,
             attempt: Attempt::new(record, 0),
             losses: BTreeMap::new(),
             cancels: PartySet::default(),
@@ -148,6 +151,7 @@ impl Session {
         self.seal(env);
         self.settle_lots(env);
         self.settle_attempt(env);
+        self.pass_decided_lots(env.record);
     }
 
     /// The common subset: a quorum of seal votes, and every input complete by then.

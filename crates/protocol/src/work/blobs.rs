@@ -41,7 +41,8 @@ pub(super) struct Blobs {
     dispersals: Vec<Id>,
     /// Blobs whose fragment this party vouched for and has lost.
     lost: Vec<Id>,
-    scanned: bool,
+    /// Every blob below this id was available at the last scan. Zero asks for a full one.
+    unavailable_from: Id,
 }
 
 impl Blobs {
@@ -53,7 +54,7 @@ impl Blobs {
             corrupt: BTreeSet::new(),
             dispersals: Vec::new(),
             lost: Vec::new(),
-            scanned: false,
+            unavailable_from: 0,
         }
     }
 
@@ -62,7 +63,11 @@ impl Blobs {
     }
 
     pub fn advance(&mut self, cx: &mut Cx, session: &Session) {
-        if !std::mem::replace(&mut self.scanned, true) || cx.changed {
+        if cx.thorough {
+            self.tidy(cx, session);
+            self.unavailable_from = 0;
+        }
+        if cx.changed || self.unavailable_from == 0 {
             self.scan(cx, session);
         }
         self.dispersals.retain(|id| !self.fragments.has(*id));
@@ -77,7 +82,7 @@ impl Blobs {
         }
     }
 
-    fn scan(&mut self, cx: &mut Cx, session: &Session) {
+    fn tidy(&mut self, cx: &mut Cx, session: &Session) {
         let (next_id, checkpoints) = (cx.ledger.record.next_id, session.attempt.checkpoint_blobs());
         let live =
             |id| id >= next_id || session.blobs.contains_key(&id) || checkpoints.contains(&id);
@@ -85,9 +90,16 @@ impl Blobs {
         self.wholes.retain(cx.disk, live);
         self.searches.retain(|id, _| live(*id));
         self.corrupt.retain(|id| live(*id));
+    }
+
+    fn scan(&mut self, cx: &mut Cx, session: &Session) {
+        let from = std::mem::replace(&mut self.unavailable_from, cx.ledger.record.next_id);
         self.dispersals.clear();
-        self.lost.clear();
-        for (id, blob) in &session.blobs {
+        self.lost.retain(|id| *id < from && session.blobs.contains_key(id));
+        for (id, blob) in session.blobs.range(from..) {
+            if !blob.is_available(cx.committee) {
+                self.unavailable_from = self.unavailable_from.min(*id);
+            }
             if self.fragments.has(*id) {
                 vouch(cx, session, *id, blob);
             } else if matches!(blob.kind, BlobKind::Delta(..)) && !blob.is_available(cx.committee) {

@@ -13,7 +13,7 @@ use crate::{
     serving::Serve,
 };
 use rayon::prelude::*;
-use tidewater_algebra::{Field, from_bytes};
+use tidewater_algebra::{Field, view};
 use tidewater_base::{Party, PartySet};
 use tidewater_sharing::{opening::Hop, reduction::Check};
 
@@ -48,13 +48,13 @@ impl<F: Field> Checking<F> {
         let slices = loaded.into_par_iter().map(|(king, randoms, z)| {
             let (slice, context) = (&lot.slices[&king], session.slice_context(lot.id, king));
             let (product, posted) =
-                (member::product_digest(session, lot, king)?, from_bytes(slice.proof.as_ref()?)?);
+                (member::product_digest(session, lot, king)?, view(slice.proof.as_ref()?)?);
             let check = Check::<F>::new(
                 &slice.layout,
                 context,
                 product,
-                &from_bytes(&randoms)?,
-                &from_bytes(&z)?,
+                &view(&randoms)?,
+                &view(&z)?,
                 &posted,
             );
             Some((king, check, slice.layout.opened_len()))

@@ -57,8 +57,7 @@ impl Dealer {
         mut own: Option<(&Plan, &mut Filings)>,
     ) {
         let lots = session
-            .lots
-            .values()
+            .recent_lots()
             .filter_map(|lot| lot.dealings.get(&cx.me))
             .map(|id| &session.dealings[id]);
         let posted: Vec<_> = lots.chain(session.inputs_of(cx.me).into_iter().flatten()).collect();
@@ -121,7 +120,7 @@ impl Dealer {
             !self.drafts.contains_key(&Some(*lot))
                 && session.takes_header(cx.me, Purpose::Lot { lot: *lot, nonce: [0; 16] })
         };
-        let lot = session.lots.keys().copied().find(undealt)?;
+        let lot = session.recent_lots().map(|lot| lot.id).find(undealt)?;
         let nonce = *cx.fresh("tidewater 1 lot nonce", &lot).first_chunk()?;
         let shape = session.shape(cx.me, Purpose::Lot { lot, nonce });
         let (seeded, seed) = (choose_seeded(cx, &shape), lot_seed(cx, &shape));

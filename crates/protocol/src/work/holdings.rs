@@ -170,7 +170,7 @@ impl Holdings {
         let shape = session.shape_of(dealing);
         if let Delta::Committed(delta) = delta {
             let key = Key::own(cx.identity, &shape, &dealing.header);
-            if key.check::<F>(cx.committee, &shape, &dealing.header, &delta).is_none() {
+            if !key.verifies::<F>(cx.committee, &shape, &dealing.header, &delta) {
                 self.evidence.put(cx.disk, dealing.id, delta);
             } else if dealing.header.seeded.contains(cx.me) {
                 self.seeded.insert(dealing.id);

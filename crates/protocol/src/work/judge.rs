@@ -31,10 +31,11 @@ impl Judge {
             self.findings.retain(|(id, by), _| {
                 session.dealings.get(id).is_some_and(|d| d.complaints.contains_key(by))
             });
-            let complaints = session
-                .dealings
-                .values()
-                .flat_map(|d| d.complaints.iter().map(|(by, complaint)| (d.id, *by, complaint)));
+            let oldest = self.docket.first().map_or(Id::MAX, |(id, _)| *id);
+            let from = if cx.thorough { 0 } else { oldest.min(session.recent_from) };
+            let complaints = session.dealings.range(from..).flat_map(|(_, d)| {
+                d.complaints.iter().map(|(by, complaint)| (d.id, *by, complaint))
+            });
             self.docket = complaints
                 .filter(|(.., c)| !(c.upholders | c.rejecters).contains(cx.me))
                 .map(|(id, by, _)| (id, by))
@@ -79,5 +80,5 @@ fn hear<F: Field>(
     let Delta::Committed(delta) = delta? else { return Some(true) };
     let (shape, header) = (session.shape_of(dealing), &dealing.header);
     let key = Key::from_reveal(&cx.identity.roster, &shape, header, complainer, &complaint.reveal);
-    Some(key.is_some_and(|key| key.check::<F>(cx.committee, &shape, header, &delta).is_none()))
+    Some(key.is_some_and(|key| !key.verifies::<F>(cx.committee, &shape, header, &delta)))
 }

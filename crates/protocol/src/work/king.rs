@@ -11,7 +11,7 @@ use crate::{
 };
 use bytes::Bytes;
 use std::{collections::BTreeMap, time::Duration};
-use tidewater_algebra::{Field, from_bytes, into_bytes, vector};
+use tidewater_algebra::{Field, into_bytes, vector, view};
 use tidewater_base::{Digest, Party, PartySet, PublicKey};
 use tidewater_sharing::{
     blob::{Encoded, Root},
@@ -56,8 +56,7 @@ impl<F: Field> Try<F> {
         let topic = Topic::Answer { lot, king: cx.me, stage: self.stage, members: self.members };
         let length = self.sum.len();
         for (member, bytes) in cx.gather_in(session, topic, self.members, length * F::BYTES) {
-            let Some(answer) = from_bytes::<F>(&bytes).filter(|answer| answer.len() == length)
-            else {
+            let Some(answer) = view::<F>(&bytes).filter(|answer| answer.len() == length) else {
                 let evidence = format_args!("its answer in lot {lot} has the wrong length");
                 cx.accuse(member, Offence::BadPreprocessing, evidence);
                 continue;

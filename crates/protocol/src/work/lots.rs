@@ -59,7 +59,7 @@ impl<F: Field> Lots<F> {
         for lot in session.attempt.audits.values().collect::<BTreeSet<_>>() {
             vault.obtain_lot::<F>(cx, session, &session.lots[lot]);
         }
-        for lot in session.lots.values().filter(|lot| lot.phase != LotPhase::Decided) {
+        for lot in session.recent_lots().filter(|lot| lot.phase != LotPhase::Decided) {
             let work = self.in_flight.entry(lot.id).or_insert_with(|| InFlight::new(cx, lot));
             if std::mem::replace(&mut work.phase, lot.phase) != lot.phase {
                 tracing::debug!(lot = lot.id, phase = ?lot.phase, after = ?(cx.now() - work.since), "a lot moved on");

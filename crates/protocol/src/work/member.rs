@@ -9,7 +9,7 @@ use crate::{
 };
 use bytes::Bytes;
 use std::sync::Arc;
-use tidewater_algebra::{Field, from_bytes, into_bytes};
+use tidewater_algebra::{Field, into_bytes, view};
 use tidewater_base::{Digest, Party, PartySet, PublicKey, codec};
 use tidewater_sharing::reduction::{self, Round, SliceSecret, Stage};
 
@@ -67,10 +67,8 @@ pub(super) fn serve_answer<F: Field>(
     if !round.is_valid(cx.committee, cx.me) {
         return Serve::Never;
     }
-    let Some(randoms) = vault.stock.slice(cx, id, king).and_then(|bytes| from_bytes::<F>(&bytes))
-    else {
-        return Serve::Never;
-    };
+    let shares = vault.stock.slice(cx, id, king);
+    let Some(randoms) = shares.as_deref().and_then(view::<F>) else { return Serve::Never };
     let secret = secret(cx, session, id, king);
     let answer = reduction::answer(cx.committee, &slice.layout, &round, cx.me, &secret, &randoms);
     Serve::Now(into_bytes(answer))

@@ -87,15 +87,6 @@ pub(crate) fn start(cx: &mut Cx, session: &Session) -> Box<dyn Work> {
     }
 }
 
-fn inputs(session: &Session) -> Vec<Id> {
-    session
-        .filings
-        .values()
-        .flat_map(|filing| [filing.accepted, filing.pending])
-        .flatten()
-        .collect()
-}
-
 /// What a party has saved for a session.
 struct Vault {
     blobs: Blobs,
@@ -187,14 +178,14 @@ impl<F: Field> Work for Night<F> {
         if self.evaluation.attempt != session.attempt.id {
             self.evaluation = Evaluation::open(cx, session);
         }
-        if cx.changed {
+        if cx.thorough {
             vault.holdings.tidy(cx, session);
             vault.stock.tidy(cx, session);
         }
         vault.blobs.advance(cx, session);
         self.dealer.advance::<F>(cx, session, plan.zip(filings));
         self.sought_inputs.take_if(|_| cx.changed);
-        self.sought_inputs.get_or_insert_with(|| inputs(session)).retain(|id| {
+        self.sought_inputs.get_or_insert_with(|| session.input_ids().collect()).retain(|id| {
             !vault.holdings.obtain::<F>(cx, session, &mut vault.blobs, &session.dealings[id])
         });
         self.judge.advance::<F>(cx, session, &mut vault.blobs);

@@ -13,9 +13,9 @@ use crate::{
 use bytes::Bytes;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_algebra::{Field, extract, into_bytes};
+use tidewater_algebra::{Field, into_bytes};
 use tidewater_base::{Disk, MAX_PARTIES, Party};
-use tidewater_sharing::dealing::Key;
+use tidewater_sharing::dealing::{Key, extract};
 
 pub(super) struct Stockroom {
     /// This party's shares of the slices of lots whose Δ it still has, by lot and king.
@@ -103,15 +103,13 @@ impl Vault {
             .values()
             .map(|id| Some((&session.dealings[id], self.holdings.delta(cx, *id)?)))
             .collect::<Option<Vec<_>>>()?;
-        let dealt: Vec<Vec<F>> = deltas
+        let held: Vec<_> = deltas
             .into_par_iter()
             .map(|(dealing, delta)| {
-                let shape = session.shape_of(dealing);
-                Key::own(identity, &shape, &dealing.header).shares(committee, &shape, &delta)
+                (Key::own(identity, &session.shape_of(dealing), &dealing.header), delta)
             })
             .collect();
-        let rows: Vec<_> = dealt.iter().map(Vec::as_slice).collect();
-        let randoms = into_bytes(extract(&rows, committee.t()));
+        let randoms = into_bytes(extract::<F>(&held, lot.length, committee.t()));
         if matches!(lot.usage, LotUse::Repair(..)) {
             self.shelve(cx, lot, [(0, randoms)]);
             return Some(());

@@ -9,7 +9,7 @@ use crate::{
 };
 use rayon::prelude::*;
 use std::ops::Range;
-use tidewater_algebra::{Field, from_bytes};
+use tidewater_algebra::{Field, view};
 use tidewater_program::{Demand, Item, Stock};
 use tidewater_sharing::reduction;
 
@@ -73,7 +73,7 @@ impl Vault {
                 }
             }
         }
-        if cx.changed || erased != self.cursors.erased {
+        if cx.thorough || erased != self.cursors.erased {
             self.clear_spent_lots(cx, session);
         }
     }
@@ -132,7 +132,7 @@ impl Vault {
             let from = start.saturating_sub(entry.span.start) as usize;
             let to = (end.min(entry.span.end) - entry.span.start) as usize;
             let layout = &session.lots[&entry.lot].slices[&entry.king].layout;
-            Some(reduction::items::<F>(layout, &from_bytes(&randoms)?, &from_bytes(&z)?, from..to))
+            Some(reduction::items::<F>(layout, &view(&randoms)?, &view(&z)?, from..to))
         });
         let pieces = pieces.collect::<Option<Vec<_>>>()?;
         columns.par_iter_mut().enumerate().for_each(|(k, column)| {
