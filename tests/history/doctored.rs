@@ -98,13 +98,13 @@ const WORDED: &[(&str, Forgery)] = &[
         ("Certificates", true, |history| products(history)["padded"][0] = json!("1")),
     ),
     (
-        "late, replaced or never sent",
+        "late or never sent",
         ("Receipts", true, |history| {
             let sent: History =
                 history.iter().filter(|line| line["event"] == "sent").cloned().collect();
             for mut line in sent {
                 (line["event"], line["fate"], line["disk"]) =
-                    (json!("settled"), json!("replaced"), json!(0));
+                    (json!("settled"), json!("late"), json!(0));
                 history.push(line);
             }
         }),

@@ -79,26 +79,23 @@ impl Night<'_> {
         }
     }
 
-    /// The counted book is one that the bank was not told to give up, and no receipt outranks it.
+    /// The counted book was not late, and no receipt outranks it. A replaced one may count: its
+    /// dealing can complete before the seal while its correction does not.
     fn check_fates(&self, bank: usize, report: &mut Report) {
         let counted = self.marked[bank].first().copied();
-        let (mut sent_as, mut failed, mut receipts) =
-            (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        let (mut sent_as, mut late, mut receipts) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
         for event in self.events(bank) {
             match event {
                 Event::Sent { book, key, .. } if Some(*book) == counted => _ = sent_as.insert(key),
                 Event::Settled { book, fate: Fate::Accepted(receipt), .. } => {
                     receipts.push((*book, receipt))
                 }
-                Event::Settled { key, .. } => _ = failed.insert(key),
+                Event::Settled { key, fate: Fate::Late, .. } => _ = late.insert(key),
                 _ => {}
             }
         }
-        report.expect(Receipts, counted.is_none() || !sent_as.is_subset(&failed), || {
-            format!(
-                "{}: a book of bank {bank} counts that was late, replaced or never sent",
-                self.name
-            )
+        report.expect(Receipts, counted.is_none() || !sent_as.is_subset(&late), || {
+            format!("{}: a book of bank {bank} counts that was late or never sent", self.name)
         });
         for (book, receipt) in receipts {
             self.check_receipt(bank, book, receipt, sent_as.len(), report);

@@ -22,7 +22,7 @@ pub(super) enum Promise {
     Exactness,
     /// At least n−t banks contribute, and they are the ones published.
     Contributors,
-    /// A receipted book counts, unless a later one does. A late or replaced one does not.
+    /// A receipted book counts, unless a later one does. A late one does not.
     Receipts,
     /// A repeat is the same submission, and one book of a bank counts.
     Once,

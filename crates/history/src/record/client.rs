@@ -125,8 +125,9 @@ impl<'a> Client<'a> {
                 Err(error) if error.code() == Some(Code::NotFound) => continue,
                 answer => answer?,
             };
-            let accepted = submissions.iter().filter(|found| found.receipt.is_some());
-            held.extend(accepted.map(|found| (night, found.version)));
+            // After a lost disk, a receipt may name a higher version than its submission has.
+            let accepted = submissions.iter().filter_map(|found| found.receipt.as_ref());
+            held.extend(accepted.map(|receipt| (night, receipt.statement.version)));
         }
         Ok(held)
     }
