@@ -138,7 +138,7 @@ impl<'a> Arbitrary<'a> {
         let (dealing, lot) = (self.id_in(session.dealings.keys()), self.id_in(session.lots.keys()));
         match self.below(13) {
             0 => Topic::Delta(dealing),
-            1 => Topic::Dispersal(self.id_in(session.blobs.keys())),
+            1 => Topic::Dispersal(dealing, self.party()),
             2 => Topic::Fragment(self.id_in(session.blobs.keys())),
             3 => Topic::Blob(self.id_in(session.blobs.keys())),
             4 => Topic::Evidence(dealing),

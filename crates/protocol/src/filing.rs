@@ -219,19 +219,14 @@ impl Filings {
         };
         let session = cx.ledger.session_named(&self.name);
         let accepted = results.accepted_input(cx, &self.name, cx.me);
-        if let Some(((_, input), (_, header))) =
-            accepted.filter(|(_, input)| Some(*input) == entry.digest()).zip(entry.dealt)
-        {
-            let statement = Acceptance {
-                session: self.name.clone(),
-                proposal: entry.proposal,
-                bank: cx.me,
-                version: entry.version,
-                input,
-            };
-            let request =
-                Request::Receipt { session: self.name.clone(), version: entry.version, header };
-            if let Some(receipt) = self.signatures.collect(cx, request, statement) {
+        let is_accepted = accepted.is_some_and(|(_, input)| Some(input) == entry.digest());
+        // Peers that are asked ahead sign as soon as they see the input accepted.
+        let is_pending = (session.and_then(|session| session.pending_of(cx.me)))
+            .is_some_and(|pending| Some(pending.digest) == entry.digest());
+        let receipt =
+            (is_accepted || is_pending).then(|| self.collect_receipt(cx, &entry)).flatten();
+        if is_accepted {
+            if let Some(receipt) = receipt {
                 self.conclude(cx.disk, State::Accepted(receipt));
             }
         } else if let Some(session) = session {
@@ -245,6 +240,20 @@ impl Filings {
         } else if results.is_finished(cx.ledger, &self.name) {
             self.conclude(cx.disk, State::Late);
         }
+    }
+
+    fn collect_receipt(&mut self, cx: &mut Cx, entry: &Entry) -> Option<Receipt> {
+        let (session, version) = (self.name.clone(), entry.version);
+        let request =
+            Request::Receipt { session: session.clone(), version, header: entry.dealt?.1 };
+        let statement = Acceptance {
+            session,
+            proposal: entry.proposal,
+            bank: cx.me,
+            version,
+            input: entry.digest()?,
+        };
+        self.signatures.collect(cx, request, statement)
     }
 
     /// The ledger has a version that this disk has lost. Only a submission made since the node

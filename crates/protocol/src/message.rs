@@ -40,8 +40,8 @@ pub enum Request {
 pub enum Topic {
     /// From its dealer, the asker's Δ of this dealing. It is empty if the dealer has lost it.
     Delta(Id),
-    /// From its dealer, the asker's fragment of this dispersed Δ.
-    Dispersal(Id),
+    /// From its dealer, the asker's fragment of this party's Δ of this dealing, once it is dispersed.
+    Dispersal(Id, Party),
     /// The answerer's own fragment of this blob.
     Fragment(Id),
     /// The whole of this blob.

@@ -86,7 +86,7 @@ impl Lie for CheatingDealer {
 
     fn serve(&mut self, scene: &mut Scene, asker: Party, request: &Request) -> Option<Bytes> {
         let Request::In(session, Topic::Delta(id)) = request else {
-            return self.disperser.serve(scene, asker, request);
+            return self.disperser.serve(asker, request);
         };
         let dealing = scene.engine.ledger().sessions.get(session)?.dealings.get(id)?;
         behind(&self.forgeries, *session, dealing)?.deltas.get(&asker).cloned()

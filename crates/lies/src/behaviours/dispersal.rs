@@ -4,7 +4,7 @@ use crate::scene::{Lie, Scene, spoil};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Committee, Party};
-use tidewater_protocol::{Effects, Id, Motion, Request, Topic, Vote, ledger::BlobKind};
+use tidewater_protocol::{Effects, Id, Motion, Request, Topic, Vote};
 use tidewater_sharing::blob::{self, Encoded};
 
 /// The blobs that a liar disperses itself, by dealing and party.
@@ -29,10 +29,8 @@ impl Disperser {
         })
     }
 
-    pub fn serve(&self, scene: &Scene, asker: Party, request: &Request) -> Option<Bytes> {
-        let Request::In(session, Topic::Dispersal(blob)) = request else { return None };
-        let blob = scene.engine.ledger().sessions.get(session)?.blobs.get(blob)?;
-        let BlobKind::Delta(dealing, party) = blob.kind else { return None };
+    pub fn serve(&self, asker: Party, request: &Request) -> Option<Bytes> {
+        let Request::In(_, Topic::Dispersal(dealing, party)) = *request else { return None };
         Some(self.blobs.get(&(dealing, party))?.fragment(asker))
     }
 
@@ -59,8 +57,8 @@ pub(super) struct BadDispersal {
 }
 
 impl Lie for BadDispersal {
-    fn serve(&mut self, scene: &mut Scene, asker: Party, request: &Request) -> Option<Bytes> {
-        self.disperser.serve(scene, asker, request)
+    fn serve(&mut self, _: &mut Scene, asker: Party, request: &Request) -> Option<Bytes> {
+        self.disperser.serve(asker, request)
     }
 
     fn answer(

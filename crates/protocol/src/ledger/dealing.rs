@@ -10,6 +10,9 @@ use tidewater_sharing::{
     dealing::{Header, Reveal, Shape},
 };
 
+/// How far around a dealing, in ids, to look for signs that a party acks at all.
+const NEARBY: Id = 64;
+
 /// One dealer's batch of sharings.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Dealing {
@@ -89,6 +92,11 @@ impl Dealing {
         }
     }
 
+    /// Whether it has its quorum of acks, and waits only for more acks or for dispersals.
+    pub fn is_winding_up(&self, committee: Committee) -> bool {
+        !self.complete && self.acks.len() >= committee.quorum()
+    }
+
     /// The parties that need a Δ and have not acked.
     pub fn unacked(&self, committee: Committee) -> PartySet {
         committee.all() - self.header.seeded - self.acks
@@ -109,6 +117,21 @@ impl Session {
     /// The shape of a live dealing.
     pub fn shape_of(&self, dealing: &Dealing) -> Shape {
         self.shape(dealing.dealer, dealing.purpose)
+    }
+
+    /// The parties that owe a dealing an ack and are unlikely to give it: complainers, `suspects`,
+    /// and those that ack nothing. Even a slow party acks where it is seeded, as that needs no transfer.
+    pub fn holdouts(
+        &self,
+        committee: Committee,
+        dealing: &Dealing,
+        suspects: PartySet,
+    ) -> PartySet {
+        let nearby =
+            self.dealings.range(dealing.id.saturating_sub(NEARBY)..).take(2 * NEARBY as usize);
+        let ackers = nearby.fold(PartySet::default(), |acks, (_, other)| acks | other.acks);
+        let complainers: PartySet = dealing.complaints.keys().copied().collect();
+        dealing.unacked(committee) - (ackers - complainers - suspects)
     }
 
     /// Whether the ledger would now take a header for `purpose` from `dealer`, convictions aside.

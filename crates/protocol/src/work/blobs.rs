@@ -1,8 +1,8 @@
 //! Blobs: keeping this party's fragment of each, and fetching whole ones.
 
 use crate::{
-    Id, Motion, Offence, Topic,
-    context::{Cx, Timer},
+    Id, Motion, Offence, Request, Topic,
+    context::{Cx, Timer, one},
     ledger::{Blob, BlobKind, Session},
     serving::Serve,
     storage::{PUBLIC, Shelf},
@@ -39,6 +39,8 @@ pub(super) struct Blobs {
     corrupt: BTreeSet<Id>,
     /// Dispersed blobs that still need holders.
     dispersals: Vec<Id>,
+    /// Dispersals that the log is likely to name soon, with their dealers and their fragments' lengths.
+    expected: Vec<(Topic, Party, usize)>,
     /// Blobs whose fragment this party vouched for and has lost.
     lost: Vec<Id>,
     /// Every blob below this id was available at the last scan. Zero asks for a full one.
@@ -53,6 +55,7 @@ impl Blobs {
             searches: BTreeMap::new(),
             corrupt: BTreeSet::new(),
             dispersals: Vec::new(),
+            expected: Vec::new(),
             lost: Vec::new(),
             unavailable_from: 0,
         }
@@ -69,6 +72,11 @@ impl Blobs {
         }
         if cx.changed || self.unavailable_from == 0 {
             self.scan(cx, session);
+            self.expected = expected_dispersals(cx, session);
+        }
+        // The answers wait, unread, for the roots that they are checked against.
+        for &(topic, dealer, max_len) in &self.expected {
+            cx.io.asking.want(Request::In(session.id, topic), one(dealer), max_len);
         }
         self.dispersals.retain(|id| !self.fragments.has(*id));
         for id in self.dispersals.iter().take(AT_ONCE).copied().collect::<Vec<_>>() {
@@ -112,10 +120,10 @@ impl Blobs {
 
     fn fetch_fragment(&mut self, cx: &mut Cx, session: &Session, id: Id) -> Option<()> {
         let blob = &session.blobs[&id];
-        let BlobKind::Delta(dealing, _) = blob.kind else { return None };
+        let BlobKind::Delta(dealing, party) = blob.kind else { return None };
         let dealer = session.dealings[&dealing].dealer;
         let max_len = blob::fragment_len(cx.committee, blob.root.len);
-        let fragment = cx.fetch(session, Topic::Dispersal(id), dealer, max_len)?;
+        let fragment = cx.fetch(session, Topic::Dispersal(dealing, party), dealer, max_len)?;
         if blob::verify(cx.committee, &blob.root, cx.me, &fragment) {
             self.fragments.put(cx.disk, id, fragment);
             vouch(cx, session, id, blob);
@@ -226,6 +234,21 @@ impl Blobs {
             cx.absent(id)
         }
     }
+}
+
+fn expected_dispersals(cx: &Cx, session: &Session) -> Vec<(Topic, Party, usize)> {
+    let (committee, suspects) = (cx.committee, cx.io.reputation.suspects());
+    let dealings = session.dealings.values().filter(|dealing| dealing.is_winding_up(committee));
+    let expected = dealings.flat_map(|dealing| {
+        let holdouts = session.holdouts(committee, dealing, suspects);
+        let unnamed = holdouts - dealing.dispersed.keys().copied().collect();
+        unnamed.iter().map(move |party| {
+            let length = session.shape_of(dealing).delta_len(committee);
+            let max_len = blob::fragment_len(committee, length as u64);
+            (Topic::Dispersal(dealing.id, party), dealing.dealer, max_len)
+        })
+    });
+    expected.take(AT_ONCE).collect()
 }
 
 fn vouch(cx: &mut Cx, session: &Session, id: Id, blob: &Blob) {

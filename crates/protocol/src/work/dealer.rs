@@ -4,7 +4,7 @@ use crate::{
     Id, Motion, Purpose,
     context::{Cx, Timer},
     filing::{Figures, Filings},
-    ledger::{BlobKind, Dealing, Session},
+    ledger::{Dealing, Session},
     require,
     results::pad_seed,
     serving::Serve,
@@ -18,9 +18,6 @@ use tidewater_sharing::{
     blob::Encoded,
     dealing::{self, Header, Shape, Source},
 };
-
-/// How far around a dealing, in ids, its dealer looks for signs that a party acks at all.
-const NEARBY: Id = 64;
 
 /// The plan and this bank's submissions, if it has both.
 type Own<'a> = Option<(&'a Plan, &'a Filings)>;
@@ -37,9 +34,17 @@ struct Draft {
 struct Chase {
     since: Duration,
     patience: Timer,
-    /// The shorter wait for a suspect, or a party that acks nothing at all.
+    /// The shorter wait for the holdouts.
     brief: Timer,
-    dispersals: BTreeMap<Party, Encoded>,
+    dispersals: BTreeMap<Party, Dispersal>,
+}
+
+/// A Δ is named in the log some time before its fragments are served. An ack that comes meanwhile
+/// cancels the dispersal at little cost, and the wait for it overlaps the trip through the log.
+struct Dispersal {
+    encoded: Encoded,
+    due: Duration,
+    served: bool,
 }
 
 #[derive(Default)]
@@ -140,24 +145,17 @@ impl Dealer {
         if dealing.acks.len() < cx.committee.quorum() {
             return;
         }
-        let late = cx.after(&mut chase.patience, cx.graces(2) + (cx.now() - chase.since));
-        // A complainer never acks, and its judges may be waiting for the dispersal.
-        let complainers = dealing.complaints.keys().copied().collect();
-        let mut awaited = if late { PartySet::default() } else { cx.io.reachable - complainers };
-        // Even a slow party acks the dealings in which it is seeded, as they need no transfer.
-        if cx.after(&mut chase.brief, cx.graces(1)) {
-            let dealings = session
-                .dealings
-                .range(dealing.id.saturating_sub(NEARBY)..)
-                .take(2 * NEARBY as usize);
-            let ackers = dealings.fold(PartySet::default(), |acks, (_, other)| acks | other.acks);
-            awaited = awaited & (ackers - cx.io.reputation.suspects());
+        let brief = cx.graces(1) / 4;
+        let late = cx.after(&mut chase.patience, brief + (cx.now() - chase.since));
+        let mut awaited = if late { PartySet::default() } else { cx.io.reachable };
+        if cx.after(&mut chase.brief, brief) {
+            awaited =
+                awaited - session.holdouts(cx.committee, dealing, cx.io.reputation.suspects());
         }
         let overdue = dealing.unacked(cx.committee) - awaited;
         for party in overdue.iter().filter(|party| !dealing.dispersed.contains_key(party)) {
-            if let Some(root) =
-                self.dispersal::<F>(cx, session, own, dealing, party).map(Encoded::root)
-            {
+            if let Some(dispersal) = self.dispersal::<F>(cx, session, own, dealing, party) {
+                let root = dispersal.encoded.root();
                 cx.motion(session, Motion::Disperse { dealing: dealing.id, party, root });
             }
         }
@@ -170,14 +168,16 @@ impl Dealer {
         own: Own,
         dealing: &Dealing,
         party: Party,
-    ) -> Option<&Encoded> {
+    ) -> Option<&mut Dispersal> {
         if !self.chases.get(&dealing.id)?.dispersals.contains_key(&party) {
             let encoded =
                 Encoded::new(cx.committee, &self.delta::<F>(cx, session, own, dealing, party)?);
-            self.chases.get_mut(&dealing.id)?.dispersals.insert(party, encoded);
-            cx.io.reputation.missed_acks[party] += 1;
+            let wait =
+                if cx.io.reachable.contains(party) { cx.graces(3) / 4 } else { Duration::ZERO };
+            let dispersal = Dispersal { encoded, due: cx.now() + wait, served: false };
+            self.chases.get_mut(&dealing.id)?.dispersals.insert(party, dispersal);
         }
-        self.chases[&dealing.id].dispersals.get(&party)
+        self.chases.get_mut(&dealing.id)?.dispersals.get_mut(&party)
     }
 
     /// A party's Δ, from memory or dealt again. An input's is gone if the disk lost its figures.
@@ -232,15 +232,34 @@ impl Dealer {
         cx: &mut Cx,
         session: &Session,
         own: Own,
-        id: Id,
+        (id, party): (Id, Party),
         asker: Party,
     ) -> Serve {
-        let Some(BlobKind::Delta(dealing, party)) = session.blobs.get(&id).map(|blob| blob.kind)
-        else {
-            return cx.absent(id);
+        let Some(dealing) = session.dealings.get(&id) else { return cx.absent(id) };
+        if dealing.dealer != cx.me
+            || dealing.complete
+            || party >= cx.committee.n
+            || dealing.acks.contains(party)
+        {
+            return Serve::Never;
+        }
+        // Holders ask ahead of the log, but only this dealer decides what is dispersed.
+        let decided =
+            self.chases.get(&id).is_some_and(|chase| chase.dispersals.contains_key(&party));
+        if !decided && !dealing.dispersed.contains_key(&party) {
+            return Serve::Later;
+        }
+        let Some(dispersal) = self.dispersal::<F>(cx, session, own, dealing, party) else {
+            return Serve::Never;
         };
-        let encoded = self.dispersal::<F>(cx, session, own, &session.dealings[&dealing], party);
-        encoded.map_or(Serve::Never, |encoded| Serve::Now(encoded.fragment(asker)))
+        if dispersal.due > cx.now() {
+            cx.wake_at(dispersal.due);
+            return Serve::Later;
+        }
+        if !std::mem::replace(&mut dispersal.served, true) {
+            cx.io.reputation.missed_acks[party] += 1;
+        }
+        Serve::Now(dispersal.encoded.fragment(asker))
     }
 }
 

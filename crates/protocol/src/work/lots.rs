@@ -151,7 +151,8 @@ impl<F: Field> InFlight<F> {
         if self.lull.0 != acks {
             self.lull = (acks, Timer::default());
         }
-        let mut dispersing = dealings.filter(|d| !d.complete && d.acks.len() >= quorum);
-        cx.after(&mut self.lull.1, wait) && !dispersing.any(|d| cx.io.reachable.contains(d.dealer))
+        let mut winding_up = dealings.filter(|d| d.is_winding_up(cx.committee));
+        let is_dispersing = winding_up.any(|d| cx.io.reachable.contains(d.dealer));
+        cx.after(&mut self.lull.1, wait) && !is_dispersing
     }
 }

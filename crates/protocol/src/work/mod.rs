@@ -209,8 +209,8 @@ impl<F: Field> Work for Night<F> {
         let (vault, own) = (&mut self.vault, plan.zip(filings.as_deref()));
         match topic {
             Topic::Delta(dealing) => self.dealer.serve_delta::<F>(cx, session, own, dealing, asker),
-            Topic::Dispersal(blob) => {
-                self.dealer.serve_dispersal::<F>(cx, session, own, blob, asker)
+            Topic::Dispersal(dealing, party) => {
+                self.dealer.serve_dispersal::<F>(cx, session, own, (dealing, party), asker)
             }
             Topic::Fragment(blob) => vault.blobs.serve_fragment(cx, session, blob),
             Topic::Blob(blob) => vault.blobs.serve_whole(cx, session, blob),
