@@ -165,5 +165,8 @@ impl Session {
         env.record.sealed += 1;
         let late: Vec<_> = self.filings.values().filter_map(|filing| filing.pending).collect();
         late.into_iter().for_each(|id| self.remove_dealing(id));
+        let contributors: PartySet = self.accepted().map(|input| input.dealer).collect();
+        let filers: PartySet = self.filings.keys().copied().collect();
+        env.record.late_dealers = (env.record.late_dealers | filers) - contributors;
     }
 }

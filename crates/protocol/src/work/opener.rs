@@ -36,6 +36,8 @@ struct Senders {
     data: PartySet,
     digests: PartySet,
     heard: PartySet,
+    /// The liars among `data`, for each of whom another party was asked.
+    replaced: PartySet,
     /// Since when 2t+1 have answered without enough data.
     stuck: Option<Duration>,
     patience: Timer,
@@ -63,8 +65,11 @@ fn spares(cx: &Cx) -> usize {
 /// The `count` most prompt of `parties`, with enough chance in it to spread the load.
 fn pick(cx: &Cx, parties: PartySet, count: usize, context: (Batch, Hop)) -> PartySet {
     let lottery = cx.lottery(&context);
-    let cost =
-        |party: &Party| cx.io.reputation.late_shares[*party] + f32::from(lottery[*party]) / 256.0;
+    let doubtful = cx.io.reputation.suspects() | cx.ledger.record.late_dealers;
+    let cost = |party: &Party| {
+        let doubt = if doubtful.contains(*party) { 1.0 } else { 0.0 };
+        cx.io.reputation.late_shares[*party] + doubt + f32::from(lottery[*party]) / 256.0
+    };
     let mut ranked: Vec<_> = (parties & cx.io.reachable).iter().collect();
     ranked.sort_by(|a, b| cost(a).total_cmp(&cost(b)));
     ranked.into_iter().take(count).collect()
@@ -134,6 +139,9 @@ impl<F: Field> Opener<F> {
             !opening.is_decoded(Hop::Second) && cx.after(&mut self.last_resort, cx.graces(10));
         for (hop, senders) in HOPS.into_iter().zip(&mut self.senders).skip(skipped) {
             let before = (senders.data, senders.digests);
+            if !opening.is_decoded(hop) {
+                senders.replace_liars(cx, (self.batch, hop));
+            }
             if opening.is_decoded(hop) {
                 senders.score(cx, opening.is_direct() && hop == Hop::Second);
             } else if opening.needs_data(hop) {
@@ -160,6 +168,17 @@ impl<F: Field> Opener<F> {
 }
 
 impl Senders {
+    /// Subscribers are picked a step ahead, and may have been caught lying since.
+    fn replace_liars(&mut self, cx: &Cx, context: (Batch, Hop)) {
+        let liars = cx.io.reputation.guilty_of(Offence::WrongShare);
+        let caught = (self.data & liars) - self.replaced;
+        if !caught.is_empty() {
+            self.replaced = self.replaced | caught;
+            self.data =
+                self.data | pick(cx, cx.others() - self.data - liars, caught.len(), context);
+        }
+    }
+
     /// 2t+1 have answered and the hop cannot be decoded. First replace the missing subscribers,
     /// and if that fails too, or the data that came is wrong, ask everyone.
     fn widen(&mut self, cx: &mut Cx, have: PartySet, context: (Batch, Hop)) {
