@@ -16,7 +16,7 @@ impl Session {
     }
 
     /// The inputs, and then the dealings of lots that are newer than the oldest undecided one.
-    pub(super) fn recent_dealings(&self) -> impl Iterator<Item = &Dealing> {
+    pub fn recent_dealings(&self) -> impl Iterator<Item = &Dealing> {
         let newer = self.dealings.range(self.recent_from..).map(|(_, dealing)| dealing);
         let of_lots = newer.filter(|dealing| matches!(dealing.purpose, Purpose::Lot { .. }));
         self.input_ids().map(|id| &self.dealings[&id]).chain(of_lots)
