@@ -13,10 +13,12 @@ pub struct Program {
     pub lanes: usize,
     /// Declares bounds that need the wide field.
     pub wide: bool,
-    /// Two layers of products, which take triples.
+    /// Two layers of products, which take triples. Beside `squares`, one shares a bundle.
     pub products: bool,
     /// Squares of totals, which take square pairs, and of figures, which banks prove.
     pub squares: bool,
+    /// Seven layers of products with one common operand, which take bundles. Not with `wide`.
+    pub powers: bool,
     /// A comparison, which takes random bits.
     pub comparison: bool,
     /// An output that only its own bank may read.
@@ -38,6 +40,7 @@ impl Program {
         let parts = [
             (self.products, "output cubes[lane]: integer = a * (a + index(lane)) * (a + 1)"),
             (self.squares, "output squares[lane]: integer = a * a + sum(x * x, bank)"),
+            (self.powers, "let p = a  repeat 7 { p = p * a }  output power[lane]: integer = p"),
             (self.comparison, "output positive: integer = sum(a, lane) > 0"),
             (self.private, "private output own[bank]: integer = sum(x, lane) * sum(a, lane) + 7"),
         ];
@@ -61,6 +64,7 @@ impl Program {
             (true, books.iter().map(|book| Some(book[0])).collect()),
             (self.products, lanes(&|k| a[k] * (a[k] + k as i128) * (a[k] + 1))),
             (self.squares, lanes(&|k| a[k] * a[k] + over_banks(k, 2).sum::<i128>())),
+            (self.powers, lanes(&|k| a[k].pow(8))),
             (self.comparison, vec![Some((total > 0).into())]),
             (self.private, (0..books.len()).map(own).collect()),
         ];

@@ -152,6 +152,7 @@ impl Draw {
             wide: self.one_in(3),
             products: !self.one_in(3),
             squares: self.one_in(2),
+            powers: false,
             comparison: self.one_in(4),
             private: self.one_in(2),
         };

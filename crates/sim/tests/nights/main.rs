@@ -1,6 +1,7 @@
 //! Whole nights in the simulator. `World::finish` checks every promise, so each test here asserts
 //! only that its own story took place.
 
+mod bundles;
 mod checkers;
 mod inputs;
 mod lies;
@@ -23,6 +24,7 @@ const SUMS: Program = Program {
     wide: false,
     products: false,
     squares: false,
+    powers: false,
     comparison: false,
     private: false,
 };

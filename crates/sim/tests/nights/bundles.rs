@@ -1,0 +1,61 @@
+//! Nights whose products share masks.
+
+use crate::*;
+use tidewater_program::{Demand, Item};
+use tidewater_protocol::Offence;
+use tidewater_sim::Milestone;
+
+const POWERS: Program = Program { lanes: 200, powers: true, ..SUMS };
+
+fn demand(world: &mut World) -> Result<Demand, Breach> {
+    world.reach(0, Milestone::Opened)?;
+    Ok(world.session(0).unwrap().terms.demand)
+}
+
+#[test]
+fn only_a_warm_night_with_common_operands_takes_bundles() -> Outcome {
+    let mixed = Program { squares: true, ..PRODUCTS };
+    let nights = [
+        (PRODUCTS, false, [204, 0, 0, 0]),
+        (mixed, false, [104, 0, 0, 100]),
+        (mixed, true, [204, 100, 0, 0]),
+        (POWERS, false, [0, 0, 0, 200]),
+    ];
+    for (program, cold, wanted) in nights {
+        let mut scenario = Scenario::calm(4, 1, &[program]);
+        scenario.nights[0].cold = cold;
+        let mut world = World::new(scenario);
+        assert_eq!(demand(&mut world)?, wanted);
+        world.finish()?;
+        assert!(world.tally().of("masked values compared") >= 400);
+    }
+    Ok(())
+}
+
+#[test]
+fn no_lie_spoils_bundles_and_audits_find_who_tried() -> Outcome {
+    for how in How::ALL {
+        let mut world = World::new(with_liars(long_night(4, POWERS, 8), set([3]), how));
+        world.finish().inspect_err(|_| eprintln!("with {how}"))?;
+        if how.offence() == Some(Offence::BadPreprocessing) {
+            assert!(world.accused().contains(&(3, Offence::BadPreprocessing)), "{how}");
+        }
+    }
+    Ok(())
+}
+
+/// Wires are saved at every eighth checkpoint. A restart from them must not draw again.
+#[test]
+fn all_restart_from_wires_that_hold_half_used_bundles() -> Outcome {
+    let mut world = World::new(Scenario::calm(4, 1, &[Program { lanes: 800, ..POWERS }]));
+    world.play([Step::Crash(set([3]))])?;
+    world.run_until(|world| world.session(0).is_some_and(|s| s.attempt.checkpoints.len() > 8))?;
+    let (session, bundles) = (world.session(0).unwrap(), Item::Bundle as usize);
+    // The second group is drawn as soon as the first is used up, which the ninth step had not seen.
+    assert_eq!(session.terms.demand[bundles], 1600);
+    assert_eq!([7, 8].map(|index| session.attempt.checkpoints[index].used[bundles]), [800; 2]);
+    world.play([Step::Crash(set(0..3)), Step::Wait(ms(500)), Step::Restart(set(0..3))])?;
+    world.finish()?;
+    assert_eq!(world.tally().of("new attempts"), 0);
+    Ok(())
+}
