@@ -133,11 +133,9 @@ impl<F: Field> Schedule<F> {
         budget: usize,
     ) {
         for id in std::mem::take(&mut self.linear) {
-            let computed = match plan.bundles().places.get(&id) {
-                Some(&(group, pair)) => self.hands.multiply(plan.bundles(), group, pair),
-                None => self.is_ready(plan, id).then(|| compute_joint(plan, id, wires, statuses)),
-            };
-            if let Some(entries) = computed {
+            if self.is_ready(plan, id)
+                && let Some(entries) = self.compute(plan, id, wires, statuses)
+            {
                 wires[id] = entries.into();
                 self.complete(plan, wires, id);
             } else {
@@ -149,6 +147,20 @@ impl<F: Field> Schedule<F> {
         self.active = 0;
         if !self.is_drawing() {
             self.fill_step(plan, budget);
+        }
+    }
+
+    /// A product in a bundle has to wait for its operands' openings too.
+    fn compute(
+        &mut self,
+        plan: &Plan,
+        id: usize,
+        wires: &Wires<F>,
+        statuses: &[Status],
+    ) -> Option<Vec<F>> {
+        match plan.bundles().places.get(&id) {
+            Some(&(group, pair)) => self.hands.multiply(plan.bundles(), group, pair),
+            None => Some(compute_joint(plan, id, wires, statuses)),
         }
     }
 
