@@ -202,7 +202,7 @@ fn a_stall_that_names_nobody_breaks_its_promise() {
                 json!({"ms": 40_000, "event": "back"}),
             ],
             None => vec![
-                json!({"ms": 0, "event": "approved", "night": 0, "disk": 0, "proposal": "", "source": ""}),
+                json!({"ms": 0, "event": "approved", "night": 0, "disk": 0, "proposal": "", "source": "", "bundles": 0}),
                 json!({"ms": 11_000, "event": "stalled", "reason": "", "waiting_for": []}),
             ],
         };

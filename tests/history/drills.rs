@@ -21,6 +21,7 @@ fn every_promise_holds_under_mixed_faults_and_the_death_of_all_clients() {
         assert!(report.contains(fault), "{report}");
     }
     assert!(report.contains("lies told"), "{report}");
+    assert!(report.contains("nights with bundles: [2, 5]"), "{report}");
 }
 
 #[test]

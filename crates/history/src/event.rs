@@ -63,6 +63,8 @@ pub(crate) enum Event {
         proposal: String,
         /// The program's text, as the node showed it.
         source: String,
+        /// The bundles of stock that it needs.
+        bundles: u64,
     },
     /// A book is about to be sent. It follows from the seed, so its hash stands for it.
     Sent {

@@ -98,7 +98,9 @@ impl Load {
         let [alerts, groups, cells] =
             [Level::Alerts, Level::Groups, Level::Cells].map(Job::Clearing);
         let week = [groups, groups, Job::Products, alerts, cells, Job::Products, groups];
-        (week[night % week.len()], night % 2 == 1)
+        let job = week[night % week.len()];
+        // A cold session takes no bundles.
+        (job, night % 2 == 1 && job != Job::Products)
     }
 
     /// A generator for one purpose.

@@ -10,11 +10,15 @@ pub(super) fn evaluate(books: &[Vec<i128>]) -> (Vec<Column>, Vec<i128>) {
     let total = sum(books.iter().flatten());
     let (mut nets, mut mixed, mut totals) = (Vec::new(), Vec::new(), vec![0; books.len()]);
     for cell in 0..books[0].len() {
-        let mut own: Vec<_> = books.iter().map(|book| book[cell]).collect();
-        let net = sum(&own);
+        let amounts: Vec<_> = books.iter().map(|book| book[cell]).collect();
+        let net = sum(&amounts);
         let [mut a, mut b] = [net, total].map(|start| (start + cell as i128) % MODULUS);
+        let [mut own, mut before] = [a, b]
+            .map(|start| Vec::from_iter(amounts.iter().map(|amount| (amount + start) % MODULUS)));
         for _ in 0..LAYERS {
-            own.iter_mut().for_each(|own| *own = (*own * a + b) % MODULUS);
+            let next =
+                own.iter().zip(&before).map(|(own, before)| (own * (before + own) + b) % MODULUS);
+            (own, before) = (next.collect(), own);
             (a, b) = ((a * b + b * b + sum(&own)) % MODULUS, a);
         }
         nets.push(Some(net));

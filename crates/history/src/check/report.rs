@@ -66,6 +66,14 @@ impl Report {
             (last.unwrap_or(0) - first.unwrap_or(0)) / 1000
         )];
         summary.extend(tallies(records));
+        let bundled = records.events(0).filter_map(|event| match event {
+            Event::Approved { night, bundles: 1.., .. } => Some(night),
+            _ => None,
+        });
+        summary.push(format!(
+            "nights with bundles: {:?}",
+            Vec::from_iter(BTreeSet::from_iter(bundled))
+        ));
         let (most, t) = (most_faulty(records), load.t());
         summary.push(format!("lying or recovering a disk: at most {most} at once, of {t} allowed"));
         summary.extend(usage(&records.histories[0]));

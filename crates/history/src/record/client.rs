@@ -170,13 +170,14 @@ impl<'a> Client<'a> {
             }
         };
         let request = json!({"name": night_name(night), "program": program, "cold": cold});
-        let Preview { proposal, source, .. } =
+        let Preview { proposal, source, cost, .. } =
             line.api.approve(&serde_json::from_value(request)?)?;
         self.note(Event::Approved {
             night,
             disk: line.disk,
             proposal: proposal.to_string(),
             source,
+            bundles: cost.demand.bundles,
         })
     }
 
