@@ -33,6 +33,7 @@ pub struct Body {
     /// The round, from 1.
     pub round: u64,
     /// For each party, how many rounds back the parent by that party lies, or 0 for none.
+    #[serde(with = "crate::lags")]
     pub lags: Bytes,
     /// The [`parents_digest`], which tells forks apart.
     pub parents: Digest,

@@ -17,6 +17,7 @@ mod dag;
 mod fetch;
 mod forks;
 mod founding;
+mod lags;
 mod order;
 mod quota;
 mod replica;
