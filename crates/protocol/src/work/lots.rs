@@ -1,6 +1,6 @@
 //! Follows each lot through its phases, and votes to seal or close one that waits too long.
 
-use super::{Vault, audit::Audits, check::Checking, king::King, member};
+use super::{Vault, audit::Audits, check::Checking, king::King, lull::Lull, member};
 use crate::{
     Id, Motion,
     context::{Cx, Timer},
@@ -23,8 +23,7 @@ struct InFlight<F: Field> {
     /// When the lot was first seen in this phase.
     since: Duration,
     patience: Timer,
-    /// The acks of its dealings, and the wait for more.
-    lull: (usize, Timer),
+    lull: Lull,
     keys: Option<Arc<[PublicKey]>>,
     king: King<F>,
     checking: Option<Checking<F>>,
@@ -112,7 +111,7 @@ impl<F: Field> InFlight<F> {
             phase: lot.phase,
             since: cx.now(),
             patience: Timer::default(),
-            lull: Default::default(),
+            lull: Lull::default(),
             keys: None,
             king: King::default(),
             checking: None,
@@ -135,24 +134,10 @@ impl<F: Field> InFlight<F> {
             ),
             _ => return,
         };
-        let in_vain =
-            lot.phase == LotPhase::Dealing && self.is_becalmed(cx, session, lot, grace / 2);
-        if could_move && (in_vain || cx.after(&mut self.patience, grace * (1 << doublings))) {
+        let grace = grace * (1 << doublings);
+        let in_vain = self.lull.is_long(cx, session, lot, grace / 2);
+        if could_move && (in_vain || cx.after(&mut self.patience, grace)) {
             cx.motion(session, motion);
         }
-    }
-
-    /// Whether no outstanding dealing is getting anywhere: none has gained an ack towards its
-    /// quorum during `wait`, and none has a quorum and a dealer who could still disperse it.
-    fn is_becalmed(&mut self, cx: &mut Cx, session: &Session, lot: &Lot, wait: Duration) -> bool {
-        let (dealings, quorum) =
-            (lot.dealings.values().map(|id| &session.dealings[id]), cx.committee.quorum());
-        let acks = dealings.clone().map(|dealing| dealing.acks.len().min(quorum)).sum();
-        if self.lull.0 != acks {
-            self.lull = (acks, Timer::default());
-        }
-        let mut winding_up = dealings.filter(|d| d.is_winding_up(cx.committee));
-        let is_dispersing = winding_up.any(|d| cx.io.reachable.contains(d.dealer));
-        cx.after(&mut self.lull.1, wait) && !is_dispersing
     }
 }

@@ -17,6 +17,7 @@ mod holdings;
 mod judge;
 mod king;
 mod lots;
+mod lull;
 mod member;
 mod opener;
 mod recovery;

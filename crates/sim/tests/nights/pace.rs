@@ -1,0 +1,48 @@
+//! What liars cost in virtual time, where a trip through the log takes about 1.3 s.
+
+use crate::*;
+use tidewater_protocol::ledger::LotPhase;
+use tidewater_sim::Milestone;
+
+/// Ten parties, of which the last two may lie, at the opening of their session.
+fn opened(program: Program, how: Option<How>) -> Result<World, Breach> {
+    let mut scenario = Scenario::calm(10, 1, &[program]);
+    scenario.weather.delay = ms(400);
+    let mut world = World::new(match how {
+        Some(how) => with_liars(scenario, set([8, 9]), how),
+        None => scenario,
+    });
+    world.reach(0, Milestone::Opened)?;
+    Ok(world)
+}
+
+/// How much longer `wait` takes with these liars than with none.
+fn delay(program: Program, how: How, wait: fn(&mut World) -> Outcome) -> Result<Duration, Breach> {
+    let [honest, lying] = [None, Some(how)].map(|how| {
+        let mut world = opened(program, how)?;
+        let start = world.now();
+        wait(&mut world)?;
+        let time = world.now() - start;
+        world.finish().map(|_| time)
+    });
+    Ok(lying?.saturating_sub(honest?))
+}
+
+fn receipts(world: &mut World) -> Outcome {
+    await_receipts(world, set(0..8))
+}
+
+#[test]
+fn withheld_acks_delay_a_receipt_by_little_more_than_two_trips() -> Outcome {
+    let delay = delay(SUMS, How::WithheldAcks, receipts)?;
+    assert!(delay < ms(3200), "{delay:?}");
+    Ok(())
+}
+
+#[test]
+fn a_lot_does_not_wait_long_for_dealers_that_serve_nobody() -> Outcome {
+    let delay =
+        delay(PRODUCTS, How::Stall, |world| world.reach(0, Milestone::Lot(LotPhase::Reducing)))?;
+    assert!(delay < ms(3000), "{delay:?}");
+    Ok(())
+}
