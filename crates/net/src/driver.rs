@@ -2,7 +2,7 @@
 
 use crate::{
     Config, LinkError,
-    link::Wire,
+    link::{Link, Wire},
     network::{Command, Shared},
     pacer::bytes_per_second,
     parity::Frame,
@@ -111,20 +111,34 @@ impl Driver {
                 match (Frame::parse(datagram), &mut link) {
                     (None, _) => packets.push(datagram.into()),
                     (Some((frame, shard)), Some(link)) => {
-                        link.repairs.take(frame, shard, &mut packets)
+                        link.repairs.take(now, frame, shard, &mut packets)
                     }
                     (Some((frame, shard)), None) => {
                         packets.extend(frame.packet(shard).map(BytesMut::from))
                     }
                 }
             }
-            let touched = packets
-                .drain(..)
-                .fold(None, |last, packet| self.route(now, route, packet).or(last));
-            // Reading at once finds the bytes still in the cache.
-            if let Some(id) = touched {
-                self.attend(now, id);
-            }
+            self.hand_over(now, route, &mut packets);
+        }
+    }
+
+    /// Lets go the packets that have waited long enough for a missing one.
+    fn release(&mut self, now: Instant) {
+        let is_due = |link: &Link| link.repairs.deadline().is_some_and(|due| due <= now);
+        for id in self.peers.links.find_busy(is_due) {
+            let Some(link) = self.peers.links.get_mut(id) else { continue };
+            let (route, mut packets) = (link.route(), Vec::new());
+            link.repairs.expire(now, &mut packets);
+            self.hand_over(now, route, &mut packets);
+        }
+    }
+
+    fn hand_over(&mut self, now: Instant, route: Route, packets: &mut Vec<BytesMut>) {
+        let touched =
+            packets.drain(..).fold(None, |last, packet| self.route(now, route, packet).or(last));
+        // Reading at once finds the bytes still in the cache.
+        if let Some(id) = touched {
+            self.attend(now, id);
         }
     }
 
@@ -184,6 +198,7 @@ impl Driver {
             self.nap = (nearest / NAPS_PER_ROUND_TRIP).min(MAX_NAP);
         }
         self.peers.links.fire_timers(now);
+        self.release(now);
         for id in self.peers.links.find_busy(|link| link.stirred || link.held_back) {
             self.attend(now, id);
         }

@@ -210,9 +210,10 @@ impl Link {
             for packet in wire.scratch[..transmit.size].chunks(segment) {
                 // A long packet outside a lane's turn is a resend, which must not be lost again.
                 let resend = self.up && packet.len() > LONGEST_ACK;
-                if packet.len() > mtu {
+                let protected = packet.len() <= mtu && (awaited || resend || self.parity.is_open());
+                if !protected && (self.up || packet.len() > mtu) {
                     self.parity.wrap(packet, &mut emit);
-                } else if !(awaited || resend || self.parity.is_open()) {
+                } else if !protected {
                     emit(&[], packet);
                 } else {
                     self.parity.protect(packet, &mut emit);
@@ -228,10 +229,12 @@ impl Link {
     }
 
     fn close_block(&mut self, wire: &mut Wire) {
-        let (remote, local) = (self.connection.remote_address(), self.connection.local_ip());
-        let mut emit =
-            |head: &[u8], body: &[u8]| wire.socket.push(Route { remote, local }, head, body);
-        self.parity.close(&mut emit);
+        let route = self.route();
+        self.parity.close(&mut |head, body| wire.socket.push(route, head, body));
+    }
+
+    pub fn route(&self) -> Route {
+        Route { remote: self.connection.remote_address(), local: self.connection.local_ip() }
     }
 
     /// Tells the peer why the link ends.

@@ -78,7 +78,8 @@ impl Links {
     pub fn settle(&mut self) -> Option<Instant> {
         self.busy.retain(|&id| {
             let Some(link) = &mut self.links[id] else { return false };
-            self.timeouts[id] = link.connection.poll_timeout();
+            self.timeouts[id] =
+                link.connection.poll_timeout().into_iter().chain(link.repairs.deadline()).min();
             link.stirred || link.held_back || link.has_chores || link.has_data()
         });
         self.timeouts.iter().flatten().min().copied()

@@ -60,7 +60,7 @@ impl Sums {
     }
 
     /// Emits the `missing` sources, given as many rows to which the sender's have been added.
-    pub fn solve(&self, missing: &[usize], rows: &[usize], mut emit: impl FnMut(&[u8])) {
+    pub fn solve(&self, missing: &[usize], rows: &[usize], mut emit: impl FnMut(usize, &[u8])) {
         // Each equation is a word of coefficients and then its right-hand side.
         let equation = |&j: &usize| -> Vec<Word> {
             let left = std::array::from_fn(|k| missing.get(k).map_or(0, |&i| COEFFICIENTS[i][j]));
@@ -78,7 +78,8 @@ impl Sums {
             }
             equations[k] = pivot;
         }
-        equations.iter().for_each(|equation| emit(equation[1..].as_flattened()));
+        iter::zip(missing, &equations)
+            .for_each(|(&i, equation)| emit(i, equation[1..].as_flattened()));
     }
 
     fn stride(&self) -> usize {

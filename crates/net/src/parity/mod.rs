@@ -5,12 +5,13 @@
 //! is simply repeated. What parity cannot repair QUIC sends again, so there is no second fallback.
 //!
 //! Frames are not authenticated, but the packets in them are. A forged frame can at worst spoil a
-//! repair or raise the share of parity to its cap.
+//! repair, delay packets briefly, or raise the share of parity to its cap.
 
 mod code;
 mod field;
 mod receiver;
 mod sender;
+mod sequencer;
 #[cfg(test)]
 mod tests;
 
@@ -40,7 +41,7 @@ pub(crate) struct Frame {
     /// The loss that the frame's sender sees in the other direction. It comes first and is below 64,
     /// which no QUIC packet's first byte is.
     loss: u8,
-    /// The serial number of the block's first frame.
+    /// The serial number of the block's first source. Outside a block, that of the next source.
     block: u32,
     /// Sources come first, then parity.
     index: u8,

@@ -1,22 +1,22 @@
 //! Collects blocks, rebuilds their lost packets and measures the loss.
 
-use super::{Frame, LOSS_UNIT, MAX_LOSS, MAX_PARITIES, MAX_SOURCES, code::Sums, packet_of};
+use super::{
+    Frame, LOSS_UNIT, MAX_LOSS, MAX_PARITIES, MAX_SOURCES,
+    code::Sums,
+    packet_of,
+    sequencer::{Sequencer, WINDOW},
+};
 use bytes::BytesMut;
-use std::{collections::VecDeque, mem};
+use std::{collections::VecDeque, mem, time::Instant};
 
 /// The oldest block is forgotten beyond this many.
 const MAX_BLOCKS: usize = 8;
 /// No honest shard is longer. This and [`MAX_BLOCKS`] bound the memory.
 const MAX_SHARD: usize = 16 << 10;
-/// A frame further behind the newest than this belongs to another numbering.
-const MAX_REORDERING: i32 = 4096;
 /// A longer gap is an outage or a full buffer, which parity is not for.
 const LONGEST_RANDOM_GAP: i32 = 4;
-/// The loss is averaged over about this many frames.
+/// The loss is averaged over about this many sources.
 const MEMORY: f64 = 4096.0;
-/// quinn takes a packet that comes more than 128 late for a duplicate. So a source this far past a
-/// lost one waits for the repair.
-const MAX_LEAD: usize = 120;
 
 struct Block {
     id: u32,
@@ -25,16 +25,13 @@ struct Block {
     /// Which sources and which parity rows have come.
     sources: [bool; MAX_SOURCES],
     parities: [bool; MAX_PARITIES],
-    /// The first source that has not.
-    gap: usize,
     /// The number of sources, which the first parity frame tells.
     count: Option<usize>,
 }
 
 pub(crate) struct Receiver {
     blocks: VecDeque<Block>,
-    /// The packets of the newest block that are more than [`MAX_LEAD`] past its gap.
-    held: Vec<BytesMut>,
+    sequencer: Sequencer,
     newest: u32,
     expected: f64,
     received: f64,
@@ -46,7 +43,7 @@ impl Receiver {
         // Starting with some history keeps one early loss from looking like a heavy rate.
         Self {
             blocks: VecDeque::new(),
-            held: Vec::new(),
+            sequencer: Sequencer::default(),
             newest: 0,
             expected: 128.0,
             received: 128.0,
@@ -60,33 +57,43 @@ impl Receiver {
         ((units.round() as u8).min(MAX_LOSS), self.reported)
     }
 
-    /// Takes a frame, and delivers the packets that it brings or lets us rebuild.
-    ///
-    /// Held packets need no timer: if the parity is lost, QUIC's next probe begins another block.
-    pub fn take(&mut self, frame: Frame, shard: &[u8], out: &mut Vec<BytesMut>) {
-        let packet = frame.packet(shard).filter(|_| frame.sources == 0).map(BytesMut::from);
-        if frame.rows == 0 || shard.len() > MAX_SHARD {
-            return out.extend(packet);
+    /// Takes a frame, and gives the packets that it brings, lets us rebuild or lets go on.
+    pub fn take(&mut self, now: Instant, frame: Frame, shard: &[u8], out: &mut Vec<BytesMut>) {
+        let serial = |index: usize| frame.block.wrapping_add(index as u32);
+        self.sequencer.see_block(now, frame.block, out);
+        // This comes first, so that no forged frame can shut out a real packet.
+        match frame.packet(shard).filter(|_| frame.sources == 0) {
+            Some(packet) if frame.rows == 0 => self.sequencer.take(frame.block, packet.into(), out),
+            Some(packet) => {
+                self.count(serial(frame.index.into()));
+                self.sequencer.take_source(serial(frame.index.into()), packet.into(), out);
+            }
+            None => {}
         }
-        self.count(frame);
-        let position = self.position(frame, out);
-        let block = &mut self.blocks[position];
-        let is_new = block.add(frame, shard).is_some();
-        // No forged frame can shut out a real packet: it is delivered now or with those held.
-        if is_new && position == 0 && usize::from(frame.index) > block.gap + MAX_LEAD {
-            self.held.extend(packet);
-        } else {
-            out.extend(packet);
-        }
-        if is_new && block.repair(out).is_some() && position == 0 {
-            out.append(&mut self.held);
+        if frame.rows > 0 && shard.len() <= MAX_SHARD {
+            self.reported = frame.loss;
+            let block = find_or_add(&mut self.blocks, frame);
+            if block.add(frame, shard).is_some() {
+                block.repair(|index, packet| {
+                    self.sequencer.take_source(serial(index), packet.into(), out)
+                });
+            }
         }
     }
 
-    fn count(&mut self, frame: Frame) {
-        let serial = frame.block.wrapping_add(frame.index.into());
+    /// When packets that wait for a missing one are due to go on without it.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.sequencer.deadline()
+    }
+
+    /// Gives the packets that have waited long enough.
+    pub fn expire(&mut self, now: Instant, out: &mut Vec<BytesMut>) {
+        self.sequencer.expire(now, out);
+    }
+
+    fn count(&mut self, serial: u32) {
         let ahead = serial.wrapping_sub(self.newest) as i32;
-        if !(-MAX_REORDERING..=0).contains(&ahead) {
+        if !(-WINDOW..=0).contains(&ahead) {
             self.newest = serial;
             let is_random = (1..=LONGEST_RANDOM_GAP + 1).contains(&ahead);
             self.expected += if is_random { ahead.into() } else { 1.0 };
@@ -95,25 +102,22 @@ impl Receiver {
         if self.expected > MEMORY {
             (self.expected, self.received) = (self.expected / 2.0, self.received / 2.0);
         }
-        self.reported = frame.loss;
     }
+}
 
-    /// Finds the frame's block. A new one ends the wait for the repair of the last.
-    fn position(&mut self, frame: Frame, out: &mut Vec<BytesMut>) -> usize {
-        self.blocks.iter().position(|block| block.id == frame.block).unwrap_or_else(|| {
-            out.append(&mut self.held);
-            self.blocks.truncate(MAX_BLOCKS - 1);
-            self.blocks.push_front(Block {
-                id: frame.block,
-                sums: Sums::new(frame.rows.into()),
-                sources: [false; MAX_SOURCES],
-                parities: [false; MAX_PARITIES],
-                gap: 0,
-                count: None,
-            });
-            0
-        })
-    }
+fn find_or_add(blocks: &mut VecDeque<Block>, frame: Frame) -> &mut Block {
+    let position = blocks.iter().position(|block| block.id == frame.block).unwrap_or_else(|| {
+        blocks.truncate(MAX_BLOCKS - 1);
+        blocks.push_front(Block {
+            id: frame.block,
+            sums: Sums::new(frame.rows.into()),
+            sources: [false; MAX_SOURCES],
+            parities: [false; MAX_PARITIES],
+            count: None,
+        });
+        0
+    });
+    &mut blocks[position]
 }
 
 impl Block {
@@ -125,7 +129,6 @@ impl Block {
         }
         if count == 0 {
             mark(&mut self.sources, index)?;
-            self.gap += self.sources[self.gap..].iter().take_while(|&&came| came).count();
             self.sums.add_source(index, &[], shard);
         } else {
             let row = index.checked_sub(count)?;
@@ -136,14 +139,16 @@ impl Block {
         Some(())
     }
 
-    /// Rebuilds the missing sources, if enough parity has come.
-    fn repair(&mut self, out: &mut Vec<BytesMut>) -> Option<()> {
-        let missing: Vec<_> = (self.gap..self.count?).filter(|&i| !self.sources[i]).collect();
+    /// Gives the missing sources with their indices, if enough parity has come.
+    fn repair(&mut self, mut deliver: impl FnMut(usize, &[u8])) {
+        let Some(count) = self.count else { return };
+        let missing: Vec<_> = (0..count).filter(|&i| !self.sources[i]).collect();
         let rows: Vec<_> = (0..MAX_PARITIES).filter(|&j| self.parities[j]).collect();
-        let rows = rows.get(..missing.len())?;
-        let rebuilt = |shard: &[u8]| out.extend(packet_of(shard).map(BytesMut::from));
-        mem::take(&mut self.sums).solve(&missing, rows, rebuilt);
-        Some(())
+        if let Some(rows) = rows.get(..missing.len()) {
+            mem::take(&mut self.sums).solve(&missing, rows, |index, shard| {
+                packet_of(shard).into_iter().for_each(|packet| deliver(index, packet));
+            });
+        }
     }
 }
 

@@ -60,9 +60,10 @@ impl Sender {
         }
     }
 
-    /// Emits a packet in a frame but outside any block, as a probe of the path's packet size must be.
+    /// Emits a packet outside any block, such as an acknowledgement or a probe of the path's packet size.
     pub fn wrap(&self, packet: &[u8], emit: &mut impl FnMut(&[u8], &[u8])) {
-        emit(&Frame::default().header(packet), packet);
+        let block = self.block.wrapping_add(self.sources as u32);
+        emit(&Frame { block, ..Frame::default() }.header(packet), packet);
     }
 
     /// Emits the open block's parity.
@@ -73,7 +74,7 @@ impl Sender {
         }
         let count = parities(sources, self.loss_out).min(self.sums.rows());
         (0..count).for_each(|j| emit(&self.frame(sources + j, sources).fields(), self.sums.row(j)));
-        self.block = self.block.wrapping_add((sources + count) as u32);
+        self.block = self.block.wrapping_add(sources as u32);
         self.sums = Sums::default();
     }
 

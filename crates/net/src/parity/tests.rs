@@ -1,6 +1,10 @@
-use super::{sender::parities, *};
+use super::{
+    sender::parities,
+    sequencer::{MAX_LEAD, PATIENCE},
+    *,
+};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Instant};
 
 fn random_bytes(rng: &mut StdRng, len: usize) -> Vec<u8> {
     (0..len).map(|_| rng.random()).collect()
@@ -14,45 +18,52 @@ fn frames(sender: &mut Sender, packets: &[Vec<u8>]) -> Vec<Vec<u8>> {
     frames
 }
 
-fn receive_in_order(receiver: &mut Receiver, frames: &[Vec<u8>]) -> Vec<Vec<u8>> {
-    let mut packets = Vec::new();
+/// What comes out at once, and what only after the wait for missing packets.
+fn receive_in_order(receiver: &mut Receiver, frames: &[Vec<u8>]) -> [Vec<Vec<u8>>; 2] {
+    let (now, mut prompt, mut late) = (Instant::now(), Vec::new(), Vec::new());
     for (frame, shard) in frames.iter().filter_map(|frame| Frame::parse(frame)) {
-        receiver.take(frame, shard, &mut packets);
+        receiver.take(now, frame, shard, &mut prompt);
     }
-    packets.into_iter().map(Vec::from).collect()
+    receiver.expire(now + PATIENCE, &mut late);
+    [prompt, late].map(|packets| packets.into_iter().map(Vec::from).collect())
 }
 
 fn receive(receiver: &mut Receiver, frames: &[Vec<u8>]) -> BTreeSet<Vec<u8>> {
-    receive_in_order(receiver, frames).into_iter().collect()
+    receive_in_order(receiver, frames).into_iter().flatten().collect()
 }
 
-/// A full block whose packets hold their numbers, and then a block of one more.
-fn numbered_frames() -> Vec<Vec<u8>> {
-    let packets: Vec<_> = (0..=MAX_SOURCES as u8).map(|number| vec![number; 30]).collect();
-    frames(&mut Sender::new(0), &packets)
+/// The frames of packets that hold their numbers.
+fn numbered_frames(count: u16) -> Vec<Vec<u8>> {
+    let packets: Vec<_> = (0..count).map(|number| number.to_le_bytes().to_vec()).collect();
+    frames(&mut Sender::new(1 << 31), &packets)
 }
 
 #[test]
-fn no_rebuilt_packet_is_too_late_for_quic() {
-    for lost in 0..MAX_SOURCES - 1 {
-        let mut frames = numbered_frames();
-        frames.remove(MAX_SOURCES - 1);
-        frames.remove(lost);
-        let packets = receive_in_order(&mut Receiver::new(), &frames);
-        assert_eq!(packets.len(), MAX_SOURCES + 1);
-        let mut newest = 0;
-        for packet in packets {
-            newest = packet[0].max(newest);
-            assert!(newest - packet[0] <= 120, "{} after {newest}", packet[0]);
+fn no_rebuilt_or_overtaken_packet_is_too_late_for_quic() {
+    let mut rng = StdRng::seed_from_u64(4);
+    for _ in 0..50 {
+        let frames = numbered_frames(1000);
+        let mut bursts: Vec<_> = frames.chunks(44).collect();
+        bursts[1..].shuffle(&mut rng);
+        let mut frames = bursts.concat();
+        frames.retain(|_| rng.random_bool(0.99));
+        let [packets, late] = receive_in_order(&mut Receiver::new(), &frames);
+        assert!(BTreeSet::from_iter(&packets).len() == 1000 && late.is_empty());
+        let (mut newest, mut seen) = (0, BTreeSet::new());
+        for number in packets.iter().map(|packet| i32::from(packet[0]) + 256 * i32::from(packet[1]))
+        {
+            newest = number.max(newest);
+            assert!(!seen.insert(number) || newest - number <= MAX_LEAD, "{number} after {newest}");
         }
     }
 }
 
 #[test]
-fn the_next_block_frees_what_waited_for_a_failed_repair() {
-    let mut frames = numbered_frames();
-    frames.drain(..MAX_PARITIES);
-    assert_eq!(receive(&mut Receiver::new(), &frames).len(), MAX_SOURCES + 1 - MAX_PARITIES);
+fn what_waits_for_a_failed_repair_goes_on_in_the_end() {
+    let frames = &numbered_frames(300)[MAX_PARITIES..];
+    let [prompt, late] = receive_in_order(&mut Receiver::new(), frames);
+    assert_eq!(prompt.len(), MAX_LEAD as usize + 1 - MAX_PARITIES);
+    assert_eq!(late.len(), 300 - MAX_LEAD as usize - 1);
 }
 
 #[test]

@@ -64,6 +64,16 @@ fn loss_costs_an_urgent_message_no_round_trip() {
 }
 
 #[test]
+fn reordering_costs_no_round_trip() {
+    let jitter = Duration::from_millis(10);
+    let (a, b) = Cluster::new().pair(Conditions { jitter, ..wan(400, 1.0) });
+    for _ in 0..3 {
+        let took = transfer(&a, &b, Lane::Prompt, 1);
+        assert!(took < Duration::from_millis(1100), "{took:?}");
+    }
+}
+
+#[test]
 fn random_loss_on_a_long_path_does_not_slow_the_link() {
     let (a, b) = Cluster::new().pair(wan(400, 5.0));
     let took = transfer(&a, &b, Lane::Bulk, 16);
