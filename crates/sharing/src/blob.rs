@@ -7,12 +7,15 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap, ops::Range};
 use tidewater_base::{Committee, Digest, Party};
 
 const DIGEST_LEN: usize = size_of::<Digest>();
 /// The bytes of each shard that are coded together, so that the transform stays in the cache.
 const STRIPE: usize = 4096;
+/// The bytes of each shard that are hashed together: enough to fill the hash's vectors.
+const SEGMENT: usize = 4 * STRIPE;
+const SHARD: &str = "tidewater 1 blob shard";
 const SUPPORTED: &str = "the code takes up to 256 equal shards of even length";
 
 /// The name of a blob. It binds the length, and every fragment to its party.
@@ -45,21 +48,9 @@ impl Encoded {
 
     /// Commits to one shard for each party, whether or not they form a codeword.
     pub fn from_shards(committee: Committee, len: u64, mut shards: Vec<Vec<u8>>) -> Self {
-        let mut level: Vec<_> = shards
-            .par_iter()
-            .with_min_len(crate::rows_per_task(shard_len(committee, len)))
-            .enumerate()
-            .map(|(party, shard)| leaf(party, shard))
-            .collect();
-        level.resize(committee.n.next_power_of_two(), Digest::default());
-        for height in 0..depth(committee) {
-            for (party, shard) in shards.iter_mut().enumerate() {
-                shard.extend(level[(party >> height) ^ 1].0);
-            }
-            level = level.chunks(2).map(|pair| node(pair[0], pair[1])).collect();
-        }
-        let fragments = shards.into_iter().map(Bytes::from).collect();
-        Self { root: Root::new(committee, len, level[0]), fragments }
+        let tree = Tree::new(committee, len, digests(&shards));
+        shards.iter_mut().enumerate().for_each(|(party, shard)| tree.append_path(party, shard));
+        Self { root: tree.root, fragments: shards.into_iter().map(Bytes::from).collect() }
     }
 
     /// The blob's name.
@@ -74,31 +65,96 @@ impl Encoded {
     }
 }
 
+/// The root of `data` and one member's fragment. Unlike [`Encoded`], it never holds the others.
+pub fn encode_for(committee: Committee, data: &[u8], party: Party) -> (Root, Bytes) {
+    let (plain, len) = (plain_shards(committee, data), data.len() as u64);
+    let mut fragment = Vec::with_capacity(fragment_len(committee, len));
+    fragment.extend_from_slice(plain.get(party).map_or(&[], |shard| shard));
+    let mut hashers = vec![Digest::hasher(SHARD); committee.n - plain.len()];
+    let mut pieces = vec![Vec::with_capacity(SEGMENT.min(plain[0].len())); hashers.len()];
+    for segment in crate::ranges(plain[0].len(), SEGMENT) {
+        append_parity(&plain, segment, &mut pieces);
+        for ((other, piece), hasher) in (plain.len()..).zip(&mut pieces).zip(&mut hashers) {
+            hasher.update(piece);
+            if other == party {
+                fragment.extend_from_slice(piece);
+            }
+            piece.clear();
+        }
+    }
+    let mut all = digests(&plain);
+    all.extend(hashers.iter().map(|hasher| Digest(hasher.finalize().into())));
+    let tree = Tree::new(committee, len, all);
+    tree.append_path(party, &mut fragment);
+    (tree.root, fragment.into())
+}
+
 /// The Reed-Solomon codeword of `data`: one shard for each party.
 pub fn shards(committee: Committee, data: &[u8]) -> Vec<Vec<u8>> {
-    let len = data.len() as u64;
-    let (width, originals) = (shard_len(committee, len), committee.t() + 1);
-    let mut shards: Vec<Vec<u8>> =
-        (0..committee.n).map(|_| Vec::with_capacity(fragment_len(committee, len))).collect();
-    let (plain, parity) = shards.split_at_mut(originals);
-    let mut pieces = data.chunks(width);
-    for shard in plain.iter_mut() {
-        shard.extend_from_slice(pieces.next().unwrap_or_default());
-        shard.resize(width, 0);
-    }
-    let mut encoder =
-        ReedSolomonEncoder::new(originals, parity.len(), width.min(STRIPE)).expect(SUPPORTED);
-    for stripe in crate::ranges(width, STRIPE) {
-        encoder.reset(originals, parity.len(), stripe.len()).expect(SUPPORTED);
-        for shard in plain.iter() {
-            encoder.add_original_shard(&shard[stripe.clone()]).expect(SUPPORTED);
+    let (plain, room) = (plain_shards(committee, data), fragment_len(committee, data.len() as u64));
+    let mut shards: Vec<Vec<u8>> = (0..committee.n).map(|_| Vec::with_capacity(room)).collect();
+    shards.iter_mut().zip(&plain).for_each(|(shard, plain)| shard.extend_from_slice(plain));
+    append_parity(&plain, 0..plain[0].len(), &mut shards[plain.len()..]);
+    shards
+}
+
+/// The first t+1 shards: the data, padded with zeros.
+fn plain_shards(committee: Committee, data: &[u8]) -> Vec<Cow<'_, [u8]>> {
+    let width = shard_len(committee, data.len() as u64);
+    let pieces = data.chunks(width).chain(std::iter::repeat(&[][..])).take(committee.t() + 1);
+    let pad = |piece: &[u8]| [piece, &vec![0; width - piece.len()]].concat();
+    pieces
+        .map(|piece| if piece.len() == width { piece.into() } else { pad(piece).into() })
+        .collect()
+}
+
+/// Appends these columns of each later shard. They must start on a stripe.
+fn append_parity(plain: &[Cow<[u8]>], columns: Range<usize>, parity: &mut [Vec<u8>]) {
+    let mut encoder = ReedSolomonEncoder::new(plain.len(), parity.len(), columns.len().min(STRIPE))
+        .expect(SUPPORTED);
+    for stripe in crate::ranges(columns.len(), STRIPE) {
+        encoder.reset(plain.len(), parity.len(), stripe.len()).expect(SUPPORTED);
+        for shard in plain {
+            encoder.add_original_shard(&shard[columns.start..][stripe.clone()]).expect(SUPPORTED);
         }
         let coded = encoder.encode().expect(SUPPORTED);
         for (shard, piece) in parity.iter_mut().zip(coded.recovery_iter()) {
             shard.extend_from_slice(piece);
         }
     }
-    shards
+}
+
+/// The Merkle tree over the shards.
+struct Tree {
+    root: Root,
+    /// From the leaves up, without the top.
+    levels: Vec<Vec<Digest>>,
+}
+
+impl Tree {
+    fn new(committee: Committee, len: u64, shards: Vec<Digest>) -> Self {
+        let mut level: Vec<_> =
+            (0..).zip(shards).map(|(party, shard)| leaf(party, shard)).collect();
+        level.resize(committee.n.next_power_of_two(), Digest::default());
+        let mut levels = Vec::new();
+        while level.len() > 1 {
+            let above = level.chunks(2).map(|pair| node(pair[0], pair[1])).collect();
+            levels.push(std::mem::replace(&mut level, above));
+        }
+        Self { root: Root::new(committee, len, level[0]), levels }
+    }
+
+    fn append_path(&self, party: Party, shard: &mut Vec<u8>) {
+        for (height, level) in self.levels.iter().enumerate() {
+            shard.extend(level[(party >> height) ^ 1].0);
+        }
+    }
+}
+
+fn digests(shards: &[impl AsRef<[u8]> + Sync]) -> Vec<Digest> {
+    let width = shards.first().map_or(0, |shard| shard.as_ref().len());
+    let tasks = shards.par_iter().with_min_len(crate::rows_per_task(width));
+    tasks.map(|shard| Digest::of_bytes(SHARD, shard.as_ref())).collect()
 }
 
 /// The length of each fragment of a blob of `len` bytes.
@@ -110,7 +166,8 @@ pub fn fragment_len(committee: Committee, len: u64) -> usize {
 pub fn verify(committee: Committee, root: &Root, party: Party, fragment: &[u8]) -> bool {
     let Some((shard, path)) = split(committee, root, party, fragment) else { return false };
     let siblings = path.as_chunks().0.iter().copied().map(Digest);
-    let top = siblings.enumerate().fold(leaf(party, shard), |own, (height, sibling)| {
+    let own = leaf(party, Digest::of_bytes(SHARD, shard));
+    let top = siblings.enumerate().fold(own, |own, (height, sibling)| {
         if (party >> height) & 1 == 0 { node(own, sibling) } else { node(sibling, own) }
     });
     Root::new(committee, root.len, top) == *root
@@ -180,8 +237,8 @@ fn depth(committee: Committee) -> usize {
     committee.n.next_power_of_two().ilog2() as usize
 }
 
-fn leaf(party: Party, shard: &[u8]) -> Digest {
-    Digest::of("tidewater 1 blob leaf", &(party, Digest::of_bytes("tidewater 1 blob shard", shard)))
+fn leaf(party: Party, shard: Digest) -> Digest {
+    Digest::of("tidewater 1 blob leaf", &(party, shard))
 }
 
 fn node(left: Digest, right: Digest) -> Digest {

@@ -10,7 +10,7 @@ use crate::{
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Disk, Party};
-use tidewater_sharing::blob::{self, Encoded};
+use tidewater_sharing::blob;
 
 /// The most fragments that this party fetches at once.
 const AT_ONCE: usize = 1024;
@@ -139,17 +139,17 @@ impl Blobs {
 
     /// Saves a whole blob and this party's fragment, if the bytes are that blob.
     pub fn adopt(&mut self, cx: &mut Cx, session: &Session, id: Id, bytes: Bytes) -> bool {
-        let encoded = Encoded::new(cx.committee, &bytes);
-        let genuine = encoded.root() == session.blobs[&id].root;
+        let (root, fragment) = blob::encode_for(cx.committee, &bytes, cx.me);
+        let genuine = root == session.blobs[&id].root;
         if genuine {
-            self.keep(cx, session, id, bytes, &encoded);
+            self.keep(cx, session, id, bytes, fragment);
         }
         genuine
     }
 
-    fn keep(&mut self, cx: &mut Cx, session: &Session, id: Id, bytes: Bytes, encoded: &Encoded) {
+    fn keep(&mut self, cx: &mut Cx, session: &Session, id: Id, bytes: Bytes, fragment: Bytes) {
         self.wholes.put(cx.disk, id, bytes);
-        self.fragments.put(cx.disk, id, encoded.fragment(cx.me));
+        self.fragments.put(cx.disk, id, fragment);
         self.searches.remove(&id);
         vouch(cx, session, id, &session.blobs[&id]);
     }
@@ -211,7 +211,7 @@ impl Blobs {
             self.corrupt.insert(id);
             return Whole::Corrupt;
         };
-        self.keep(cx, session, id, bytes, &encoded);
+        self.keep(cx, session, id, bytes, encoded.fragment(cx.me));
         Whole::Here
     }
 

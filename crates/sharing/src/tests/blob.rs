@@ -1,5 +1,5 @@
 use super::{choose, committees, random_bytes};
-use crate::blob::{Encoded, Root, fragment_len, rebuild, shards, verify};
+use crate::blob::{Encoded, Root, encode_for, fragment_len, rebuild, shards, verify};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use tidewater_base::{Committee, Party, PartySet};
@@ -26,6 +26,9 @@ fn any_enough_fragments_rebuild_a_blob_of_any_length() {
                 let fragment = encoded.fragment(party);
                 assert_eq!(fragment.len(), fragment_len(committee, len as u64));
                 assert!(verify(committee, &root, party, &fragment));
+            }
+            for party in [0, committee.t(), committee.t() + 1, committee.n - 1] {
+                assert!(encode_for(committee, &data, party) == (root, encoded.fragment(party)));
             }
             for fragments in choices(committee, &encoded) {
                 let (rebuilt, again) = rebuild(committee, &root, &fragments).unwrap();
