@@ -1,11 +1,11 @@
 //! The stockroom: shares extracted from sealed lots.
 //!
-//! A lot is on disk either as its dealings or as its extracted slices. The first lots stay in the
-//! first form, with their slices in memory, which halves what a small or cold session writes.
+//! A lot is on disk either as its dealings or as its extracted slices. A small or cold session keeps
+//! the first form, with the slices in memory, which halves what it writes.
 
 use super::Vault;
 use crate::{
-    Id,
+    Id, Limits,
     context::Cx,
     ledger::{Lot, LotPhase, LotUse, Session, SliceState},
     storage::{SECRET, Shelf},
@@ -15,6 +15,7 @@ use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_algebra::{Field, into_bytes};
 use tidewater_base::{Disk, MAX_PARTIES, Party};
+use tidewater_program::Item;
 use tidewater_sharing::dealing::{Key, extract};
 
 pub(super) struct Stockroom {
@@ -37,6 +38,15 @@ fn is_needed(session: &Session, lot: &Lot, king: Party) -> bool {
         SliceState::Failed => session.attempt.audits.get(&king) == Some(&lot.id),
         SliceState::Abandoned => false,
     })
+}
+
+/// The bytes of slices to keep in memory. A full stock of several times that would gain little.
+fn resident_room(session: &Session, limits: &Limits) -> u64 {
+    let room = limits.window_bytes + limits.lot_bytes;
+    let bytes =
+        |item: Item| session.terms.demand[item as usize].saturating_mul(session.item_bytes(item));
+    let stock = Item::ALL.map(bytes).into_iter().fold(0, u64::saturating_add);
+    if session.terms.cold || stock <= 2 * room { room } else { 0 }
 }
 
 impl Stockroom {
@@ -121,7 +131,7 @@ impl Vault {
         });
         let resident: usize =
             self.stock.resident.values().flat_map(BTreeMap::values).map(Bytes::len).sum();
-        if (resident + randoms.len()) as u64 <= cx.limits.window_bytes + cx.limits.lot_bytes {
+        if (resident + randoms.len()) as u64 <= resident_room(session, cx.limits) {
             self.stock.resident.insert(lot.id, slices.collect());
         } else {
             self.shelve(cx, lot, slices);
