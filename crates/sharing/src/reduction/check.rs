@@ -145,7 +145,7 @@ fn claims<F: Field>(
         None => vector::mul(&mut c, z),
     }
     let row_weights = powers::<F>(column_weights[layout.width() - 1] * rho, layout.rows());
-    inner::<F>(&row_weights, h) - inner::<F>(column_weights, &combine(layout, &row_weights, &c))
+    inner::<F>(&row_weights, h) - inner::<F>(column_weights, &combine(layout, &row_weights, &[&c]))
 }
 
 fn rho<F: Field>(slice: Digest, product: Digest) -> F::Check {
@@ -195,7 +195,7 @@ fn weigh<F: Field>(weights: &[F], values: &[F]) -> F::Check {
 }
 
 /// For each column of the grid of `values`, the sum of its rows under `weights`.
-fn combine<F: Field>(layout: &Layout, weights: &[F::Check], values: &[F]) -> Vec<F::Check> {
+fn combine<F: Field>(layout: &Layout, weights: &[F::Check], values: &[&[F]]) -> Vec<F::Check> {
     let matrix =
         Matrix::from_fn(F::Check::DEGREE, weights.len(), |i, row| weights[row].coefficient(i));
     lift(&matrix.apply(&borrow(&layout.grid(values))).concat())

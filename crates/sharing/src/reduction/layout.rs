@@ -118,9 +118,17 @@ impl Layout {
     }
 
     /// Cuts one value for each product into the rows, and fills the last ones with zeros.
-    pub(super) fn grid<'a, F: Field>(&self, values: &'a [F]) -> Vec<Cow<'a, [F]>> {
+    pub(super) fn grid<'a, F: Field>(&self, columns: &[&'a [F]]) -> Vec<Cow<'a, [F]>> {
         let width = self.width();
-        let mut rows: Vec<_> = values.chunks(width).map(Cow::Borrowed).collect();
+        let mut rows: Vec<Cow<[F]>> = Vec::new();
+        for mut column in columns.iter().copied() {
+            if let Some(last) = rows.last_mut().filter(|last| last.len() < width) {
+                let (head, rest) = column.split_at(column.len().min(width - last.len()));
+                last.to_mut().extend_from_slice(head);
+                column = rest;
+            }
+            rows.extend(column.chunks(width).map(Cow::Borrowed));
+        }
         rows.resize(self.rows(), Cow::Borrowed(&[]));
         for row in rows.iter_mut().filter(|row| row.len() < width) {
             row.to_mut().resize(width, F::ZERO);
@@ -155,11 +163,8 @@ pub(super) struct Parts<'a, F> {
 
 impl<'a, F: Field> Parts<'a, F> {
     /// The factors `a` and `b` of every product. There is no `a` if they are all squares.
-    pub(super) fn factors(&self, pattern: &Pattern) -> (Option<Cow<'a, [F]>>, Cow<'a, [F]>) {
-        let side = |side: usize| {
-            let columns: Vec<_> = pattern.pairs().map(|pair| self.masks[pair[side]]).collect();
-            if let [only] = columns[..] { only.into() } else { columns.concat().into() }
-        };
+    pub(super) fn factors(&self, pattern: &Pattern) -> (Option<Vec<&'a [F]>>, Vec<&'a [F]>) {
+        let side = |side: usize| pattern.pairs().map(|pair| self.masks[pair[side]]).collect();
         (pattern.pairs().any(|[a, b]| a != b).then(|| side(0)), side(1))
     }
 }
