@@ -200,11 +200,14 @@ impl<F: Field> King<F> {
         let mut ranked: Vec<_> = candidates.iter().collect();
         require(ranked.len() >= size)?;
         let lottery = cx.lottery(&lot.id);
+        // The product's members have made their key exchanges already.
+        let fresh = |party| self.transcripts.iter().all(|past| !past.answers.contains_key(&party));
         ranked.sort_by_key(|&party| {
             (
                 suspects.contains(party),
                 reputation.late_answers[party],
                 party != cx.me,
+                fresh(party),
                 lottery[party],
             )
         });

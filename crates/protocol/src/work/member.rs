@@ -8,10 +8,21 @@ use crate::{
     serving::Serve,
 };
 use bytes::Bytes;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 use tidewater_algebra::{Field, into_bytes, view};
 use tidewater_base::{Digest, Party, PartySet, PublicKey, codec};
 use tidewater_sharing::reduction::{self, Round, SliceSecret, Stage};
+
+/// The secrets that have answered, by lot and king. They remember their exchanges.
+#[derive(Default)]
+pub(super) struct Secrets(BTreeMap<(Id, Party), SliceSecret>);
+
+impl Secrets {
+    pub fn tidy(&mut self, session: &Session) {
+        let reducing = |lot: &Lot| lot.phase == LotPhase::Reducing;
+        self.0.retain(|(lot, _), _| session.lots.get(lot).is_some_and(reducing));
+    }
+}
 
 /// It is derived one way from the long-term secret, so revealing it needs no stored state.
 fn secret(cx: &Cx, session: &Session, lot: Id, king: Party) -> SliceSecret {
@@ -44,6 +55,7 @@ pub(super) fn serve_answer<F: Field>(
     cx: &mut Cx,
     session: &Session,
     vault: &Vault,
+    secrets: &mut Secrets,
     (id, king): (Id, Party),
     stage: Stage,
     members: PartySet,
@@ -69,8 +81,8 @@ pub(super) fn serve_answer<F: Field>(
     }
     let shares = vault.stock.slice(cx, id, king);
     let Some(randoms) = shares.as_deref().and_then(view::<F>) else { return Serve::Never };
-    let secret = secret(cx, session, id, king);
-    let answer = reduction::answer(cx.committee, &slice.layout, &round, cx.me, &secret, &randoms);
+    let secret = secrets.0.entry((id, king)).or_insert_with(|| secret(cx, session, id, king));
+    let answer = reduction::answer(cx.committee, &slice.layout, &round, cx.me, secret, &randoms);
     Serve::Now(into_bytes(answer))
 }
 

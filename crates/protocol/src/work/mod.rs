@@ -104,6 +104,7 @@ struct Night<F: Field> {
     judge: Judge,
     recovery: Recovery<F>,
     lots: Lots<F>,
+    secrets: member::Secrets,
     evaluation: Evaluation<F>,
     progress: Progress,
     /// What `progress.moved` was last set for.
@@ -125,6 +126,7 @@ impl<F: Field> Night<F> {
             judge: Judge::default(),
             recovery: Recovery::default(),
             lots: Lots::open(cx.disk, session.id),
+            secrets: member::Secrets::default(),
             evaluation: Evaluation::open(cx, session),
             progress: Progress { step: 0, moved: cx.now(), whole: false },
             position: [0; 5],
@@ -182,6 +184,7 @@ impl<F: Field> Work for Night<F> {
         if cx.thorough {
             vault.holdings.tidy(cx, session);
             vault.stock.tidy(cx, session);
+            self.secrets.tidy(session);
         }
         vault.blobs.advance(cx, session);
         self.dealer.advance::<F>(cx, session, plan.zip(filings));
@@ -221,7 +224,8 @@ impl<F: Field> Work for Night<F> {
             Topic::Ready(lot) => member::serve_ready(cx, session, vault, lot),
             Topic::Answer { king, .. } if king != asker => Serve::Never,
             Topic::Answer { lot, king, stage, members } => {
-                member::serve_answer::<F>(cx, session, vault, (lot, king), stage, members)
+                let secrets = &mut self.secrets;
+                member::serve_answer::<F>(cx, session, vault, secrets, (lot, king), stage, members)
             }
             Topic::Secret(lot) => member::serve_secret(cx, session, lot, asker),
             Topic::Audit(lot) => member::serve_audit(cx, session, vault, lot, asker),

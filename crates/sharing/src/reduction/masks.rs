@@ -5,7 +5,11 @@ use crate::curve;
 use curve25519_dalek::{RistrettoPoint, Scalar, constants::RISTRETTO_BASEPOINT_POINT};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use std::fmt;
+use std::{
+    collections::BTreeMap,
+    fmt,
+    sync::{Mutex, PoisonError},
+};
 use tidewater_algebra::{Field, Prg};
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
 
@@ -13,13 +17,18 @@ use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
 const STRIPE: usize = 32 << 10;
 
 /// A member's Diffie-Hellman secret for one slice. An audit reveals it.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SliceSecret([u8; 32]);
+#[derive(Serialize, Deserialize)]
+pub struct SliceSecret {
+    seed: [u8; 32],
+    /// The value shared with each key so far. A slice's later rounds meet the same keys.
+    #[serde(skip)]
+    shared: Mutex<BTreeMap<[u8; 32], PublicKey>>,
+}
 
 impl SliceSecret {
     /// The secret for `seed`, which must be secret and serve one slice only.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(seed)
+        Self { seed, shared: Mutex::default() }
     }
 
     /// The key that other members use.
@@ -28,7 +37,15 @@ impl SliceSecret {
     }
 
     fn scalar(&self) -> Scalar {
-        curve::hash_to_scalar("tidewater 1 slice key", &self.0)
+        curve::hash_to_scalar("tidewater 1 slice key", &self.seed)
+    }
+
+    fn shared_with(&self, key: PublicKey) -> PublicKey {
+        let shared = || self.shared.lock().unwrap_or_else(PoisonError::into_inner);
+        let known = shared().get(&key.0).copied();
+        let value = known.unwrap_or_else(|| exchange(&self.scalar(), key));
+        shared().insert(key.0, value);
+        value
     }
 }
 
@@ -71,13 +88,13 @@ impl Round<'_> {
     pub(super) fn mask<F: Field>(&self, me: Party, secret: &SliceSecret, values: &mut [F]) {
         let members: Vec<_> =
             self.members.iter().map(|party| (party, (self.keys)(party))).collect();
-        let (round, secret) = (self.digest(&members), secret.scalar());
+        let round = self.digest(&members);
         let edges: Vec<_> = neighbours(members.len(), self.position(me))
             .into_par_iter()
             .with_min_len(crate::EXCHANGES_PER_TASK)
             .map(|neighbour| {
                 let (other, key) = members[neighbour];
-                (me < other, edge_key(round, me, other, exchange(&secret, key)))
+                (me < other, edge_key(round, me, other, secret.shared_with(key)))
             })
             .collect();
         let stripe = STRIPE / F::BYTES;
