@@ -26,6 +26,27 @@ pub fn lagrange_at<F: Field>(from: &[F], x: F::Check) -> Vec<F::Check> {
 
 /// For each point, the inverse of the product of its differences from the others.
 pub(crate) fn barycentric_weights<F: Field>(points: &[F]) -> Vec<F> {
+    let consecutive = points.windows(2).all(|pair| pair[1] == pair[0] + F::ONE);
+    let mut weights =
+        if consecutive { signed_factorials(points.len()) } else { products_of_differences(points) };
+    assert!(batch_inverse(&mut weights), "interpolation points repeat");
+    weights
+}
+
+/// The [`products_of_differences`] of `len` consecutive points, in linear time.
+fn signed_factorials<F: Field>(len: usize) -> Vec<F> {
+    let mut factorials = vec![F::ONE; len];
+    for index in 1..len {
+        factorials[index] = factorials[index - 1] * F::from_u64(index as u64);
+    }
+    let product = |(before, after): (usize, usize)| {
+        let magnitude = factorials[before] * factorials[after];
+        if after % 2 == 0 { magnitude } else { -magnitude }
+    };
+    (0..len).zip((0..len).rev()).map(product).collect()
+}
+
+fn products_of_differences<F: Field>(points: &[F]) -> Vec<F> {
     let mut weights = vec![F::ONE; points.len()];
     let mut differences = weights.clone();
     for (index, &other) in points.iter().enumerate() {
@@ -33,7 +54,6 @@ pub(crate) fn barycentric_weights<F: Field>(points: &[F]) -> Vec<F> {
         differences[index] = F::ONE;
         vector::mul(&mut weights, &differences);
     }
-    assert!(batch_inverse(&mut weights), "interpolation points repeat");
     weights
 }
 
