@@ -42,10 +42,19 @@ fn any_t_plus_one_good_shares_elect_the_same_party_and_t_elect_nobody() {
 const STRIDE: u64 = 6;
 const ROUNDS: u64 = 40 * STRIDE;
 
-/// Delivers every message by hand. In each attacked round it shows t parties' blocks so late that
-/// their slots stay undecided, and starves t others so that it can still steer them. The moment
-/// that it learns the leader, it hides that block instead.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Aim {
+    /// In each attacked round it shows t parties' blocks so late that their slots stay undecided,
+    /// and starves t others so that it can still steer them. The moment that it learns the leader,
+    /// it hides that block instead. It holds no message for longer than a stride.
+    Anchors,
+    /// It hides the leader of every round, and holds any message for as long as it has another.
+    EveryLeader,
+}
+
+/// Delivers every message by hand.
 struct Adversary {
+    aim: Aim,
     coins: Vec<Coin>,
     /// It learns round r's leader from the first honest block of round r + `notice`.
     notice: u64,
@@ -71,10 +80,7 @@ impl Adversary {
         clock[body.author] = body.round;
         self.clocks.insert((body.round, body.author), clock);
         let round = body.round.saturating_sub(self.notice);
-        if body.author >= self.t()
-            && round.is_multiple_of(STRIDE)
-            && !self.leaders.contains_key(&round)
-        {
+        if body.author >= self.t() && !self.leaders.contains_key(&round) {
             let coin_round = round + REACH as u64;
             let known = shares(&self.coins, coin_round, (0..self.t()).chain([body.author]));
             assert!(body.round != coin_round || known[&body.author] == body.share);
@@ -87,14 +93,18 @@ impl Adversary {
         let Message::Block(hinted) = packet.message() else { return u32::MAX };
         let (body, n) = (&hinted.block.body, self.coins.len());
         let at = cluster.log(packet.to).status().round;
-        let attacked = body.round / STRIDE * STRIDE;
         // Half of the parties will support a hidden block, and half will not.
-        let deadline = attacked + 3 + (packet.to % 2) as u64;
-        let exposes = |party: Party| {
+        let shows = |round: u64, party: Party| {
             party != packet.to
-                && at < deadline
-                && self.clocks[&(body.round, body.author)][party] >= attacked
+                && at < round + 3 + (packet.to % 2) as u64
+                && self.clocks[&(body.round, body.author)][party] >= round
         };
+        if self.aim == Aim::EveryLeader {
+            let open = self.leaders.range(at.saturating_sub(REACH as u64)..);
+            return open.filter(|(round, leader)| shows(**round, **leader)).count() as u32;
+        }
+        let attacked = body.round / STRIDE * STRIDE;
+        let exposes = |party: Party| shows(attacked, party);
         let group = |shift: usize| {
             (0..self.t()).map(move |i| (i + shift + (attacked / STRIDE) as usize) % n)
         };
@@ -108,18 +118,20 @@ impl Adversary {
         let hits = self.leaders.range(1..=ROUNDS).filter(|&(&round, &leader)| {
             let last = round + REACH as u64;
             let mut clocks = self.clocks.range((last, 0)..(last + 1, 0));
-            self.clocks.contains_key(&(round, leader))
+            round.is_multiple_of(STRIDE)
+                && self.clocks.contains_key(&(round, leader))
                 && clocks.all(|(_, clock)| clock[leader] >= round)
         });
         hits.count() as f64 / (ROUNDS / STRIDE) as f64
     }
 }
 
-/// Returns the hit rate, the commits made under attack, and the most that one message released.
-fn attack(n: usize, notice: u64) -> (f64, u64, u64) {
+/// Returns the hit rate, each party's commits under attack from the fewest up, and the most that
+/// one message released.
+fn attack(n: usize, notice: u64, aim: Aim) -> (f64, Vec<u64>, u64) {
     let mut cluster = Cluster::founded(n, 6, Config::default());
     let (coins, (leaders, clocks)) = (coins(&mut cluster), Default::default());
-    let mut adversary = Adversary { coins, notice, leaders, clocks };
+    let mut adversary = Adversary { aim, coins, notice, leaders, clocks };
     cluster.scheduler = Box::new(|_, _, _| None);
     let (mut pool, mut voted, mut longest_burst) = (Vec::<(u64, Packet)>::new(), 0, 0);
     while voted < ROUNDS + 10 {
@@ -134,22 +146,23 @@ fn attack(n: usize, notice: u64) -> (f64, u64, u64) {
             }
             pool.push((voted, packet));
         }
-        // Even this scheduler must deliver every message in the end.
         let best = pool.iter().enumerate().min_by_key(|(_, (sent, packet))| {
-            (sent + STRIDE >= voted).then(|| adversary.reluctance(&cluster, packet))
+            (aim == Aim::EveryLeader || sent + STRIDE >= voted)
+                .then(|| adversary.reluctance(&cluster, packet))
         });
         let (_, packet) = pool.remove(best.expect("the cluster is stuck").0);
         let (to, before) = (packet.to, cluster.nodes[packet.to].app.index);
         cluster.deliver(packet);
         longest_burst = longest_burst.max(cluster.nodes[to].app.index - before);
     }
-    let commits = cluster.nodes.iter().map(|node| node.app.index).min().unwrap();
+    let mut commits: Vec<_> = cluster.nodes.iter().map(|node| node.app.index).collect();
+    commits.sort_unstable();
     cluster.held.extend(pool.into_iter().map(|(_, packet)| packet));
     cluster.heal();
     cluster.finish();
     let hit_rate = adversary.hit_rate();
     println!(
-        "n {n}, coin known at +{notice}: {hit_rate:.2} held, {commits} commits, {longest_burst} at once"
+        "n {n}, coin known at +{notice}: {hit_rate:.2} held, {commits:?} commits, {longest_burst} at once"
     );
     (hit_rate, commits, longest_burst)
 }
@@ -157,14 +170,23 @@ fn attack(n: usize, notice: u64) -> (f64, u64, u64) {
 #[test]
 fn trap_a_scheduler_that_learns_the_coin_as_early_as_it_can_does_not_stop_the_order() {
     for n in [4, 7] {
-        let (hit_rate, commits, burst) = attack(n, REACH as u64);
+        let (hit_rate, commits, burst) = attack(n, REACH as u64, Aim::Anchors);
         assert!(burst > STRIDE, "no round had to wait for its anchor");
-        assert!(hit_rate > 0.5 && commits > ROUNDS * 2 / 3);
+        assert!(hit_rate > 0.5 && commits[0] > ROUNDS * 2 / 3);
+    }
+}
+
+/// A party whose requests are never delivered may fall behind, but a quorum must not.
+#[test]
+fn a_scheduler_that_hides_every_leader_and_holds_requests_does_not_stop_a_quorum() {
+    for (n, t) in [(4, 1), (7, 2)] {
+        let (_, commits, _) = attack(n, REACH as u64, Aim::EveryLeader);
+        assert!(commits[t] > ROUNDS * 2 / 3);
     }
 }
 
 /// Shows that the scheduler has teeth.
 #[test]
 fn the_same_scheduler_defeats_a_coin_that_leaks() {
-    assert!(attack(4, 0).0 < 0.5);
+    assert!(attack(4, 0, Aim::Anchors).0 < 0.5);
 }

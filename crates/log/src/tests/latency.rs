@@ -4,20 +4,24 @@ use super::cluster::{Cluster, Scheduler, ms};
 use crate::Config;
 use crate::wire::Message;
 use rand::{Rng, seq::SliceRandom};
+use std::iter::successors;
 use std::time::{Duration, Instant};
 use tidewater_base::Identity;
 
+/// The parity packets that the transport adds to a short message.
+const PARITY: usize = 2;
+
 /// Each sender has its own delay, from 50 to 400 ms, and up to 10% of jitter. Packets hold 1,400
-/// bytes and 1% are lost. The transport adds two parity packets to a message, and a loss that they
-/// do not repair costs a probe timeout of 1.5 round trips.
-fn wide_area(delays: Vec<Duration>) -> Scheduler {
-    const PARITY: usize = 2;
+/// bytes and 1% are lost. A loss that `parity` does not repair costs a probe timeout of 1.5 round
+/// trips, and so does each loss of what is sent again.
+fn wide_area(delays: Vec<Duration>, parity: usize) -> Scheduler {
     Box::new(move |_, packet, rng| {
         let (there, back) = (delays[packet.from], delays[packet.to]);
-        let packets = packet.bytes.len().div_ceil(1400) + PARITY;
-        let is_late = (0..packets).filter(|_| rng.random_ratio(1, 100)).count() > PARITY;
-        let retry = (there + back).mul_f64(1.5) * u32::from(is_late);
-        Some(there.mul_f64(rng.random_range(1.0..1.1)) + retry)
+        let mut lose = |count| (0..count).filter(|_| rng.random_ratio(1, 100)).count();
+        let missing = lose(packet.bytes.len().div_ceil(1400) + parity).saturating_sub(parity);
+        let tries = successors(Some(missing), |count| Some(lose(*count)));
+        let retries = tries.take_while(|missing| *missing > 0).count() as u32;
+        Some(there.mul_f64(rng.random_range(1.0..1.1)) + (there + back).mul_f64(1.5) * retries)
     })
 }
 
@@ -38,7 +42,12 @@ fn splitting(liars: Vec<Identity>, mut network: Scheduler) -> Scheduler {
 
 /// Returns the median and the 99th percentile of the seconds from a vote's submission to its
 /// commit, over the honest nodes. The faulty parties of each kind are the first ones.
-fn measure(n: usize, [dead, twins, splitters]: [usize; 3], vote_len: usize) -> (f64, f64) {
+fn measure(
+    n: usize,
+    [dead, twins, splitters]: [usize; 3],
+    vote_len: usize,
+    parity: usize,
+) -> (f64, f64) {
     let started = Instant::now();
     let mut cluster = Cluster::founded(n, 1, Config::default());
     let founding = started.elapsed() / n as u32;
@@ -46,7 +55,7 @@ fn measure(n: usize, [dead, twins, splitters]: [usize; 3], vote_len: usize) -> (
     delays.shuffle(&mut cluster.rng);
     delays.extend_from_within(..twins);
     let liars = cluster.nodes[..splitters].iter().map(|node| node.identity.clone()).collect();
-    cluster.scheduler = splitting(liars, wide_area(delays));
+    cluster.scheduler = splitting(liars, wide_area(delays, parity));
     let faulty = dead + twins + splitters;
     (0..dead).for_each(|node| cluster.crash(node));
     (0..twins).for_each(|node| _ = cluster.twin(node));
@@ -80,13 +89,20 @@ fn measure(n: usize, [dead, twins, splitters]: [usize; 3], vote_len: usize) -> (
 
 #[test]
 fn votes_commit_within_the_target_on_a_lossy_wide_area_network() {
-    assert!(measure(16, [0, 0, 0], 100).0 < 2.5);
-    assert!(measure(16, [5, 0, 0], 100).0 < 2.5);
+    assert!(measure(16, [0, 0, 0], 100, PARITY).0 < 2.5);
+    assert!(measure(16, [5, 0, 0], 100, PARITY).0 < 2.5);
+}
+
+/// With parity, fewer than one message in 30,000 is late, so the test above meets hardly any.
+#[test]
+fn votes_commit_within_the_target_when_parity_repairs_nothing() {
+    assert!(measure(16, [0, 0, 0], 100, 0).0 < 2.5);
+    assert!(measure(16, [5, 0, 0], 100, 0).0 < 2.5);
 }
 
 #[test]
 fn parties_that_fork_in_every_round_slow_the_order_only_once() {
-    let (median, worst) = measure(16, [0, 0, 3], 100);
+    let (median, worst) = measure(16, [0, 0, 3], 100, PARITY);
     assert!(median < 2.0 && worst < 5.0);
 }
 
@@ -99,5 +115,5 @@ fn benchmark() {
     let [n, dead, twins, splitters, vote_len] = numbers[..] else {
         panic!("LOG_CASE needs five numbers")
     };
-    measure(n, [dead, twins, splitters], vote_len);
+    measure(n, [dead, twins, splitters], vote_len, PARITY);
 }
