@@ -5,6 +5,7 @@ mod bundles;
 mod checkers;
 mod inputs;
 mod lies;
+mod noise;
 mod pace;
 mod privacy;
 mod recovery;
