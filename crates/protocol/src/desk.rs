@@ -231,7 +231,6 @@ impl Desk {
             }
         }
         self.filings.values_mut().for_each(|filings| filings.advance(cx, results));
-        self.tidy(cx, results);
     }
 
     fn is_past_cutoff(&self, cx: &mut Cx, terms: &Terms) -> bool {
@@ -247,7 +246,7 @@ impl Desk {
     }
 
     /// Erases the figures and orders of finished sessions.
-    fn tidy(&mut self, cx: &mut Cx, results: &Results) {
+    pub fn tidy(&mut self, cx: &mut Cx, results: &Results) {
         let before = self.orders.count();
         let live = |name: &String| !results.is_finished(cx.ledger, name);
         self.filings.retain(|name, filings| {

@@ -276,6 +276,7 @@ impl Tasks {
             }
         }
         self.results.advance(cx, &mut self.proposals);
+        self.desk.tidy(cx, &self.results);
         self.sweep(cx);
     }
 

@@ -186,7 +186,9 @@ impl Checkers {
             let why = || format!("party {party} has delivered {name} and keeps {left:?}");
             Promise::Erasure.require(left.is_empty() || !status.caught_up, why)?;
         }
-        Ok(())
+        let books = node.disks[Machine::Engine as usize].keys("session/figures/").len();
+        let why = || format!("party {party} keeps the figures of a delivered night");
+        Promise::Erasure.require(books + status.delivered.len() <= s.nights.len(), why)
     }
 
     /// Looks at a node that has nothing left to do.
