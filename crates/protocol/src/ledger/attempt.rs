@@ -121,18 +121,9 @@ impl Session {
         (self.terms.layout(item, 1).kind.columns() * self.terms.field.bytes()) as u64
     }
 
-    /// How long this item's tape should be by now.
-    pub fn stock_target(&self, committee: Committee, limits: &Limits, item: Item) -> u64 {
-        let (attempt, index) = (&self.attempt, item as usize);
-        if !self.terms.cold {
-            return self.terms.demand[index];
-        }
-        let used = attempt.checkpoints.last().map_or(0, |checkpoint| checkpoint.used[index]);
-        let mut needs: Vec<_> = attempt.needs.values().map(|need| need[index]).collect();
-        needs.sort_unstable();
-        // An honest party needs at least the (t+1)th largest.
-        let need = needs.iter().rev().nth(committee.t()).copied().unwrap_or(0);
-        need.max(used + self.items_in(item, limits.window_bytes)).min(self.terms.demand[index])
+    /// The most items that one lot makes.
+    pub(super) fn lot_items(&self, limits: &Limits, item: Item) -> u64 {
+        self.items_in(item, limits.lot_bytes >> u32::from(self.terms.cold))
     }
 
     /// The lots being made for stock.
@@ -203,7 +194,7 @@ impl Session {
         });
         let item = short
             .min_by_key(|item| self.expected(*item) * 1024 / self.terms.demand[*item as usize])?;
-        let full = self.items_in(item, env.limits.lot_bytes >> u32::from(self.terms.cold));
+        let full = self.lot_items(env.limits, item);
         let missing = self.terms.demand[item as usize] - self.expected(item);
         // A lost slice would cost a whole lot's latency, so the last lot makes spares. A
         // second setback means liars that take turns, who spoil two slices in three.

@@ -10,6 +10,7 @@ mod lot;
 mod recent;
 mod repair;
 mod session;
+mod window;
 
 pub use attempt::{Attempt, TapeEntry};
 pub use dealing::{Blob, BlobKind, Complaint, Dealing};

@@ -20,7 +20,7 @@ use tidewater_sharing::blob::Encoded;
 
 /// Wires are saved at every this many checkpoints. A cold session must free its disk sooner.
 const WIRES_EVERY: usize = 8;
-const COLD_WIRES_EVERY: usize = 2;
+const COLD_WIRES_EVERY: usize = 1;
 
 /// Where an evaluation stands.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

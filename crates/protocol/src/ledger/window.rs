@@ -1,0 +1,59 @@
+//! How much stock a session should have made by now.
+//!
+//! A lot takes six trips through the log, so a cold session evaluates one window in that time at
+//! best. The window bounds its disk, and no part of it should lie idle.
+
+use super::Session;
+use crate::Limits;
+use tidewater_base::Committee;
+use tidewater_program::Item;
+
+impl Session {
+    /// How long this item's tape should be by now.
+    pub fn stock_target(&self, committee: Committee, limits: &Limits, item: Item) -> u64 {
+        let demand = self.terms.demand[item as usize];
+        if !self.terms.cold {
+            return demand;
+        }
+        let window = self.items_in(item, limits.window_bytes + self.vacated_share(limits));
+        let end = self.used(item) + self.longest_stretch(item) + window;
+        // Lots overshoot by this much anyway, and a small rest would cost a whole lot's latency.
+        if end + self.lot_items(limits, item) >= demand {
+            return demand;
+        }
+        end.max(self.need(committee, item)).min(demand)
+    }
+
+    /// The items used before the newest checkpoint, whose shares a prompt party has erased.
+    fn used(&self, item: Item) -> u64 {
+        self.attempt.checkpoints.last().map_or(0, |checkpoint| checkpoint.used[item as usize])
+    }
+
+    /// The most items used between two checkpoints. The window starts after the stretch in use.
+    fn longest_stretch(&self, item: Item) -> u64 {
+        let ends = self.attempt.checkpoints.iter().map(|checkpoint| checkpoint.used[item as usize]);
+        let starts = [0].into_iter().chain(ends.clone());
+        ends.zip(starts).map(|(end, start)| end - start).max().unwrap_or(0)
+    }
+
+    /// The bytes that each item may take over from the windows of those that are running out.
+    fn vacated_share(&self, limits: &Limits) -> u64 {
+        let (mut vacated, mut heirs) = (0, 0);
+        for item in Item::ALL {
+            let bytes = |items: u64| items.saturating_mul(self.item_bytes(item));
+            let demand = self.terms.demand[item as usize];
+            let left = bytes(demand - self.used(item));
+            vacated += bytes(demand).min(limits.window_bytes).saturating_sub(left);
+            heirs += u64::from(left > limits.window_bytes);
+        }
+        vacated / heirs.max(1)
+    }
+
+    /// An honest party needs at least the (t+1)th largest of the amounts that were asked for.
+    fn need(&self, committee: Committee, item: Item) -> u64 {
+        let mut needs: Vec<_> =
+            self.attempt.needs.values().map(|need| need[item as usize]).collect();
+        needs.sort_unstable();
+        needs.iter().rev().nth(committee.t()).copied().unwrap_or(0)
+    }
+}
