@@ -68,7 +68,7 @@ impl World {
             let before = progress(self.ledger());
             self.checkers.read_log(party, &event)?;
             if progress(self.ledger()) != before {
-                self.last_change = self.now;
+                self.last_progress = self.now;
             }
             self.tell_engine(party, Input::Log(event));
         }

@@ -21,14 +21,18 @@ use tidewater_protocol::{Ledger, Status};
 
 /// How often clients look at their nodes.
 const POLL: Duration = ms(250);
+/// A run must finish this soon after its last fault.
+const DEADLINE: Duration = ms(1_800_000);
 /// A run has stalled if it goes on for this long with no fault and no progress in the ledger.
-const DEADLINE: Duration = ms(1_200_000);
+const STALL: Duration = ms(1_200_000);
 /// A run that lasts this long has failed, however much its ledger moves.
 const LONGEST_RUN: Duration = ms(7_200_000);
 /// A run that takes this many turns for each party is spinning.
 const MAX_TURNS: u64 = 200_000;
 /// A finished consortium has settled once it has sent nothing for this long.
 const SETTLING: Duration = ms(30_000);
+/// A finished consortium must have settled this soon.
+const LAST_WORD: Duration = ms(300_000);
 
 enum Event {
     Arrive(Packet),
@@ -63,8 +67,9 @@ pub struct World {
     puppets: PartySet,
     /// The write at which a party crashes, and whether all the others do too.
     tripwire: Option<(u64, Moment, bool)>,
-    /// When a plot last took a step, or the ledger last made progress.
-    last_change: Duration,
+    /// When a plot last took a step.
+    last_fault: Duration,
+    last_progress: Duration,
     last_sent: Duration,
     turns: u64,
     writes: u64,
@@ -76,6 +81,8 @@ pub struct World {
 pub struct Report {
     /// The virtual time until every party had every result.
     pub took: Duration,
+    /// How much of that came after the last fault.
+    pub after_faults: Duration,
     /// The turns of all state machines.
     pub turns: u64,
     /// The turns that wrote to a disk.
@@ -107,7 +114,8 @@ impl World {
             snare: None,
             puppets: PartySet::default(),
             tripwire: None,
-            last_change: Duration::ZERO,
+            last_fault: Duration::ZERO,
+            last_progress: Duration::ZERO,
             last_sent: Duration::ZERO,
             turns: 0,
             writes: 0,
@@ -160,11 +168,11 @@ impl World {
                 world.is_finished()
             }
         })?;
-        let (took, writes) = (self.now, self.writes);
+        let (took, after_faults, writes) = (self.now, self.now - self.last_fault, self.writes);
         (self.tripwire, self.network.weather.resets) = (None, 0.0);
         self.settle().map_err(|breach| breach.with_context(diagnose(self)))?;
         let (trace, tally) = (Digest(self.trace.finalize().into()), self.checkers.tally.clone());
-        Ok(Report { took, turns: self.turns, writes, trace, tally })
+        Ok(Report { took, after_faults, turns: self.turns, writes, trace, tally })
     }
 
     /// The honest parties that are up and talking.
@@ -193,8 +201,7 @@ impl World {
         if self.present().len() >= self.scenario.committee.quorum() {
             self.scenario.corrupt.iter().for_each(|party| self.crash(party));
         }
-        let end = self.now + SETTLING * 30;
-        self.last_sent = self.now;
+        let end = self.now + LAST_WORD;
         while self.now < self.last_sent + SETTLING {
             self.step()?;
             Promise::Quiet.require(self.now < end, || "messages never cease".into())?;
@@ -228,14 +235,16 @@ impl World {
         let turns = MAX_TURNS * self.nodes.len() as u64;
         Promise::Completion.require(self.turns < turns, || "the parties spin".into())?;
         Promise::Completion.require(now < LONGEST_RUN, || "the run never ends".into())?;
-        Promise::Completion.require(now < self.last_change + DEADLINE, || "the run stalled".into())
+        let (fault, change) = (self.last_fault, self.last_fault.max(self.last_progress));
+        Promise::Completion.require(now < fault + DEADLINE, || "the run is too slow".into())?;
+        Promise::Completion.require(now < change + STALL, || "the run stalled".into())
     }
 
     pub(crate) fn advance_plots(&mut self) {
         let mut plots = std::mem::take(&mut self.plots);
         for plot in &mut plots {
             if plot.advance(self) {
-                self.last_change = self.now;
+                self.last_fault = self.now;
             }
         }
         plots.retain(|plot| !plot.steps.is_empty());
