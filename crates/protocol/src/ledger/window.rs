@@ -15,7 +15,7 @@ impl Session {
         if !self.terms.cold {
             return demand;
         }
-        let window = self.items_in(item, limits.window_bytes + self.vacated_share(limits));
+        let window = self.items_in(item, limits.window_bytes + self.spare_share(limits));
         let end = self.used(item) + self.longest_stretch(item) + window;
         // Lots overshoot by this much anyway, and a small rest would cost a whole lot's latency.
         if end + self.lot_items(limits, item) >= demand {
@@ -36,17 +36,19 @@ impl Session {
         ends.zip(starts).map(|(end, start)| end - start).max().unwrap_or(0)
     }
 
-    /// The bytes that each item may take over from the windows of those that are running out.
-    fn vacated_share(&self, limits: &Limits) -> u64 {
-        let (mut vacated, mut heirs) = (0, 0);
+    /// Each item's part of the bytes that would lie idle: the windows of the items that are running
+    /// out, and the room for a stretch until the first has shown its length.
+    fn spare_share(&self, limits: &Limits) -> u64 {
+        let is_fresh = Item::ALL.into_iter().all(|item| self.used(item) == 0);
+        let (mut spare, mut heirs) = (if is_fresh { limits.step_bytes as u64 } else { 0 }, 0);
         for item in Item::ALL {
             let bytes = |items: u64| items.saturating_mul(self.item_bytes(item));
             let demand = self.terms.demand[item as usize];
             let left = bytes(demand - self.used(item));
-            vacated += bytes(demand).min(limits.window_bytes).saturating_sub(left);
+            spare += bytes(demand).min(limits.window_bytes).saturating_sub(left);
             heirs += u64::from(left > limits.window_bytes);
         }
-        vacated / heirs.max(1)
+        spare / heirs.max(1)
     }
 
     /// An honest party needs at least the (t+1)th largest of the amounts that were asked for.
