@@ -59,8 +59,9 @@ impl Arguments {
     fn show(&self, case: u64, result: &Result<Report, Breach>) {
         match (result, self.verbose) {
             (Ok(_), false) => {}
-            (Ok(Report { took, turns, writes, trace, .. }), true) => println!(
-                "case {case}: {took:.1?} of virtual time, {turns} turns, {writes} writes, {trace}"
+            (Ok(Report { took, after_faults, turns, writes, trace, .. }), true) => println!(
+                "case {case}: {took:.1?} of virtual time, {after_faults:.1?} after the last fault, \
+                 {turns} turns, {writes} writes, {trace}"
             ),
             (Err(breach), false) => println!("case {case} FAILED {breach}"),
             (Err(breach), true) => println!("case {case} FAILED {breach:?}"),

@@ -42,6 +42,13 @@ fn all_faults_at_once_break_no_promise_at_any_size() {
     assert_seen(&tally, &["liars caught", "empty disks", "answers given again"]);
 }
 
+/// Each is a long cold night, over links that take up to 7.5 s.
+#[test]
+fn a_cold_night_on_the_worst_network_finishes_in_time() {
+    let seeds = [834, 5312];
+    all_pass(0..2, |case| run(seeds[case as usize], Mix::Liars, 13));
+}
+
 #[test]
 fn a_sample_of_crashes_at_every_write_breaks_no_promise() -> crate::Outcome {
     let cases = campaign::crash_at_write(0)?.writes * campaign::CRASHES_PER_WRITE;
