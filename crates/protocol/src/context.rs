@@ -6,7 +6,10 @@ use crate::{
 };
 use bytes::Bytes;
 use serde::Serialize;
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    time::Duration,
+};
 use tidewater_base::{Committee, Digest, Disk, Identity, Party, PartySet};
 
 /// A party's outputs in the making, and its knowledge of its peers.
@@ -15,8 +18,10 @@ pub(crate) struct Io {
     pub reputation: Reputation,
     /// The parties with a live link, and this one.
     pub reachable: PartySet,
-    /// Votes that have been cast and not yet seen in the log.
-    pub unordered: BTreeSet<Bytes>,
+    /// Votes that have been cast and not yet seen in the log, and when.
+    pub unordered: BTreeMap<Bytes, Duration>,
+    /// How long this party's votes have lately taken to be ordered.
+    pub log_delay: Duration,
     pub votes: Vec<Vote>,
     pub wake: Option<Duration>,
 }
@@ -86,7 +91,8 @@ impl Cx<'_> {
 
     /// Casts a vote, unless it is already on its way. Call it for as long as the ledger lacks it.
     pub fn vote(&mut self, vote: Vote) {
-        if self.io.unordered.insert(vote.encode()) {
+        if let Entry::Vacant(entry) = self.io.unordered.entry(vote.encode()) {
+            entry.insert(self.clock.now);
             self.io.votes.push(vote);
         }
     }

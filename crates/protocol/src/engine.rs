@@ -100,7 +100,8 @@ impl Engine {
             asking: Asking::new(u64::from_le_bytes([a, b, c, d, e, f, g, 0])),
             reputation: Reputation::load(disk, committee.n),
             reachable: one(identity.me),
-            unordered: BTreeSet::new(),
+            unordered: BTreeMap::new(),
+            log_delay: limits.grace,
             votes: Vec::new(),
             wake: None,
         };
@@ -151,14 +152,16 @@ impl Engine {
         self.tasks.results.delivery(&self.shared.identity, disk, session)
     }
 
-    fn read_log(&mut self, event: Event) {
+    fn read_log(&mut self, clock: Clock, event: Event) {
         let Shared { identity, limits, ledger, io, active, changed, .. } = &mut self.shared;
         *changed = true;
         match event {
             Event::Commit { index, votes, snapshot } => {
                 ledger.apply(&identity.roster, limits, &votes);
-                for (_, vote) in votes.iter().filter(|(author, _)| *author == identity.me) {
-                    io.unordered.remove(vote);
+                let own = votes.iter().filter(|(author, _)| *author == identity.me);
+                if let Some(cast) = own.filter_map(|(_, vote)| io.unordered.remove(vote)).max() {
+                    // One outage says little about the trips that follow.
+                    io.log_delay = (clock.now - cast).min(io.log_delay * 2 + limits.grace);
                 }
                 self.snapshots.extend(snapshot.then(|| (index, ledger.snapshot())));
             }
@@ -198,7 +201,7 @@ impl Engine {
 impl Conduct for Engine {
     fn handle(&mut self, clock: Clock, _: &mut dyn Disk, input: Input) {
         match input {
-            Input::Log(event) => self.read_log(event),
+            Input::Log(event) => self.read_log(clock, event),
             Input::Message { from, bytes } => {
                 if let Some(message) = Message::decode(bytes) {
                     self.receive(clock, from, message);

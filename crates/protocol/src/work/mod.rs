@@ -47,6 +47,8 @@ use tidewater_program::{Outcome, Plan};
 
 /// How many graces a first attempt may stand still before this party votes to replace it.
 const STALL_GRACES: u32 = 20;
+/// The trips through the log that a sound attempt may need between two moves.
+const STALL_TRIPS: u32 = 8;
 
 /// A session's work, whatever its field. The plan is missing until the proposal is fetched, and
 /// the filings unless this bank approved it.
@@ -159,6 +161,8 @@ impl<F: Field> Night<F> {
                 || session.accepted().all(|input| self.vault.holdings.holds(input.id)));
         let busy = session.sequence.is_some() || session.lots_in_flight().next().is_some();
         let patience = cx.graces(STALL_GRACES << attempt.number.min(5));
+        let patience =
+            (cx.io.log_delay * STALL_TRIPS).clamp(patience, cx.graces(STALL_GRACES << 5));
         if attempt.tainted
             && busy
             && !attempt.stalls.contains(cx.me)
