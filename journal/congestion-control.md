@@ -80,3 +80,21 @@ TCP was not measured. We tolerate loss that TCP does not, so expect it to lose.
 
 Delay never lowers the rate. On an overloaded host, or after a change of route, it would throttle
 links whose paths are empty.
+
+## After the change of sending order
+
+Links now take [longer turns](sending-order.md), so we ran `share seconds=30` again, before (commit 4f8291b) and
+after (18e8e9d), side by side at a load average of about 150.
+
+| | Mbit/s delivered | Jain's index | Link breaks |
+| --- | --- | --- | --- |
+| `n=8 near=10 far=200 mbit=200`, before | 178 | 0.66 | 0 |
+| The same, after | 177 | 0.91 | 0 |
+| `n=31 mbit=50`, six runs before | 46 to 54 | 0.46 to 0.70 | 20 to 58 |
+| The same, after | 43 to 50 | 0.37 to 0.69 | 10 to 44 |
+
+The two are alike, but with 30 peers both are much worse than the table above. Runs with fewer beside them had 0 to 10
+breaks. We did not find the cause. With the true budget (`budget=50`) the index is still 1.00.
+
+A link that sends a whole message at its cap counts as held back, so caps now rise to the full budget
+in a few rounds. Under even sharing they stayed at their start.
