@@ -1,6 +1,6 @@
 //! What a party has learnt about its peers: who is proven to lie, and who is only slow.
 
-use crate::{Accusation, Offence, storage};
+use crate::{Accusation, Offence, context::Cx, storage};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tidewater_base::{Disk, Party, PartySet};
@@ -79,5 +79,14 @@ impl Reputation {
         if std::mem::replace(&mut self.saved.debtors, debtors) != debtors {
             storage::save(disk, KEY, &self.saved);
         }
+    }
+}
+
+impl Cx<'_> {
+    /// This party's own suspects, and those whom the ledger has found to lie.
+    pub fn suspects(&self) -> PartySet {
+        let record = &self.ledger.record;
+        let culprits = record.convicts.keys().chain(record.false_complainers.keys());
+        self.io.reputation.suspects() | culprits.copied().collect()
     }
 }

@@ -237,7 +237,7 @@ impl Blobs {
 }
 
 fn expected_dispersals(cx: &Cx, session: &Session) -> Vec<(Topic, Party, usize)> {
-    let (committee, suspects) = (cx.committee, cx.io.reputation.suspects());
+    let (committee, suspects) = (cx.committee, cx.suspects());
     let dealings = session.recent_dealings().filter(|dealing| dealing.is_winding_up(committee));
     let expected = dealings.flat_map(|dealing| {
         let holdouts = session.holdouts(committee, dealing, suspects);

@@ -149,8 +149,7 @@ impl Dealer {
         let late = cx.after(&mut chase.patience, brief + (cx.now() - chase.since));
         let mut awaited = if late { PartySet::default() } else { cx.io.reachable };
         if cx.after(&mut chase.brief, brief) {
-            awaited =
-                awaited - session.holdouts(cx.committee, dealing, cx.io.reputation.suspects());
+            awaited = awaited - session.holdouts(cx.committee, dealing, cx.suspects());
         }
         let overdue = dealing.unacked(cx.committee) - awaited;
         for party in overdue.iter().filter(|party| !dealing.dispersed.contains_key(party)) {
@@ -294,7 +293,7 @@ fn with_secrets<F: Field, T>(
 
 /// Seeds the parties least likely to ack, so that they cost no dispersal, and otherwise at random.
 fn choose_seeded(cx: &Cx, shape: &Shape) -> PartySet {
-    let (lottery, suspects) = (cx.lottery(&shape.context), cx.io.reputation.suspects());
+    let (lottery, suspects) = (cx.lottery(&shape.context), cx.suspects());
     let mut parties: Vec<_> = cx.others().iter().collect();
     parties.sort_by_key(|&party| {
         (

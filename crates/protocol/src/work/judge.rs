@@ -6,10 +6,10 @@ use super::{
 };
 use crate::{
     Id, Motion, Topic,
-    context::Cx,
+    context::{Cx, Timer},
     ledger::{Complaint, Dealing, Session},
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_algebra::Field;
 use tidewater_base::{Party, PartySet};
 use tidewater_sharing::dealing::Key;
@@ -23,6 +23,9 @@ pub(super) struct Judge {
     findings: BTreeMap<(Id, Party), bool>,
     /// The complaints that await this party's vote.
     docket: Vec<(Id, Party)>,
+    /// By complainer and dealer. One upheld complaint convicts, so the others between the two wait
+    /// a while, which spares the victim sending all its evidence to everyone.
+    adjourned: BTreeMap<(Party, Party), Timer>,
 }
 
 impl Judge {
@@ -41,12 +44,18 @@ impl Judge {
                 .map(|(id, by, _)| (id, by))
                 .collect();
         }
-        let mut heard = vec![0; cx.committee.n];
+        let (mut heard, mut pairs) = (vec![0; cx.committee.n], BTreeSet::new());
         let mut refuted: PartySet =
             self.findings.iter().filter(|(_, upheld)| !**upheld).map(|((_, by), _)| *by).collect();
         for &(id, complainer) in &self.docket {
             let dealing = &session.dealings[&id];
-            if !self.findings.contains_key(&(id, complainer)) && !refuted.contains(complainer) {
+            let pair = (complainer, dealing.dealer);
+            let is_due = pairs.insert(pair)
+                || cx.after(self.adjourned.entry(pair).or_default(), cx.graces(4));
+            if is_due
+                && !self.findings.contains_key(&(id, complainer))
+                && !refuted.contains(complainer)
+            {
                 heard[complainer] += 1;
                 let complaint = &dealing.complaints[&complainer];
                 if heard[complainer] <= AT_ONCE
