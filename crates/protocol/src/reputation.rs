@@ -89,4 +89,9 @@ impl Cx<'_> {
         let culprits = record.convicts.keys().chain(record.false_complainers.keys());
         self.io.reputation.suspects() | culprits.copied().collect()
     }
+
+    /// Those to ask for data last: suspects, and parties that did not get their own dealing out.
+    pub fn doubtful(&self) -> PartySet {
+        self.suspects() | self.ledger.record.late_dealers
+    }
 }

@@ -196,7 +196,7 @@ impl<F: Field> King<F> {
         let eligible =
             cx.io.reachable - owing - convicts - reputation.guilty_of(Offence::BadPreprocessing);
         let candidates = eligible & self.ready & lot.keys.keys().copied().collect();
-        let suspects = reputation.suspects();
+        let suspects = cx.doubtful();
         let mut ranked: Vec<_> = candidates.iter().collect();
         require(ranked.len() >= size)?;
         let lottery = cx.lottery(&lot.id);

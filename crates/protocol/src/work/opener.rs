@@ -65,7 +65,7 @@ fn spares(cx: &Cx) -> usize {
 /// The `count` most prompt of `parties`, with enough chance in it to spread the load.
 fn pick(cx: &Cx, parties: PartySet, count: usize, context: (Batch, Hop)) -> PartySet {
     let lottery = cx.lottery(&context);
-    let doubtful = cx.suspects() | cx.ledger.record.late_dealers;
+    let doubtful = cx.doubtful();
     let cost = |party: &Party| {
         let doubt = if doubtful.contains(*party) { 1.0 } else { 0.0 };
         cx.io.reputation.late_shares[*party] + doubt + f32::from(lottery[*party]) / 256.0
