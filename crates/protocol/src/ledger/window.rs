@@ -36,7 +36,7 @@ impl Session {
         ends.zip(starts).map(|(end, start)| end - start).max().unwrap_or(0)
     }
 
-    /// Each item's part of the bytes that would lie idle: the windows of the items that are running
+    /// Each item's part of the bytes that would lie idle: the room of the items that are running
     /// out, and the room for a stretch until the first has shown its length.
     fn spare_share(&self, limits: &Limits) -> u64 {
         let is_fresh = Item::ALL.into_iter().all(|item| self.used(item) == 0);
@@ -45,8 +45,9 @@ impl Session {
             let bytes = |items: u64| items.saturating_mul(self.item_bytes(item));
             let demand = self.terms.demand[item as usize];
             let left = bytes(demand - self.used(item));
-            spare += bytes(demand).min(limits.window_bytes).saturating_sub(left);
-            heirs += u64::from(left > limits.window_bytes);
+            let room = limits.window_bytes + bytes(self.longest_stretch(item));
+            spare += bytes(demand).min(room).saturating_sub(left);
+            heirs += u64::from(left > room);
         }
         spare / heirs.max(1)
     }
