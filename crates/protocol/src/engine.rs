@@ -238,7 +238,8 @@ impl Conduct for Engine {
             return effects;
         }
         let mut cx = self.shared.cx(clock, disk);
-        cx.thorough = self.review.begins(clock.now, cx.changed, cx.ledger, cx.limits);
+        let entries = cx.ledger.sessions.values().map(|s| s.dealings.len() + s.blobs.len()).sum();
+        cx.thorough = self.review.begins(clock.now, cx.changed, entries, cx.limits.grace);
         cx.changed |= cx.thorough;
         self.tasks.advance(&mut cx);
         self.shared.changed = false;

@@ -1,7 +1,6 @@
 //! Spaces out the turns that look over the whole ledger, in proportion to its size. Their share of
 //! the time then does not grow with a session's volume.
 
-use crate::{Ledger, Limits};
 use std::time::Duration;
 
 /// Each time this many dealings and blobs more are in the ledger, the gap grows by a step.
@@ -20,15 +19,13 @@ impl Review {
         &mut self,
         now: Duration,
         changed: bool,
-        ledger: &Ledger,
-        limits: &Limits,
+        entries: usize,
+        grace: Duration,
     ) -> bool {
         self.owed |= changed;
         let begins = self.owed && now >= self.allowed;
         if begins {
-            let sessions = ledger.sessions.values();
-            let entries: usize = sessions.map(|s| s.dealings.len() + s.blobs.len()).sum();
-            let gap = limits.grace / STEPS_PER_GRACE * (entries / ENTRIES_PER_STEP) as u32;
+            let gap = grace / STEPS_PER_GRACE * (entries / ENTRIES_PER_STEP) as u32;
             (self.owed, self.allowed) = (false, now + gap);
         }
         begins
@@ -37,5 +34,23 @@ impl Review {
     /// When the review that is owed may begin.
     pub fn wake(&self) -> Option<Duration> {
         self.owed.then_some(self.allowed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_change_is_reviewed_once_the_gap_has_passed() {
+        let (mut review, grace) = (Review::default(), Duration::from_secs(1));
+        let mut turn = |ms, changed, entries| {
+            let begins = review.begins(Duration::from_millis(ms), changed, entries, grace);
+            (begins, review.wake().map(|at| at.as_millis()))
+        };
+        assert_eq!([turn(0, true, 127), turn(0, true, 8192)], [(true, None); 2]);
+        assert_eq!([turn(1, true, 8192), turn(499, false, 8192)], [(false, Some(500)); 2]);
+        assert_eq!(turn(500, false, 8192), (true, None));
+        assert_eq!(turn(9000, false, 8192), (false, None));
     }
 }
