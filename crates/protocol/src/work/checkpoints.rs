@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use tidewater_algebra::{Field, as_bytes};
 use tidewater_base::codec;
 use tidewater_program::Demand;
-use tidewater_sharing::blob::Encoded;
+use tidewater_sharing::blob;
 
 /// Wires are saved at every this many checkpoints. A cold session must free its disk sooner.
 const WIRES_EVERY: usize = 8;
@@ -88,13 +88,13 @@ impl<F: Field> Checkpoints<F> {
 
     pub fn save(&mut self, cx: &mut Cx, session: &Session, blobs: &mut Blobs) {
         for (Position { step, used, passed }, opened, wires) in self.unsaved.drain(..) {
-            let (id, encoded) =
-                (blob_id(session, passed - 1), Encoded::new(cx.committee, as_bytes(&opened)));
-            blobs.fragments.put(cx.disk, id, encoded.fragment(cx.me));
+            let id = blob_id(session, passed - 1);
+            let (root, fragment) = blob::encode_for(cx.committee, as_bytes(&opened), cx.me);
+            blobs.fragments.put(cx.disk, id, fragment);
             if let Some(wires) = wires {
                 self.wires.put(cx.disk, id, wires.into());
             }
-            self.reached.insert(passed - 1, Checkpoint { step, used, opened: encoded.root() });
+            self.reached.insert(passed - 1, Checkpoint { step, used, opened: root });
         }
     }
 
