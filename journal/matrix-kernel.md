@@ -87,3 +87,24 @@ Nanoseconds an element on 30,000 elements: one run of the first version, and the
 `batch_inverse` multiplies one half by the other and recurses. That is the same three products an
 element as a running product, but they do not wait for each other. `Prg` is mostly AES-256 itself. A
 66 x 34 Lagrange matrix takes 21 microseconds in F61 and 48 in F127, so nothing caches them.
+
+## Without IFMA
+
+Processors without IFMA had only the portable lane, and a night is as slow as its slower banks. They do have wide floating
+point. Limbs of 21 or 22 bits keep a sum of 128 products exact in a double, and Karatsuba's identity needs 6 products of matrices in F61
+and 21 in F127. The loops are plain Rust of fixed lengths, which the compiler vectorises.
+
+10^9 multiply-accumulates a second for 66 x 34 on rows of 1,024. Each kernel was forced in turn on the same loaded EPYC, so
+an older processor's ratios may differ. Ranges are over three runs.
+
+| | F61 | F127 |
+|---|---|---|
+| portable | 1.4–1.9 | 0.23–0.44 |
+| AVX2, 4 outputs x 12 lanes (one run) | 1.2 | 0.44 |
+| **AVX2, 6 x 8** | 2.9–3.2 | 0.69–0.75 |
+| AVX-512F, 4 x 32 (one run) | 2.2 | 0.56 |
+| **AVX-512F, 6 x 32** | 3.6–4.1 | 0.75–1.2 |
+| IFMA | 7.7–9.3 | 3.2–4.1 |
+
+The first shape fitted 16 registers on paper, but the compiler spilled one sum, and that store took most of the time. Matrices
+with fewer than 6 outputs or 8 inputs stay on the portable lane.

@@ -15,7 +15,8 @@ dealers' Δ before acking and again as extracted slices.
 | Write the slices without syncing | Both forms on disk at once, which breaks a cold session's 500 MiB. Not built |
 | Keep the Δ on disk and the slices in memory, up to 240 MiB; past that, replace the Δ by the slices | Up to 240 MiB more memory, and one extraction after a restart |
 
-We chose the last. A cold session's window fits in it, and a full stock still goes to disk.
+We chose the last. A cold session's window fits in it, and a full stock still goes to disk. A full stock of more than twice that
+[keeps nothing in memory](engine-cpu.md#memory).
 
 ## Result
 
