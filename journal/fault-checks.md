@@ -59,6 +59,37 @@ One failure was the node's, and two were the rig's.
 - I expected the disk to level off fully. It grows by 27 KB a night at 1,000 cells, over 300 nights at n = 4,
   because every result is kept with its catalogue. Memory does level off: 145 to 217 MiB throughout.
 
+## What the checker took on trust
+
+A second reading listed the manual's promises afresh, and asked of each whether a record could show it.
+
+| Trusted or ignored | Now |
+| --- | --- |
+| The proposal's digest was the node's word, so a certificate was never tied to the catalogue that the bank sent. | The checker rebuilds it. Only the clearing job's text is still the node's. |
+| After a restart the client asked only for the names of results. | It asks again for every receipt and for the newest result. |
+| A seal before the cut-off would have passed. | The client notes its call before it makes it, and a quorum must have called. This needs no clocks. |
+| The map said that every check covered the reporting of lies. None did. | A dealer that was shown as convicted while a night was open must be absent from it, and reported by all. Other lies prove themselves only to some banks, and are left to the simulator. |
+| Nothing tested that no figure is logged. | The logs are searched for two neighbouring figures. One alone could match a lot's number. |
+| Only the clearing job ran: no deep circuit, no private output and no bundle. | Two nights in seven run a program with all three. |
+
+**A replaced book can count.** I added a check that it does not, since the manual said that only a receipted book
+counts. The filing code showed otherwise, and so did 4 of the 1,200 filings of the year's run: a draft's dealing
+completed, a correction marked it `replaced`, and the correction came late. The ledger is right, because a complete
+dealing must never be lost. The manual and the command's advice were wrong, and were changed. The bank still cannot
+learn from its node that the draft counted.
+
+Two more guesses were wrong.
+
+- *That a submission's version is its receipt's.* Seed 202 at n = 7 seemed to lose a receipt. A wiped node had
+  called a book version 1, found the ledger at 2, and dealt it as 3. The client now lists receipts by their own version.
+- *That a program whose products share operands takes bundles.* My first one took none when cold or at 2 cells, and
+  at 10,048 cells only 200,960 of its 2 million products were bundled. The second bundles 3.9 million. The report
+  now lists the nights that took bundles, and a drill asserts it.
+
+With the new checks, 20 seeds at n = 7, of 9 nights each with kills, pauses, cut-offs, lost disks and a liar, kept every
+promise. So did four runs of 16 banks on one machine, each of 10 nights with power losses and partitions, in 411 to 477 s.
+Sixteen separate machines could not be had for that day's runs.
+
 ## Power loss on one machine
 
 SIGKILL keeps the page cache, so it tests no sync. Each host therefore got a network namespace and an ext4 image
