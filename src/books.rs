@@ -122,7 +122,7 @@ fn conclude(session: &str, submission: &Submission, out: Option<&Path>) -> Resul
             Err(Kind::Refused.because(format!("{subject} was replaced by a later one")))
         }
         SubmissionState::Late => Err(Kind::Refused.because(format!(
-            "{subject} missed the cut-off; an earlier one may count, even without a receipt"
+            "{subject} missed the cut-off; `tidewater receipt` shows if an earlier one counts"
         ))),
     }
 }

@@ -50,6 +50,19 @@ impl Entry {
         Purpose::Input { version: self.version }
     }
 
+    fn collect_receipt(
+        &self,
+        cx: &mut Cx,
+        session: &str,
+        signatures: &mut Signatures,
+    ) -> Option<Receipt> {
+        let (session, version) = (session.to_owned(), self.version);
+        let request = Request::Receipt { session: session.clone(), version, header: self.dealt?.1 };
+        let (proposal, input) = (self.proposal, self.digest()?);
+        let statement = Acceptance { session, proposal, bank: cx.me, version, input };
+        signatures.collect(cx, request, statement)
+    }
+
     /// The digest that the ledger gives its dealing.
     pub fn digest(&self) -> Option<Digest> {
         self.dealt.map(|(_, header)| Dealing::digest_of(self.purpose(), header))
@@ -62,6 +75,8 @@ pub(crate) struct Filings {
     /// The newest entry was submitted to this incarnation, so it is the bank's last word.
     fresh: bool,
     signatures: Signatures,
+    /// Those for a replaced draft that counts after all.
+    draft_signatures: Signatures,
 }
 
 impl Filings {
@@ -71,6 +86,7 @@ impl Filings {
             entries: Vec::new(),
             fresh: false,
             signatures: Signatures::default(),
+            draft_signatures: Signatures::default(),
         };
         filings.entries = storage::load(disk, &filings.key("filing/")).unwrap_or_default();
         filings
@@ -202,7 +218,7 @@ impl Filings {
     fn update(&mut self, disk: &mut dyn Disk, change: impl FnOnce(&mut Entry)) {
         if let Some(entry) = self.entries.last_mut().filter(|entry| entry.state == State::Dealing) {
             change(entry);
-            self.signatures = Signatures::default();
+            (self.signatures, self.draft_signatures) = Default::default();
             self.save(disk);
         }
     }
@@ -218,42 +234,44 @@ impl Filings {
             return;
         };
         let session = cx.ledger.session_named(&self.name);
-        let accepted = results.accepted_input(cx, &self.name, cx.me);
-        let is_accepted = accepted.is_some_and(|(_, input)| Some(input) == entry.digest());
+        let accepted = results.accepted_input(cx, &self.name, cx.me).map(|(_, input)| input);
+        let is_accepted = accepted.is_some() && accepted == entry.digest();
         // Peers that are asked ahead sign as soon as they see the input accepted.
         let is_pending = (session.and_then(|session| session.pending_of(cx.me)))
             .is_some_and(|pending| Some(pending.digest) == entry.digest());
-        let receipt =
-            (is_accepted || is_pending).then(|| self.collect_receipt(cx, &entry)).flatten();
+        let receipt = (is_accepted || is_pending)
+            .then(|| entry.collect_receipt(cx, &self.name, &mut self.signatures))
+            .flatten();
         if is_accepted {
             if let Some(receipt) = receipt {
                 self.conclude(cx.disk, State::Accepted(receipt));
             }
         } else if let Some(session) = session {
             if session.sequence.is_some() || session.terms.proposal != entry.proposal {
-                self.conclude(cx.disk, State::Late);
+                self.conclude_late(cx, accepted);
             } else if !self.fresh && self.is_superseded(cx) {
                 self.conclude(cx.disk, State::Replaced);
             } else if !session.takes_header(cx.me, entry.purpose()) {
                 self.overtaken(cx, session);
             }
         } else if results.is_finished(cx.ledger, &self.name) {
-            self.conclude(cx.disk, State::Late);
+            self.conclude_late(cx, accepted);
         }
     }
 
-    fn collect_receipt(&mut self, cx: &mut Cx, entry: &Entry) -> Option<Receipt> {
-        let (session, version) = (self.name.clone(), entry.version);
-        let request =
-            Request::Receipt { session: session.clone(), version, header: entry.dealt?.1 };
-        let statement = Acceptance {
-            session,
-            proposal: entry.proposal,
-            bank: cx.me,
-            version,
-            input: entry.digest()?,
+    /// If a replaced draft counts in place of the late book, it first gets its receipt. So a bank
+    /// that reads `Late` can tell from its receipts which book counts.
+    fn conclude_late(&mut self, cx: &mut Cx, accepted: Option<Digest>) {
+        let counts = |entry: &&mut Entry| {
+            entry.state == State::Replaced && accepted.is_some() && entry.digest() == accepted
         };
-        self.signatures.collect(cx, request, statement)
+        if let Some(draft) = self.entries.iter_mut().find(counts) {
+            match draft.collect_receipt(cx, &self.name, &mut self.draft_signatures) {
+                Some(receipt) => draft.state = State::Accepted(receipt),
+                None => return,
+            }
+        }
+        self.conclude(cx.disk, State::Late);
     }
 
     /// The ledger has a version that this disk has lost. Only a submission made since the node

@@ -24,6 +24,8 @@ enum Task {
 /// What the node's present disk has been told about one night.
 #[derive(Debug, Default)]
 struct Told {
+    /// The tag of each replaced version, which gets a receipt if it counts after all.
+    replaced: BTreeMap<u32, usize>,
     approved: bool,
     cut_off: bool,
     cancelled: bool,
@@ -67,6 +69,11 @@ impl Diary {
 
     fn read(&mut self, submissions: Vec<(u32, Submission)>) {
         for (version, submission) in submissions {
+            if let (Some(tag), Submission::Accepted { receipt }) =
+                (self.told.replaced.get(&version), &submission)
+            {
+                self.receipts.entry(*tag).or_insert_with(|| receipt.clone());
+            }
             let Some(&(tag, _)) = self.told.versions.get(&version) else { continue };
             match submission {
                 Submission::Dealing => continue,
@@ -75,6 +82,7 @@ impl Diary {
                 Submission::Replaced => {
                     // A restored node may find its draft overtaken by one that it has forgotten.
                     self.told.versions.remove(&version);
+                    self.told.replaced.insert(version, tag);
                     self.renewals += u32::from(tag == self.sent);
                     continue;
                 }

@@ -37,6 +37,20 @@ fn a_delayed_draft_never_undoes_a_correction() -> Outcome {
     Ok(())
 }
 
+#[test]
+fn a_replaced_draft_that_counts_gets_its_receipt() -> Outcome {
+    let mut world = correcting(&[0, 50]);
+    world.play([Step::Deafen(set([1]), Traffic::Documents)])?;
+    world.run_for(seconds(40))?;
+    assert!(world.session(0).unwrap().inputs_of(1)[0].is_some() && world.receipted(1, 0).is_none());
+    world.play([Step::Gag(set([1]), Traffic::All)])?;
+    world.reach(0, Milestone::Sealed)?;
+    world.play([Step::Feed(set([1]))])?;
+    world.finish()?;
+    assert_eq!((tags(&mut world, 0)[1], world.receipted(1, 0)), (1, Some(1)));
+    Ok(())
+}
+
 /// Bank 1's disks are copied while it is cut off, so the copy holds books that never left it.
 fn back_up_drafts(world: &mut World) -> Outcome {
     world.reach(0, Milestone::Opened)?;
