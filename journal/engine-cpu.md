@@ -46,16 +46,23 @@ to the ledger's size. A snapshot still copies the whole ledger every 128 rounds:
 
 | Part | Share | What was done |
 | --- | --- | --- |
-| New pages | 30% | Dealings are checked and extracted in stripes. A blob is encoded without holding the others' fragments |
+| New pages | 29% | Dealings are checked and extracted in stripes. A blob is encoded without holding the others' fragments |
 | Field kernels | 14% | [A kernel for processors without IFMA](matrix-kernel.md#without-ifma) |
-| Curve | 10% | A member remembers a slice's exchanges, and its king prefers the same members for the check |
+| Curve | 9% | A member remembers a slice's exchanges, and its king prefers the same members for the check |
 | BLAKE3 | 7% | Nothing |
 | Copies | 5% | Saved shares and a bundle's factors are read where they lie |
 | AES | 5% | One code generation unit |
 | Scans on every turn | 4% | Held inputs are skipped, and turns are spaced |
 | Erasure code | 1.3% | Nothing |
 
-The same run took 3.6 s after the first changes and [shared masks](shared-masks.md). The curve was then 18%; its fix was not measured at this size.
+| The same run | Engine s | Samples | New pages | The rest | Of which the curve |
+| --- | --- | --- | --- | --- | --- |
+| At 729a5e3 | 4.9 | 36,889 | 10,800 | 26,089 | 3,262 |
+| Stripes, AES and scans, with [shared masks](shared-masks.md) | 3.6 | 23,275 | 1,981 | 21,294 | 4,313 |
+| Also remembered exchanges, and fewer copies | 3.6 | 28,105 | 10,385 | 17,720 | 2,201 |
+
+The three peaks of memory were alike, so the cost of new pages seems to depend on the host's state more than on us. Shared masks
+came at the same time, and part of the first gain is theirs.
 
 Half of the AES samples were in `try_from_fn` and a closure: the library's loads had not been inlined. With one code generation
 unit for `algebra`, drawing an element of F61 fell from 1.2–1.4 ns to 0.65–0.86.
