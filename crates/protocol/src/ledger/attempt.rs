@@ -196,10 +196,12 @@ impl Session {
             .min_by_key(|item| self.expected(*item) * 1024 / self.terms.demand[*item as usize])?;
         let full = self.lot_items(env.limits, item);
         let missing = self.terms.demand[item as usize] - self.expected(item);
-        // A lost slice would cost a whole lot's latency, so the last lot makes spares. A
-        // second setback means liars that take turns, who spoil two slices in three.
+        // A lost slice would cost a whole lot's latency, so the last lot makes spares: more after
+        // a setback, as faults seldom come alone. A second setback means liars that take turns, who spoil two slices in three.
         let spares = if self.attempt.setbacks > 1 {
             4 * missing + full / 8
+        } else if self.attempt.setbacks == 1 {
+            (self.terms.demand[item as usize] - self.attempt.stock[item as usize]) / 3 + full / 16
         } else {
             missing / 8 + missing.min(full / 16)
         };

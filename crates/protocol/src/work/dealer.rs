@@ -293,13 +293,13 @@ fn with_secrets<F: Field, T>(
 
 /// Seeds the parties least likely to ack, so that they cost no dispersal, and otherwise at random.
 fn choose_seeded(cx: &Cx, shape: &Shape) -> PartySet {
-    let (lottery, suspects) = (cx.lottery(&shape.context), cx.suspects());
+    let (lottery, doubtful) = (cx.lottery(&shape.context), cx.doubtful());
     let mut parties: Vec<_> = cx.others().iter().collect();
     parties.sort_by_key(|&party| {
         (
             cx.io.reachable.contains(party),
             Reverse(cx.io.reputation.missed_acks[party]),
-            !suspects.contains(party),
+            !doubtful.contains(party),
             lottery[party],
         )
     });

@@ -62,7 +62,8 @@ impl<F: Field> Lots<F> {
             let work = self.in_flight.entry(lot.id).or_insert_with(|| InFlight::new(cx, lot));
             if std::mem::replace(&mut work.phase, lot.phase) != lot.phase {
                 tracing::debug!(lot = lot.id, phase = ?lot.phase, after = ?(cx.now() - work.since), "a lot moved on");
-                (work.since, work.patience) = (cx.now(), Timer::default());
+                (work.since, work.patience, work.lull) =
+                    (cx.now(), Timer::default(), Lull::default());
             }
             let extracted = vault.obtain_lot::<F>(cx, session, lot);
             work.hurry(cx, session, lot);

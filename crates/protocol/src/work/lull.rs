@@ -41,18 +41,26 @@ fn entries(cx: &Cx, session: &Session, lot: &Lot) -> Vec<Entry> {
 pub(super) struct Lull {
     votes: usize,
     timer: Timer,
+    /// The wait for the last few, when the lot has spares for them.
+    last_call: Timer,
 }
 
 impl Lull {
     /// Whether at most t entries are unfinished, none has gained a vote for `wait`, and none has
-    /// its quorum and an owner who could still finish it.
+    /// its quorum and an owner who could still finish it. After a setback lots make many spares,
+    /// so the last t/3 entries get only a short wait in any case.
     pub fn is_long(&mut self, cx: &mut Cx, session: &Session, lot: &Lot, wait: Duration) -> bool {
         let (entries, quorum) = (entries(cx, session, lot), cx.committee.quorum());
         let votes = entries.iter().map(|entry| entry.votes.min(quorum)).sum();
         if self.votes != votes {
-            *self = Self { votes, timer: Timer::default() };
+            (self.votes, self.timer) = (votes, Timer::default());
         }
         let mut unfinished = entries.iter().filter(|entry| !entry.done);
+        let is_spared =
+            session.attempt.setbacks > 0 && 3 * unfinished.clone().count() <= cx.committee.t();
+        if is_spared && cx.after(&mut self.last_call, cx.graces(1)) {
+            return true;
+        }
         cx.after(&mut self.timer, wait)
             && unfinished.clone().count() <= cx.committee.t()
             && unfinished
