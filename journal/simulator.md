@@ -67,15 +67,48 @@ All three were suspected from reading the code, and shown by a scripted test bef
    such votes ends the session and erases all shares, so wiping nodes in turn could have lost a
    night for good.
 
-## Bugs in the simulator
+## The slow seeds
 
-- A stall was first 30 virtual minutes after the last fault. Five seeds with 6 s of jitter were
-  still at work then, after 240 to 320 rounds of the log. It is now 20 minutes without
-  progress in the ledger. The wait for messages to cease went from 5 to 15 minutes with it. A second
-  model's reading found the new rule weaker, since a long but finite livelock would pass. So a whole
-  run must now also end within two hours. The campaigns below ran before that limit was added.
-- The last checks could run before a node's turn after its delivery, and then found its figures.
-  The consortium now always settles for 30 s first.
+A run must end within 30 virtual minutes of its last fault. Five seeds with 6 s of jitter did not, and the
+rule was first loosened to 20 minutes without progress. The wait for silence went from 5 to 15 minutes, and the
+last erasure check ran 30 s later. That hid three faults of the product, so the first rules are back.
+
+Only the worst network matters here. Of seeds 0 to 5,999 of `liars` and of `all`, 469 have a delay, jitter and
+turn that add up to 7 s or more. Seven of them failed, each with a cold night of 1,200 lanes.
+
+We suspected the graces that grow with elapsed time. They were innocent. Seconds from the last fault to the end, at 729a5e3:
+
+| Seed | As it was | Grace 0.1 s | Grace 10 s | Twice the window | After the fixes |
+| --- | --- | --- | --- | --- | --- |
+| `liars` 834 | 1,784 | 1,908 | 1,645 | 879 | 1,024 |
+| `liars` 1984 | 2,594 | 2,586 | 2,837 | 1,463 | 1,478 |
+| `liars` 5312 | 2,226 | 2,326 | 2,305 | 1,512 | 1,500 |
+| `liars` 5864 | 2,232 | 2,275 | 2,330 | 1,349 | 1,581 |
+| `all` 5400 | 2,776 | 2,877 | 3,102 | 1,392 | 1,432 |
+
+The limit includes the 30 s of silence at the end. The last column, at 4a92556, also has other work on dealings and the log.
+
+1. **A cold session stopped and waited.** A lot takes six trips through the log, 180 to 390 s here, and a window
+   was used up in two steps. A larger window would cost disk, so we looked for room that lay idle.
+   - Wires were saved at every second checkpoint, so spent stock waited a stretch for its erasure. They are now
+     saved at each, and the window reaches a stretch further. Alone, this left five of the seven failing.
+   - A whole round of lots went on the last 19 of 2,413 triples. A rest of less than a lot is now made at once.
+   - The last squares waited while the finished triples' room was empty. That room is now passed on.
+   - The first window had no room for a stretch, as none had been measured. It now assumes one step.
+
+   We did not build a window that grows while the session starves, since a cold session promises a fixed one.
+   `lab circuit --banks 4 --multiplications 50000000 --layers 40 --cold --scenario wan`, side by side on an overloaded
+   machine, took 105 s before and 99 s with the first three. Peak disk was 819 and 828 MiB, and memory 925 and 931 MiB.
+2. **A slow log looked like a stall.** In `all` 2756 a tainted attempt with 1,981 of its triples made was replaced, since
+   20 s is less than one trip through that log. The wait is now at least eight trips. With that and the first window's room,
+   the seed went from 1,772 to 1,025 s.
+3. **Figures outlived the delivery by one turn.** They are now erased in the same commit, and checked at every poll.
+   With the old order, that check fails 14 of 30 honest seeds.
+
+**Three seeds still fail**, of the 952 on such a network among the first 12,000 of each mix: `liars` 3860, 11581 and 11628, after
+1,811, 1,911 and 2,034 s. Each runs two or three nights in turn, one of them cold with 2,400 wide triples. That is seven windows,
+as many as the cold yardstick has, and the ledger moves throughout. Only fewer trips for a lot, or more disk, will fix them.
+The seeds below 6,000 ran a few commits before 4a92556, apart from those named here.
 
 ## Campaigns
 
@@ -87,6 +120,8 @@ Each is `cargo run -p tidewater-sim -- … --threads 12`, on 12 cores of a busy 
 | `seeds all --count 5000` | c5753d5 | 5,000 | 0 | 542 s | 8,901 crashes in a write, 3,766 empty and 5,945 old disks, 907 convictions |
 | `seeds all --from 5000 --count 1500` | 60e2bba | 1,500 | 0 | 132 s | |
 | `writes` | both | 993 | 0 | 8 s | 248 writes, before and after the commit, one party or all |
+
+Those ran under the loosened limits. Under the restored ones, at 8336ab1, the first 1,237 seeds of `liars` and 1,392 of `all` to finish all passed.
 
 ## Not tested
 

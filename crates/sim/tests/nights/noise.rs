@@ -7,7 +7,7 @@ use tidewater_sim::{Machine, Milestone, Packet};
 
 const LIAR: Party = 3;
 /// The requests of one peer that the docs allow to wait.
-const ROOM: u64 = 4096;
+const ROOM: usize = 4096;
 
 /// Every packet that has arrived.
 #[derive(Clone, Default)]
@@ -36,12 +36,12 @@ impl Tap {
     }
 
     /// The liar's requests that `server` had no room for.
-    fn handed_back(&self, server: Party) -> u64 {
-        let count = |message: &Message| match message {
-            Message::HandBack(tickets) => tickets.len() as u64,
-            _ => 0,
+    fn handed_back(&self, server: Party) -> Vec<u64> {
+        let tickets = |message| match message {
+            Message::HandBack(tickets) => tickets,
+            _ => Vec::new(),
         };
-        self.messages(server, LIAR).iter().map(count).sum()
+        self.messages(server, LIAR).into_iter().flat_map(tickets).collect()
     }
 
     /// Every version of the liar's blocks that reached party 0 and can be decoded.
@@ -80,16 +80,18 @@ fn a_flood_of_requests_is_handed_back_and_never_fills_more_than_its_room() -> Ou
     let (mut world, tap) = noisy_night(How::Flood, 15)?;
     world.take_over(LIAR);
     world.run_for(seconds(1))?;
-    let before = [0, 1, 2].map(|server| tap.handed_back(server));
+    let before = [0, 1, 2].map(|server| tap.handed_back(server).len());
     assert!(before.iter().all(|count| *count > 0), "the flood met no limit: {before:?}");
     // Requests that wait for ever push out all that a server has kept, so that it can be counted.
-    let probe = (u64::MAX - ROOM..u64::MAX).map(|ticket| (ticket, Request::Certificate(ticket)));
+    let first = u64::MAX - ROOM as u64;
+    let probe = (first..=u64::MAX).map(|ticket| (ticket, Request::Certificate(ticket)));
     let probe = Message::Ask(probe.collect(), Vec::new());
     (0..3).try_for_each(|server| world.forge(LIAR, server, &probe))?;
     world.run_for(seconds(1))?;
     for (server, before) in before.into_iter().enumerate() {
-        let (asked, kept) =
-            (tap.asked_and_answered(server, |_| true).0 as u64, tap.handed_back(server) - before);
+        let (asked, _) = tap.asked_and_answered(server, |_| true);
+        let kept = tap.handed_back(server)[before..].iter().position(|ticket| *ticket == first);
+        let kept = kept.expect("more requests wait than there is room for");
         assert!(asked > 8 * ROOM && (ROOM / 2..=ROOM).contains(&kept), "{kept} of {asked} kept");
     }
     world.finish().map(drop)

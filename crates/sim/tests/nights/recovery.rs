@@ -141,13 +141,16 @@ fn a_handover_waits_for_the_open_night_and_survives_a_lost_disk() -> Outcome {
 
 #[test]
 fn a_tainted_attempt_that_moves_at_the_pace_of_a_slow_log_is_kept() -> Outcome {
-    let mut scenario = Scenario::calm(4, 1, &[Program { lanes: 600, ..PRODUCTS }]);
+    let mut scenario = Scenario::calm(4, 1, &[Program { lanes: 600, wide: true, ..PRODUCTS }]);
     (scenario.weather.delay, scenario.weather.jitter) = (ms(1500), ms(6000));
+    scenario.weather.turn = ms(3000);
     scenario.nights[0].cold = true;
     let mut world = World::new(scenario);
     world.run_until(|world| world.session(0).is_some_and(|s| s.attempt.moves > 0))?;
     world.play(replace(3, Loss::Empty))?;
     world.run_until(|world| world.session(0).is_some_and(|s| s.attempt.tainted))?;
+    // Every round now waits for the slowest of the rest.
+    world.play([Step::Crash(set([3]))])?;
     world.finish()?;
     assert_eq!(world.tally().of("new attempts"), 0);
     Ok(())
