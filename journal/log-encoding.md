@@ -7,6 +7,9 @@ block has one byte per party, saying how many rounds back that parent lies, and 
 The receiver guesses that each parent is the first block that it got in that slot, and the hash tells it if it was
 right. An empty block is about 260 bytes. With light load, a node sends 27 KB a round.
 
+Commit bf883be writes the lags in unary, as nearly all are 1 or 2. With 67 ones and 33 twos they take 18 bytes instead of 101.
+Half a byte each would take 51. Signatures still lead the log's profile, and unions of bit sets take 14%.
+
 The price comes with forks. A sender adds unsigned *hints*, full digests, for slots that it knows to be forked. If it
 does not know, the hash fails and the receiver must pull. A pull lists salted 8-byte fingerprints of what the asker has,
 and the answer comes oldest first, so a long history needs no buffer. I rejected asking for missing parents by digest:
