@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_algebra::FieldKind;
-use tidewater_base::{Digest, Identity, Party, PartySet, PublicKey};
+use tidewater_base::{Digest, Identity, Party, PartySet};
 use tidewater_protocol::{
     Batch, Checkpoint, Cutoff, Id, Ledger, Message, Motion, Part, Purpose, Request, Terms, Topic,
     Vote, ledger::Session,
@@ -66,7 +66,7 @@ impl<'a> Arbitrary<'a> {
             2 => Request::Signature(self.number()),
             3 => Request::Outcome(self.number()),
             4 => Request::Certificate(self.number()),
-            5 => Request::In(self.number(), Topic::Ready(self.number())),
+            5 => Request::In(self.number(), Topic::Masks(self.number())),
             _ => Request::Transfer,
         }
     }
@@ -78,7 +78,7 @@ impl<'a> Arbitrary<'a> {
     }
 
     fn motion(&mut self, session: &'a Session) -> Option<Motion> {
-        let (me, n) = (self.identity.me, self.identity.committee().n);
+        let me = self.identity.me;
         let known = self.one_of(session.dealings.values());
         let dealing = self.near(known.map(|dealing| dealing.id));
         let lot = self.id_in(session.lots.keys());
@@ -105,11 +105,7 @@ impl<'a> Arbitrary<'a> {
             }
             5 => Motion::Judge { dealing, complainer: self.party(), upheld: self.flip() },
             6 => Motion::Seal,
-            7 => {
-                let count = self.mostly(n, |any| any.below(2 * n));
-                Motion::Keys(lot, vec![PublicKey(self.digest().0); count].into())
-            }
-            8 => Motion::SealLot(lot),
+            7 | 8 => Motion::SealLot(lot),
             9 => Motion::Product(lot, self.root(answer_bytes(Stage::Product))),
             10 => {
                 let length = self.mostly(answer_bytes(Stage::Check)?, |any| any.below(64));
@@ -144,14 +140,14 @@ impl<'a> Arbitrary<'a> {
             4 => Topic::Evidence(dealing),
             5 => Topic::Exposure(dealing),
             6 => Topic::Repair(lot),
-            7 => Topic::Ready(lot),
-            8 => Topic::Secret(lot),
+            7 if self.flip() => Topic::Trace(lot, self.size()),
+            7 => Topic::Dealt(lot, self.party()),
+            8 => Topic::Masks(lot),
             9 => Topic::Audit(lot),
             10 => Topic::Answer {
                 lot,
                 king: self.mostly(self.identity.me, Self::party),
                 stage: if self.flip() { Stage::Product } else { Stage::Check },
-                members: self.parties(),
             },
             kind => Topic::Opening {
                 batch: match kind {

@@ -38,7 +38,7 @@ behaviours! {
     WrongOpenings = "wrong-openings", Some(Offence::WrongShare);
     /// Gives kings wrong answers.
     BadPreprocessing = "bad-preprocessing", Some(Offence::BadPreprocessing);
-    /// Votes, and tells kings that it is ready, but answers nothing else.
+    /// Votes, but answers nothing.
     Stall = "stall", None;
     /// Never acks a dealing or vouches for a blob.
     WithheldAcks = "withheld-acks", None;
@@ -59,6 +59,8 @@ behaviours! {
     /// Gives kings wrong answers only in its own turn, so that its coalition's bans come one by
     /// one. A night may end before a liar's turn comes.
     TakeTurns = "take-turns", Some(Offence::BadPreprocessing);
+    /// Gives kings wrong answers, and their audits masks and traces that fit them.
+    CoverUp = "cover-up", Some(Offence::BadPreprocessing);
     /// Signs two blocks in each round, and casts votes that contradict the honest ones. It shows
     /// as a fork, which proves no lie: a restored party can fork too.
     Equivocate = "equivocate", None;
@@ -86,7 +88,10 @@ impl How {
 
     /// Whether the lie can only be told while stock is made.
     pub fn needs_lots(self) -> bool {
-        matches!(self, Self::BadPreprocessing | Self::CheatingKing | Self::TakeTurns)
+        matches!(
+            self,
+            Self::BadPreprocessing | Self::CheatingKing | Self::TakeTurns | Self::CoverUp
+        )
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::Id;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Digest, Party, PartySet, codec};
+use tidewater_base::{Digest, Party, codec};
 use tidewater_sharing::{opening::Hop, reduction::Stage};
 
 /// The length of every part of an answer but the last.
@@ -52,8 +52,6 @@ pub enum Topic {
     Exposure(Id),
     /// The answerer's masked shares of the inputs that this lot repairs for the asker.
     Repair(Id),
-    /// Nothing, as soon as the answerer holds its shares of this lot.
-    Ready(Id),
     /// A member's masked answer in a reduction.
     Answer {
         /// The lot.
@@ -62,11 +60,13 @@ pub enum Topic {
         king: Party,
         /// Which of the slice's two reductions.
         stage: Stage,
-        /// The 2t+1 members.
-        members: PartySet,
     },
-    /// The answerer's reduction secret for the asker's failed slice of this lot.
-    Secret(Id),
+    /// The answerer's shares of the masks of the asker's failed slice of this lot.
+    Masks(Id),
+    /// The answerer's share of each dealer's zero in this column of this wrecked lot.
+    Trace(Id, usize),
+    /// The answerer's key and Δ of this dealer's dealing in this wrecked lot.
+    Dealt(Id, Party),
     /// The answerer's shares of the asker's failed slice of this lot.
     Audit(Id),
     /// One hop of an opening.
@@ -104,26 +104,15 @@ impl Request {
         match self {
             Self::Proposal(_) | Self::Outcome(_) => true,
             Self::In(_, Topic::Answer { stage, .. }) => *stage == Stage::Product,
-            Self::In(_, topic) => {
-                !matches!(topic, Topic::Opening { .. } | Topic::Ready(_) | Topic::Secret(_))
-            }
+            Self::In(_, topic) => !matches!(topic, Topic::Opening { .. } | Topic::Trace(..)),
             _ => false,
         }
     }
 
     /// How often the wait before a repeat may double. Bulk answers may have to be dealt again, which
-    /// is dear, but a king may honestly try many sets of members.
+    /// is dear.
     pub(crate) fn max_doublings(&self) -> u32 {
-        if self.is_bulk() && !matches!(self, Self::In(_, Topic::Answer { .. })) { 10 } else { 6 }
-    }
-
-    /// The request that this one counts as, when repeats are slowed down.
-    pub(crate) fn class(&self) -> Self {
-        let mut class = self.clone();
-        if let Self::In(_, Topic::Answer { members, .. }) = &mut class {
-            *members = PartySet::default();
-        }
-        class
+        if self.is_bulk() { 10 } else { 6 }
     }
 }
 

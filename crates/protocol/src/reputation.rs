@@ -12,7 +12,7 @@ const KEY: &str = "reputation";
 struct Saved {
     /// The first proof of each offence by each party.
     accusations: Vec<Accusation>,
-    /// Members of a failed slice that never revealed their secret for its audit.
+    /// Members of a failed slice that never gave what its audit asked for.
     debtors: PartySet,
 }
 
@@ -20,8 +20,8 @@ pub(crate) struct Reputation {
     saved: Saved,
     /// How often each party left one of this party's dealings unacked.
     pub missed_acks: Vec<u32>,
-    /// How often each party held up one of this party's reductions, lately.
-    pub late_answers: Vec<u32>,
+    /// Those whose last answer to this king disagreed with the rest, which proves nothing.
+    pub outvoted: PartySet,
     /// A decaying count of the openings that were decoded without each party.
     pub late_shares: Vec<f32>,
     /// How long openings have lately waited for data after 2t+1 parties had answered.
@@ -36,7 +36,7 @@ impl Reputation {
         Self {
             saved,
             missed_acks: vec![0; n],
-            late_answers: vec![0; n],
+            outvoted: PartySet::default(),
             late_shares: vec![0.0; n],
             data_wait: Duration::ZERO,
             shortfalls: 0.0,

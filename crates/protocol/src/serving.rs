@@ -164,8 +164,8 @@ impl Book {
                 if later {
                     return true;
                 }
-                let class = (peer, request.class());
-                let last = self.given.get(&class).copied();
+                let asked = (peer, request.clone());
+                let last = self.given.get(&asked).copied();
                 let full = backlog[peer] >= if bulk { MAX_BACKLOG } else { 8 * MAX_BACKLOG };
                 let due = last.map_or(now, |(when, repeats)| {
                     when + REPEAT * (1 << repeats.min(request.max_doublings()))
@@ -181,7 +181,7 @@ impl Book {
                     Serve::Never => {}
                     Serve::Now(bytes) => {
                         backlog[peer] += bytes.len();
-                        self.given.insert(class, (now, last.map_or(0, |(_, repeats)| repeats + 1)));
+                        self.given.insert(asked, (now, last.map_or(0, |(_, repeats)| repeats + 1)));
                         sends.extend(parts(ticket, bulk, bytes).map(|part| (peer, part)));
                     }
                 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_algebra::FieldKind;
-use tidewater_base::{Digest, Party, PartySet, PublicKey, codec};
+use tidewater_base::{Digest, Party, PartySet, codec};
 use tidewater_program::Demand;
 use tidewater_sharing::{
     blob::Root,
@@ -108,8 +108,6 @@ pub enum Motion {
     },
     /// The cut-off has come.
     Seal,
-    /// The author's reduction key for each king of this lot.
-    Keys(Id, Arc<[PublicKey]>),
     /// Stop waiting for more dealings of this lot.
     SealLot(Id),
     /// The blob of what the author, as king, reduced in this lot.

@@ -6,7 +6,7 @@ use tidewater_base::{Committee, Digest, Identity, codec};
 use tidewater_sharing::blob::{self, Encoded};
 use tidewater_sharing::dealing::{Key, Shape, Source, deal, redeal};
 use tidewater_sharing::opening::{Hop, Opening};
-use tidewater_sharing::reduction::{self, Check, Kind, Layout, Round, SliceSecret, Stage};
+use tidewater_sharing::reduction::{self, Check, Kind, Layout, Stage};
 
 /// The node's allocator. With the system's, page faults take as long as the arithmetic.
 #[global_allocator]
@@ -59,7 +59,8 @@ fn dealing<F: Field>(sections: Vec<usize>, is_random: bool) {
     println!("dealing of {sections:?} in {:?}", F::KIND);
     let member = Identity::for_tests(COMMITTEE.n, 1).swap_remove(99);
     let context = Digest::default();
-    let shape = Shape { context, dealer: 0, field: F::KIND, sections, random: is_random };
+    let shape =
+        Shape { context, dealer: 0, field: F::KIND, sections, random: is_random, zeros: false };
     let (roster, seeded) = (&member.roster, (0..shape.seeded_count(COMMITTEE)).collect());
     let mut lens = shape.sections.iter().cycle();
     let mut next = |_| random::<F>(*lens.next().expect("a section"));
@@ -106,14 +107,12 @@ fn slice<F: Field>(kind: Kind, items: usize) {
     let layout = Layout { kind, field: F::KIND, items };
     println!("slice of {items} of {kind:?} in {:?}, from {} randoms", F::KIND, layout.randoms());
     let randoms = random::<F>(layout.randoms());
-    let secret = SliceSecret::from_seed(SEED);
-    let (name, key) = (Digest::default(), secret.public());
-    let [z, posted] = [Stage::Product, Stage::Check].map(|stage| {
-        let (members, product) = ((0..67).collect(), Some(name));
-        let round = Round { slice: name, stage, members, keys: &|_| key, product };
-        let answer = || reduction::answer(COMMITTEE, &layout, &round, 5, &secret, &randoms);
-        time(&format!("answer {stage:?}"), answer)
-    });
+    let (name, masks) = (Digest::default(), random::<F>(layout.masks()));
+    let [z, posted] =
+        [(Stage::Product, None), (Stage::Check, Some(name))].map(|(stage, product)| {
+            let answer = || reduction::answer(&layout, name, product, &randoms, &masks);
+            time(&format!("answer {stage:?}"), answer)
+        });
     time("publish", || reduction::publish(&layout, Stage::Product, z.clone()));
     time("check", || {
         let check = Check::new(&layout, name, name, &randoms, &z, &posted);

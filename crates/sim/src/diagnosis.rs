@@ -62,9 +62,9 @@ fn lot(session: &Session, lot: &Lot) -> String {
         (king, slice.product.map(|blob| session.blobs[&blob].holders), slice.proof.is_some())
     });
     format!(
-        "lot {id}, {usage}: {phase:?}, seals {seals:?}, keys {:?}, closes {closes:?}, verdicts \
+        "lot {id}, {usage}: {phase:?}, seals {seals:?}, failed {:?}, closes {closes:?}, verdicts \
          {verdicts:?}, (king, holders, proof) {:?}",
-        lot.keys.keys(),
+        lot.failed,
         slices.collect::<Vec<_>>()
     )
 }

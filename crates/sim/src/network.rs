@@ -98,7 +98,7 @@ impl Traffic {
         match topic {
             Topic::Delta(_) | Topic::Dispersal(_) => Self::Dealings,
             Topic::Fragment(_) | Topic::Blob(_) => Self::Blobs,
-            Topic::Ready(_) | Topic::Answer { .. } => Self::Reductions,
+            Topic::Answer { .. } => Self::Reductions,
             Topic::Opening { batch: Batch::Check(..), .. } => Self::Checks,
             Topic::Opening { batch: Batch::Step(..), .. } => Self::Steps,
             _ => Self::Remedies,

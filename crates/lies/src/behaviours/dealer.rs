@@ -179,7 +179,8 @@ mod tests {
         let parties = Identity::for_tests(7, 1);
         let (context, field, committee) =
             (Digest::default(), FieldKind::F61, parties[0].committee());
-        let shape = Shape { context, dealer: 2, field, sections: vec![5], random: true };
+        let shape =
+            Shape { context, dealer: 2, field, sections: vec![5], random: true, zeros: false };
         for seed_victim in [false, true] {
             let seeded = choose_seeded(committee, &shape, 4, seed_victim);
             let forged = cheat::<F61>(&parties[2], &shape, seeded, 4, None);

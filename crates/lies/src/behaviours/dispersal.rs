@@ -93,7 +93,11 @@ impl Lie for BadDispersal {
                 && dealing.acks.len() >= committee.quorum()
                 && !dealing.acks.contains(victim)
             {
-                let length = session.shape_of(dealing).delta_len(committee);
+                let length = session.shape_of(dealing).delta_len_of(
+                    committee,
+                    dealing.header.seeded,
+                    victim,
+                );
                 let forge = || scene.lie(forgery(committee, length, dealing.digest.0[0] < 128));
                 effects.votes.extend(self.disperser.disperse(
                     (session.id, dealing.id),

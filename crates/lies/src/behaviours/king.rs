@@ -6,22 +6,20 @@ use std::collections::BTreeSet;
 use tidewater_protocol::{Id, Motion, Request, Topic, Vote};
 use tidewater_sharing::reduction::Stage;
 
-/// For a wrong product it feeds its engine one spoilt answer. The engine then names, serves and
+/// For a wrong product it feeds its engine answers that are all wrong. The engine then names, serves and
 /// vouches for a product in which a single element is wrong.
 #[derive(Default)]
 pub(super) struct CheatingKing {
-    /// The tries that have had their spoilt answer, by ticket.
-    tries: BTreeSet<u64>,
-    /// The lots of those tries.
+    /// The lots whose answers were spoilt.
     lots: BTreeSet<Id>,
 }
 
 impl Lie for CheatingKing {
-    fn hear(&mut self, ticket: u64, request: &Request, first_part: &[u8]) -> Option<Bytes> {
+    fn hear(&mut self, _: u64, request: &Request, first_part: &[u8]) -> Option<Bytes> {
         let Request::In(_, Topic::Answer { lot, stage: Stage::Product, .. }) = request else {
             return None;
         };
-        (lot.is_multiple_of(2) && self.tries.insert(ticket)).then(|| {
+        lot.is_multiple_of(2).then(|| {
             self.lots.insert(*lot);
             spoil(first_part, 0)
         })

@@ -23,6 +23,7 @@ pub(crate) fn start(how: How, identity: &Identity) -> Box<dyn Lie> {
         How::WrongOpenings => Box::new(answers::WrongOpenings),
         How::BadPreprocessing => Box::new(answers::BadPreprocessing),
         How::TakeTurns => Box::new(answers::TakeTurns),
+        How::CoverUp => Box::new(answers::CoverUp),
         How::TwoFaced => Box::new(answers::TwoFaced),
         How::Stall => Box::new(silence::Stall),
         How::WithheldAcks => Box::new(silence::WithheldAcks),

@@ -5,12 +5,12 @@ use bytes::Bytes;
 use tidewater_base::Party;
 use tidewater_protocol::{Batch, Effects, Id, Motion, Request, Topic, Vote};
 
-/// Its headers, keys, products and readiness all make others wait for what never comes.
+/// Its headers and products make others wait for what never comes.
 pub(super) struct Stall;
 
 impl Lie for Stall {
-    fn answer(&mut self, scene: &mut Scene, _: Party, of: &Request, truth: Bytes) -> Option<Bytes> {
-        if matches!(of, Request::In(_, Topic::Ready(_))) { Some(truth) } else { scene.lie(None) }
+    fn answer(&mut self, scene: &mut Scene, _: Party, _: &Request, _: Bytes) -> Option<Bytes> {
+        scene.lie(None)
     }
 }
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range};
 use tidewater_base::{Committee, Party, PartySet};
 use tidewater_program::{Demand, Item};
+use tidewater_sharing::reduction::Layout;
 
 /// The ids after an attempt's own that name its checkpoints' blobs before they are in the ledger.
 const CHECKPOINT_IDS: u64 = 1 << 20;
@@ -222,14 +223,18 @@ impl Session {
         Some((item, full.min(missing + spares)))
     }
 
-    /// The sharings that each dealer must deal for a lot of `items`.
-    fn lot_length(&self, env: &Env, item: Item, items: u64) -> usize {
+    /// The random sharings and the zeros that each dealer must deal for a lot of `items`.
+    fn lot_length(&self, env: &Env, item: Item, items: u64) -> (usize, usize) {
         let (n, t, quorum) = (env.committee.n, env.committee.t(), env.committee.quorum());
         let is_small = items < self.items_in(item, env.limits.lot_bytes / 8);
         let dealers = if is_small { quorum } else { env.record.dealers };
-        let slice = |items| layout(item, self.terms.field, items).randoms();
-        let planned = (slice((items as usize).div_ceil(dealers)) * dealers).div_ceil(dealers - t);
-        // Even a bad king among n good ones, with only a quorum dealing, must get one item.
-        planned.max((slice(1) * GOOD_WEIGHT * n).div_ceil(quorum - t))
+        let length = |cost: fn(&Layout) -> usize| {
+            let slice = |items| cost(&layout(item, self.terms.field, items));
+            let planned =
+                (slice((items as usize).div_ceil(dealers)) * dealers).div_ceil(dealers - t);
+            // Even a bad king among n good ones, with only a quorum dealing, must get one item.
+            planned.max((slice(1) * GOOD_WEIGHT * n).div_ceil(quorum - t))
+        };
+        (length(Layout::randoms), length(Layout::masks))
     }
 }

@@ -1,6 +1,6 @@
 //! Dealings in the ledger: headers, acks, dispersal, completion and complaints.
 
-use super::{Env, LotPhase, LotUse, Session};
+use super::{Env, Lot, LotPhase, LotUse, Session};
 use crate::{Id, MAX_SUBMISSIONS, Purpose, require};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -98,12 +98,15 @@ impl Dealing {
 impl Session {
     /// The shape of a dealing for `purpose`, whose lot must be live.
     pub fn shape(&self, dealer: Party, purpose: Purpose) -> Shape {
-        let (sections, random) = match purpose {
-            Purpose::Input { .. } => (self.terms.sections.clone(), false),
-            Purpose::Lot { lot, .. } => (vec![self.lots[&lot].length], true),
+        let (sections, random, zeros) = match purpose {
+            Purpose::Input { .. } => (self.terms.sections.clone(), false, false),
+            Purpose::Lot { lot, .. } => match self.lots[&lot] {
+                Lot { length, zeros: 0, .. } => (vec![length], true, false),
+                Lot { length, zeros, .. } => (vec![length, zeros], true, true),
+            },
         };
         let context = Digest::of("tidewater 1 dealing context", &(self.context, purpose));
-        Shape { context, dealer, field: self.terms.field, sections, random }
+        Shape { context, dealer, field: self.terms.field, sections, random, zeros }
     }
 
     /// The shape of a live dealing.
@@ -184,12 +187,15 @@ impl Session {
         party: Party,
         root: Root,
     ) -> Option<()> {
-        let length = self.shape_of(self.dealings.get(&id)?).delta_len(env.committee);
+        let shape = self.shape_of(self.dealings.get(&id)?);
         let dealing = self.dealings.get_mut(&id)?;
         let needed = dealing.unacked(env.committee).contains(party)
             && !dealing.dispersed.contains_key(&party);
         let allowed = dealing.dealer == author && dealing.acks.len() >= env.committee.quorum();
-        require(needed && allowed && root.len == length as u64)?;
+        require(needed && allowed)?;
+        require(
+            root.len == shape.delta_len_of(env.committee, dealing.header.seeded, party) as u64,
+        )?;
         let blob = env.record.take_id();
         dealing.dispersed.insert(party, blob);
         self.blobs.insert(

@@ -4,9 +4,9 @@ use super::{Blob, BlobKind, Env, Session};
 use crate::{Id, require};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 use tidewater_algebra::FieldKind;
-use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
+use tidewater_base::{Committee, Digest, Party, PartySet};
 use tidewater_program::Item;
 use tidewater_sharing::{
     blob::Root,
@@ -27,14 +27,16 @@ pub struct Lot {
     pub usage: LotUse,
     /// The sharings that each dealer deals.
     pub length: usize,
+    /// The sharings of zero, of degree 2t, that each dealer deals after them.
+    pub zeros: usize,
     /// How far it has come.
     pub phase: LotPhase,
     /// Each dealer's dealing. Once sealed, exactly those that count.
     pub dealings: BTreeMap<Party, Id>,
     /// Who has stopped waiting for more dealings.
     pub seals: PartySet,
-    /// Each party's reduction key for each king, until the lot closes.
-    pub keys: BTreeMap<Party, Arc<[PublicKey]>>,
+    /// The kings whose slices are burnt.
+    pub failed: PartySet,
     /// Each king's slice.
     pub slices: BTreeMap<Party, Slice>,
     /// Who has stopped waiting for more slices.
@@ -70,6 +72,8 @@ pub enum LotPhase {
 pub struct Slice {
     /// Its first sharing among those extracted from the lot.
     pub offset: usize,
+    /// Its first among the extracted sharings of zero.
+    pub mask_offset: usize,
     /// What it makes.
     pub layout: Layout,
     /// The blob of what the king reduced. The first one ordered counts.
@@ -113,10 +117,10 @@ impl Lot {
             .collect()
     }
 
-    pub(super) fn post_keys(&mut self, env: &Env, author: Party, keys: Arc<[PublicKey]>) {
-        if self.phase <= LotPhase::Reducing && keys.len() == env.committee.n {
-            self.keys.entry(author).or_insert(keys);
-        }
+    /// Whether an honest king's slice failed. No slice of such a lot is used, so an audit may open
+    /// its dealings, which hide the answers for all its slices.
+    pub fn is_wrecked(&self, committee: Committee) -> bool {
+        self.failed.len() > committee.t()
     }
 
     pub(super) fn post_proof(&mut self, king: Party, values: &[u8]) -> Option<()> {
@@ -133,21 +137,24 @@ impl Lot {
         let weight =
             |king: &Party| if env.record.bad_kings.contains(*king) { 1 } else { GOOD_WEIGHT };
         let total: usize = self.dealings.keys().map(weight).sum();
-        let sharings = (self.dealings.len() - env.committee.t()) * self.length;
-        let mut offset = 0;
+        let rows = self.dealings.len() - env.committee.t();
+        let (mut offset, mut mask_offset) = (0, 0);
         for king in self.dealings.keys() {
             let wanted = layout(item, field, (items as usize * weight(king)).div_ceil(total));
-            let room = sharings * weight(king) / total;
-            let layout = if wanted.randoms() <= room {
+            let [randoms, masks] =
+                [self.length, self.zeros].map(|len| rows * len * weight(king) / total);
+            let layout = if wanted.fits(randoms, masks) {
                 wanted
             } else {
-                Layout::fitting(wanted.kind, field, room)
+                Layout::fitting(wanted.kind, field, randoms, masks)
             };
+            let state = SliceState::Open;
             self.slices.insert(
                 *king,
-                Slice { offset, layout, product: None, proof: None, state: SliceState::Open },
+                Slice { offset, mask_offset, layout, product: None, proof: None, state },
             );
             offset += layout.randoms();
+            mask_offset += layout.masks();
         }
     }
 }
@@ -178,16 +185,22 @@ impl Session {
             .collect()
     }
 
-    pub(super) fn open_lot(&mut self, env: &mut Env, usage: LotUse, length: usize) {
+    pub(super) fn open_lot(
+        &mut self,
+        env: &mut Env,
+        usage: LotUse,
+        (length, zeros): (usize, usize),
+    ) {
         let id = env.record.take_id();
         let lot = Lot {
             id,
             usage,
             length,
+            zeros,
             phase: LotPhase::Dealing,
             dealings: BTreeMap::new(),
             seals: PartySet::default(),
-            keys: BTreeMap::new(),
+            failed: PartySet::default(),
             slices: BTreeMap::new(),
             closes: PartySet::default(),
             verdicts: BTreeMap::new(),
@@ -257,7 +270,6 @@ impl Session {
         };
         let lot = self.lots.get_mut(&id)?;
         lot.phase = LotPhase::Checking;
-        lot.keys.clear();
         self.attempt.moved();
         (kings - ready)
             .iter()
@@ -283,12 +295,17 @@ impl Session {
         env.record.bad_kings = (env.record.bad_kings | lot.slices.keys().copied().collect()) - good;
         self.attempt.moved();
         let checked = lot.kings(SliceState::Open);
-        if (checked - good).len() > env.committee.t() && id >= self.attempt.setback_at {
+        lot.failed = checked - good;
+        let wrecked = lot.is_wrecked(env.committee);
+        if wrecked {
+            lot.failed = checked;
+        }
+        if wrecked && id >= self.attempt.setback_at {
             self.attempt.setbacks += 1;
             self.attempt.setback_at = env.record.next_id;
         }
         for king in checked.iter() {
-            if !good.contains(king) {
+            if wrecked || !good.contains(king) {
                 self.attempt.audits.entry(king).or_insert(id);
                 self.discard_slice(id, king, SliceState::Failed)?;
             } else if self.attempt.stock[item as usize] >= self.terms.demand[item as usize] {

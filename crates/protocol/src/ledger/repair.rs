@@ -39,7 +39,7 @@ impl Session {
         require(inputs.is_sorted_by(|a, b| a < b) && inputs.iter().all(rationed))?;
         let masks = inputs.len() * self.dealt_len();
         let length = masks.div_ceil(env.committee.quorum() - env.committee.t());
-        self.open_lot(env, LotUse::Repair(party, inputs), length);
+        self.open_lot(env, LotUse::Repair(party, inputs), (length, 0));
         Some(())
     }
 

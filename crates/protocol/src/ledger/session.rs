@@ -113,7 +113,6 @@ impl Session {
                 self.judge(env, author, dealing, complainer, upheld)?
             }
             Motion::Seal => _ = self.seals.insert(author),
-            Motion::Keys(lot, keys) => self.lots.get_mut(&lot)?.post_keys(env, author, keys),
             Motion::SealLot(lot) => _ = self.lots.get_mut(&lot)?.seals.insert(author),
             Motion::Product(lot, root) => self.post_product(env, author, lot, root)?,
             Motion::Proof(lot, values) => self.lots.get_mut(&lot)?.post_proof(author, &values)?,

@@ -1,21 +1,21 @@
 //! A king's audit of a failed slice: decode everyone's shares, recompute each answer, ban the liars.
+//!
+//! Masks have degree 2t and cannot be decoded, so each party's word is taken for its own. A liar
+//! that reveals masks to fit its answer is left to the [`Trail`].
 
-use super::king::Transcript;
+use super::{king::Transcript, trail::Trail};
 use crate::{
     Id, Motion, Offence, Topic,
     context::Cx,
-    ledger::{Session, SliceState},
+    ledger::{Lot, Session, SliceState},
 };
 use std::collections::BTreeMap;
 use tidewater_algebra::{Field, from_bytes, point};
-use tidewater_base::{Digest, Party, PartySet, codec};
+use tidewater_base::{Digest, Party, PartySet};
 use tidewater_sharing::{
     decode::{self, Decoder},
-    reduction::{self, Layout, Round, SliceSecret},
+    reduction::{self, Layout},
 };
-
-/// Room for a revealed secret.
-const SECRET_BYTES: usize = 64;
 
 struct Audit<F> {
     layout: Layout,
@@ -24,7 +24,11 @@ struct Audit<F> {
     decoder: Option<Decoder<F>>,
     /// The members whose answers have not been compared, with their true shares once decoded.
     unjudged: BTreeMap<Party, Vec<F>>,
-    secrets: BTreeMap<Party, Option<SliceSecret>>,
+    /// What each party says its masks are, for as long as a trail may need them.
+    masks: BTreeMap<Party, Vec<F>>,
+    /// Whether a trail could still add something.
+    unexplained: bool,
+    trail: Option<Trail<F>>,
 }
 
 #[derive(Default)]
@@ -63,7 +67,9 @@ impl<F: Field> Audits<F> {
                     transcripts,
                     decoder: Some(decoder),
                     unjudged,
-                    secrets: BTreeMap::new(),
+                    masks: BTreeMap::new(),
+                    unexplained: session.lots[&lot].is_wrecked(cx.committee),
+                    trail: None,
                 },
             );
         }
@@ -76,80 +82,98 @@ impl<F: Field> Audits<F> {
         let due = session.attempt.audits.get(&cx.me).copied();
         self.open.retain(|lot, audit| {
             session.lots.contains_key(lot)
-                && !audit.unjudged.is_empty()
+                && !audit.owing().is_empty()
                 && (audit.decoder.is_none() || due == Some(*lot))
         });
-        self.open.iter_mut().for_each(|(lot, audit)| audit.advance(cx, session, *lot));
+        self.open
+            .iter_mut()
+            .for_each(|(lot, audit)| audit.advance(cx, session, &session.lots[lot]));
         // After a restart there is no transcript, and the audit names nobody.
         if let Some(lot) =
             due.filter(|lot| self.open.get(lot).is_none_or(|audit| audit.decoder.is_none()))
         {
             cx.motion(session, Motion::Audited(lot));
         }
-        self.open.values().flat_map(|audit| audit.unjudged.keys().copied()).collect()
+        self.open.values().fold(PartySet::default(), |all, audit| all | audit.owing())
     }
 }
 
 impl<F: Field> Audit<F> {
-    fn advance(&mut self, cx: &mut Cx, session: &Session, lot: Id) {
-        let owing: PartySet = self.unjudged.keys().copied().collect();
-        let secrets = cx.gather_in(session, Topic::Secret(lot), owing, SECRET_BYTES);
-        self.secrets
-            .extend(secrets.into_iter().map(|(member, bytes)| (member, codec::decode(&bytes))));
-        if let Some(decoder) = &mut self.decoder {
-            let max_len = self.layout.randoms() * F::BYTES;
-            let answers = cx.gather_in(session, Topic::Audit(lot), cx.committee.all(), max_len);
-            for (holder, bytes) in answers {
-                decoder.add(holder, from_bytes(&bytes).unwrap_or_default());
-            }
-            let Some(shares) = decoder.decode(&owing.iter().map(point).collect::<Vec<F>>()) else {
-                return;
-            };
-            for liar in decoder.liars().iter() {
-                cx.accuse(
-                    liar,
-                    Offence::WrongShare,
-                    format_args!("2t+1 parties contradict its shares in the audit of lot {lot}"),
-                );
-            }
-            (self.unjudged, self.decoder) = (owing.iter().zip(shares).collect(), None);
+    fn owing(&self) -> PartySet {
+        let traced = self.trail.as_ref().map(Trail::owing).unwrap_or_default();
+        traced | self.unjudged.keys().copied().collect()
+    }
+
+    fn advance(&mut self, cx: &mut Cx, session: &Session, lot: &Lot) {
+        let (before, unjudged) = (self.owing(), self.unjudged.keys().copied().collect());
+        let max_len = self.layout.masks() * F::BYTES;
+        for (party, bytes) in cx.gather_in(session, Topic::Masks(lot.id), unjudged, max_len) {
+            self.masks.insert(party, from_bytes(&bytes).unwrap_or_default());
         }
+        if self.decode(cx, session, lot.id).is_none() {
+            return;
+        }
+        self.judge(cx, session, lot.id);
+        let used = self.transcripts.iter().fold(PartySet::default(), |all, one| all | one.members);
+        if self.unexplained && used.iter().all(|member| !self.unjudged.contains_key(&member)) {
+            self.unexplained = false;
+            let start = |transcript| Trail::start(lot, cx.me, transcript, &self.masks);
+            self.trail = self.transcripts.iter().find_map(start);
+        }
+        if !self.unexplained {
+            self.masks.clear();
+        }
+        if let Some(trail) = &mut self.trail {
+            trail.advance(cx, session, lot);
+        }
+        cx.io.reputation.update_debtors(cx.disk, self.owing(), before - self.owing());
+    }
+
+    /// Finds everyone's true shares of the slice's random values.
+    fn decode(&mut self, cx: &mut Cx, session: &Session, lot: Id) -> Option<()> {
+        let Some(decoder) = &mut self.decoder else { return Some(()) };
+        let max_len = self.layout.randoms() * F::BYTES;
+        for (holder, bytes) in cx.gather_in(session, Topic::Audit(lot), cx.committee.all(), max_len)
+        {
+            decoder.add(holder, from_bytes(&bytes).unwrap_or_default());
+        }
+        let shares =
+            decoder.decode(&self.unjudged.keys().copied().map(point).collect::<Vec<F>>())?;
+        for liar in decoder.liars().iter() {
+            cx.accuse(
+                liar,
+                Offence::WrongShare,
+                format_args!("2t+1 parties contradict its shares in the audit of lot {lot}"),
+            );
+        }
+        self.unjudged.values_mut().zip(shares).for_each(|(slot, shares)| *slot = shares);
+        self.decoder = None;
+        Some(())
+    }
+
+    fn judge(&mut self, cx: &mut Cx, session: &Session, lot: Id) {
         let slice = session.slice_context(lot, cx.me);
-        let mut judged = PartySet::default();
-        for (member, secret) in std::mem::take(&mut self.secrets) {
-            let Some(shares) = self.unjudged.remove(&member) else { continue };
-            judged.insert(member);
-            let agrees = |secret| self.agrees(cx, slice, member, &secret, &shares);
-            if !secret.is_some_and(agrees) {
+        for (&party, masks) in &self.masks {
+            let Some(shares) = self.unjudged.remove(&party) else { continue };
+            if !self.agrees(slice, party, &shares, masks) {
+                self.unexplained = false;
                 cx.accuse(
-                    member,
+                    party,
                     Offence::BadPreprocessing,
                     format_args!(
-                        "its answer in lot {lot} is not what its shares and revealed secret give"
+                        "its answer in lot {lot} is not what its shares and revealed masks give"
                     ),
                 );
             }
         }
-        cx.io.reputation.update_debtors(cx.disk, owing, judged);
     }
 
-    /// Whether every answer of a member is what its revealed secret and true shares give.
-    fn agrees(
-        &self,
-        cx: &Cx,
-        slice: Digest,
-        member: Party,
-        secret: &SliceSecret,
-        shares: &[F],
-    ) -> bool {
-        self.transcripts.iter().all(|&Transcript { stage, product, ref answers }| {
-            let Some((key, digest)) = answers.get(&member) else { return true };
-            let keys = |party| answers[&party].0;
-            let members = answers.keys().copied().collect();
-            let round = Round { slice, stage, members, keys: &keys, product };
-            let answer =
-                || reduction::answer(cx.committee, &self.layout, &round, member, secret, shares);
-            secret.public() == *key && decode::digest(&answer()) == *digest
-        })
+    /// Whether every answer of a party is what its revealed masks and true shares give.
+    fn agrees(&self, slice: Digest, party: Party, shares: &[F], masks: &[F]) -> bool {
+        masks.len() == self.layout.masks()
+            && self.transcripts.iter().all(|Transcript { product, answers, .. }| {
+                let answer = || reduction::answer(&self.layout, slice, *product, shares, masks);
+                answers.get(&party).is_none_or(|digest| decode::digest(&answer()) == *digest)
+            })
     }
 }

@@ -1,4 +1,4 @@
-//! A king's side of its slice: pick members, add their answers, and publish the sum. It does so
+//! A king's side of its slice: ask everyone, find 2t+1 answers to trust, and interpolate. It does so
 //! twice, for the products and then for their check.
 
 use super::{blobs::Blobs, member};
@@ -10,9 +10,9 @@ use crate::{
     storage::Shelf,
 };
 use bytes::Bytes;
-use std::{collections::BTreeMap, time::Duration};
-use tidewater_algebra::{Field, from_bytes, into_bytes, vector};
-use tidewater_base::{Digest, Party, PartySet, PublicKey};
+use std::collections::BTreeMap;
+use tidewater_algebra::{Field, fingerprints, from_bytes, into_bytes};
+use tidewater_base::{Digest, Party, PartySet};
 use tidewater_sharing::{
     blob::{Encoded, Root},
     decode,
@@ -23,49 +23,94 @@ use tidewater_sharing::{
 pub(super) struct Transcript {
     pub stage: Stage,
     pub product: Option<Digest>,
-    /// Each member's key, and the digest of its answer.
-    pub answers: BTreeMap<Party, (PublicKey, Digest)>,
+    /// The digest of each answer.
+    pub answers: BTreeMap<Party, Digest>,
+    /// The 2t+1 parties whose answers were used.
+    pub members: PartySet,
 }
 
-/// One choice of members. It stays alive while later ones are tried.
-struct Try<F> {
+/// The answers of one stage so far.
+struct Poll<F> {
     stage: Stage,
-    members: PartySet,
-    owing: PartySet,
-    sum: Vec<F>,
-    digests: BTreeMap<Party, Digest>,
-    since: Duration,
-    patience: Timer,
+    /// Each with a private random combination of it, on which errors are located.
+    answers: BTreeMap<Party, (Vec<F>, F)>,
+    /// The senders that were last compared, and those of them that agree.
+    compared: Option<(PartySet, Option<PartySet>)>,
+    /// The waits for more answers, when those at hand agree and when they do not.
+    patience: [Timer; 2],
 }
 
 #[derive(Default)]
 pub(super) struct King<F> {
-    /// The parties that hold their shares of the lot.
-    ready: PartySet,
-    /// The wait for more members to choose from.
-    choosing: Timer,
-    tries: Vec<Try<F>>,
+    poll: Option<Poll<F>>,
     transcripts: Vec<Transcript>,
     root: Option<Root>,
     proof: Option<Bytes>,
 }
 
-impl<F: Field> Try<F> {
-    /// Adds the answers that have come to the sum.
-    fn collect(&mut self, cx: &mut Cx, session: &Session, lot: Id) {
-        let topic = Topic::Answer { lot, king: cx.me, stage: self.stage, members: self.members };
-        let length = self.sum.len();
-        for (member, bytes) in cx.gather_in(session, topic, self.members, length * F::BYTES) {
+impl<F: Field> Poll<F> {
+    fn new(stage: Stage) -> Self {
+        Self { stage, answers: BTreeMap::new(), compared: None, patience: Default::default() }
+    }
+
+    fn collect(&mut self, cx: &mut Cx, session: &Session, lot: Id, from: PartySet, length: usize) {
+        let topic = Topic::Answer { lot, king: cx.me, stage: self.stage };
+        for (party, bytes) in cx.gather_in(session, topic, from, length * F::BYTES) {
             let Some(answer) = from_bytes::<F>(&bytes).filter(|answer| answer.len() == length)
             else {
                 let evidence = format_args!("its answer in lot {lot} has the wrong length");
-                cx.accuse(member, Offence::BadPreprocessing, evidence);
+                cx.accuse(party, Offence::BadPreprocessing, evidence);
                 continue;
             };
-            vector::add(&mut self.sum, &answer);
-            self.digests.insert(member, decode::digest(&answer));
-            self.owing.remove(member);
+            let seed = cx.fresh("tidewater 1 answer fingerprint", &(lot, self.stage));
+            let fingerprint = fingerprints(seed, 1, &answer)[0];
+            self.answers.insert(party, (answer, fingerprint));
         }
+    }
+
+    fn agreeing(&mut self, cx: &Cx, senders: PartySet) -> Option<PartySet> {
+        if self.compared.is_none_or(|(last, _)| last != senders) {
+            let values: Vec<_> =
+                senders.iter().map(|party| (party, self.answers[&party].1)).collect();
+            self.compared = Some((senders, reduction::agreeing(cx.committee, &values)));
+        }
+        self.compared?.1
+    }
+
+    /// Picks 2t+1 answers once one more confirms them, or no more are likely to come. Two liars can
+    /// confirm each other, so after a setback it waits for all. If the errors cannot be located it
+    /// picks at random, and the slice goes on to fail and be audited.
+    fn choose(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        lot: Id,
+        eligible: PartySet,
+    ) -> Option<PartySet> {
+        let size = 2 * cx.committee.t() + 1;
+        let answered = eligible & self.answers.keys().copied().collect();
+        require(answered.len() >= size)?;
+        let suspects = cx.io.reputation.suspects() | cx.io.reputation.outvoted;
+        let enough_trusted = (answered - suspects).len() >= size;
+        let senders = if enough_trusted { answered - suspects } else { answered };
+        let agreeing = self.agreeing(cx, senders);
+        let confirmed = enough_trusted && agreeing.is_some_and(|agreeing| agreeing.len() > size);
+        let awaited = (eligible & cx.io.reachable) - answered;
+        let awaited =
+            if enough_trusted && agreeing.is_some() { awaited - suspects } else { awaited };
+        let (timer, graces) = if agreeing.is_some() { (0, 1) } else { (1, 4) };
+        require(
+            confirmed && session.attempt.setbacks == 0
+                || awaited.is_empty()
+                || cx.after(&mut self.patience[timer], cx.graces(graces)),
+        )?;
+        if let Some(agreeing) = agreeing.filter(|agreeing| agreeing.len() > size) {
+            cx.io.reputation.outvoted = (cx.io.reputation.outvoted | senders) - agreeing;
+        }
+        let (lottery, mut ranked): (_, Vec<_>) =
+            (cx.lottery(&lot), agreeing.unwrap_or(senders).iter().collect());
+        ranked.sort_by_key(|&party| (suspects.contains(party), party != cx.me, lottery[party]));
+        Some(ranked.into_iter().take(size).collect())
     }
 }
 
@@ -94,9 +139,6 @@ impl<F: Field> King<F> {
         require(
             lot.phase <= LotPhase::Reducing && slice.is_none_or(|slice| slice.proof.is_none()),
         )?;
-        for (party, _) in cx.gather_in(session, Topic::Ready(lot.id), cx.committee.all(), 0) {
-            self.ready.insert(party);
-        }
         let slice = slice?;
         if slice.product.is_none() {
             if !products.has(lot.id) {
@@ -127,92 +169,25 @@ impl<F: Field> King<F> {
         stage: Stage,
         unjudged: PartySet,
     ) -> Option<Bytes> {
-        let length = slice.layout.answer_len(stage);
-        // An earlier incarnation's product may have been ordered in the middle of a try.
-        self.tries.retain(|attempt| attempt.stage == stage);
-        if self.needs_try(cx)
-            && let Some(members) = self.choose(cx, lot, unjudged)
-        {
-            if let Some(last) = self.tries.last() {
-                last.owing.iter().for_each(|party| cx.io.reputation.late_answers[party] += 2);
-            }
-            self.tries.push(Try {
-                stage,
-                members,
-                owing: members,
-                sum: vec![F::ZERO; length],
-                digests: BTreeMap::new(),
-                since: cx.now(),
-                patience: Timer::default(),
-            });
-            self.choosing = Timer::default();
-        }
-        for attempt in &mut self.tries {
-            attempt.collect(cx, session, lot.id);
-        }
-        let Some(done) = self.tries.iter().position(|attempt| attempt.owing.is_empty()) else {
-            // This starts the newest try's timer if its answers have just made that due.
-            if self.tries.last().is_some()
-                && self.needs_try(cx)
-                && self.choose(cx, lot, unjudged).is_some()
-            {
-                cx.again();
-            }
-            return None;
-        };
-        let done = std::mem::take(&mut self.tries).swap_remove(done);
-        for member in done.members.iter() {
-            let lateness = &mut cx.io.reputation.late_answers[member];
-            *lateness = lateness.saturating_sub(1);
-        }
-        let answers = done
-            .digests
-            .into_iter()
-            .map(|(member, digest)| (member, (lot.keys[&member][cx.me], digest)))
-            .collect();
+        // An earlier incarnation's product may have been ordered in the middle of a poll.
+        self.poll.take_if(|poll| poll.stage != stage);
+        let poll = self.poll.get_or_insert_with(|| Poll::new(stage));
+        let convicts: PartySet = cx.ledger.record.convicts.keys().copied().collect();
+        let asked =
+            cx.committee.all() - convicts - cx.io.reputation.guilty_of(Offence::BadPreprocessing);
+        poll.collect(cx, session, lot.id, asked, slice.layout.answer_len(stage));
+        let members = poll.choose(cx, session, lot.id, asked - unjudged)?;
+        let answers = self.poll.take()?.answers;
+        let values = reduction::interpolate(members, |member| &answers[&member].0);
         self.transcripts.push(Transcript {
             stage,
-            product: member::product_digest(session, lot, cx.me),
-            answers,
+            product: member::product_digest(session, lot, cx.me).filter(|_| stage == Stage::Check),
+            answers: answers
+                .iter()
+                .map(|(party, (answer, _))| (*party, decode::digest(answer)))
+                .collect(),
+            members,
         });
-        Some(into_bytes(reduction::publish(&slice.layout, stage, done.sum)))
-    }
-
-    /// Whether there is no try yet, or the newest is held up by at most t members.
-    fn needs_try(&mut self, cx: &mut Cx) -> bool {
-        self.tries.last_mut().is_none_or(|last| {
-            let banned = cx.io.reputation.guilty_of(Offence::BadPreprocessing);
-            let gone = !last.owing.is_subset(cx.io.reachable - banned);
-            last.owing.len() <= cx.committee.t()
-                && (gone || cx.after(&mut last.patience, cx.graces(2) + (cx.now() - last.since)))
-        })
-    }
-
-    /// Picks 2t+1 members. It never picks one that owes it an answer, so each retry leaves out
-    /// another silent party. The pick is otherwise random, so that one liar spoils only some kings.
-    fn choose(&mut self, cx: &mut Cx, lot: &Lot, unjudged: PartySet) -> Option<PartySet> {
-        let (reputation, size) = (&cx.io.reputation, 2 * cx.committee.t() + 1);
-        let owing = self.tries.iter().fold(unjudged, |owing, attempt| owing | attempt.owing);
-        let convicts: PartySet = cx.ledger.record.convicts.keys().copied().collect();
-        let eligible =
-            cx.io.reachable - owing - convicts - reputation.guilty_of(Offence::BadPreprocessing);
-        let candidates = eligible & self.ready & lot.keys.keys().copied().collect();
-        let suspects = reputation.suspects();
-        let mut ranked: Vec<_> = candidates.iter().collect();
-        require(ranked.len() >= size)?;
-        let lottery = cx.lottery(&lot.id);
-        ranked.sort_by_key(|&party| {
-            (
-                suspects.contains(party),
-                reputation.late_answers[party],
-                party != cx.me,
-                lottery[party],
-            )
-        });
-        let members: PartySet = ranked.into_iter().take(size).collect();
-        let better_may_come = !(eligible - suspects).is_subset(candidates);
-        let first = self.transcripts.is_empty() && self.tries.is_empty();
-        let wait = if (members & suspects).is_empty() { cx.graces(1) } else { cx.graces(4) };
-        (!better_may_come || !first || cx.after(&mut self.choosing, wait)).then_some(members)
+        Some(into_bytes(reduction::publish(&slice.layout, stage, values)))
     }
 }

@@ -1,20 +1,16 @@
 //! Follows each lot through its phases, and votes to seal or close one that waits too long.
 
-use super::{Vault, audit::Audits, check::Checking, king::King, member};
+use super::{Vault, audit::Audits, check::Checking, king::King};
 use crate::{
     Id, Motion,
     context::{Cx, Timer},
-    ledger::{Lot, LotPhase, LotUse, Session},
+    ledger::{Lot, LotPhase, LotUse, Session, SliceState},
     serving::Serve,
     storage::{PUBLIC, Shelf},
 };
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 use tidewater_algebra::Field;
-use tidewater_base::{Disk, Party, PublicKey};
+use tidewater_base::{Disk, Party};
 use tidewater_sharing::opening::Hop;
 
 /// This party's work on one undecided lot.
@@ -23,7 +19,6 @@ struct InFlight<F: Field> {
     /// When the lot was first seen in this phase.
     since: Duration,
     patience: Timer,
-    keys: Option<Arc<[PublicKey]>>,
     king: King<F>,
     checking: Option<Checking<F>>,
 }
@@ -48,14 +43,18 @@ impl<F: Field> Lots<F> {
         let undecided =
             |id: &Id| session.lots.get(id).is_some_and(|lot| lot.phase != LotPhase::Decided);
         for (id, ended) in self.in_flight.extract_if(.., |id, _| !undecided(id)) {
+            let count = |state| session.lots.get(&id).map_or(0, |lot| lot.kings(state).len());
+            let [good, failed, abandoned] =
+                [SliceState::Good, SliceState::Failed, SliceState::Abandoned].map(count);
+            tracing::debug!(lot = id, good, failed, abandoned, "a lot ended");
             self.audits.conclude(cx, session, id, ended.king.into_record());
         }
         let next_id = cx.ledger.record.next_id;
         self.products.retain(cx.disk, |id| id >= next_id || undecided(&id));
         let unjudged = self.audits.advance(cx, session);
         // A party that missed a lot may still be needed for its audits.
-        for lot in session.attempt.audits.values().collect::<BTreeSet<_>>() {
-            vault.obtain_lot::<F>(cx, session, &session.lots[lot]);
+        for lot in session.lots.values().filter(|lot| !lot.failed.is_empty()) {
+            vault.obtain_lot::<F>(cx, session, lot);
         }
         for lot in session.lots.values().filter(|lot| lot.phase != LotPhase::Decided) {
             let work = self.in_flight.entry(lot.id).or_insert_with(|| InFlight::new(cx, lot));
@@ -67,11 +66,6 @@ impl<F: Field> Lots<F> {
             work.hurry(cx, session, lot);
             if matches!(lot.usage, LotUse::Repair(..)) {
                 continue;
-            }
-            if lot.phase <= LotPhase::Reducing && !lot.keys.contains_key(&cx.me) {
-                let keys =
-                    work.keys.get_or_insert_with(|| member::public_keys(cx, session, lot.id));
-                cx.motion(session, Motion::Keys(lot.id, keys.clone()));
             }
             work.king.advance(cx, session, lot, &mut vault.blobs, &mut self.products, unjudged);
             let products = vault.obtain_products(cx, session, lot);
@@ -110,7 +104,6 @@ impl<F: Field> InFlight<F> {
             phase: lot.phase,
             since: cx.now(),
             patience: Timer::default(),
-            keys: None,
             king: King::default(),
             checking: None,
         }

@@ -2,7 +2,8 @@
 //!
 //! [`dealer`] shares inputs and randomness, [`holdings`] receives and checks them, and [`judge`]
 //! and [`recovery`] deal with cheats and losses. [`stock`] extracts random sharings, [`king`] and
-//! [`member`] reduce them, [`check`] tests them and [`audit`] finds who spoilt them. [`evaluation`]
+//! [`member`] reduce them, [`check`] tests them and [`audit`] finds who spoilt them, along a
+//! [`trail`] if need be. [`evaluation`]
 //! then reads them off the [`tape`] and runs the program over [`opener`], in [`chunks`] and with
 //! [`checkpoints`]. [`blobs`] keeps public bulk data available throughout.
 
@@ -22,6 +23,7 @@ mod opener;
 mod recovery;
 mod stock;
 mod tape;
+mod trail;
 
 use crate::{
     Batch, Motion, Topic,
@@ -212,12 +214,13 @@ impl<F: Field> Work for Night<F> {
             Topic::Evidence(dealing) => vault.holdings.serve_evidence(cx, dealing),
             Topic::Exposure(input) => recovery::serve_exposure(cx, session, vault, input),
             Topic::Repair(lot) => recovery::serve_repair::<F>(cx, session, vault, lot, asker),
-            Topic::Ready(lot) => member::serve_ready(cx, session, vault, lot),
             Topic::Answer { king, .. } if king != asker => Serve::Never,
-            Topic::Answer { lot, king, stage, members } => {
-                member::serve_answer::<F>(cx, session, vault, (lot, king), stage, members)
+            Topic::Answer { lot, king, stage } => {
+                member::serve_answer::<F>(cx, session, vault, (lot, king), stage)
             }
-            Topic::Secret(lot) => member::serve_secret(cx, session, lot, asker),
+            Topic::Masks(lot) => member::serve_masks(cx, session, vault, lot, asker),
+            Topic::Trace(lot, column) => member::serve_trace::<F>(cx, session, vault, lot, column),
+            Topic::Dealt(lot, dealer) => member::serve_dealt(cx, session, vault, lot, dealer),
             Topic::Audit(lot) => member::serve_audit(cx, session, vault, lot, asker),
             Topic::Opening { batch: Batch::Check(lot, round), hop, data } => {
                 self.lots.serve_check(cx, session, (lot, round), hop, data, asker)

@@ -12,6 +12,7 @@ use crate::{
     require,
     serving::Serve,
 };
+use bytes::Bytes;
 use std::collections::BTreeMap;
 use tidewater_algebra::{Field, from_bytes, into_bytes, lagrange, point, vector};
 use tidewater_base::{Party, codec};
@@ -21,7 +22,7 @@ use tidewater_sharing::{
 };
 
 /// Room for a revealed key and its proof.
-const REVEAL_BYTES: usize = 256;
+pub(super) const REVEAL_BYTES: usize = 256;
 
 /// The wait for one missing input.
 struct Lack<F> {
@@ -130,7 +131,7 @@ impl<F: Field> Lack<F> {
 }
 
 /// A holder's shares from its revealed key and Δ, if they pass the header's check.
-fn exposed_shares<F: Field>(
+pub(super) fn exposed_shares<F: Field>(
     cx: &Cx,
     shape: &Shape,
     header: &Header,
@@ -154,8 +155,13 @@ pub(super) fn serve_exposure(cx: &mut Cx, session: &Session, vault: &Vault, id: 
         return if session.dealings.contains_key(&id) { Serve::Later } else { cx.absent(id) };
     };
     let Some(delta) = vault.holdings.delta(cx, id) else { return Serve::Later };
-    let reveal = Reveal::new(cx.identity, &session.shape_of(input), &input.header);
-    Serve::Now([&codec::encode(&reveal), &delta[..]].concat().into())
+    Serve::Now(exposure(cx, session, input, &delta))
+}
+
+/// What [`exposed_shares`] reads.
+pub(super) fn exposure(cx: &Cx, session: &Session, dealing: &Dealing, delta: &[u8]) -> Bytes {
+    let reveal = Reveal::new(cx.identity, &session.shape_of(dealing), &dealing.header);
+    [&codec::encode(&reveal), delta].concat().into()
 }
 
 /// The ledger gives a repair lot's masks to one party, for one list of inputs, once.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use curve25519_dalek::{RistrettoPoint, constants::RISTRETTO_BASEPOINT_POINT};
 use rayon::prelude::*;
 use std::{collections::BTreeMap, ops::Range};
-use tidewater_algebra::{Field, Prg, as_bytes, into_bytes, lagrange};
+use tidewater_algebra::{Field, Prg, as_bytes, into_bytes};
 use tidewater_base::{Committee, Digest, Party, PartySet, Roster};
 use zeroize::Zeroizing;
 
@@ -102,9 +102,10 @@ impl<'a, F: Field> Dealer<'a, F> {
         let secret = curve::hash_to_scalar("tidewater 1 dealing key", &(seed, binding));
         let ephemeral = RistrettoPoint::mul_base(&secret);
         let proof = Proof::new(binding, &secret, &[[RISTRETTO_BASEPOINT_POINT, ephemeral]]);
-        let parties: Vec<_> = (seeded | receivers).iter().collect();
+        let last = shape.seeded_in(committee, seeded, shape.sections.len().saturating_sub(1));
+        let parties: Vec<_> = (last | receivers).iter().collect();
         let key = |party| (party, Key::derive(binding, party, roster.exchange_key(party) * secret));
-        let len = shape.blinded_len(committee);
+        let len = |party| shape.delta_len_of(committee, seeded, party) / F::BYTES;
         Self {
             committee,
             shape,
@@ -120,7 +121,7 @@ impl<'a, F: Field> Dealer<'a, F> {
                 .map(key)
                 .collect(),
             blinding_seed: Digest::of("tidewater 1 dealing blinding", &(seed, binding)).0.into(),
-            deltas: receivers.iter().map(|party| (party, crate::zeros(len))).collect(),
+            deltas: receivers.iter().map(|party| (party, crate::zeros(len(party)))).collect(),
         }
     }
 
@@ -138,17 +139,25 @@ impl<'a, F: Field> Dealer<'a, F> {
             let mut blinding = Prg::at::<F>(*self.blinding_seed, span.start);
             secrets.extend(blinding.vector::<F>(span.len() - len));
         }
-        let seeded = self.header.seeded.iter().map(|party| (party, self.keys[&party].clone()));
+        let seeded =
+            self.shape.seeded_in(self.committee, self.header.seeded, self.header.sections.len());
+        let seeded = seeded.iter().map(|party| (party, self.keys[&party].clone()));
         Polynomials::new(seeded, secrets, span)
     }
 
     /// Computes the current section of every delta.
     pub fn share(&mut self, polynomials: &Polynomials<F>) {
         let span = self.span();
-        let parties: Vec<_> = self.deltas.keys().copied().collect();
-        let matrix = lagrange(&self.shape.basis(self.header.seeded), &crate::points(&parties));
-        let mut pieces: Vec<_> =
-            self.deltas.values_mut().map(|delta| delta[span.clone()].chunks_mut(STRIPE)).collect();
+        let (parties, mut pieces): (Vec<_>, Vec<_>) = (self.deltas.iter_mut())
+            .filter_map(|(party, delta)| {
+                Some((*party, delta.get_mut(span.clone())?.chunks_mut(STRIPE)))
+            })
+            .unzip();
+        if parties.is_empty() {
+            return;
+        }
+        let section = self.header.sections.len();
+        let matrix = self.shape.weights(self.committee, self.header.seeded, section, &parties);
         let stripes: Vec<(_, Vec<_>)> = crate::ranges(span.len(), STRIPE)
             .map(|stripe| (stripe, pieces.iter_mut().filter_map(Iterator::next).collect()))
             .collect();
@@ -167,13 +176,14 @@ impl<'a, F: Field> Dealer<'a, F> {
     /// The current section of an unseeded party's delta.
     pub fn delta_mut(&mut self, party: Party) -> Option<&mut [F]> {
         let span = self.span();
-        self.deltas.get_mut(&party).map(|delta| &mut delta[span])
+        self.deltas.get_mut(&party)?.get_mut(span)
     }
 
     /// Commits to the current section of the deltas, adds the check polynomials that follow from
     /// `polynomials`, and moves to the next section.
     pub fn commit(&mut self, polynomials: &Polynomials<F>) {
-        let sections: Vec<_> = self.deltas.values().map(|delta| &delta[self.span()]).collect();
+        let sections: Vec<_> =
+            self.deltas.values().filter_map(|delta| delta.get(self.span())).collect();
         let deltas: Vec<_> = sections
             .into_par_iter()
             .with_min_len(self.rows_per_task())
@@ -215,8 +225,14 @@ mod tests {
     fn a_delta_cannot_be_fitted_to_the_check() {
         let victim = Identity::for_tests(4, 1).swap_remove(3);
         let (context, committee) = (Digest::default(), victim.committee());
-        let shape =
-            Shape { context, dealer: 0, field: FieldKind::F61, sections: vec![1], random: true };
+        let shape = Shape {
+            context,
+            dealer: 0,
+            field: FieldKind::F61,
+            sections: vec![1],
+            random: true,
+            zeros: false,
+        };
         let deal_with = |error: &[F61]| {
             let mut dealer = Dealer::new(&victim.roster, &shape, (0..2).collect(), [1; 32]);
             let polynomials = dealer.polynomials(None);

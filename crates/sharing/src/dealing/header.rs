@@ -5,7 +5,9 @@ use bytes::Bytes;
 use curve25519_dalek::{RistrettoPoint, constants::RISTRETTO_BASEPOINT_POINT};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use tidewater_algebra::{Field, FieldKind, fingerprints, from_bytes, point, vector};
+use tidewater_algebra::{
+    Field, FieldKind, Matrix, fingerprints, from_bytes, lagrange, point, vector,
+};
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey, Roster};
 
 /// An inconsistent dealing passes at any set of parties with probability below 2 to the minus this.
@@ -24,6 +26,8 @@ pub struct Shape {
     pub sections: Vec<usize>,
     /// Whether the secrets are random, and so not chosen by the dealer's caller.
     pub random: bool,
+    /// Whether the last section shares zeros, with degree 2t. The others must then be random.
+    pub zeros: bool,
 }
 
 impl Shape {
@@ -32,9 +36,36 @@ impl Shape {
         committee.t() + usize::from(self.random)
     }
 
-    /// The length of a delta in bytes.
+    /// The length of the longest delta in bytes.
     pub fn delta_len(&self, committee: Committee) -> usize {
         self.blinded_len(committee) * self.field.bytes()
+    }
+
+    /// The length of one party's delta in bytes. It ends before the first section that seeds it.
+    pub fn delta_len_of(&self, committee: Committee, seeded: PartySet, party: Party) -> usize {
+        let spans = self.spans(committee).into_iter().enumerate();
+        let sent = spans.filter(|(at, _)| !self.seeded_in(committee, seeded, *at).contains(party));
+        sent.map(|(_, span)| span.len()).sum::<usize>() * self.field.bytes()
+    }
+
+    fn is_zeros(&self, section: usize) -> bool {
+        self.zeros && section + 1 == self.sections.len()
+    }
+
+    /// The parties that get nothing for a section. Zeros seed 2t: the header's, and then those
+    /// that follow the dealer, which spreads the load evenly.
+    pub(super) fn seeded_in(
+        &self,
+        committee: Committee,
+        seeded: PartySet,
+        section: usize,
+    ) -> PartySet {
+        if !self.is_zeros(section) {
+            return seeded;
+        }
+        let following = (1..=committee.n).map(|step| (self.dealer + step) % committee.n);
+        let more = (2 * committee.t()).saturating_sub(seeded.len());
+        seeded | following.filter(|party| !seeded.contains(*party)).take(more).collect()
     }
 
     /// The number of check polynomials in a section. Each misses with probability 2/p, and a cheat
@@ -59,10 +90,27 @@ impl Shape {
         self.sections.iter().map(span).collect()
     }
 
-    /// The t+1 points whose values define the polynomials: the seeded parties', then zero if the
-    /// secrets are chosen.
-    pub(super) fn basis<F: Field>(&self, seeded: PartySet) -> Vec<F> {
-        seeded.iter().map(point).chain((!self.random).then_some(F::ZERO)).collect()
+    /// The number of values that define a section's polynomials.
+    fn freedom(&self, committee: Committee, section: usize) -> usize {
+        if self.is_zeros(section) { 2 * committee.t() } else { committee.t() + 1 }
+    }
+
+    /// Takes the values that define a section's polynomials to the shares of `parties`. They are
+    /// the seeded parties', and then the secret if it is chosen. A zero needs no value.
+    pub(super) fn weights<F: Field>(
+        &self,
+        committee: Committee,
+        seeded: PartySet,
+        section: usize,
+        parties: &[Party],
+    ) -> Matrix<F> {
+        let fixed = !self.random || self.is_zeros(section);
+        let seeded = self.seeded_in(committee, seeded, section);
+        let basis: Vec<F> = seeded.iter().map(point).chain(fixed.then_some(F::ZERO)).collect();
+        let all = lagrange(&basis, &crate::points(parties));
+        Matrix::from_fn(parties.len(), self.freedom(committee, section), |row, col| {
+            all.row(row)[col]
+        })
     }
 
     /// What keys and proofs are bound to, so that none serves another dealer or context.
@@ -132,25 +180,29 @@ impl Header {
         if !self.fits(shape, committee) {
             return false;
         }
-        let Some(position) = (committee.all() - self.seeded).iter().position(|p| p == party) else {
-            return self.seeded.contains(party) && delta.is_empty();
-        };
         let size = shape.field.bytes();
-        delta.len() == shape.delta_len(committee)
-            && self.sections.iter().zip(shape.spans(committee)).all(|(section, span)| {
-                section.deltas[position] == delta_digest(&delta[span.start * size..span.end * size])
+        let mut sections = self.sections.iter().zip(shape.spans(committee)).enumerate();
+        party < committee.n
+            && delta.len() == shape.delta_len_of(committee, self.seeded, party)
+            && sections.all(|(index, (section, span))| {
+                let receivers = committee.all() - shape.seeded_in(committee, self.seeded, index);
+                receivers.iter().position(|p| p == party).is_none_or(|position| {
+                    let bytes = &delta[span.start * size..span.end * size];
+                    section.deltas[position] == delta_digest(bytes)
+                })
             })
     }
 
     /// Whether the seeded set and every length are right.
     pub(super) fn fits(&self, shape: &Shape, committee: Committee) -> bool {
-        let checks = (committee.t() + 1) * shape.repetitions(committee) * shape.field.bytes();
+        let check_bytes = shape.repetitions(committee) * shape.field.bytes();
         self.seeded.is_subset(committee.all())
             && self.seeded.len() == shape.seeded_count(committee)
             && self.sections.len() == shape.sections.len()
-            && self.sections.iter().all(|section| {
-                section.deltas.len() == committee.n - self.seeded.len()
-                    && section.checks.len() == checks
+            && self.sections.iter().enumerate().all(|(index, section)| {
+                let seeded = shape.seeded_in(committee, self.seeded, index);
+                section.deltas.len() == committee.n - seeded.len()
+                    && section.checks.len() == shape.freedom(committee, index) * check_bytes
             })
     }
 

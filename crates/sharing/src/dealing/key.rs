@@ -6,7 +6,7 @@ use bytes::Bytes;
 use curve25519_dalek::{RistrettoPoint, constants::RISTRETTO_BASEPOINT_POINT};
 use serde::{Deserialize, Serialize};
 use std::fmt;
-use tidewater_algebra::{Field, Prg, from_bytes, into_bytes, lagrange, point};
+use tidewater_algebra::{Field, Prg, from_bytes, into_bytes};
 use tidewater_base::{Committee, Digest, Identity, Party, PublicKey, Roster};
 use zeroize::Zeroizing;
 
@@ -54,15 +54,15 @@ impl Key {
         header: &Header,
         delta: &[u8],
     ) -> Option<Vec<F>> {
-        let expected =
-            if header.seeded.contains(self.party) { 0 } else { shape.delta_len(committee) };
+        let expected = shape.delta_len_of(committee, header.seeded, self.party);
         if !header.fits(shape, committee) || delta.len() != expected {
             return None;
         }
         let blinded = self.blinded::<F>(committee, shape, delta);
-        let weights = lagrange(&shape.basis::<F>(header.seeded), &[point(self.party)]);
         let places = shape.spans(committee).into_iter().zip(header.challenges(shape));
-        for (section, (span, challenge)) in header.sections.iter().zip(places) {
+        for (index, (section, (span, challenge))) in header.sections.iter().zip(places).enumerate()
+        {
+            let weights = shape.weights::<F>(committee, header.seeded, index, &[self.party]);
             let check = LinearCheck::new(challenge, &section.deltas, shape.repetitions(committee));
             if check.apply(&blinded[span]) != section.checks_at(weights.row(0))? {
                 return None;
@@ -71,7 +71,8 @@ impl Key {
         Some(drop_blinding(committee, shape, blinded))
     }
 
-    /// The shares, with no check. An empty delta, or any other of the wrong length, counts as zero.
+    /// The shares, with no check. Sections that the delta lacks count as zero, and so does all of
+    /// a delta that does not end with a section.
     pub fn shares<F: Field>(&self, committee: Committee, shape: &Shape, delta: &[u8]) -> Vec<F> {
         drop_blinding(committee, shape, self.blinded(committee, shape, delta))
     }
@@ -102,8 +103,10 @@ impl Key {
     fn blinded<F: Field>(&self, committee: Committee, shape: &Shape, delta: &[u8]) -> Vec<F> {
         assert_eq!(shape.field, F::KIND, "the shape is of another field");
         let len = shape.blinded_len(committee);
-        match (delta.len() == len * F::BYTES).then(|| from_bytes(delta)).flatten() {
+        let whole = shape.spans(committee).iter().any(|span| span.end * F::BYTES == delta.len());
+        match whole.then(|| from_bytes(delta)).flatten() {
             Some(mut values) => {
+                values.resize(len, F::ZERO);
                 self.pad::<F>(0).add_to(&mut values);
                 values
             }

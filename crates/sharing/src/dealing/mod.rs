@@ -9,6 +9,9 @@
 //! hashed from those digests. The random polynomials `g` are dealt at the end of the section, and
 //! keep `h` from revealing anything. Share vectors that leave this module omit them.
 //!
+//! A random dealing may end in a section of *zeros*, whose polynomials have degree 2t and vanish at
+//! zero, as do its check polynomials. Those who pass the check therefore hold shares of zero.
+//!
 //! A receiver calls [`Header::is_well_formed`], [`Header::matches`] and [`Key::check`], in that
 //! order. Each relies on the ones before it.
 

@@ -30,8 +30,14 @@ fn experiments<F: Field>() -> Vec<Experiment> {
     for (n, random) in [(4, false), (4, true), (6, false), (7, false), (7, true)] {
         let members = Identity::for_tests(n, 1);
         let (committee, sections) = (members[0].committee(), SECTIONS.to_vec());
-        let shape =
-            Shape { context: Digest::default(), dealer: 0, field: F::KIND, sections, random };
+        let shape = Shape {
+            context: Digest::default(),
+            dealer: 0,
+            field: F::KIND,
+            sections,
+            random,
+            zeros: false,
+        };
         let seeded = choose(n, committee.all(), shape.seeded_count(committee));
         experiments.extend([seeded, committee.all() - seeded, committee.all()].map(|among| {
             let coalition = choose("coalition", among, committee.t());
@@ -47,7 +53,13 @@ impl Experiment {
     fn view<F: Field>(&self, sample: usize, bug: Bug<F>) -> Vec<F> {
         let (roster, shape) = (&self.members[0].roster, &self.shape);
         let committee = roster.committee();
-        let to_zero = lagrange(&shape.basis::<F>(self.seeded), &[F::ZERO]);
+        let basis: Vec<F> = self
+            .seeded
+            .iter()
+            .map(tidewater_algebra::point)
+            .chain((!shape.random).then_some(F::ZERO))
+            .collect();
+        let to_zero = lagrange(&basis, &[F::ZERO]);
         let mut dealer = Dealer::new(roster, shape, self.seeded, seed(sample));
         let mut guesses = Vec::new();
         for len in SECTIONS {

@@ -1,45 +1,40 @@
 //! What members answer, what the king publishes, and the items that follow.
 
-use super::{Kind, Layout, Round, SliceSecret, Stage, check};
+use super::{Kind, Layout, Stage, check};
 use rayon::prelude::*;
 use std::ops::Range;
-use tidewater_algebra::{Field, batch_inverse, lagrange, point, vector};
-use tidewater_base::{Committee, Party};
+use tidewater_algebra::{Field, batch_inverse, vector};
+use tidewater_base::Digest;
 
 const ROOTS_PER_TASK: usize = 8192;
 
-/// The answer of member `me`, from its shares of the slice's `randoms`. It is empty unless
-/// [`Round::is_valid`].
-///
-/// An audit calls this with a member's decoded shares and revealed secret, after comparing
-/// [`SliceSecret::public`] with that member's key.
+/// A party's answer, from its shares of the slice's `randoms` and `masks`. It is for
+/// [`Stage::Check`] if given the digest of the `product` that the log ordered. No other digest may
+/// ever be answered, since the mask is the same.
 pub fn answer<F: Field>(
-    committee: Committee,
     layout: &Layout,
-    round: &Round<'_>,
-    me: Party,
-    secret: &SliceSecret,
+    slice: Digest,
+    product: Option<Digest>,
     randoms: &[F],
+    masks: &[F],
 ) -> Vec<F> {
-    if layout.items == 0 || !round.is_valid(committee, me) {
+    if layout.items == 0 {
         return Vec::new();
     }
     let parts = layout.split(randoms);
-    let mut values = match (round.stage, round.product) {
-        (Stage::Check, Some(product)) => check::masked_h(layout, round.slice, product, &parts),
-        _ => {
+    let (mut values, stage) = match product {
+        Some(product) => (check::masked_h(layout, slice, product, &parts), Stage::Check),
+        None => {
             let mut z = parts.r.map_or_else(|| crate::zeros(layout.items), <[F]>::to_vec);
             vector::mul_add(&mut z, parts.a, parts.b);
-            z
+            (z, Stage::Product)
         }
     };
-    let points: Vec<F> = round.members.iter().map(point).collect();
-    vector::scale(&mut values, lagrange(&points, &[F::ZERO]).row(0)[round.position(me)]);
-    round.mask(me, secret, &mut values);
+    vector::add(&mut values, &masks[layout.mask_span(stage)]);
     values
 }
 
-/// What the king publishes, given the sum of the members' answers.
+/// What the king publishes, given the answers' values at zero.
 ///
 /// For bits that is a square root of each product. Where there is none it is zero, and the slice
 /// fails its check.

@@ -1,7 +1,7 @@
 //! How a slice's random sharings are used.
 
 use serde::{Deserialize, Serialize};
-use std::borrow::Cow;
+use std::{borrow::Cow, ops::Range};
 use tidewater_algebra::{Extension, F61, F127, Field, FieldKind};
 
 /// More rows make the check open less, but compute more for each item and post more in the log.
@@ -39,18 +39,36 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// The largest slice that consumes at most `randoms` sharings. It may have no items.
-    pub fn fitting(kind: Kind, field: FieldKind, randoms: usize) -> Self {
+    /// The largest slice that consumes at most so many sharings of each sort. It may have no items.
+    pub fn fitting(kind: Kind, field: FieldKind, randoms: usize, masks: usize) -> Self {
         let (mut fits, mut too_many) = (0, randoms + 1);
         while too_many - fits > 1 {
             let items = fits.midpoint(too_many);
-            if (Self { kind, field, items }).randoms() <= randoms {
+            if (Self { kind, field, items }).fits(randoms, masks) {
                 fits = items;
             } else {
                 too_many = items;
             }
         }
         Self { kind, field, items: fits }
+    }
+
+    /// Whether so many sharings of each sort are enough.
+    pub fn fits(&self, randoms: usize, masks: usize) -> bool {
+        self.randoms() <= randoms && self.masks() <= masks
+    }
+
+    /// The sharings of zero that the slice consumes.
+    pub fn masks(&self) -> usize {
+        self.items + self.answer_len(Stage::Check)
+    }
+
+    /// Those of them that hide the answers of a stage.
+    pub fn mask_span(&self, stage: Stage) -> Range<usize> {
+        match stage {
+            Stage::Product => 0..self.items,
+            Stage::Check => self.items..self.masks(),
+        }
     }
 
     /// The random sharings that the slice consumes.

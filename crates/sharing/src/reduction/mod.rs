@@ -1,7 +1,7 @@
 //! Turns a slice of random sharings into triples, squares or bits through a king, and checks them.
 //!
-//! 1. In [`Stage::Product`], 2t+1 members [`answer`] the king with masked shares of `z = a*b + r`.
-//!    The masks cancel in the sum, which the king [`publish`]es. Then `c = z - r` has degree t.
+//! 1. In [`Stage::Product`], everyone [`answer`]s the king with its share of `z = a*b + r`, plus a
+//!    share of zero of degree 2t. The king [`publish`]es `z`. Then `c = z - r` has degree t.
 //! 2. The claims `a*b = c` are laid out as m rows. Column k of `a` and of `b` give polynomials
 //!    `A_k` and `B_k` through the rows, at 1..=m, and `A_k` has a random term that vanishes there.
 //!    In [`Stage::Check`], the same reduction shares `H = sum(rho^k * A_k * B_k)` at 1..=2m.
@@ -14,9 +14,9 @@
 mod answer;
 mod check;
 mod layout;
-mod masks;
+mod tally;
 
 pub use answer::{answer, items, publish};
 pub use check::Check;
 pub use layout::{Kind, Layout, Stage};
-pub use masks::{Round, SliceSecret};
+pub use tally::{agreeing, interpolate};

@@ -21,8 +21,14 @@ struct Setting {
 impl Setting {
     fn new<F: Field>(committee: Committee, sections: &[usize], random: bool) -> Self {
         let context = Digest(seed("context"));
-        let shape =
-            Shape { context, dealer: 1, field: F::KIND, sections: sections.to_vec(), random };
+        let shape = Shape {
+            context,
+            dealer: 1,
+            field: F::KIND,
+            sections: sections.to_vec(),
+            random,
+            zeros: false,
+        };
         let seeded = choose("seeded", committee.all(), shape.seeded_count(committee));
         Self { members: Identity::for_tests(committee.n, 1), committee, shape, seeded }
     }
@@ -201,8 +207,14 @@ fn a_false_reveal_gives_no_key() {
 #[test]
 fn the_check_outlasts_a_choice_among_all_sets_of_parties() {
     for (n, field) in (4..=MAX_PARTIES).flat_map(|n| [(n, FieldKind::F61), (n, FieldKind::F127)]) {
-        let shape =
-            Shape { context: Digest::default(), dealer: 0, field, sections: vec![], random: true };
+        let shape = Shape {
+            context: Digest::default(),
+            dealer: 0,
+            field,
+            sections: vec![],
+            random: true,
+            zeros: false,
+        };
         let miss = 2.0 / (2f64.powi(field.bits() as i32) - 1.0);
         let error = miss.powi(shape.repetitions(Committee { n }) as i32) * 2f64.powi(n as i32);
         assert!(error < 2f64.powi(-100));
@@ -238,4 +250,45 @@ fn another_seeded_set_gives_other_pads() {
         key.shares::<F61>(setting.committee, &setting.shape, &[])
     };
     assert_ne!(pad([1, 2]), pad([1, 3]));
+}
+
+#[test]
+fn zeros_have_degree_2t_and_a_dealer_cannot_share_anything_else() {
+    for committee in [4, 7, 9, 13].map(|n| Committee { n }) {
+        let mut setting = Setting::new::<F61>(committee, &[3, 5], true);
+        setting.shape.zeros = true;
+        let (t, honest) = (committee.t(), setting.deal::<F61>());
+        let shares = |dealing: &Dealing, party| {
+            setting.check::<F61>(dealing, &setting.key(&dealing.header, party), party)
+        };
+        let zeros: Vec<_> =
+            (0..committee.n).map(|p| shares(&honest, p).unwrap().split_off(3)).collect();
+        let at_zero = |parties: std::ops::Range<Party>| {
+            crate::reduction::interpolate(parties.collect(), |party| &zeros[party])
+        };
+        assert_eq!(at_zero(0..2 * t + 1), [F61::ZERO; 5]);
+        assert_eq!(at_zero(committee.n - 2 * t - 1..committee.n), [F61::ZERO; 5]);
+        assert!(!at_zero(0..2 * t).contains(&F61::ZERO), "the degree is too low to hide products");
+        let longest = setting.shape.delta_len(committee);
+        assert_eq!(
+            honest.deltas.values().filter(|d| d.len() == longest).count(),
+            committee.n - 2 * t
+        );
+
+        // With one added to every share that it sends, it fails at exactly those parties.
+        let mut dealer =
+            Dealer::<F61>::new(&setting.members[0].roster, &setting.shape, setting.seeded, seed(1));
+        for section in 0..2 {
+            let polynomials = dealer.polynomials(None);
+            dealer.share(&polynomials);
+            for party in (0..committee.n).filter(|_| section == 1) {
+                dealer.delta_mut(party).into_iter().for_each(|delta| delta[0] += F61::ONE);
+            }
+            dealer.commit(&polynomials);
+        }
+        let cheat = dealer.finish();
+        for party in 0..committee.n {
+            assert_eq!(shares(&cheat, party).is_none(), delta(&cheat, party).len() == longest);
+        }
+    }
 }

@@ -1,14 +1,14 @@
 use super::{choose, committees, has_full_rank, in_both_fields, open, random, seed, shared};
-use crate::reduction::{Check, Kind, Layout, Round, SliceSecret, Stage, answer, items, publish};
-use tidewater_algebra::{Extension, F61, Field, as_bytes, vector};
-use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
+use crate::reduction::{Check, Kind, Layout, Stage, agreeing, answer, interpolate, items, publish};
+use tidewater_algebra::{Extension, Field, Prg, as_bytes, point, share};
+use tidewater_base::{Committee, Digest, Party, PartySet};
 
 in_both_fields!(
     honest_slices_pass_and_give_right_items,
     wrong_products_are_caught,
     a_king_cannot_cover_a_wrong_product,
     malformed_data_fails_at_the_usual_lengths,
-    an_audit_finds_the_lying_member,
+    a_king_corrects_half_of_t_liars_and_t_can_frame_two_others,
     a_layout_is_the_largest_that_fits,
     the_check_hides_the_items_in_the_whole_check_field,
 );
@@ -20,11 +20,7 @@ struct Slice<F> {
     committee: Committee,
     layout: Layout,
     shares: Vec<Vec<F>>,
-    keys: Vec<PublicKey>,
-}
-
-fn secret(party: Party) -> SliceSecret {
-    SliceSecret::from_seed(seed(party))
+    masks: Vec<Vec<F>>,
 }
 
 fn name<F: Field>(z: &[F]) -> Digest {
@@ -35,29 +31,30 @@ impl<F: Field> Slice<F> {
     fn new(committee: Committee, kind: Kind, items: usize) -> Self {
         let layout = Layout { kind, field: F::KIND, items };
         let shares = shared(committee, &random("randoms", layout.randoms()));
-        let keys = (0..committee.n).map(|party| secret(party).public()).collect();
-        Self { committee, layout, shares, keys }
+        let zeros = vec![F::ZERO; layout.masks()];
+        let masks = share(&zeros, committee.n, 2 * committee.t(), &mut Prg::new(seed("masks")));
+        Self { committee, layout, shares, masks }
     }
 
-    /// The answers of a different set in each stage. The check stage is the one that has `z`.
+    /// Everyone's answer. The check stage is the one that has `z`.
     fn answers(&self, z: Option<&[F]>) -> Vec<Vec<F>> {
-        let stage = if z.is_some() { Stage::Check } else { Stage::Product };
-        let members = choose(stage, self.committee.all(), 2 * self.committee.t() + 1);
-        let keys = |party| self.keys[party];
-        let round = Round { slice: SLICE, stage, members, keys: &keys, product: z.map(name) };
-        let answer =
-            |me| answer(self.committee, &self.layout, &round, me, &secret(me), &self.shares[me]);
-        let answers: Vec<_> = members.iter().map(answer).collect();
+        let own = self.shares.iter().zip(&self.masks);
+        own.map(|(shares, masks)| answer(&self.layout, SLICE, z.map(name), shares, masks)).collect()
+    }
+
+    /// Uses a different set in each stage.
+    fn reduce(&self, stage: Stage, answers: &[Vec<F>]) -> Vec<F> {
         assert!(answers.iter().all(|answer| answer.len() == self.layout.answer_len(stage)));
-        answers
+        let members = choose(stage, self.committee.all(), 2 * self.committee.t() + 1);
+        publish(&self.layout, stage, interpolate(members, |member| &answers[member]))
     }
 
     fn product(&self) -> Vec<F> {
-        publish(&self.layout, Stage::Product, sum(self.answers(None)))
+        self.reduce(Stage::Product, &self.answers(None))
     }
 
     fn posting(&self, z: &[F]) -> Vec<F> {
-        publish(&self.layout, Stage::Check, sum(self.answers(Some(z))))
+        self.reduce(Stage::Check, &self.answers(Some(z)))
     }
 
     /// Whether each of the two tests opens to zero.
@@ -70,12 +67,6 @@ impl<F: Field> Slice<F> {
         assert_eq!((first.len(), second.len()), (self.layout.opened_len(), 2 * degree));
         [0, 1].map(|test| second.iter().skip(test).step_by(2).all(|&value| value == F::ZERO))
     }
-}
-
-fn sum<F: Field>(mut answers: Vec<Vec<F>>) -> Vec<F> {
-    let mut sum = answers.pop().unwrap();
-    answers.iter().for_each(|answer| vector::add(&mut sum, answer));
-    sum
 }
 
 fn honest_slices_pass_and_give_right_items<F: Field>() {
@@ -158,23 +149,28 @@ fn malformed_data_fails_at_the_usual_lengths<F: Field>() {
     assert_eq!(publish(&slice.layout, Stage::Product, vec![-F::ONE]), [F::ZERO]);
 }
 
-fn an_audit_finds_the_lying_member<F: Field>() {
-    for kind in KINDS {
-        let slice = Slice::<F>::new(Committee { n: 7 }, kind, 30);
-        let mut answers = slice.answers(None);
-        answers[2][11] += F::ONE;
-        let z = publish(&slice.layout, Stage::Product, sum(answers.clone()));
-        assert!(!slice.verdict(&z, &slice.posting(&z))[1]);
-        let differs = answers.iter().zip(slice.answers(None)).map(|(got, due)| *got != due);
-        assert!(differs.eq([false, false, true, false, false]));
-    }
+fn a_king_corrects_half_of_t_liars_and_t_can_frame_two_others<F: Field>() {
+    let committee = Committee { n: 13 };
+    let honest = Slice::<F>::new(committee, Kind::Triple, 1).answers(None);
+    let with = |liars: usize, error: &dyn Fn(Party) -> F| {
+        let told =
+            |party: Party| honest[party][0] + if party < liars { error(party) } else { F::ZERO };
+        agreeing(committee, &(0..13).map(|party| (party, told(party))).collect::<Vec<_>>())
+    };
+    let noise = |party| random::<F>(party, 1)[0];
+    assert_eq!(with(2, &noise), Some((2..13).collect::<PartySet>()));
+    assert_eq!(with(3, &noise), None);
+    // This error has degree 2t, and vanishes at zero and at all honest parties but 4 and 5.
+    let framing =
+        |party| (6..13).fold(point::<F>(party), |e, root| e * (point::<F>(party) - point(root)));
+    assert_eq!(with(4, &framing), Some((0..4).chain(6..13).collect::<PartySet>()));
 }
 
 fn a_layout_is_the_largest_that_fits<F: Field>() {
     for (kind, randoms) in
         KINDS.iter().flat_map(|&k| (0..2500).chain([300_000]).map(move |r| (k, r)))
     {
-        let layout = Layout::fitting(kind, F::KIND, randoms);
+        let layout = Layout::fitting(kind, F::KIND, randoms, usize::MAX);
         assert!(layout.randoms() <= randoms);
         assert!(
             (1..4).all(|more| Layout { items: layout.items + more, ..layout }.randoms() > randoms)
@@ -193,7 +189,7 @@ fn the_check_hides_the_items_in_the_whole_check_field<F: Field>() {
         let mut fresh = random::<F>(sample, hiding + posted.len());
         fresh[unused].fill(F::ZERO);
         let randoms = [&random("items", 27)[..], &fresh].concat();
-        let slice = Slice { shares: vec![randoms.clone(); 4], keys: slice.keys.clone(), ..slice };
+        let slice = Slice { shares: vec![randoms.clone(); 4], masks: slice.masks.clone(), ..slice };
         let opened = Check::new(&layout, SLICE, name(&z), &randoms, &z, &posted).first();
         [opened, slice.posting(&z)].concat()
     };
@@ -204,20 +200,4 @@ fn the_check_hides_the_items_in_the_whole_check_field<F: Field>() {
         sample,
         hiding + posted.len() / 2..hiding + posted.len()
     )));
-}
-
-#[test]
-fn an_invalid_key_blocks_nobody_and_an_invalid_round_gets_no_answer() {
-    let slice = Slice::<F61>::new(Committee { n: 4 }, Kind::Triple, 5);
-    let keys = |party| if party == 2 { PublicKey([0xff; 32]) } else { slice.keys[party] };
-    let ask = |members: &[Party], stage| {
-        let members: PartySet = members.iter().copied().collect();
-        let round = Round { slice: SLICE, stage, members, keys: &keys, product: None };
-        answer(slice.committee, &slice.layout, &round, 0, &secret(0), &slice.shares[0])
-    };
-    assert_eq!(ask(&[0, 1, 2], Stage::Product).len(), 5);
-    assert!(ask(&[0, 1, 2], Stage::Check).is_empty());
-    for members in [&[][..], &[0], &[0, 1], &[1, 2, 3], &[0, 1, 200], &[0, 1, 2, 3]] {
-        assert!(ask(members, Stage::Product).is_empty());
-    }
 }

@@ -82,8 +82,13 @@ impl Agreement {
         let lots = self.ledger.sessions.values().flat_map(|session| session.lots.values());
         lots.filter(|lot| lot.phase == LotPhase::Decided).try_for_each(|lot| {
             let is_honest = self.verdicts.get(&lot.id).is_some_and(|good| {
-                lot.kings(SliceState::Good).is_subset(*good)
-                    && (lot.kings(SliceState::Failed) & *good).is_empty()
+                let (used, burnt) = (lot.kings(SliceState::Good), lot.kings(SliceState::Failed));
+                // Slices that passed are burnt too, exactly if more than t did not.
+                if (burnt - *good).len() > self.roster.committee().t() {
+                    used.is_empty()
+                } else {
+                    used.is_subset(*good) && (burnt & *good).is_empty()
+                }
             });
             let why = || format!("lot {} was decided by no honest verdict", lot.id);
             Promise::Agreement.require(is_honest, why)

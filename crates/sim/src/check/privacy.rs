@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Party, PartySet};
 use tidewater_protocol::{
     Batch, Id, Ledger, Message, Motion, Request, Topic, Vote,
-    ledger::{LotUse, Session, SliceState},
+    ledger::{LotPhase, LotUse, Session, SliceState},
 };
 
 pub(crate) struct Privacy {
@@ -20,6 +20,8 @@ pub(crate) struct Privacy {
     /// For each slice that was ever on a tape: the attempt, the item and its first place.
     assigned: BTreeMap<(Id, Party), (Id, usize, u64)>,
     burnt: BTreeSet<(Id, Party)>,
+    /// The decided lots of which no slice is good.
+    wrecked: BTreeSet<Id>,
     /// For each repair lot, whom it serves and for which inputs.
     repairs: BTreeMap<Id, (Party, Vec<Id>)>,
     /// The attempts that followed another.
@@ -30,7 +32,19 @@ impl Privacy {
     pub fn new(scenario: &Scenario) -> Self {
         let (tickets, answers, dealers, assigned, burnt, repairs, retries) = Default::default();
         let (honest, masks) = (scenario.honest(), Masks::new(scenario.committee));
-        Self { honest, masks, tickets, answers, dealers, assigned, burnt, repairs, retries }
+        let wrecked = BTreeSet::new();
+        Self {
+            wrecked,
+            honest,
+            masks,
+            tickets,
+            answers,
+            dealers,
+            assigned,
+            burnt,
+            repairs,
+            retries,
+        }
     }
 
     /// Takes note of what the ledger permits, and checks that it gives nothing out twice.
@@ -58,6 +72,9 @@ impl Privacy {
                 if slice.state == SliceState::Failed && self.burnt.insert((lot.id, *king)) {
                     tally.count("failed slices");
                 }
+            }
+            if lot.phase == LotPhase::Decided && lot.kings(SliceState::Good).is_empty() {
+                self.wrecked.insert(lot.id);
             }
             if let LotUse::Repair(party, inputs) = &lot.usage {
                 let usage = (*party, inputs.clone());
@@ -130,6 +147,7 @@ impl Privacy {
                 tally.count("repair answers");
                 self.masks.record_repair((*session, lot), (from, to), bytes);
             }
+            Topic::Dealt(..) => tally.count("dealings opened for an audit"),
             Topic::Audit(_) => tally.count("audit answers"),
             Topic::Opening { batch: Batch::Step(attempt, step, chunk), hop, .. } => {
                 self.masks.record((*session, attempt, step, chunk), hop, (from, to), bytes);
@@ -147,7 +165,8 @@ impl Privacy {
 
     fn may_answer(&self, topic: Topic, asker: Party) -> bool {
         match topic {
-            Topic::Secret(lot) | Topic::Audit(lot) => self.burnt.contains(&(lot, asker)),
+            Topic::Masks(lot) | Topic::Audit(lot) => self.burnt.contains(&(lot, asker)),
+            Topic::Trace(lot, _) | Topic::Dealt(lot, _) => self.wrecked.contains(&lot),
             Topic::Exposure(dealing) | Topic::Evidence(dealing) => self.is_corrupt(dealing),
             Topic::Repair(lot) => self.repairs.get(&lot).is_some_and(|(owner, _)| *owner == asker),
             Topic::Answer { king, .. } => king == asker,

@@ -41,6 +41,16 @@ fn liars_that_take_turns_are_banned_one_by_one() -> Outcome {
 }
 
 #[test]
+fn liars_whose_revealed_masks_fit_their_answers_are_traced_to_a_dealing() -> Outcome {
+    let scenario = Scenario::calm(7, 1, &[Program { lanes: 1200, wide: true, ..PRODUCTS }]);
+    let mut world = World::new(with_liars(scenario, set([5, 6]), How::CoverUp));
+    world.finish()?;
+    assert!(world.tally().of("dealings opened for an audit") > 0);
+    assert_eq!(*world.accused(), [5, 6].map(|liar| (liar, Offence::BadPreprocessing)).into());
+    Ok(())
+}
+
+#[test]
 fn the_starved_take_over_when_the_corrupt_fall_silent() -> Outcome {
     let (starved, corrupt) = (set([0, 1]), set([5, 6]));
     let mut scenario = Scenario::calm(7, 1, &[Program { lanes: 1200, ..PRODUCTS }]);

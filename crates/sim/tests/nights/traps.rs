@@ -55,11 +55,14 @@ fn nobody_reveals_a_good_slice_or_an_honest_input() -> Outcome {
     let mut world = stocked()?;
     let (input, lot) =
         (input_of(&world, 0), *world.session(0).unwrap().lots.keys().next().unwrap());
-    let ready = Topic::Ready(lot);
-    let topics = [Topic::Audit, Topic::Secret, Topic::Repair].map(|topic| topic(lot));
-    let topics = [&topics[..], &[Topic::Exposure(input), Topic::Evidence(input), ready]].concat();
+    // A fragment is public, and shows that the spy is heard.
+    let public = Topic::Fragment(world.session(0).unwrap().lots[&lot].slices[&0].product.unwrap());
+    let dealt = [Topic::Trace(lot, 0), Topic::Dealt(lot, 0)];
+    let topics = [Topic::Audit, Topic::Masks, Topic::Repair].map(|topic| topic(lot));
+    let topics =
+        [&topics[..], &dealt, &[Topic::Exposure(input), Topic::Evidence(input), public]].concat();
     let answers = pry(&mut world, 3, &topics)?;
-    assert_eq!(answers.into_keys().collect::<Vec<_>>(), [ready]);
+    assert_eq!(answers.into_keys().collect::<Vec<_>>(), [public]);
     world.finish().map(drop)
 }
 
@@ -75,7 +78,7 @@ fn a_false_repair_gets_fresh_masks_that_no_audit_reveals_and_is_rationed() -> Ou
         world.run_for(seconds(10))?;
         let Some(lot) = world.session(0).unwrap().repair_of(3).map(|lot| lot.id) else { break };
         world.cast(3, &Vote::In(session, Motion::Verdict(lot, set([]))));
-        let topics = [Topic::Repair, Topic::Audit, Topic::Secret].map(|topic| topic(lot));
+        let topics = [Topic::Repair, Topic::Audit, Topic::Masks].map(|topic| topic(lot));
         let answers = pry(&mut world, 3, &topics)?;
         assert_eq!(answers.keys().collect::<Vec<_>>(), [&topics[0]]);
         let rows = [&answers[&topics[0]][&0][..], &answers[&topics[0]][&1]];
@@ -95,8 +98,11 @@ fn a_false_repair_gets_fresh_masks_that_no_audit_reveals_and_is_rationed() -> Ou
 fn a_member_that_lost_its_disk_can_still_pay_for_an_audit() -> Outcome {
     let scenario = with_liars(long_night(7, PRODUCTS, 100), set([6]), How::BadPreprocessing);
     let mut world = World::new(scenario);
-    world.play([Step::Gag(set([1]), Traffic::Remedies)])?;
+    // With all seven answers, a king would correct the lie and need no audit.
+    world
+        .play([Step::Gag(set([1]), Traffic::Remedies), Step::Gag(set([5]), Traffic::Reductions)])?;
     world.run_until(|world| world.tally().of("failed slices") > 0)?;
+    world.play([Step::Feed(set([5]))])?;
     world.run_for(seconds(5))?;
     world.play(replace(1, Loss::Empty))?;
     world.play([Step::Feed(set([1])), Step::CaughtUp(1)])?;
