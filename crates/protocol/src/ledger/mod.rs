@@ -60,6 +60,8 @@ pub struct Record {
     pub late_kings: PartySet,
     /// Kings whose last slice was not good. They get small slices.
     pub bad_kings: PartySet,
+    /// For each party, the kings whose audits found that it lied.
+    pub blames: BTreeMap<Party, PartySet>,
     /// The grace before closing a lot is doubled this many times.
     pub patience: u32,
     /// The dealers of the last sealed lot, from which new lots are sized.

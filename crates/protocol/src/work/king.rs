@@ -194,8 +194,14 @@ impl<F: Field> King<F> {
         let (reputation, size) = (&cx.io.reputation, 2 * cx.committee.t() + 1);
         let owing = self.tries.iter().fold(unjudged, |owing, attempt| owing | attempt.owing);
         let convicts: PartySet = cx.ledger.record.convicts.keys().copied().collect();
-        let eligible =
-            cx.io.reachable - owing - convicts - reputation.guilty_of(Offence::BadPreprocessing);
+        // t+1 kings include an honest one, so its proof serves those that never picked the liar.
+        let blamed = cx.ledger.record.blames.iter().filter(|(_, by)| by.len() > cx.committee.t());
+        let blamed: PartySet = blamed.map(|(party, _)| *party).collect();
+        let eligible = cx.io.reachable
+            - owing
+            - convicts
+            - blamed
+            - reputation.guilty_of(Offence::BadPreprocessing);
         let candidates = eligible & self.ready & lot.keys.keys().copied().collect();
         let suspects = reputation.suspects();
         let mut ranked: Vec<_> = candidates.iter().collect();

@@ -4,7 +4,7 @@ use super::{Vault, audit::Audits, check::Checking, king::King, member};
 use crate::{
     Id, Motion,
     context::{Cx, Timer},
-    ledger::{Lot, LotPhase, LotUse, Session},
+    ledger::{Lot, LotPhase, LotUse, Session, SliceState},
     serving::Serve,
     storage::{PUBLIC, Shelf},
 };
@@ -48,6 +48,10 @@ impl<F: Field> Lots<F> {
         let undecided =
             |id: &Id| session.lots.get(id).is_some_and(|lot| lot.phase != LotPhase::Decided);
         for (id, ended) in self.in_flight.extract_if(.., |id, _| !undecided(id)) {
+            let count = |state| session.lots.get(&id).map_or(0, |lot| lot.kings(state).len());
+            let [good, failed, abandoned] =
+                [SliceState::Good, SliceState::Failed, SliceState::Abandoned].map(count);
+            tracing::debug!(lot = id, good, failed, abandoned, "a lot ended");
             self.audits.conclude(cx, session, id, ended.king.into_record());
         }
         let next_id = cx.ledger.record.next_id;
