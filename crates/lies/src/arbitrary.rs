@@ -87,7 +87,7 @@ impl<'a> Arbitrary<'a> {
             let layout = session.lots.get(&lot)?.slices.get(&me)?.layout;
             Some(layout.answer_len(stage) * layout.field.bytes())
         };
-        Some(match self.below(21) {
+        Some(match self.below(22) {
             0 => {
                 let input = Purpose::Input { version: self.number() as u32 };
                 let purposes = [known?.purpose, input, Purpose::Lot { lot, nonce: [0; 16] }];
@@ -130,6 +130,7 @@ impl<'a> Arbitrary<'a> {
                 Motion::Repair(inputs.collect())
             }
             19 => Motion::Repaired(lot),
+            20 => Motion::Blame(self.party()),
             _ => Motion::Done,
         })
     }

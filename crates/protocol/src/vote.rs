@@ -124,6 +124,8 @@ pub enum Motion {
     Verdict(Id, PartySet),
     /// The author has audited its failed slice of this lot.
     Audited(Id),
+    /// The author, as king, has proven that this party gave it a wrong answer.
+    Blame(Party),
     /// The author has saved its fragment of this attempt's checkpoint of this index.
     Checkpoint(Id, usize, Checkpoint),
     /// This attempt's next step needs this much stock in all, which is more than its window.

@@ -62,6 +62,8 @@ pub struct Record {
     pub late_kings: PartySet,
     /// Kings whose last slice was not good. They get small slices.
     pub bad_kings: PartySet,
+    /// For each party, the kings whose audits found that it lied.
+    pub blames: BTreeMap<Party, PartySet>,
     /// The grace before closing a lot is doubled this many times.
     pub patience: u32,
     /// The dealers of the last sealed lot, from which new lots are sized.
@@ -69,6 +71,12 @@ pub struct Record {
 }
 
 impl Record {
+    /// The parties that t+1 kings blame. One of those is honest, so its proof serves every king.
+    pub fn blamed(&self, committee: Committee) -> PartySet {
+        let proven = self.blames.iter().filter(|(_, kings)| kings.len() > committee.t());
+        proven.map(|(party, _)| *party).collect()
+    }
+
     fn take_id(&mut self) -> Id {
         self.next_id += 1;
         self.next_id - 1

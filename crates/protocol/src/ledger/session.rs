@@ -125,6 +125,10 @@ impl Session {
             Motion::Audited(lot) => {
                 self.attempt.audits.retain(|king, of| (*king, *of) != (author, lot))
             }
+            Motion::Blame(party) => {
+                require(party < env.committee.n)?;
+                env.record.blames.entry(party).or_default().insert(author);
+            }
             Motion::Checkpoint(attempt, index, checkpoint) => {
                 self.attempt.named(attempt)?.post_checkpoint(author, index, checkpoint)
             }

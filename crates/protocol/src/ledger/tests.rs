@@ -151,3 +151,14 @@ fn a_snapshot_restores_the_ledger_and_names_its_format() {
     snapshot[0] += 1;
     assert!(Ledger::restore(&snapshot).is_none());
 }
+
+#[test]
+fn only_more_than_t_kings_can_shut_a_member_out() {
+    let mut bench = Bench::open(0);
+    let blamed = |bench: &Bench| bench.ledger.record.blamed(bench.member.committee());
+    (0..3).for_each(|_| bench.motion(0..2, Motion::Blame(6)));
+    bench.motion(0..7, Motion::Blame(7));
+    assert!(blamed(&bench).is_empty());
+    bench.motion(2..3, Motion::Blame(6));
+    assert_eq!(blamed(&bench), [6].into_iter().collect());
+}

@@ -80,6 +80,11 @@ impl<F: Field> Audits<F> {
                 && (audit.decoder.is_none() || due == Some(*lot))
         });
         self.open.iter_mut().for_each(|(lot, audit)| audit.advance(cx, session, *lot));
+        for liar in cx.io.reputation.guilty_of(Offence::BadPreprocessing).iter() {
+            if cx.ledger.record.blames.get(&liar).is_none_or(|kings| !kings.contains(cx.me)) {
+                cx.motion(session, Motion::Blame(liar));
+            }
+        }
         // After a restart there is no transcript, and the audit names nobody.
         if let Some(lot) =
             due.filter(|lot| self.open.get(lot).is_none_or(|audit| audit.decoder.is_none()))

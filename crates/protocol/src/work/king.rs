@@ -193,8 +193,9 @@ impl<F: Field> King<F> {
         let (reputation, size) = (&cx.io.reputation, 2 * cx.committee.t() + 1);
         let owing = self.tries.iter().fold(unjudged, |owing, attempt| owing | attempt.owing);
         let convicts: PartySet = cx.ledger.record.convicts.keys().copied().collect();
-        let eligible =
-            cx.io.reachable - owing - convicts - reputation.guilty_of(Offence::BadPreprocessing);
+        let banned =
+            reputation.guilty_of(Offence::BadPreprocessing) | cx.ledger.record.blamed(cx.committee);
+        let eligible = cx.io.reachable - owing - convicts - banned;
         let candidates = eligible & self.ready & lot.keys.keys().copied().collect();
         let suspects = cx.doubtful();
         let mut ranked: Vec<_> = candidates.iter().collect();

@@ -46,3 +46,11 @@ fn a_lot_does_not_wait_long_for_dealers_that_serve_nobody() -> Outcome {
     assert!(delay < ms(3000), "{delay:?}");
     Ok(())
 }
+
+#[test]
+fn kings_pool_what_their_audits_prove() -> Outcome {
+    let mut world = opened(Program { lanes: 1200, ..PRODUCTS }, Some(How::BadPreprocessing))?;
+    world.finish()?;
+    assert_eq!(world.ledger().record.blamed(tidewater_base::Committee { n: 10 }), set([8, 9]));
+    Ok(())
+}
