@@ -18,7 +18,7 @@ use tidewater_base::Roster;
 use tidewater_node::{Config, Folder, RosterFile};
 
 /// The version of the plan and of the histories beside it.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// The arguments of `new`.
 #[derive(Debug, Args)]

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Party, PartySet, Signature, codec};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// A message between two logs. Each is safe to repeat and to reorder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -87,7 +87,7 @@ impl Tls {
     }
 
     fn protocol(&self) -> Vec<u8> {
-        [b"tidewater 1 ", &self.roster.id().0[..]].concat()
+        [b"tidewater 2 ", &self.roster.id().0[..]].concat()
     }
 
     fn verifier(&self, allowed: PartySet) -> Arc<Verifier> {

@@ -32,6 +32,12 @@ pub enum StoreError {
     /// A later release wrote the folder.
     #[error("{0} is in storage format {1}, which is newer than this program. Upgrade Tidewater")]
     NewerFormat(PathBuf, u32),
+    /// A build from before the first release wrote the folder.
+    #[error(
+        "{0} is in storage format 1, which no release reads. Save its results with the build that \
+         wrote it, then found the consortium again in empty data folders"
+    )]
+    UnreleasedFormat(PathBuf),
     /// A file is missing, or does not hold what was written to it.
     #[error(
         "{0} is missing or damaged. Check the disk, then restore the whole data folder from a \

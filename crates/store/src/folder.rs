@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidewater_base::{Digest, Party};
 
 /// The version of everything in the folder.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 const OWNER_FILE: &str = "owner";
 
@@ -64,6 +64,7 @@ fn check_owner(folder: &Path, roster: Digest, me: Party) -> Result<()> {
     match field("format ")?.parse() {
         Ok(FORMAT) => {}
         Ok(newer) if newer > FORMAT => return Err(StoreError::NewerFormat(folder.into(), newer)),
+        Ok(1) => return Err(StoreError::UnreleasedFormat(folder.into())),
         _ => return Err(damaged()),
     }
     let owner = field("member ")?.parse().map_err(|_| damaged())?;

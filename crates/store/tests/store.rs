@@ -196,8 +196,10 @@ fn a_foreign_or_newer_folder_is_refused() {
     assert!(matches!(refusal(1, 0), StoreError::OtherConsortium(_)));
     assert!(matches!(refusal(0, 3), StoreError::OtherMember { owner: 0, me: 3, .. }));
     let owner = folder.path().join("owner");
-    fs::write(&owner, "format 2\n").unwrap();
-    assert!(matches!(refusal(0, 0), StoreError::NewerFormat(_, 2)));
+    fs::write(&owner, "format 3\n").unwrap();
+    assert!(matches!(refusal(0, 0), StoreError::NewerFormat(_, 3)));
+    fs::write(&owner, "format 1\n").unwrap();
+    assert!(matches!(refusal(0, 0), StoreError::UnreleasedFormat(_)));
     fs::write(&owner, [0xff]).unwrap();
     assert!(matches!(refusal(0, 0), StoreError::Damaged(_)));
     fs::remove_file(&owner).unwrap();

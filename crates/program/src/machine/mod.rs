@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_algebra::Field;
 use tidewater_base::{Digest, codec};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// A bank whose input was accepted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Committee, Digest, Party, PartySet, Roster, codec};
 
 /// The version of the snapshot format.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// The most sections that an input has.
 const MAX_SECTIONS: usize = 4;
 
