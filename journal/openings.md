@@ -26,7 +26,23 @@ We guessed that one spare would cover one paused bank. But a 2 s pause spans two
 a few more to catch up, so several are out at once. A receiver that has to ask for more now takes up to three more
 spares for a while (650c94c). In one pair of runs that cut `wan-pauses` from 19.1 to 15.8 s, and the bytes without
 faults stayed at 77. Pauses still add 30 to 60% at n = 22, against a target of 10%. A paused bank is then one of
-only 8 subscribers; at n = 100 it is one of 36, with three spares. That case was not measured at full width.
+only 8 subscribers; at n = 100 it is one of 36, with three spares, and pauses add about 5%.
+
+### A wrong guess: laggards that never catch up
+
+Peers drop an opening once a quorum has passed its checkpoint, and a laggard then rebuilds each stretch from fragments. We reckoned that this
+took longer than a layer, so that paused banks would pile up. Commit c3f73d2 keeps the second hop of six more steps, asks four steps ahead when
+overtaken, and skips the first hop and its encoding. Cells give the seconds after the cut-off under `wan-pauses`. The two sides ran alternately.
+
+| Banks, multiplications, layers | Machines | `wan` | Without | With |
+| --- | --- | --- | --- | --- |
+| 100, 5 million, 20 | One, dedicated | 24.2 to 28.2 | 28.9, 25.7, 25.7 | 29.2, 25.7, 25.7 |
+| 34, 15 million, 12 | One, dedicated | 16.0 to 17.2 | 20.9, 19.1, 20.5 | 21.4, 20.8, 18.9 |
+| 25, 20 million, 16 | One, dedicated | 15.2 to 15.9 | 21.1, 20.2, 20.9 | 20.5, 21.0, 19.5 |
+| 100, 50 million, 40 | 100 | 32.8 | 34.2 | 34.7 |
+
+In the last two rows, "without" is a later commit with the two constants turned off. Nothing was gained anywhere, so the change was reverted. The cost
+follows the number of spares: about 30% with one, and 5% with three. A small consortium that expects pauses would pay a row per hop for each further spare.
 
 Asking everyone as soon as 2t+1 have answered, which was the first plan, would undo the saving: digests outrun rows, so
 that is true in most healthy hops. A receiver waits half a second plus twice its usual wait for data.
@@ -42,4 +58,5 @@ checkpoints every layer while saving the wires only now and then. At n = 7 with 
 cut-off fell from 16.8 to 12.3 s (one run each, on one busy machine; the later build also keeps freed memory longer).
 Narrow layers gain nothing: 100 banks with 125,000 products a layer stayed at 38 s.
 
-Not tried: preprocessing tied to the program, which would open one value per product instead of two.
+[Bundles](shared-masks.md) then cut the values that the yardstick opens by 44%. On 100 machines most of its layers take 0.65 to 0.70 s, against 0.57 for
+two hops. Cutting those layers into three chunks instead of two, with six lots dealt at once instead of eight, gained nothing: 33.4 s against 32.8, once each.

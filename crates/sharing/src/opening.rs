@@ -51,7 +51,6 @@ struct Rows<F> {
     width: usize,
     /// Each later row, until it is sent or the opening ends.
     coded: Vec<Option<Vec<F>>>,
-    /// Empty until a peer asks, so that a laggard encodes nothing.
     digests: Vec<Digest>,
 }
 
@@ -62,19 +61,14 @@ impl<F: Field> Rows<F> {
         shares.reserve_exact(plain_rows * width - shares.len());
         shares.resize(plain_rows * width, F::ZERO);
         let plain = Shared(Arc::new(shares));
-        Self { plain, plain_rows, width, coded: Vec::new(), digests: Vec::new() }
-    }
-
-    /// Encodes and hashes all n rows, which is much cheaper than doing so one by one.
-    fn prepare(&mut self, n: usize, keep: bool) {
-        let coded = self.encode(self.plain_rows..n);
+        let mut rows = Self { plain, plain_rows, width, coded: Vec::new(), digests: Vec::new() };
+        let coded = rows.encode(plain_rows..committee.n);
         let all: Vec<&[F]> =
-            self.plain.0.chunks(self.width).chain(coded.iter().map(|row| &row[..])).collect();
-        let tasks = all.into_par_iter().with_min_len(crate::rows_per_task(self.width * F::BYTES));
-        self.digests = tasks.map(digest).collect();
-        if keep {
-            self.coded = coded.into_iter().map(Some).collect();
-        }
+            rows.plain.0.chunks(width).chain(coded.iter().map(|row| &row[..])).collect();
+        let tasks = all.into_par_iter().with_min_len(crate::rows_per_task(width * F::BYTES));
+        rows.digests = tasks.map(digest).collect();
+        rows.coded = coded.into_iter().map(Some).collect();
+        rows
     }
 
     fn encode(&self, rows: impl Iterator<Item = Party>) -> Vec<Vec<F>> {
@@ -146,18 +140,14 @@ impl<F: Field> Opening<F> {
     }
 
     /// This party's message to `to`, as data or as a digest, once it is known. A direct batch always
-    /// sends data. Every message stays available after the result is out, until [`Opening::shed`].
+    /// sends data. Every message stays available after the result is out.
     pub fn message(&mut self, hop: Hop, to: Party, data: bool) -> Option<Bytes> {
         let brief = |digest: Digest| Bytes::from([&digest.0[..], &[0]].concat());
         match (&mut self.form, hop) {
             _ if to >= self.committee.n => None,
             (Form::Direct { shares }, Hop::First) => Some(shares.clone()),
             (Form::Direct { .. }, Hop::Second) => None,
-            (Form::Relayed { rows, .. }, Hop::First) if rows.plain.0.is_empty() => None,
             (Form::Relayed { rows, .. }, Hop::First) => {
-                if rows.digests.is_empty() && !(data && to == self.me) {
-                    rows.prepare(self.committee.n, !self.done);
-                }
                 Some(if data { rows.data(to) } else { brief(rows.digests[to]) })
             }
             (Form::Relayed { own_row, .. }, Hop::Second) => own_row
@@ -219,14 +209,6 @@ impl<F: Field> Opening<F> {
             self.first.release();
             batch.truncate(self.len);
             (self.done, self.result) = (true, Some(batch));
-        }
-    }
-
-    /// Frees the shares of a finished opening. It still sends its second hop, which is all that a
-    /// laggard needs and only a (t+1)th of the batch.
-    pub fn shed(&mut self) {
-        if let (Form::Relayed { rows, .. }, true) = (&mut self.form, self.done) {
-            rows.plain = Shared(Arc::default());
         }
     }
 

@@ -1,11 +1,6 @@
 //! The check of a closed lot: two openings shared by all its slices, then a verdict on each.
 
-use super::{
-    Vault,
-    blobs::Whole,
-    member,
-    opener::{Opener, Role},
-};
+use super::{Vault, blobs::Whole, member, opener::Opener};
 use crate::{
     Batch, Motion,
     context::Cx,
@@ -70,14 +65,14 @@ impl<F: Field> Checking<F> {
     }
 
     pub fn advance(&mut self, cx: &mut Cx, session: &Session, lot: &Lot) {
-        if let Some(opened) = self.openers[0].advance(cx, session, Role::Relay) {
+        if let Some(opened) = self.openers[0].advance(cx, session) {
             let mut rest = &opened[..];
             let second = self.slices.iter().flat_map(|(_, check, length)| {
                 check.second(rest.split_off(..*length).unwrap_or_default())
             });
             self.openers[1].start(cx, second.collect());
         }
-        if let Some(opened) = self.openers[1].advance(cx, session, Role::Relay) {
+        if let Some(opened) = self.openers[1].advance(cx, session) {
             let tests = self.slices.iter().zip(opened.chunks(opened.len() / self.slices.len()));
             self.good = Some(
                 tests

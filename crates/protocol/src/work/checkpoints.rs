@@ -25,7 +25,6 @@ const COLD_WIRES_EVERY: usize = 1;
 /// Where an evaluation stands.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Position {
-    /// The steps done that opened something.
     pub step: u64,
     pub used: Demand,
     /// The checkpoints passed.

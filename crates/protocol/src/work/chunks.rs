@@ -1,7 +1,7 @@
 //! One step's opening, cut into chunks that flow on independently, so that one chunk's second hop
 //! and decoding overlap the next one's first.
 
-use super::opener::{Opener, Role};
+use super::opener::Opener;
 use crate::{Batch, Id, context::Cx, ledger::Session, serving::Serve};
 use std::collections::VecDeque;
 use tidewater_algebra::Field;
@@ -35,14 +35,6 @@ impl<F: Field> Chunks<F> {
         self.started
     }
 
-    pub fn is_overtaken(&self, cx: &Cx) -> bool {
-        self.openers[0].is_overtaken(cx)
-    }
-
-    pub fn shed(&mut self) {
-        self.openers.iter_mut().for_each(Opener::shed);
-    }
-
     /// Whether every chunk is on its way.
     pub fn is_sent(&self) -> bool {
         self.queued.is_empty()
@@ -67,10 +59,10 @@ impl<F: Field> Chunks<F> {
     }
 
     /// Returns the opened values, once. Calls after that still catch late liars.
-    pub fn advance(&mut self, cx: &mut Cx, session: &Session, role: Role) -> Option<Vec<F>> {
+    pub fn advance(&mut self, cx: &mut Cx, session: &Session) -> Option<Vec<F>> {
         self.start_next(cx);
         for (index, opener) in self.openers.iter_mut().enumerate() {
-            if let Some(values) = opener.advance(cx, session, role) {
+            if let Some(values) = opener.advance(cx, session) {
                 self.opened[index] = Some(values);
             }
         }

@@ -1,34 +1,21 @@
 //! Evaluation: run the program step by step, and replay what was missed.
 //!
-//! A party serves every opening since the newest checkpoint that a quorum has reached, and the
-//! second hop of a few before it. Further back, a laggard fetches the opened values as a blob. It
-//! replays them with its own shares, so that it can stand in when others fall silent.
+//! A party serves every opening since the newest checkpoint that a quorum has reached. Before
+//! that, a laggard fetches the opened values as a blob and replays them with its own shares, so
+//! that it can stand in when others fall silent.
 
 use super::{
     Vault,
     blobs::Whole,
     checkpoints::{Checkpoints, Position, blob_id},
     chunks::Chunks,
-    opener::Role,
 };
-use crate::{
-    Id, Motion,
-    context::{Cx, Timer},
-    ledger::Session,
-    require,
-    serving::Serve,
-};
+use crate::{Id, Motion, context::Cx, ledger::Session, require, serving::Serve};
 use std::collections::BTreeMap;
 use tidewater_algebra::{Field, from_bytes};
 use tidewater_base::Party;
 use tidewater_program::{Contributor, Demand, Item, Machine, Outcome, Plan, Step, Stock};
 use tidewater_sharing::opening::Hop;
-
-/// The steps before a stable checkpoint whose second hop is still served. Fetching a blob is slower
-/// than a step, so a party that had to do so after every short pause would never catch up.
-const STEPS_KEPT: u64 = 6;
-/// The steps ahead that a laggard asks for, so that it takes several in one round trip.
-const STEPS_AHEAD: u64 = 4;
 
 /// The stretch since the last checkpoint.
 #[derive(Default)]
@@ -37,8 +24,6 @@ struct Stretch<F> {
     stock_bytes: u64,
     /// All of its opened values, if they were fetched.
     replay: Option<Vec<F>>,
-    /// The wait for peers that may still serve its openings.
-    patience: Timer,
 }
 
 pub(super) struct Evaluation<F: Field> {
@@ -118,18 +103,14 @@ impl<F: Field> Evaluation<F> {
 
     /// Asks one step ahead, and keeps listening one step behind for late liars.
     fn advance_openings(&mut self, cx: &mut Cx, session: &Session) -> Option<Vec<F>> {
-        let (step, stable) = (self.position.step, stable_step(session));
-        self.openings.retain(|at, _| *at >= step || is_kept(session, *at));
-        self.openings.range_mut(..stable).for_each(|(_, chunks)| chunks.shed());
-        let overtaken = self.openings.get(&(step + 1)).is_some_and(|next| next.is_overtaken(cx));
-        let last = step + if overtaken || step < stable { STEPS_AHEAD } else { 1 };
-        for ahead in (step..=last).filter(|_| !self.finished) {
+        let step = self.position.step;
+        self.openings.retain(|at, _| *at >= stable_step(session).min(step));
+        for ahead in (step..=step + 1).filter(|_| !self.finished) {
             self.openings.entry(ahead).or_insert_with(|| Chunks::new(cx, self.attempt, ahead));
         }
         let mut opened = None;
         for (at, chunks) in self.openings.range_mut(step.saturating_sub(1)..) {
-            let role = if (stable..=step + 1).contains(at) { Role::Relay } else { Role::Listener };
-            opened = chunks.advance(cx, session, role).filter(|_| *at == step).or(opened);
+            opened = chunks.advance(cx, session).filter(|_| *at == step).or(opened);
         }
         opened
     }
@@ -188,7 +169,7 @@ impl<F: Field> Evaluation<F> {
             Step::Open(shares) => {
                 tracing::debug!(step = position.step, values = shares.len(), "opening");
                 self.awaited = Some(shares.len());
-                if is_kept(session, position.step) && !shares.is_empty() {
+                if position.passed >= session.attempt.checkpoints.len() && !shares.is_empty() {
                     self.openings.get_mut(&position.step)?.start(cx, &shares);
                 }
                 None
@@ -215,8 +196,6 @@ impl<F: Field> Evaluation<F> {
         }
         if self.stretch.replay.is_none() {
             session.attempt.checkpoints.get(self.position.passed)?;
-            let served = is_kept(session, self.position.step);
-            require(!served || cx.after(&mut self.stretch.patience, cx.graces(2)))?;
             let blob = blob_id(session, self.position.passed);
             require(vault.blobs.obtain(cx, session, blob) == Whole::Here)?;
             self.stretch.replay = from_bytes(&vault.blobs.wholes.get(cx.disk, blob)?);
@@ -229,14 +208,13 @@ impl<F: Field> Evaluation<F> {
         let machine = self.machine.as_mut()?;
         tracing::debug!(step = self.position.step, "opened");
         machine.resume(&opened);
-        // Peers are asked one step ahead, so an empty step in between would cost a round trip.
-        self.position.step += u64::from(!opened.is_empty());
         if self.stretch.opened.is_empty() {
             self.stretch.opened = opened
         } else {
             self.stretch.opened.extend(opened)
         }
         self.awaited = None;
+        self.position.step += 1;
         let opened_bytes = size_of_val(&self.stretch.opened[..]) as u64;
         if self.stretch.stock_bytes.max(opened_bytes) >= cx.limits.checkpoint_bytes {
             self.position.passed += 1;
@@ -261,11 +239,6 @@ impl<F: Field> Evaluation<F> {
             None => Serve::Later,
         }
     }
-}
-
-/// Whether parties that opened this step still serve it.
-fn is_kept(session: &Session, step: u64) -> bool {
-    step + STEPS_KEPT >= stable_step(session)
 }
 
 /// The step of the newest checkpoint that a quorum has reached.

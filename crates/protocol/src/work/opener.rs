@@ -21,15 +21,6 @@ const ONE_PACKET: usize = 1024;
 /// Each spare costs a row, and an overloaded cluster must not answer by sending ever more.
 const MAX_EXTRA_SPARES: f32 = 3.0;
 
-/// A party's part in an opening.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Role {
-    /// It decodes its row for the others.
-    Relay,
-    /// It asks only for the second hop.
-    Listener,
-}
-
 /// The senders of one hop.
 #[derive(Default)]
 struct Senders {
@@ -43,8 +34,6 @@ struct Senders {
     patience: Timer,
     widened: bool,
     scored: bool,
-    /// The answers that wait for the opening to start.
-    early: usize,
 }
 
 pub(super) struct Opener<F> {
@@ -95,21 +84,9 @@ impl<F: Field> Opener<F> {
             Some(Opening::new(cx.committee, cx.me, shares, seed, cx.limits.direct_bytes));
     }
 
-    /// Whether an honest party has passed the first hop, and this one has not started.
-    pub fn is_overtaken(&self, cx: &Cx) -> bool {
-        self.senders[1].early > cx.committee.t()
-    }
-
-    pub fn shed(&mut self) {
-        self.opening.iter_mut().for_each(Opening::shed);
-    }
-
     /// Returns the opened values, once. Calls after that still catch late liars.
-    pub fn advance(&mut self, cx: &mut Cx, session: &Session, role: Role) -> Option<Vec<F>> {
-        let direct = self.opening.as_ref().is_some_and(Opening::is_direct);
-        let skipped = usize::from(role == Role::Listener && !direct);
-        for (hop, senders) in HOPS.into_iter().zip(&mut self.senders).skip(skipped) {
-            senders.early = 0;
+    pub fn advance(&mut self, cx: &mut Cx, session: &Session) -> Option<Vec<F>> {
+        for (hop, senders) in HOPS.into_iter().zip(&mut self.senders) {
             for (data, peers) in [(true, senders.data), (false, senders.digests)] {
                 let request =
                     Request::In(session.id, Topic::Opening { batch: self.batch, hop, data });
@@ -120,7 +97,6 @@ impl<F: Field> Opener<F> {
                         senders.heard.insert(from);
                     }
                 }
-                senders.early += arrived.len();
             }
         }
         let opening = self.opening.as_mut()?;
@@ -137,7 +113,7 @@ impl<F: Field> Opener<F> {
         }
         let desperate =
             !opening.is_decoded(Hop::Second) && cx.after(&mut self.last_resort, cx.graces(10));
-        for (hop, senders) in HOPS.into_iter().zip(&mut self.senders).skip(skipped) {
+        for (hop, senders) in HOPS.into_iter().zip(&mut self.senders) {
             let before = (senders.data, senders.digests);
             if !opening.is_decoded(hop) {
                 senders.replace_liars(cx, (self.batch, hop));

@@ -7,7 +7,6 @@ in_both_fields!(
     honest_parties_open_without_asking_again,
     liars_delay_nobody_and_only_they_are_named,
     a_party_that_skipped_the_first_hop_stands_in,
-    a_laggard_opens_from_parties_that_shed_their_shares,
 );
 
 const HOPS: [Hop; 2] = [Hop::First, Hop::Second];
@@ -126,22 +125,6 @@ fn a_party_that_skipped_the_first_hop_stands_in<F: Field>() {
         }
         HOPS.into_iter().for_each(|hop| cluster.pull_honestly(hop, last, honest));
         cluster.assert_opened(last);
-    }
-}
-
-fn a_laggard_opens_from_parties_that_shed_their_shares<F: Field>() {
-    for committee in committees().filter(|committee| committee.t() > 0) {
-        let mut cluster = Cluster::<F>::new(committee, 500, false);
-        let fast: PartySet = (1..committee.n).collect();
-        for hop in HOPS {
-            // An unfinished opening sheds nothing.
-            cluster.parties.iter_mut().for_each(Opening::shed);
-            fast.iter().for_each(|to| cluster.pull_honestly(hop, to, fast));
-        }
-        cluster.parties.iter_mut().for_each(Opening::shed);
-        assert!(fast.iter().all(|from| cluster.message(Hop::First, from, 0, true).is_none()));
-        cluster.pull(Hop::Second, 0, fast, PartySet::default(), |_, _| None);
-        cluster.assert_opened(0);
     }
 }
 
