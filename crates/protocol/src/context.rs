@@ -22,6 +22,8 @@ pub(crate) struct Io {
     pub unordered: BTreeMap<Bytes, Duration>,
     /// How long this party's votes have lately taken to be ordered.
     pub log_delay: Duration,
+    /// The peer that last served a document.
+    pub source: Option<Party>,
     pub votes: Vec<Vote>,
     pub wake: Option<Duration>,
 }
@@ -136,7 +138,8 @@ impl Cx<'_> {
             .map(|(_, bytes)| bytes)
     }
 
-    /// Fetches the document with this digest from any of `holders`.
+    /// Fetches the document with this digest from any of `holders`. The last source is asked first,
+    /// or each silent peer would delay every one of a laggard's results.
     pub fn pursue(
         &mut self,
         pursuit: &mut Pursuit,
@@ -146,7 +149,8 @@ impl Cx<'_> {
         digest: Digest,
     ) -> Option<Bytes> {
         let untried = (holders & self.others() & self.io.reachable) - pursuit.asked;
-        if let Some(next) = self.rotation().find(|peer| untried.contains(*peer))
+        let mut order = self.io.source.into_iter().chain(self.rotation());
+        if let Some(next) = order.find(|peer| untried.contains(*peer))
             && (pursuit.asked.is_empty() || self.after(&mut pursuit.timer, self.graces(3)))
         {
             pursuit.asked.insert(next);
@@ -164,7 +168,9 @@ impl Cx<'_> {
                 format_args!("it served other bytes for {digest}"),
             );
         }
-        good.into_iter().next().map(|(_, bytes)| bytes)
+        let (source, bytes) = good.into_iter().next()?;
+        self.io.source = Some(source);
+        Some(bytes)
     }
 
     pub fn accuse(&mut self, party: Party, offence: Offence, evidence: std::fmt::Arguments) {

@@ -102,6 +102,7 @@ impl Engine {
             reachable: one(identity.me),
             unordered: BTreeMap::new(),
             log_delay: limits.grace,
+            source: None,
             votes: Vec::new(),
             wake: None,
         };

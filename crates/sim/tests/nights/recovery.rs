@@ -155,3 +155,19 @@ fn a_tainted_attempt_that_moves_at_the_pace_of_a_slow_log_is_kept() -> Outcome {
     assert_eq!(world.tally().of("new attempts"), 0);
     Ok(())
 }
+
+#[test]
+fn a_silent_peer_delays_the_refetching_of_results_only_once() -> Outcome {
+    let mut world = World::new(Scenario::calm(7, 1, &[SUMS; 10]));
+    world.run_until(|world| (0..7).all(|party| world.delivery(party, 9).is_some()))?;
+    world.run_for(seconds(10))?;
+    world.play([Step::Gag(set([2]), Traffic::Documents)])?;
+    world.play(replace(1, Loss::Empty))?;
+    let start = world.now();
+    world.run_until(|world| world.delivery(1, 9).is_some())?;
+    // A wait of 3 s for each proposal and each outcome would come to a minute.
+    let took = world.now() - start;
+    assert!(took < seconds(20), "{took:?}");
+    world.play([Step::Feed(set([2]))])?;
+    world.finish().map(drop)
+}
