@@ -57,33 +57,53 @@ fn the_starved_take_over_when_the_corrupt_fall_silent() -> Outcome {
     Ok(())
 }
 
-/// Party 3 cheats party 1, which hears of nothing until the night is sealed and its stock is made.
-/// Then party 3 falls silent, so the victim is needed.
-fn cheat_a_starved_victim(how: How) -> Result<World, Breach> {
-    let mut scenario = with_liars(long_night(4, PRODUCTS, 15), set([3]), how);
-    scenario.victim = Some(1);
+/// Party 3 cheats party 1, which hears of nothing until the night is sealed and a lot is decided.
+fn starve_a_victim(scenario: Scenario, how: How) -> Result<World, Breach> {
+    let (n, corrupt) = (scenario.committee.n, scenario.corrupt | set([3]));
+    let mut scenario = with_liars(scenario, set([3]), how);
+    (scenario.victim, scenario.corrupt) = (Some(1), corrupt);
     let mut world = World::new(scenario);
     world.play([
         Step::Starve(set([1]), Traffic::All),
-        Step::Gag(everyone(4), Traffic::Steps),
+        Step::Gag(everyone(n), Traffic::Steps),
         Step::Until(0, Milestone::Sealed),
         Step::Until(0, Milestone::Lot(LotPhase::Decided)),
-        Step::Silence(set([3])),
-        Step::Feed(set([1])),
-        Step::Feed(everyone(4)),
     ])?;
-    assert!(world.has_lied(3) && world.ledger().record.convicts.is_empty());
-    world.finish()?;
-    assert!(world.accused().contains(&(3, Offence::BadDealing)));
     Ok(world)
 }
 
+/// The corrupt fall silent, so the victim is needed. No honest party may need a repair. The cheat
+/// may ask for one, as its engine does not know the input that was forged in its name.
+fn need_the_victim(world: &mut World, all: PartySet, corrupt: PartySet) -> Outcome {
+    let honest = all - corrupt;
+    world.play([Step::Silence(corrupt), Step::Feed(set([1])), Step::Feed(all)])?;
+    assert!(world.has_lied(3) && world.ledger().record.convicts.is_empty());
+    world.run_until(|world| {
+        let is_repaired = |party| world.session(0).and_then(|s| s.repair_of(party)).is_some();
+        assert!(!honest.iter().any(is_repaired));
+        honest.iter().all(|party| world.delivery(party, 0).is_some())
+    })?;
+    world.finish()?;
+    assert!(world.accused().contains(&(3, Offence::BadDealing)));
+    Ok(())
+}
+
+fn cheat_a_starved_victim(how: How) -> Result<World, Breach> {
+    let mut world = starve_a_victim(long_night(4, PRODUCTS, 15), how)?;
+    need_the_victim(&mut world, everyone(4), set([3]))?;
+    Ok(world)
+}
+
+/// Among four, a dispersal is forged only for an input: the liar picks its victim when it is asked
+/// for a Δ, and in a lot only the starved party needs one.
 #[test]
 fn a_sealed_input_with_bad_shares_is_exposed_and_stands() -> Outcome {
-    let mut world = cheat_a_starved_victim(How::PoisonedInput)?;
-    assert!(world.tally().of("exposure answers") >= 2);
-    assert_eq!(world.tally().of("new attempts"), 0);
-    assert_eq!(tags(&mut world, 0), [1, 0, 1, 1]);
+    for how in [How::PoisonedInput, How::BadDispersal] {
+        let mut world = cheat_a_starved_victim(how)?;
+        assert!(world.tally().of("exposure answers") >= 2, "{how}");
+        assert_eq!(world.tally().of("new attempts"), 0, "{how}");
+        assert_eq!(tags(&mut world, 0), [1, 0, 1, 1], "{how}");
+    }
     Ok(())
 }
 
@@ -93,6 +113,28 @@ fn a_conviction_behind_the_tape_starts_a_new_attempt() -> Outcome {
     assert_eq!(world.tally().of("new attempts"), 1);
     assert_eq!(tags(&mut world, 0), [1, 0, 1, 1]);
     Ok(())
+}
+
+/// Where the victim is seeded, the liar cheats another party and is convicted too soon. So this takes
+/// the first seed in which it is not.
+#[test]
+fn a_forged_dispersal_behind_the_tape_starts_a_new_attempt() -> Outcome {
+    for seed in 1..=200 {
+        let scenario = long_night(7, Program { lanes: 20, ..PRODUCTS }, 10);
+        let scenario = Scenario { seed, corrupt: set([6]), ..scenario };
+        let mut world = starve_a_victim(scenario, How::BadDispersal)?;
+        let session = world.session(0).unwrap();
+        let decided = session.lots.values().filter(|lot| lot.phase == LotPhase::Decided);
+        let mut dealt = decided.filter_map(|lot| lot.dealings.get(&3));
+        let is_forged = dealt.any(|id| session.dealings[id].dispersed.contains_key(&1));
+        if is_forged && world.ledger().record.convicts.is_empty() {
+            need_the_victim(&mut world, everyone(7), set([3, 6]))?;
+            assert_eq!(world.tally().of("new attempts"), 1, "seed {seed}");
+            assert_eq!(tags(&mut world, 0), [1, 0, 1, 1, 1, 1, 1], "seed {seed}");
+            return Ok(());
+        }
+    }
+    panic!("no seed put a forgery behind the tape")
 }
 
 #[test]
