@@ -1,8 +1,19 @@
 //! Releases that agree on a plan's fingerprint must evaluate it alike, or they would put one item of
 //! stock on different gates.
 
-use crate::harness::{Setup, job, plan, run};
+use crate::harness::{Books, Setup, job, plan, run};
 use tidewater_base::Digest;
+use tidewater_program::{Allowance, Plan, compile_within};
+
+fn assert_pinned(plan: &Plan, books: &Books, step_bytes: usize, pinned: [&str; 2]) {
+    let opened = run(plan, books, &Setup { step_bytes, ..Setup::default() }).opened;
+    let digests = [plan.fingerprint(), Digest::of("test opened", &opened)];
+    assert_eq!(
+        digests.map(|digest| format!("{digest:?}")),
+        pinned,
+        "if only the second differs, raise REVISION in plan.rs; then update both"
+    );
+}
 
 #[test]
 fn what_is_opened_changes_only_with_the_fingerprint() {
@@ -11,13 +22,19 @@ fn what_is_opened_changes_only_with_the_fingerprint() {
                   let net = sum(x, bank)
                   let size = sum(abs(x), bank)
                   output big[k]: integer = abs(net) * size > net * net";
-    let plan = plan(job(source), 2);
     let books = vec![Some(vec![3; 130]), Some(vec![-5; 130])];
-    let opened = run(&plan, &books, &Setup { step_bytes: 16 << 10, ..Setup::default() }).opened;
-    let digests = [plan.fingerprint(), Digest::of("test opened", &opened)];
-    assert_eq!(
-        digests.map(|digest| format!("{digest:?}")),
-        ["c526c3df", "dcb60652"],
-        "if only the second differs, raise REVISION in plan.rs; then update both"
-    );
+    assert_pinned(&plan(job(source), 2), &books, 16 << 10, ["c526c3df", "dcb60652"]);
+}
+
+/// Two groups are in hand at once, and each takes several draws.
+#[test]
+fn which_bundle_hides_what_changes_only_with_the_fingerprint() {
+    let source = "axis k = 130
+                  input a[k]: field  input b[k]: field
+                  let x = sum(a, bank)  let y = sum(b, bank)
+                  output o: field = sum(x * x * x + y * y * y)";
+    let allowance = Allowance { least_saving: 0, ..Allowance::default() };
+    let plan = compile_within(job(source).into(), 2, allowance).unwrap();
+    assert_eq!(plan.cost().demand, [0, 0, 0, 2 * 130]);
+    assert_pinned(&plan, &vec![Some((0..260).collect()), None], 2 << 10, ["47e9cd3d", "4a715462"]);
 }
