@@ -110,6 +110,12 @@ const WORDED: &[(&str, Forgery)] = &[
         }),
     ),
     (
+        "cannot tell which book counts",
+        ("Receipts", true, |history| {
+            history.push(json!({"ms": 0, "event": "standing", "night": 0, "disk": 0, "inputs": []}))
+        }),
+    ),
+    (
         "two receipts for version",
         ("Once", false, |history| {
             let mut again = receipt(history).clone();

@@ -95,6 +95,12 @@ pub(crate) enum Event {
         disk: usize,
         fate: Fate,
     },
+    /// A submission is late, and the node shows receipts for the inputs with these digests.
+    Standing {
+        night: usize,
+        disk: usize,
+        inputs: Vec<String>,
+    },
     /// The cut-off is about to be called. The node shows the night as open, and these as convicted.
     CuttingOff {
         night: usize,
@@ -137,6 +143,7 @@ impl Event {
             | Self::Saved { night, .. }
             | Self::Unheard { night, .. }
             | Self::Settled { night, .. }
+            | Self::Standing { night, .. }
             | Self::CuttingOff { night, .. }
             | Self::CutOff { night, .. }
             | Self::Evaluating { night }

@@ -30,6 +30,10 @@ impl Night<'_> {
                         format!("{}: bank {bank}'s node read book {book} as {totals}", self.name)
                     });
                 }
+                // A later disk may not know of the book that counts.
+                Event::Standing { disk: 0, inputs, .. } => {
+                    self.check_standing(bank, inputs, report)
+                }
                 _ => {}
             }
         }
@@ -100,6 +104,14 @@ impl Night<'_> {
         for (book, receipt) in receipts {
             self.check_receipt(bank, book, receipt, sent_as.len(), report);
         }
+    }
+
+    /// Once a book is late, the one that counts has a receipt, even if it had been replaced.
+    fn check_standing(&self, bank: usize, receipted: &[String], report: &mut Report) {
+        let counted = self.result.certificate.statement.inputs[bank].as_ref();
+        report.expect(Receipts, counted.is_none_or(|input| receipted.contains(input)), || {
+            format!("{}: bank {bank} was late, and cannot tell which book counts", self.name)
+        });
     }
 
     /// A later book may count without a receipt, if the client died or lost it. An earlier may not.

@@ -22,7 +22,8 @@ pub(super) enum Promise {
     Exactness,
     /// At least n−t banks contribute, and they are the ones published.
     Contributors,
-    /// A receipted book counts, unless a later one does. A late one does not.
+    /// A receipted book counts, unless a later one does. A late one does not, and the one
+    /// that counts in its place has a receipt.
     Receipts,
     /// A repeat is the same submission, and one book of a bank counts.
     Once,

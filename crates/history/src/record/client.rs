@@ -229,6 +229,12 @@ impl<'a> Client<'a> {
                 SubmissionState::Replaced => Fate::Replaced,
                 SubmissionState::Late => Fate::Late,
             };
+            if matches!(fate, Fate::Late) {
+                let submissions = line.api.submissions(&night_name(night))?;
+                let receipts = submissions.iter().filter_map(|found| found.receipt.as_ref());
+                let inputs = receipts.map(|receipt| receipt.statement.input.to_string()).collect();
+                self.note(Event::Standing { night, disk: line.disk, inputs })?;
+            }
             self.note(Event::Settled { night, book, key, disk: line.disk, fate })?;
         }
         Ok(())
