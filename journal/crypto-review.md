@@ -76,4 +76,50 @@ All but the last two are now in `docs/security.md`. They come from reading, and 
 - The log's progress argument beyond a reading, and the cost of floods.
 - The file readers, the command line, the Python client, the status page and the lab, except for error texts, approval and `verify`.
 - quinn and the dalek crates were judged from their known interfaces, not from their sources.
-- Side channels, and any change to the engine after commit `22b491d`.
+- Side channels, and any change to the engine between commits `22b491d` and `729a5e3`.
+
+## A second review, of the changes from `729a5e3` to `5084e08`
+
+Another model read these changes, again without having written them. It found no flaw in privacy or safety.
+
+### Fixed
+
+**A silent peer cost a laggard 6 s for each result** (medium; older than these changes). Reading missed it. A recorded run
+(`--banks 7 --nights 40 --overlap 2 --cells 200 --seed 3 --faults kills,pauses,outages,disks,lies`) was stopped at 270 s
+with a wiped node still fetching results, one every 6.0 s. Each search for a proposal or an outcome began at the next peer,
+and waited 3 s for it. That peer was a liar. A year of results would have taken 36 minutes for each such peer, with the node
+counting among the t throughout. A search now begins at the last source. The run then finished clean in 88 s, and
+`a_silent_peer_delays_the_refetching_of_results_only_once` went from 65 s to 7.7 s of virtual time. A source that answers
+just within 3 s still keeps its place.
+
+**Nothing pinned which bundle hides which operand** (a gap in the tests). The program that keeps the plan's fingerprint honest
+had no bundles. With the groups drawn in reverse, the 42 other tests of programs passed. Two such releases would have had one
+fingerprint, and put one mask on different secrets. `which_bundle_hides_what_changes_only_with_the_fingerprint` fails.
+
+**The history checker asked nothing of a replaced draft that counts.** It was right to allow one. It now requires a receipt
+for whichever book counts, once a bank on its first disk reads `late`.
+
+**Two expectations dropped in `787eae8` were wrong, and had no replacement.**
+
+- The repair that the test met was the cheat's own, as its engine does not know the input forged in its name. The test now
+  forbids a repair for any honest party.
+- Among four, the bad dispersal hit only the input, so no new attempt was due. That liar picks its victim when it is asked for
+  a Δ, and in a lot nobody else needs one. My first guess, that the victim was always seeded, was wrong. Among seven it can
+  forge behind the tape, in 1 of the 16 seeds tried, and exactly one new attempt follows. Both cases are tested.
+
+### What held, by reading
+
+| Change | Why |
+| --- | --- |
+| Bundles | Each operand is opened once for each group, and each product has its own r and its own claim in the check. The groups are in the fingerprint, and the draws follow from it and the step size. Bundles in hand are saved with the wires. Decoding bounds a pattern to 16 pairs and 32 masks. The audit's guard is unchanged. |
+| Reused key exchanges | Only the Diffie-Hellman value is kept, within one slice. Edge keys still hash the stage, the set and the product. |
+| Floating-point kernels | Limbs have at most 22 bits and sums at most 128 terms, so every double is an integer below 2^53. None is subnormal, and nothing branches on a share in the source. Timing was not measured. |
+| Streams, stripes and `encode_for` | The generator's code did not change. Striped reads use the same offsets and weights, and hashed segments end on the code's stripes. |
+| Forkers | The commit rule did not change. A stalled round always pardons those who complete its quorum. |
+| Dispersals and complaints | The rule for completion did not change. A fragment fetched early is read only against the logged root. Adjourned complaints are heard after 4 s. |
+| Shared blame | It takes t+1 kings, and an honest king blames only on a wrong length or an answer that it has recomputed. |
+| Skipped rescans | Every change is followed by a full review, and so is every start or restore. |
+| The parity layer | Indices are checked before use. A link holds about 4 MiB of waiting packets at most. |
+
+One low finding stands. A block's unary lags are read bit by bit and may be padded with zeros. The digest is over the decoded
+block, so padding forges no fork, and the peer's quota bounds the work.
