@@ -28,6 +28,8 @@ pub(crate) struct Run<'a> {
     pub nights: usize,
     pub cold: bool,
     pub seed: u64,
+    /// How long nothing may move, apart from the scenario's downtime.
+    pub patience: Duration,
     /// The digest of all that the hosts must agree on.
     pub setup: Digest,
 }
@@ -122,6 +124,7 @@ pub(crate) fn run<W: Workload>(
         );
         let setup = Digest::of("tidewater 1 lab setup", &agreed);
         let run = Run {
+            patience: Duration::from_secs(args.patience_s.into()),
             workload: &workload,
             cost,
             scenario,

@@ -87,13 +87,15 @@ impl<'a> Tonight<'a> {
         waiting
     }
 
-    /// Some liars never get a receipt. They are given half as long again as the slowest honest bank.
+    /// Some liars never get a receipt. They are given half as long again as the slowest honest bank,
+    /// but never so long that the lab would take its own wait for a stall.
     fn liars_had_their_time(&self) -> bool {
+        let longest = self.run.patience.as_millis() as Time * 3 / 4;
         let spans = self
             .honest()
             .filter_map(|(_, night)| Some((night.filings.first()?.submitted_at, night.filed_at?)));
         spans
-            .map(|(from, to)| to + (to.saturating_sub(from) / 2).max(LIARS_GRACE_MS))
+            .map(|(from, to)| to + (to.saturating_sub(from) / 2).min(longest).max(LIARS_GRACE_MS))
             .all(|end| now() > end)
     }
 

@@ -46,7 +46,7 @@ pub(crate) struct Conductor<'a> {
 
 impl<'a> Conductor<'a> {
     pub fn new(run: &'a Run<'a>, args: &RunArgs, hosts: usize, server: Option<&'a Server>) -> Self {
-        let patience = Duration::from_secs(args.patience_s.into()) + run.scenario.longest_wait();
+        let patience = run.patience + run.scenario.longest_wait();
         let report = Report::new(run, args.scenario.clone(), hosts);
         Self { run, server, out: args.out.clone(), patience, progress: Progress::new(), report }
     }
