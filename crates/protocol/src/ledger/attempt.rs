@@ -121,9 +121,14 @@ impl Session {
         (self.terms.layout(item, 1).kind.columns() * self.terms.field.bytes()) as u64
     }
 
+    /// The most bytes of shares that one lot makes.
+    pub(super) fn lot_bytes(&self, limits: &Limits) -> u64 {
+        limits.lot_bytes >> u32::from(self.terms.cold)
+    }
+
     /// The most items that one lot makes.
     pub(super) fn lot_items(&self, limits: &Limits, item: Item) -> u64 {
-        self.items_in(item, limits.lot_bytes >> u32::from(self.terms.cold))
+        self.items_in(item, self.lot_bytes(limits))
     }
 
     /// The lots being made for stock.
@@ -205,7 +210,7 @@ impl Session {
         } else {
             missing / 8 + missing.min(full / 16)
         };
-        Some((item, full.min(missing + spares)))
+        Some((item, self.lot_room(env, item, self.expected(item)).min(missing + spares)))
     }
 
     /// The sharings that each dealer must deal for a lot of `items`.

@@ -3,7 +3,7 @@
 //! A lot takes six trips through the log, so a cold session evaluates one window in that time at
 //! best. The window bounds its disk, and no part of it should lie idle.
 
-use super::Session;
+use super::{Env, Session};
 use crate::Limits;
 use tidewater_base::Committee;
 use tidewater_program::Item;
@@ -15,13 +15,33 @@ impl Session {
         if !self.terms.cold {
             return demand;
         }
-        let window = self.items_in(item, limits.window_bytes + self.spare_share(limits));
-        let end = self.used(item) + self.longest_stretch(item) + window;
-        // Lots overshoot by this much anyway, and a small rest would cost a whole lot's latency.
-        if end + self.lot_items(limits, item) >= demand {
+        let (ceiling, lot) = (self.ceiling(limits, item), self.lot_items(limits, item));
+        // A small rest would cost a whole lot's latency.
+        if ceiling >= demand {
             return demand;
         }
+        let (used, stretch) = (self.used(item), self.longest_stretch(item));
+        let mut end = ceiling + 1 - lot;
+        // Part of a lot costs more work for each item, but may feed a starved session a stretch more.
+        if self.attempt.stock[item as usize] < used + stretch {
+            end = end.max(ceiling - (ceiling - used) % stretch.max(1));
+        }
         end.max(self.need(committee, item)).min(demand)
+    }
+
+    /// The most items that a lot may make when the tape will be `expected` items long without it.
+    pub(super) fn lot_room(&self, env: &Env, item: Item, expected: u64) -> u64 {
+        let (ceiling, lot) = (self.ceiling(env.limits, item), self.lot_items(env.limits, item));
+        let is_bound = self.terms.cold
+            && ceiling < self.terms.demand[item as usize]
+            && self.need(env.committee, item) <= ceiling;
+        if is_bound { lot.min(ceiling - expected) } else { lot }
+    }
+
+    /// Where a cold session's room ends: after the stretch in use, the window and one lot.
+    fn ceiling(&self, limits: &Limits, item: Item) -> u64 {
+        let bytes = limits.window_bytes + self.spare_share(limits) + self.lot_bytes(limits);
+        self.used(item) + self.longest_stretch(item) + self.items_in(item, bytes)
     }
 
     /// The items used before the newest checkpoint, whose shares a prompt party has erased.
