@@ -138,10 +138,11 @@ impl<'a> Arbitrary<'a> {
     fn topic(&mut self, session: &Session) -> Topic {
         let (dealing, lot) = (self.id_in(session.dealings.keys()), self.id_in(session.lots.keys()));
         match self.below(13) {
+            0 if self.flip() => Topic::LotDelta(lot, self.mostly(self.identity.me, Self::party)),
             0 => Topic::Delta(dealing),
             1 => Topic::Dispersal(dealing, self.party()),
             2 => Topic::Fragment(self.id_in(session.blobs.keys())),
-            3 => Topic::Blob(self.id_in(session.blobs.keys())),
+            3 => Topic::Product(lot, self.mostly(self.identity.me, Self::party)),
             4 => Topic::Evidence(dealing),
             5 => Topic::Exposure(dealing),
             6 => Topic::Repair(lot),

@@ -38,14 +38,16 @@ pub enum Request {
 /// Something within a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Topic {
-    /// From its dealer, the asker's Δ of this dealing. It is empty if the dealer has lost it.
+    /// From its dealer, the asker's Δ of this input. It is empty if the dealer has lost it.
     Delta(Id),
+    /// From this dealer, the asker's Δ of its dealing in this lot, once the log has named it.
+    LotDelta(Id, Party),
     /// From its dealer, the asker's fragment of this party's Δ of this dealing, once it is dispersed.
     Dispersal(Id, Party),
     /// The answerer's own fragment of this blob.
     Fragment(Id),
-    /// The whole of this blob.
-    Blob(Id),
+    /// From this king, its product in this lot, once the log has named it.
+    Product(Id, Party),
     /// From a complainer, its Δ of this dealing.
     Evidence(Id),
     /// The answerer's key and Δ of this sealed input, whose dealer was convicted for it.

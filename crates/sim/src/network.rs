@@ -96,8 +96,8 @@ impl Traffic {
     fn answering(request: &Request) -> Self {
         let Request::In(_, topic) = request else { return Self::Documents };
         match topic {
-            Topic::Delta(_) | Topic::Dispersal(..) => Self::Dealings,
-            Topic::Fragment(_) | Topic::Blob(_) => Self::Blobs,
+            Topic::Delta(_) | Topic::LotDelta(..) | Topic::Dispersal(..) => Self::Dealings,
+            Topic::Fragment(_) | Topic::Product(..) => Self::Blobs,
             Topic::Ready(_) | Topic::Answer { .. } => Self::Reductions,
             Topic::Opening { batch: Batch::Check(..), .. } => Self::Checks,
             Topic::Opening { batch: Batch::Step(..), .. } => Self::Steps,

@@ -85,10 +85,10 @@ impl Lie for CheatingDealer {
     }
 
     fn serve(&mut self, scene: &mut Scene, asker: Party, request: &Request) -> Option<Bytes> {
-        let Request::In(session, Topic::Delta(id)) = request else {
+        let Request::In(session, topic @ (Topic::Delta(_) | Topic::LotDelta(..))) = request else {
             return self.disperser.serve(asker, request);
         };
-        let dealing = scene.engine.ledger().sessions.get(session)?.dealings.get(id)?;
+        let dealing = scene.engine.ledger().sessions.get(session)?.dealing_of(*topic)?;
         behind(&self.forgeries, *session, dealing)?.deltas.get(&asker).cloned()
     }
 

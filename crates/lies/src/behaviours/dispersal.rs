@@ -68,8 +68,11 @@ impl Lie for BadDispersal {
         of: &Request,
         truth: Bytes,
     ) -> Option<Bytes> {
-        let Request::In(session, Topic::Delta(id)) = of else { return Some(truth) };
-        let dealing = &scene.engine.ledger().sessions[session].dealings[id];
+        let Request::In(session, topic) = of else { return Some(truth) };
+        let Some(dealing) = scene.engine.ledger().sessions[session].dealing_of(*topic) else {
+            return Some(truth);
+        };
+        let id = &dealing.id;
         if !self.victims.contains_key(id)
             && let Some(victim) = scene.victim(dealing.unacked(scene.identity.committee()))
         {

@@ -1,7 +1,7 @@
 //! Dealings in the ledger: headers, acks, dispersal, completion and complaints.
 
 use super::{Env, LotPhase, LotUse, Session};
-use crate::{Id, MAX_SUBMISSIONS, Purpose, require};
+use crate::{Id, MAX_SUBMISSIONS, Purpose, Topic, require};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Committee, Digest, Party, PartySet};
@@ -65,8 +65,8 @@ pub struct Blob {
 pub enum BlobKind {
     /// This party's Δ of this dealing.
     Delta(Id, Party),
-    /// What this king reduced.
-    Product(Party),
+    /// What this king reduced in this lot.
+    Product(Id, Party),
     /// The values opened between two checkpoints.
     Opened,
 }
@@ -92,6 +92,14 @@ impl Dealing {
         }
     }
 
+    /// What a party asks the dealer for its Δ. A lot's has a name before its header is ordered.
+    pub fn topic(&self) -> Topic {
+        match self.purpose {
+            Purpose::Input { .. } => Topic::Delta(self.id),
+            Purpose::Lot { lot, .. } => Topic::LotDelta(lot, self.dealer),
+        }
+    }
+
     /// Whether it has its quorum of acks, and waits only for more acks or for dispersals.
     pub fn is_winding_up(&self, committee: Committee) -> bool {
         !self.complete && self.acks.len() >= committee.quorum()
@@ -112,6 +120,16 @@ impl Session {
         };
         let context = Digest::of("tidewater 1 dealing context", &(self.context, purpose));
         Shape { context, dealer, field: self.terms.field, sections, random }
+    }
+
+    /// The live dealing whose [`Dealing::topic`] this is.
+    pub fn dealing_of(&self, topic: Topic) -> Option<&Dealing> {
+        let id = match topic {
+            Topic::Delta(id) => id,
+            Topic::LotDelta(lot, dealer) => *self.lots.get(&lot)?.dealings.get(&dealer)?,
+            _ => return None,
+        };
+        self.dealings.get(&id).filter(|dealing| dealing.topic() == topic)
     }
 
     /// The shape of a live dealing.

@@ -105,6 +105,13 @@ impl Terms {
     }
 }
 
+impl Slice {
+    /// The length of its product.
+    pub fn product_len(&self) -> usize {
+        self.layout.answer_len(Stage::Product) * self.layout.field.bytes()
+    }
+}
+
 impl Lot {
     /// The kings whose slices are in `state`.
     pub fn kings(&self, state: SliceState) -> PartySet {
@@ -206,13 +213,12 @@ impl Session {
     ) -> Option<()> {
         let lot = self.lots.get_mut(&lot).filter(|lot| lot.phase == LotPhase::Reducing)?;
         let slice = lot.slices.get_mut(&king).filter(|slice| slice.product.is_none())?;
-        let length = slice.layout.answer_len(Stage::Product) * slice.layout.field.bytes();
-        require(root.len == length as u64)?;
+        require(root.len == slice.product_len() as u64)?;
         let blob = *slice.product.insert(env.record.take_id());
         self.attempt.moved();
         self.blobs.insert(
             blob,
-            Blob { root, kind: BlobKind::Product(king), holders: PartySet::default() },
+            Blob { root, kind: BlobKind::Product(lot.id, king), holders: PartySet::default() },
         );
         Some(())
     }

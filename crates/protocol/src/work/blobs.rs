@@ -3,7 +3,7 @@
 use crate::{
     Id, Motion, Offence, Request, Topic,
     context::{Cx, Timer, one},
-    ledger::{Blob, BlobKind, Session},
+    ledger::{Blob, BlobKind, LotPhase, Session},
     serving::Serve,
     storage::{PUBLIC, Shelf},
 };
@@ -164,12 +164,14 @@ impl Blobs {
         }
         let blob = &session.blobs[&id];
         let mut patience = cx.graces(0);
-        if let BlobKind::Product(king) = blob.kind
+        if let BlobKind::Product(lot, king) = blob.kind
             && king != cx.me
             && cx.io.reachable.contains(king)
         {
             patience = cx.graces(3);
-            if let Some(bytes) = cx.fetch(session, Topic::Blob(id), king, blob.root.len as usize) {
+            if let Some(bytes) =
+                cx.fetch(session, Topic::Product(lot, king), king, blob.root.len as usize)
+            {
                 if self.adopt(cx, session, id, bytes) {
                     return Whole::Here;
                 }
@@ -227,11 +229,12 @@ impl Blobs {
         }
     }
 
-    pub fn serve_whole(&self, cx: &mut Cx, session: &Session, id: Id) -> Serve {
-        if session.blobs.contains_key(&id) {
-            self.wholes.get(cx.disk, id).into()
-        } else {
-            cx.absent(id)
+    pub fn serve_product(&self, cx: &mut Cx, session: &Session, id: Id) -> Serve {
+        let Some(lot) = session.lots.get(&id) else { return cx.absent(id) };
+        match lot.slices.get(&cx.me).and_then(|slice| slice.product) {
+            Some(blob) => self.wholes.get(cx.disk, blob).into(),
+            None if lot.phase <= LotPhase::Reducing => Serve::Later,
+            None => Serve::Never,
         }
     }
 }

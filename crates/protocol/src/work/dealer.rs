@@ -4,7 +4,7 @@ use crate::{
     Id, Motion, Purpose,
     context::{Cx, Timer},
     filing::{Figures, Filings},
-    ledger::{Dealing, Session},
+    ledger::{Dealing, LotPhase, Session},
     require,
     results::pad_seed,
     serving::Serve,
@@ -212,18 +212,13 @@ impl Dealer {
         cx: &mut Cx,
         session: &Session,
         own: Own,
-        id: Id,
+        dealing: &Dealing,
         asker: Party,
     ) -> Serve {
-        match session.dealings.get(&id) {
-            None => cx.absent(id),
-            Some(dealing) if dealing.dealer != cx.me || dealing.header.seeded.contains(asker) => {
-                Serve::Never
-            }
-            Some(dealing) => {
-                Serve::Now(self.delta::<F>(cx, session, own, dealing, asker).unwrap_or_default())
-            }
+        if dealing.dealer != cx.me || dealing.header.seeded.contains(asker) {
+            return Serve::Never;
         }
+        Serve::Now(self.delta::<F>(cx, session, own, dealing, asker).unwrap_or_default())
     }
 
     pub fn serve_dispersal<F: Field>(
@@ -267,6 +262,12 @@ impl Draft {
         let digest = Dealing::digest_of(purpose, dealt.header.digest());
         Self { purpose, header: Arc::new(dealt.header), digest, deltas: dealt.deltas }
     }
+}
+
+/// The answer to a request for a Δ of this input or lot, when the ledger has no such dealing.
+pub(super) fn serve_unposted(cx: &Cx, session: &Session, id: Id) -> Serve {
+    let is_open = session.lots.get(&id).is_some_and(|lot| lot.phase == LotPhase::Dealing);
+    if is_open { Serve::Later } else { cx.absent(id) }
 }
 
 /// A lot's dealing follows from the long-term secret and the logged nonce, so it survives the disk.

@@ -148,7 +148,7 @@ impl Holdings {
         if let Some(delta) = self.evidence.get(cx.disk, dealing.id) {
             return Some(Delta::Committed(delta));
         }
-        let source = (Topic::Delta(dealing.id), dealing.dealer);
+        let source = (dealing.topic(), dealing.dealer);
         let (found, misled) = seek_delta(cx, session, blobs, dealing, cx.me, source);
         if let Some(bytes) = misled {
             self.refused.insert(dealing.id);

@@ -3,7 +3,7 @@
 
 use super::{blobs::Blobs, member};
 use crate::{
-    Id, Motion, Offence, Topic,
+    Id, Motion, Offence, Request, Topic,
     context::{Cx, Timer},
     ledger::{Lot, LotPhase, Session, Slice},
     require,
@@ -51,11 +51,16 @@ pub(super) struct King<F> {
 }
 
 impl<F: Field> Try<F> {
+    /// Keeps asking the members, and returns the answers that wait.
+    fn ask<'a>(&self, cx: &'a mut Cx, session: &Session, lot: Id) -> &'a mut Vec<(Party, Bytes)> {
+        let topic = Topic::Answer { lot, king: cx.me, stage: self.stage, members: self.members };
+        cx.io.asking.want(Request::In(session.id, topic), self.members, self.sum.len() * F::BYTES)
+    }
+
     /// Adds the answers that have come to the sum.
     fn collect(&mut self, cx: &mut Cx, session: &Session, lot: Id) {
-        let topic = Topic::Answer { lot, king: cx.me, stage: self.stage, members: self.members };
         let length = self.sum.len();
-        for (member, bytes) in cx.gather_in(session, topic, self.members, length * F::BYTES) {
+        for (member, bytes) in std::mem::take(self.ask(cx, session, lot)) {
             let Some(answer) = view::<F>(&bytes).filter(|answer| answer.len() == length) else {
                 let evidence = format_args!("its answer in lot {lot} has the wrong length");
                 cx.accuse(member, Offence::BadPreprocessing, evidence);
@@ -108,6 +113,7 @@ impl<F: Field> King<F> {
                     Some(Encoded::new(cx.committee, &products.get(cx.disk, lot.id)?).root());
             }
             cx.motion(session, Motion::Product(lot.id, self.root?));
+            self.ask_ahead(cx, session, lot, slice, unjudged);
         } else {
             if self.proof.is_none() {
                 self.proof = self.reduce(cx, session, lot, slice, Stage::Check, unjudged);
@@ -115,6 +121,48 @@ impl<F: Field> King<F> {
             cx.motion(session, Motion::Proof(lot.id, self.proof.clone()?));
         }
         Some(())
+    }
+
+    /// Starts the check's first try. Members answer as soon as their logs have named the product.
+    fn ask_ahead(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        lot: &Lot,
+        slice: &Slice,
+        unjudged: PartySet,
+    ) {
+        if self.tries.is_empty() {
+            self.start_try(cx, lot, slice, Stage::Check, unjudged);
+        }
+        for attempt in &mut self.tries {
+            attempt.since = cx.now();
+            attempt.ask(cx, session, lot.id);
+        }
+    }
+
+    fn start_try(
+        &mut self,
+        cx: &mut Cx,
+        lot: &Lot,
+        slice: &Slice,
+        stage: Stage,
+        unjudged: PartySet,
+    ) {
+        let Some(members) = self.choose(cx, lot, unjudged) else { return };
+        if let Some(last) = self.tries.last() {
+            last.owing.iter().for_each(|party| cx.io.reputation.late_answers[party] += 2);
+        }
+        self.tries.push(Try {
+            stage,
+            members,
+            owing: members,
+            sum: vec![F::ZERO; slice.layout.answer_len(stage)],
+            digests: BTreeMap::new(),
+            since: cx.now(),
+            patience: Timer::default(),
+        });
+        self.choosing = Timer::default();
     }
 
     fn reduce(
@@ -126,25 +174,10 @@ impl<F: Field> King<F> {
         stage: Stage,
         unjudged: PartySet,
     ) -> Option<Bytes> {
-        let length = slice.layout.answer_len(stage);
         // An earlier incarnation's product may have been ordered in the middle of a try.
         self.tries.retain(|attempt| attempt.stage == stage);
-        if self.needs_try(cx)
-            && let Some(members) = self.choose(cx, lot, unjudged)
-        {
-            if let Some(last) = self.tries.last() {
-                last.owing.iter().for_each(|party| cx.io.reputation.late_answers[party] += 2);
-            }
-            self.tries.push(Try {
-                stage,
-                members,
-                owing: members,
-                sum: vec![F::ZERO; length],
-                digests: BTreeMap::new(),
-                since: cx.now(),
-                patience: Timer::default(),
-            });
-            self.choosing = Timer::default();
+        if self.needs_try(cx) {
+            self.start_try(cx, lot, slice, stage, unjudged);
         }
         for attempt in &mut self.tries {
             attempt.collect(cx, session, lot.id);

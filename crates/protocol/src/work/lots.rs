@@ -2,8 +2,8 @@
 
 use super::{Vault, audit::Audits, check::Checking, king::King, lull::Lull, member};
 use crate::{
-    Id, Motion,
-    context::{Cx, Timer},
+    Id, Motion, Purpose, Request, Topic,
+    context::{Cx, Timer, one},
     ledger::{Lot, LotPhase, LotUse, Session},
     serving::Serve,
     storage::{PUBLIC, Shelf},
@@ -66,6 +66,7 @@ impl<F: Field> Lots<F> {
                     (cx.now(), Timer::default(), Lull::default());
             }
             let extracted = vault.obtain_lot::<F>(cx, session, lot);
+            ask_ahead(cx, session, lot);
             work.hurry(cx, session, lot);
             if matches!(lot.usage, LotUse::Repair(..)) {
                 continue;
@@ -102,6 +103,27 @@ impl<F: Field> Lots<F> {
                 .map_or(Serve::Later, |checking| checking.serve(round, hop, data, asker)),
             None if session.lots.contains_key(&lot) => Serve::Never,
             None => cx.absent(lot),
+        }
+    }
+}
+
+/// Asks for the Δs and products that the log has yet to name, so that asking costs no time. The
+/// answers wait, unread, for the digests that they are checked against.
+fn ask_ahead(cx: &mut Cx, session: &Session, lot: &Lot) {
+    let (others, committee) = (cx.others(), cx.committee);
+    let mut ask =
+        |topic, peer, len| _ = cx.io.asking.want(Request::In(session.id, topic), one(peer), len);
+    if lot.phase == LotPhase::Dealing {
+        let mut unposted = others.iter().filter(|p| !lot.dealings.contains_key(p)).peekable();
+        let Some(&first) = unposted.peek() else { return };
+        let shape = session.shape(first, Purpose::Lot { lot: lot.id, nonce: [0; 16] });
+        let length = shape.delta_len(committee);
+        unposted.for_each(|dealer| ask(Topic::LotDelta(lot.id, dealer), dealer, length));
+    } else if lot.phase == LotPhase::Reducing {
+        for (&king, slice) in &lot.slices {
+            if slice.product.is_none() && others.contains(king) {
+                ask(Topic::Product(lot.id, king), king, slice.product_len());
+            }
         }
     }
 }

@@ -216,12 +216,16 @@ impl<F: Field> Work for Night<F> {
     ) -> Serve {
         let (vault, own) = (&mut self.vault, plan.zip(filings.as_deref()));
         match topic {
-            Topic::Delta(dealing) => self.dealer.serve_delta::<F>(cx, session, own, dealing, asker),
+            Topic::LotDelta(_, owner) | Topic::Product(_, owner) if owner != cx.me => Serve::Never,
+            Topic::Delta(id) | Topic::LotDelta(id, _) => match session.dealing_of(topic) {
+                Some(dealing) => self.dealer.serve_delta::<F>(cx, session, own, dealing, asker),
+                None => dealer::serve_unposted(cx, session, id),
+            },
             Topic::Dispersal(dealing, party) => {
                 self.dealer.serve_dispersal::<F>(cx, session, own, (dealing, party), asker)
             }
             Topic::Fragment(blob) => vault.blobs.serve_fragment(cx, session, blob),
-            Topic::Blob(blob) => vault.blobs.serve_whole(cx, session, blob),
+            Topic::Product(lot, _) => vault.blobs.serve_product(cx, session, lot),
             Topic::Evidence(dealing) => vault.holdings.serve_evidence(cx, dealing),
             Topic::Exposure(input) => recovery::serve_exposure(cx, session, vault, input),
             Topic::Repair(lot) => recovery::serve_repair::<F>(cx, session, vault, lot, asker),
