@@ -5,6 +5,7 @@ use crate::{
     Batch, Motion,
     context::Cx,
     ledger::{Lot, Session, SliceState},
+    require,
     serving::Serve,
 };
 use rayon::prelude::*;
@@ -16,7 +17,8 @@ use tidewater_sharing::{opening::Hop, reduction::Check};
 const SECOND_BYTES: usize = 64;
 
 pub(super) struct Checking<F: Field> {
-    /// Each slice's king and check, with the length of its part of the first opening.
+    /// Each slice's king and check, with the length of its part of the first opening. There are
+    /// none until the check starts.
     slices: Vec<(Party, Check<F>, usize)>,
     openers: [Opener<F>; 2],
     good: Option<PartySet>,
@@ -31,7 +33,25 @@ impl Vault {
 }
 
 impl<F: Field> Checking<F> {
-    pub fn start(cx: &mut Cx, session: &Session, lot: &Lot, vault: &Vault) -> Option<Self> {
+    /// Subscribes to the openings, which can be done before the lot closes.
+    pub fn new(cx: &Cx, lot: &Lot) -> Self {
+        let first: usize = lot.slices.values().map(|slice| slice.layout.opened_len()).sum();
+        let openers = [
+            Opener::new(cx, Batch::Check(lot.id, 0), first * F::BYTES),
+            Opener::new(cx, Batch::Check(lot.id, 1), lot.slices.len() * SECOND_BYTES),
+        ];
+        Self { slices: Vec::new(), openers, good: None }
+    }
+
+    /// Starts the check of a closed lot, unless it has started.
+    pub fn start(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        lot: &Lot,
+        vault: &Vault,
+    ) -> Option<()> {
+        require(self.slices.is_empty())?;
         let load = |king| {
             Some((
                 king,
@@ -54,14 +74,10 @@ impl<F: Field> Checking<F> {
             );
             Some((king, check, slice.layout.opened_len()))
         });
-        let slices = slices.collect::<Option<Vec<_>>>()?;
-        let first: Vec<F> = slices.iter().flat_map(|(_, check, _)| check.first()).collect();
-        let mut openers = [
-            Opener::new(cx, Batch::Check(lot.id, 0), first.len() * F::BYTES),
-            Opener::new(cx, Batch::Check(lot.id, 1), slices.len() * SECOND_BYTES),
-        ];
-        openers[0].start(cx, first);
-        Some(Self { slices, openers, good: None })
+        self.slices = slices.collect::<Option<Vec<_>>>()?;
+        let first = self.slices.iter().flat_map(|(_, check, _)| check.first());
+        self.openers[0].start(cx, first.collect());
+        Some(())
     }
 
     pub fn advance(&mut self, cx: &mut Cx, session: &Session, lot: &Lot) {

@@ -78,10 +78,11 @@ impl<F: Field> Lots<F> {
             }
             work.king.advance(cx, session, lot, &mut vault.blobs, &mut self.products, unjudged);
             let products = vault.obtain_products(cx, session, lot);
-            if lot.phase == LotPhase::Checking && work.checking.is_none() && extracted && products {
-                work.checking = Checking::start(cx, session, lot, vault);
-            }
-            if let Some(checking) = &mut work.checking {
+            if lot.slices.values().any(|slice| slice.product.is_some()) {
+                let checking = work.checking.get_or_insert_with(|| Checking::new(cx, lot));
+                if lot.phase == LotPhase::Checking && extracted && products {
+                    checking.start(cx, session, lot, vault);
+                }
                 checking.advance(cx, session, lot);
             }
         }
