@@ -45,8 +45,8 @@ fn all_faults_at_once_break_no_promise_at_any_size() {
 /// Each is a long cold night, over links that take up to 7.5 s.
 #[test]
 fn a_cold_night_on_the_worst_network_finishes_in_time() {
-    let seeds = [834, 5312];
-    all_pass(0..2, |case| run(seeds[case as usize], Mix::Liars, 13));
+    let seeds = [834, 5312, 11581, 11628];
+    all_pass(0..4, |case| run(seeds[case as usize], Mix::Liars, 13));
 }
 
 #[test]
