@@ -61,8 +61,8 @@ impl Tap {
     }
 }
 
-/// A night in which one party has made this noise for this many seconds. Inputs are still open.
-fn noisy_night(how: How, length: u64) -> Result<(World, Tap), Breach> {
+/// A night that has just opened, in which one party will make this noise for this many seconds.
+fn tapped_night(how: How, length: u64) -> Result<(World, Tap), Breach> {
     let mut world = World::new(with_liars(long_night(4, PRODUCTS, length + 5), set([LIAR]), how));
     let tap = Tap::default();
     let packets = tap.0.clone();
@@ -71,6 +71,12 @@ fn noisy_night(how: How, length: u64) -> Result<(World, Tap), Breach> {
         false
     });
     world.reach(0, Milestone::Opened)?;
+    Ok((world, tap))
+}
+
+/// The same after those seconds. Inputs are still open.
+fn noisy_night(how: How, length: u64) -> Result<(World, Tap), Breach> {
+    let (mut world, tap) = tapped_night(how, length)?;
     world.run_until(|world| world.now() >= seconds(length))?;
     Ok((world, tap))
 }
@@ -125,7 +131,13 @@ fn a_flood_gets_few_repeats_and_leaves_nothing_in_the_ledger_or_on_disk() -> Out
 
 #[test]
 fn garbage_is_refused_and_its_votes_are_rationed() -> Outcome {
-    let (mut world, tap) = noisy_night(How::Garbage, 45)?;
+    let (mut world, tap) = tapped_night(How::Garbage, 45)?;
+    // The liar withdraws approvals too, so their number rises and falls.
+    let mut most_approvals = 0;
+    world.run_until(|world| {
+        most_approvals = world.ledger().approvals.len().max(most_approvals);
+        world.now() >= seconds(45)
+    })?;
     let is_anothers = |request: &Request| match request {
         Request::In(_, Topic::Answer { king, .. }) => *king != LIAR,
         Request::In(_, Topic::Exposure(_)) => true,
@@ -147,7 +159,7 @@ fn garbage_is_refused_and_its_votes_are_rationed() -> Outcome {
     let (names, ledger) =
         (BTreeSet::from_iter(tap.votes().iter().filter_map(name)), world.ledger());
     assert!(names.len() > 2 * MAX_APPROVALS, "only {} approvals were tried", names.len());
-    assert_eq!(ledger.approvals.len(), MAX_APPROVALS);
+    assert_eq!(most_approvals, MAX_APPROVALS);
     assert!(ledger.names.len() == 1 && ledger.successor.is_none());
     world.finish().map(drop)
 }
