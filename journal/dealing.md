@@ -31,9 +31,9 @@ one. The bound is for each header that the cheat tries.
 ## Hash once
 
 A receiver must tell "this is not the delta in the header", which proves nothing, from "it is, and it fails the check",
-which convicts. So `Header::matches` is a step of its own, and `Key::check` does not hash again. For a delta of 8.3 MB
+which convicts. So `Header::matches` is a step of its own, and `Key::verifies` does not hash again. For a delta of 8.3 MB
 they take 1.3 ms and 2.5 ms, so a second hash would add a third. The risk is a caller that skips `matches`:
-`a_delta_cannot_be_fitted_to_the_check` shows a wrong delta that passes `check` alone.
+`a_delta_cannot_be_fitted_to_the_check` shows a wrong delta that passes the check alone.
 
 ## Whole rows or stripes
 

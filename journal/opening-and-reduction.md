@@ -49,5 +49,5 @@ factors.
 
 An answer costs 1.5 to 1.8 ms for its 34 Diffie-Hellman exchanges, whatever its length. The product stage adds 40 to 70 ns
 for each item in the 61-bit field and 90 to 150 ns in the 127-bit one, nearly all of it the 34 mask streams. The check
-stage adds about 15 and 35 ns, and checking a slice costs about 6 ns. So small slices are all curve operations. Keeping the
-exchanges from the first stage for the second would halve that, and is not done.
+stage adds about 15 and 35 ns, and checking a slice costs about 6 ns. So small slices are all curve operations. A member
+has since been made to [keep the exchanges](engine-cpu.md#at-100-parties) from the first stage for the second.

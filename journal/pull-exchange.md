@@ -22,7 +22,8 @@ Because headers travel only in the log, they need no signature, and two headers 
 simply ordered. Reduction keys went into the log for the same reason: signed keys would cost each party
 67 × 67 signature checks per lot at n = 100, about 0.2 s.
 
-Openings ask one step ahead, so the request costs no round trip there.
+Openings ask one step ahead, so the request costs no round trip there. Since e2e971c a lot's Δs, products and check
+answers are asked for ahead of the log too, though they are still served only once it has named them.
 
 ## What happened
 

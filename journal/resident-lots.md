@@ -1,4 +1,4 @@
-# The first lots stay in memory
+# A small or cold session's lots stay in memory
 
 ## The problem
 

@@ -24,7 +24,8 @@ pub struct Limits {
     pub lot_bytes: u64,
     /// The lots that one session deals at once. Three times as many may be in flight.
     pub lots_at_once: usize,
-    /// How far a cold session's stock of each item runs ahead of its newest checkpoint, in bytes.
+    /// How far a cold session's stock of each item runs ahead of the stretch in use, in bytes.
+    /// A stretch is what the evaluation uses between two checkpoints.
     pub window_bytes: u64,
     /// The stock used, or the values opened, between two checkpoints, in bytes.
     pub checkpoint_bytes: u64,

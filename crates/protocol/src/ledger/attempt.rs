@@ -202,7 +202,8 @@ impl Session {
         let full = self.lot_items(env.limits, item);
         let missing = self.terms.demand[item as usize] - self.expected(item);
         // A lost slice would cost a whole lot's latency, so the last lot makes spares: more after
-        // a setback, as faults seldom come alone. A second setback means liars that take turns, who spoil two slices in three.
+        // a setback, as faults seldom come alone. A second setback means liars that take turns,
+        // who spoil two slices in three.
         let spares = if self.attempt.setbacks > 1 {
             4 * missing + full / 8
         } else if self.attempt.setbacks == 1 {

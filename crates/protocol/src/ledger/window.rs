@@ -16,7 +16,7 @@ impl Session {
             return demand;
         }
         let (ceiling, lot) = (self.ceiling(limits, item), self.lot_items(limits, item));
-        // A small rest would cost a whole lot's latency.
+        // Once the whole demand fits, make it all: a small rest would cost a whole lot's latency.
         if ceiling >= demand {
             return demand;
         }

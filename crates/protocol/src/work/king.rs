@@ -235,7 +235,7 @@ impl<F: Field> King<F> {
             reputation.guilty_of(Offence::BadPreprocessing) | cx.ledger.record.blamed(cx.committee);
         let eligible = cx.io.reachable - owing - convicts - banned;
         let candidates = eligible & self.ready & lot.keys.keys().copied().collect();
-        let suspects = cx.doubtful();
+        let doubtful = cx.doubtful();
         let mut ranked: Vec<_> = candidates.iter().collect();
         require(ranked.len() >= size)?;
         let lottery = cx.lottery(&lot.id);
@@ -243,7 +243,7 @@ impl<F: Field> King<F> {
         let fresh = |party| self.transcripts.iter().all(|past| !past.answers.contains_key(&party));
         ranked.sort_by_key(|&party| {
             (
-                suspects.contains(party),
+                doubtful.contains(party),
                 reputation.late_answers[party],
                 party != cx.me,
                 fresh(party),
@@ -251,9 +251,9 @@ impl<F: Field> King<F> {
             )
         });
         let members: PartySet = ranked.into_iter().take(size).collect();
-        let better_may_come = !(eligible - suspects).is_subset(candidates);
+        let better_may_come = !(eligible - doubtful).is_subset(candidates);
         let first = self.transcripts.is_empty() && self.tries.is_empty();
-        let wait = if (members & suspects).is_empty() { cx.graces(1) } else { cx.graces(4) };
+        let wait = if (members & doubtful).is_empty() { cx.graces(1) } else { cx.graces(4) };
         (!better_may_come || !first || cx.after(&mut self.choosing, wait)).then_some(members)
     }
 }

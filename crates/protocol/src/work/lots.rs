@@ -1,4 +1,5 @@
-//! Follows each lot through its phases, and votes to seal or close one that waits too long.
+//! Follows each lot through its phases, asks ahead for what it will need, and votes to seal or close
+//! one that waits too long.
 
 use super::{Vault, audit::Audits, check::Checking, king::King, lull::Lull, member};
 use crate::{

@@ -1,4 +1,5 @@
-//! Turns a slice of random sharings into masks with their products, or bits, through a king, and checks them.
+//! Turns a slice of random sharings into masks with their products, or bits, through a king, and
+//! checks them.
 //!
 //! 1. In [`Stage::Product`], 2t+1 members [`answer`] the king with masked shares of `z = a*b + r`.
 //!    The masks cancel in the sum, which the king [`publish`]es. Then `c = z - r` has degree t.
