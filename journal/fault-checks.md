@@ -75,8 +75,8 @@ A second reading listed the manual's promises afresh, and asked of each whether 
 **A replaced book can count.** I added a check that it does not, since the manual said that only a receipted book
 counts. The filing code showed otherwise, and so did 4 of the 1,200 filings of the year's run: a draft's dealing
 completed, a correction marked it `replaced`, and the correction came late. The ledger is right, because a complete
-dealing must never be lost. The manual and the command's advice were wrong, and were changed. The bank still cannot
-learn from its node that the draft counted.
+dealing must never be lost. The manual and the command's advice were wrong, and were changed. Since e200241 such a draft
+gets its receipt before the correction shows as late, and the checker requires that.
 
 Two more guesses were wrong.
 

@@ -106,6 +106,6 @@ the worst case.
 
 - **Holders vouching before the log names a blob.** It would save a trip, about 1.3 s a dispersal. It needs fragments saved under
   no id, and votes that carry a root.
-- **Fetching Δ while the header is ordered.** It would save a round trip of every dealing, about 0.6 s. But a request cannot
-  yet name the dealing, and one that named only the lot would get another answer after the dealer's restart.
+- **Sending Δ before its header is ordered.** A lot's Δ is asked for ahead since e2e971c, but served only once the log has the header,
+  because a dealer that restarts deals another.
 - **A wait that shrinks with the number of missing acks.** On paper, an overloaded fault-free run would disperse a fifth more bytes.

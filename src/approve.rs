@@ -10,7 +10,7 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use std::io::{self, IsTerminal};
 use tidewater_node::api::{self, Preview, Program, ScheduleRequest, SessionRequest, Timetable};
-use tidewater_program::{Job, Plan};
+use tidewater_program::{Allowance, Job, Plan, compile_within};
 
 /// What is approved, and the bank's consent to it.
 #[derive(Args)]
@@ -29,7 +29,11 @@ pub struct Terms {
 
 impl Terms {
     fn plan(&self, context: &Context) -> Result<(Plan, Program)> {
-        let plan = self.job.plan(&names(&context.folder().roster()?), &self.format)?;
+        let mut plan = self.job.plan(&names(&context.folder().roster()?), &self.format)?;
+        // A cold session takes no bundles, so it has another cost.
+        if self.cold {
+            plan = compile_within(plan.job().clone(), plan.banks(), Allowance::NONE)?;
+        }
         let program = Program::Job(Job::clone(plan.job()));
         Ok((plan, program))
     }

@@ -72,8 +72,8 @@ fn describe_peer(peer: &Peer) -> Vec<String> {
 }
 
 fn describe_session(session: &Session) -> String {
-    let stock = (100 * session.stock.total()).checked_div(session.demand.total()).unwrap_or(100);
-    let (filed, stock) = (session.filed.len(), stock.min(100));
+    let (filed, made) = (session.filed.len(), session.stock.towards(session.demand));
+    let stock = (100 * made).checked_div(session.demand.total()).unwrap_or(100);
     let state = match session.phase {
         Phase::Approving => "awaits a quorum of approvals".into(),
         Phase::Open => format!("open, {filed} filed, stock {stock}%"),
