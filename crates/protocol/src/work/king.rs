@@ -50,6 +50,13 @@ pub(super) struct King<F> {
     proof: Option<Bytes>,
 }
 
+/// Whether the log has named a product of this king's that it lacks, and that cannot be rebuilt.
+/// Its lot may then be short of slices to close with.
+pub(super) fn has_lost_product(cx: &Cx, session: &Session, blobs: &Blobs) -> bool {
+    let mut named = session.lots_in_flight().filter_map(|lot| lot.slices.get(&cx.me)?.product);
+    named.any(|id| !blobs.wholes.has(id) && !session.blobs[&id].is_available(cx.committee))
+}
+
 impl<F: Field> Try<F> {
     /// Keeps asking the members, and returns the answers that wait.
     fn ask<'a>(&self, cx: &'a mut Cx, session: &Session, lot: Id) -> &'a mut Vec<(Party, Bytes)> {

@@ -139,7 +139,9 @@ impl<F: Field> Night<F> {
     /// Logs a disk loss, and votes to replace an attempt that some honest party may be shut out of.
     fn watch(&mut self, cx: &mut Cx, session: &Session) {
         let (attempt, step) = (&session.attempt, self.evaluation.step());
-        let lost = self.vault.holdings.take_loss() || self.vault.blobs.has_loss();
+        let lost = self.vault.holdings.take_loss()
+            || self.vault.blobs.has_loss()
+            || king::has_lost_product(cx, session, &self.vault.blobs);
         if lost && session.takes_disk_loss(cx.me) {
             cx.motion(session, Motion::DiskLoss(attempt.id));
         }
