@@ -55,7 +55,7 @@ and the others finish without it.
 
 ## Bugs found in the protocol
 
-All three were suspected from reading the code, and shown by a scripted test before the fix in df86e55.
+The first three were suspected from reading the code, and shown by a scripted test before the fix in df86e55.
 
 1. **A backup undid a receipted correction.** Versions only rise, but an empty disk starts them
    again. A backup from before the wipe held an unsent draft of version 2, the correction had been
@@ -66,6 +66,9 @@ All three were suspected from reading the code, and shown by a scripted test bef
 3. **A wiped party reported `caught_up` without a result that it had voted delivered.** A quorum of
    such votes ends the session and erases all shares, so wiping nodes in turn could have lost a
    night for good.
+4. **A king's lost product stranded its lot** (`all` 20115, found by a campaign). The king went back to a backup after the log had
+   named its product. It had vouched for nothing, so it logged no loss and reported `caught_up`. Another king then died, which left
+   fewer than t+1 slices and no cause for a new attempt. Such a product now counts as a loss.
 
 ## The slow seeds
 
@@ -105,10 +108,42 @@ The limit includes the 30 s of silence at the end. The last column, at 4a92556, 
 3. **Figures outlived the delivery by one turn.** They are now erased in the same commit, and checked at every poll.
    With the old order, that check fails 14 of 30 honest seeds.
 
-**Three seeds still fail**, of the 952 on such a network among the first 12,000 of each mix: `liars` 3860, 11581 and 11628, after
-1,811, 1,911 and 2,034 s. Each runs two or three nights in turn, one of them cold with 2,400 wide triples. That is seven windows,
-as many as the cold yardstick has, and the ledger moves throughout. Only fewer trips for a lot, or more disk, will fix them.
+Three seeds still failed, of the 952 on such a network among the first 12,000 of each mix: `liars` 3860, 11581 and 11628, after
+1,811, 1,911 and 2,034 s. Each runs two or three nights in turn, one of them cold with 2,400 wide triples.
 The seeds below 6,000 ran a few commits before 4a92556, apart from those named here.
+
+### The last three
+
+We printed the ledger's lots at every change. In 11628 a window's cycle took about 270 s: six trips through the log at about
+25 s each, and between them single message delays of about 6 s. It fed only two steps, as the third lacked a few triples.
+
+Seconds from the last fault to the last result, with each row on top of the one before. The deadline was lifted to measure
+them. To pass, a run must also settle by 1,800 s.
+
+| Change | 834 | 1984 | 3860 | 5312 | `all` 5400 | 5864 | 11581 | 11628 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| None (3ed77c5) | 1,024 | 1,466 | 1,713 | 1,417 | 1,615 | 1,511 | 1,885 | 2,078 |
+| A starved session makes half lots or more | 1,024 | 1,466 | 1,713 | 1,413 | 1,615 | 1,511 | 1,905 | 1,837 |
+| Instead, any part of a lot that completes a stretch; ask ahead for Δs, products and check answers | 799 | 1,181 | 1,603 | 1,345 | 1,397 | 1,421 | 1,684 | 1,786 |
+| Subscribe to the check before the lot closes | 799 | 1,308 | 1,462 | 1,291 | 1,324 | 1,407 | 1,634 | 1,758 |
+| A king takes acks as word that a member is ready | 771 | 1,300 | 1,509 | 1,297 | 1,315 | 1,326 | 1,592 | 1,616 |
+| An unrelated change to openings (60ac96a) | 771 | 1,300 | 1,714 | 1,252 | 1,319 | 1,350 | 1,592 | 1,700 |
+| A lot's grace includes the vote's own trip (79d7453) | 750 | 1,280 | 1,417 | 1,258 | 1,207 | 1,405 | 1,502 | 1,610 |
+
+- Half lots hardly ever opened: in 11581 the room left was 83 triples, and half a lot is 85. What counts is whether the part
+  feeds another step. The most that a session can hold is the same as before.
+- Any change redraws the schedule, and the unrelated one moved 3860 by 200 s, back over the limit. So one cell proves little.
+  The sum of the eight fell from 12,709 to 10,429 s.
+- That failure showed the last waste. A liar finished about 50 s after the others in every lot. The grace and then the vote's
+  trip together were just longer, so it was always waited for and never marked late.
+- Everything that is asked for ahead is still served only once the log has named it. Serving a Δ before its header would save
+  another delay, but a dealer that restarts would then give two answers to one request.
+- Not built: ordering the next lots' headers before the checkpoint that frees their room. It would save one trip of the six,
+  but dealers would hold those lots in memory meanwhile.
+
+`lab circuit --banks 100 --multiplications 50000000 --layers 40 --cold --scenario wan` took 385 s before these changes (3ed77c5),
+and peaked at 854 MiB of memory and 476 MiB of disk. A run after them shared the machine with other work, and was stopped at step 36
+of 41. No node had passed 811 MiB of memory by step 32. It gave no figure for disk or time.
 
 ## Campaigns
 
