@@ -157,6 +157,8 @@ Each is `cargo run -p tidewater-sim -- … --threads 12`, on 12 cores of a busy 
 | `writes` | both | 993 | 0 | 8 s | 248 writes, before and after the commit, one party or all |
 
 Those ran under the loosened limits. Under the restored ones, at 8336ab1, the first 1,237 seeds of `liars` and 1,392 of `all` to finish all passed.
+At 388f5b4, seeds 20,000 to 20,999 gave 1,000 passes in `liars` and 999 in `all`. The failure was bug 4. With its fix, the first 200 of
+those in `all` passed.
 
 ## Not tested
 
