@@ -3,6 +3,7 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
+use std::time::{Duration, Instant};
 use tidewater_fuzz::Script;
 
 // The module is private to its crate, and needs nothing else from it.
@@ -12,17 +13,20 @@ mod parity;
 
 fuzz_target!(|data: &[u8]| {
     let (mut script, mut receiver) = (Script(data), parity::Receiver::new());
-    let mut longest = 0;
+    let (mut longest, mut now, mut packets) = (0, Instant::now(), Vec::new());
     while let Some(padding) = script.step(256) {
         // Padding makes datagrams of every size, up to past the longest shard.
         let mut datagram = script.bytes().to_vec();
         datagram.resize(datagram.len() + padding * padding / 3, 0xA5);
-        // A rebuilt packet may reach into the padding of its last 32-byte word.
-        longest = longest.max(datagram.len().next_multiple_of(32));
+        // A rebuilt packet may reach into the padding of its last 64-byte word.
+        longest = longest.max(datagram.len().next_multiple_of(64));
         if let Some((frame, shard)) = parity::Frame::parse(&datagram) {
-            frame.packet(shard);
-            receiver.take(frame, shard, |packet| assert!(packet.len() <= longest));
+            receiver.take(now, frame, shard, &mut packets);
         }
+        now += Duration::from_millis(script.below(64) as u64);
+        receiver.expire(now, &mut packets);
+        assert!(receiver.deadline().is_none_or(|deadline| deadline > now));
+        assert!(packets.drain(..).all(|packet| packet.len() <= longest));
     }
     receiver.loss();
 });
