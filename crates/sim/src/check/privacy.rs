@@ -4,6 +4,7 @@ use super::{Breach, Promise, Tally, masks::Masks};
 use crate::{Machine, Packet, Scenario};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Party, PartySet};
+use tidewater_program::Item;
 use tidewater_protocol::{
     Batch, Id, Ledger, Message, Motion, Request, Topic, Vote,
     ledger::{LotUse, Session, SliceState},
@@ -42,7 +43,7 @@ impl Privacy {
                 tally.count("new attempts");
             }
             self.follow_lots(session, tally)?;
-            self.follow_tapes(session)?;
+            self.follow_tapes(session, tally)?;
         }
         tally.add("convictions", ledger.record.convicts.len() as u64 - tally.of("convictions"));
         Ok(())
@@ -69,11 +70,14 @@ impl Privacy {
         Ok(())
     }
 
-    fn follow_tapes(&mut self, session: &Session) -> Result<(), Breach> {
+    fn follow_tapes(&mut self, session: &Session, tally: &mut Tally) -> Result<(), Breach> {
         for (item, tape) in session.attempt.tapes.iter().enumerate() {
             for entry in tape {
                 let (slice, place) =
                     ((entry.lot, entry.king), (session.attempt.id, item, entry.span.start));
+                if item == Item::Bundle as usize && !self.assigned.contains_key(&slice) {
+                    tally.count("slices of bundles");
+                }
                 let once = *self.assigned.entry(slice).or_insert(place) == place;
                 let why = || format!("slice {slice:?} is on a tape, and is burnt or was before");
                 Promise::Privacy.require(once && !self.burnt.contains(&slice), why)?;
