@@ -123,3 +123,42 @@ for whichever book counts, once a bank on its first disk reads `late`.
 
 One low finding stands. A block's unary lags are read bit by bit and may be padded with zeros. The digest is over the decoded
 block, so padding forges no fork, and the peer's quota bounds the work.
+
+## A third review, of asking ahead (`8fc9903` to `388f5b4`)
+
+A third model read these changes without having written them. It found no flaw in privacy, safety or progress, and no cost that a
+peer can grow without bound. Only the asking moved: every guard on an answer still reads the answerer's own ledger.
+
+| Question | Why not, by reading |
+| --- | --- |
+| Can a member answer two versions of a check, or one whose ρ is not fixed? | The request names no product. The member takes its digest from the ledger and waits without one, and `Round::is_valid` refuses such a round again. A check's openings are served only once its lot has closed. |
+| Can a restarted dealer serve the Δ of a draft that the log never names? | The request is resolved to the logged dealing. A draft is used only if its digest is that dealing's, and otherwise the Δ is dealt again from the logged nonce. A dealer gets one header in a lot, ever. |
+| Can an answer be consumed too early? | Asking ahead renews a want and takes nothing from it. Only the code that has the digest drains it. A want that lapses is asked again under a new ticket. |
+| Can a liar make a party hold unbounded data? | Each want takes one answer from each peer, of at most a length that the ledger fixes, and the lots in flight are bounded. |
+| Can an ack mislead a king? | An honest ack follows the sync of the shares. A false one costs what a false "ready" did: a try that is left out of the next. |
+| Can the cold window underflow or starve? | `lot_room` is called only below the target, which is at most the ceiling whenever the ceiling binds. The need of t+1 parties still overrides it. |
+| Can the shorter grace decide anything? | It only times a vote. A lot still closes with t+1 ready slices. |
+
+The reading did not find the lost product of seed 20115 ([simulator](simulator.md)), in code beside these changes. A campaign did.
+
+One low finding stands, from reading, and is in `docs/security.md`. A peer's lag counts from the first answer to a request, so a liar
+that answers early makes honest peers look slow in the status. Steps were already asked for ahead; checks now are too.
+
+**The changed tests are as strict.** The ration of approvals is now checked at every moment instead of one. The store's test gained a
+case. The lab's limit on a stall is the same: only its own wait for liars that never file got shorter.
+
+**The `parity` fuzz target no longer built**, as the checks in `.ci/run` do not compile `fuzz/`. So the code that holds packets back had
+never been fuzzed. Once it built, it failed on its own bound: a rebuilt packet may reach into the padding of its last word, and words had
+grown from 32 to 64 bytes. With the bound at 64, three minutes of each target found nothing: 4,232 runs of `engine`, 54,261 of `ledger`,
+18,867 of `log`, 473,913 of `parity` and 480,876 of `language`. That is shallow for `engine`, whose inputs reached only 33 bytes.
+
+**Random seeds do reach bundles**, through products beside squares: 37 of the first 200 below in `liars`, and 41 in `all`. They never draw
+powers. So a throwaway program forced powers into every night of some seeds, warm and among 4 or 5 parties. 704 of its 800 made bundles.
+
+| Campaign at `388f5b4` | Cases | Failed |
+| --- | --- | --- |
+| `seeds liars --from 100000`, release build | 3,300 | 0 |
+| `seeds all --from 100000`, release build | 3,150 | 0 |
+| `writes`, release build | 913 | 0 |
+| The first 200 of each mix again, with overflow checks | 400 | 0 |
+| 400 of each mix from 200,000, with powers forced and overflow checks | 800 | 0 |
