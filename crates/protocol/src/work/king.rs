@@ -109,11 +109,6 @@ impl<F: Field> King<F> {
             self.ready.insert(party);
         }
         let slice = slice?;
-        // Whoever has acked every dealing holds its shares, and its word would come a delay later.
-        if self.tries.is_empty() && self.transcripts.is_empty() {
-            let acks = lot.dealings.values().map(|id| session.dealings[id].acks);
-            self.ready = self.ready | acks.fold(cx.committee.all(), |all, acks| all & acks);
-        }
         if slice.product.is_none() {
             if !products.has(lot.id) {
                 // It is saved before it is named, or a restart of all kings would strand the lot.

@@ -145,8 +145,7 @@ impl<F: Field> InFlight<F> {
 
     /// Once the lot could move on, gives stragglers a grace that grows with the phase's length.
     fn hurry(&mut self, cx: &mut Cx, session: &Session, lot: &Lot) {
-        // The vote's own trip through the log is part of that wait.
-        let grace = cx.graces(3) + ((cx.now() - self.since) / 2).saturating_sub(cx.io.log_delay);
+        let grace = cx.graces(3) + (cx.now() - self.since) / 2;
         let (could_move, doublings, motion) = match lot.phase {
             LotPhase::Dealing if !lot.seals.contains(cx.me) => (
                 session.complete_dealers(lot).len() >= cx.committee.quorum(),
