@@ -110,3 +110,5 @@ Most were not alternated with the others.
 Liars that all lie at once then spoil one round of lots instead of two or three, and an honest night pays nothing. Against liars that take
 turns it was worse, though the ranges overlap (168 to 239 bytes without, 181 to 384 with), and it used up four to seven liars instead of four or
 five. The likely cause is that those liars stop once caught, so leaving them out only puts the next one in more sets. We did not test that.
+
+We adopted it as 989c9a0. Liars that lie at once are the likelier case, such as a faulty release, and either kind is banned for good once caught.

@@ -136,6 +136,7 @@ them. To pass, a run must also settle by 1,800 s.
   The sum of the eight fell from 12,709 to 10,429 s.
 - That failure showed the last waste. A liar finished about 50 s after the others in every lot. The grace and then the vote's
   trip together were just longer, so it was always waited for and never marked late.
+- The acks and the shorter grace were [taken out again](overloaded-lots.md), as they failed on overloaded hosts. These seeds pass without them.
 - Everything that is asked for ahead is still served only once the log has named it. Serving a Δ before its header would save
   another delay, but a dealer that restarts would then give two answers to one request.
 - Not built: ordering the next lots' headers before the checkpoint that frees their room. It would save one trip of the six,
