@@ -173,3 +173,15 @@ The suspect was the congestion controller, but it cut no link in any run. There 
 
 With `UDP_GRO` off a packet takes more of the buffer, and `mb=1` gave 135 and 1,018 ms. A socket for each peer
 would mostly cure that. We kept 48, since a node needs only a quorum to go on, and a flood could fill all the buffers.
+
+## Two tests that failed now and then
+
+Both failed in one run of the whole suite, and both had a cause in the transport.
+
+- **A link's first message.** `reordering_costs_no_round_trip` failed 32 of 120 runs. We blamed stalled threads, and one batch seemed to confirm
+  that a longer wait helped (1 failure in 40 against 12); the next batch did not. Every failure was in the first transfer. The receiver took
+  the first frame that it saw for the start of the numbering, so a first block that was overtaken came too late for QUIC. Numberings now start at
+  a multiple of 2,048, and the receiver awaits everything from there: no failure in 120 runs, and 6 in 100 when 300 copies start at once.
+  A second sequencer, for the frames of the connection that loses the dialling race, gained nothing.
+- **Parity for every resend** tripled each resend on a path that was already full. On an overloaded machine a narrow link's overhead passed 15% in 7 of 25
+  runs. With parity only for resends that have no new data behind them, it did in none.

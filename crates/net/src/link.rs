@@ -198,6 +198,7 @@ impl Link {
         }
         let mtu = usize::from(self.connection.current_mtu());
         let awaited = matches!(turn, Turn::Lane(_)) || self.repeats_setup();
+        let at_tail = self.up && !self.has_data();
         while limit > 0 {
             wire.scratch.clear();
             let Some(transmit) = self.connection.poll_transmit(now, limit, &mut wire.scratch)
@@ -208,8 +209,9 @@ impl Link {
                 |head: &[u8], body: &[u8]| wire.socket.push((&transmit).into(), head, body);
             let segment = transmit.segment_size.unwrap_or(transmit.size);
             for packet in wire.scratch[..transmit.size].chunks(segment) {
-                // A long packet outside a lane's turn is a resend, which must not be lost again.
-                let resend = self.up && packet.len() > LONGEST_ACK;
+                // A long packet with no new data behind it is a resend, which must not be lost again.
+                // With data waiting the path may be full, and parity for each resend would flood it.
+                let resend = at_tail && packet.len() > LONGEST_ACK;
                 let protected = packet.len() <= mtu && (awaited || resend || self.parity.is_open());
                 if !protected && (self.up || packet.len() > mtu) {
                     self.parity.wrap(packet, &mut emit);

@@ -1,6 +1,6 @@
 //! Forms blocks and decides how much parity they get.
 
-use super::{FIELDS, Frame, LOSS_UNIT, MAX_PARITIES, MAX_SOURCES, code::Sums};
+use super::{FIELDS, Frame, LOSS_UNIT, MAX_PARITIES, MAX_SOURCES, code::Sums, sequencer::origin};
 use std::mem;
 
 /// The accepted chance that a block needs a round trip after all.
@@ -35,7 +35,7 @@ pub(crate) struct Sender {
 impl Sender {
     /// `serial` should be random, so that two connections' blocks are not confused.
     pub fn new(serial: u32) -> Self {
-        Self { block: serial, sources: 0, sums: Sums::default(), loss_in: 0, loss_out: 0 }
+        Self { block: origin(serial), sources: 0, sums: Sums::default(), loss_in: 0, loss_out: 0 }
     }
 
     pub fn set_loss(&mut self, (loss_in, loss_out): (u8, u8)) {

@@ -20,6 +20,11 @@ const MAX_HELD: usize = 4 << 20;
 /// What a held packet takes beyond its length.
 const BOOKKEEPING: usize = 1 << 10;
 
+/// The nearest place at or before `serial` at which a numbering may start.
+pub(super) fn origin(serial: u32) -> u32 {
+    serial - serial % (WINDOW as u32 / 2)
+}
+
 /// It only delays packets, so no forged frame can shut out a real one.
 #[derive(Default)]
 pub(super) struct Sequencer {
@@ -38,7 +43,8 @@ impl Sequencer {
     pub fn see_block(&mut self, now: Instant, serial: u32, out: &mut Vec<BytesMut>) {
         if !(-WINDOW..WINDOW).contains(&self.lead(serial)) || self.held_bytes > MAX_HELD {
             out.extend(self.held.drain(..).map(|(_, packet)| packet));
-            *self = Self { gap: serial, ..Self::default() };
+            // The first frame to come may have overtaken others, so earlier sources are awaited.
+            *self = Self { gap: origin(serial), ..Self::default() };
         }
         self.expire(now, out);
         let newest = self.expiries.back().map_or(0, |&(_, newest)| self.lead(newest));

@@ -59,6 +59,14 @@ fn no_rebuilt_or_overtaken_packet_is_too_late_for_quic() {
 }
 
 #[test]
+fn a_links_first_block_may_be_overtaken_too() {
+    let mut frames = numbered_frames(500);
+    frames.rotate_left(300);
+    let [packets, late] = receive_in_order(&mut Receiver::new(), &frames);
+    assert!(packets[0] == [0, 0] && packets.len() >= 500 && late.is_empty());
+}
+
+#[test]
 fn what_waits_for_a_failed_repair_goes_on_in_the_end() {
     let frames = &numbered_frames(300)[MAX_PARITIES..];
     let [prompt, late] = receive_in_order(&mut Receiver::new(), frames);
