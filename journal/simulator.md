@@ -161,6 +161,10 @@ Those ran under the loosened limits. Under the restored ones, at 8336ab1, the fi
 At 388f5b4, seeds 20,000 to 20,999 gave 1,000 passes in `liars` and 999 in `all`. The failure was bug 4. With its fix, the first 200 of
 those in `all` passed.
 
+A change of timing then made `all` 24 stall. Three parties restarted together with the fourth dead. One reported a block that nobody else had, and
+then jumped 16 rounds, so that block left the history that it serves. Its peer could never fetch it, and so never finished joining. A joining party
+now asks for a new report whenever a pull from an unconfirmed peer brings nothing.
+
 ## Not tested
 
 A party counts among the t only until it has caught up, yet a block that it signed and forgot may

@@ -54,6 +54,12 @@ impl Replica {
             }
             Message::History(blocks) => {
                 let outcome = self.add_history(now, from, blocks);
+                // The block that it reported may have dropped out of its history since.
+                if let Some(joining) = self.joining.as_ref().filter(|_| !outcome.added)
+                    && !joining.confirmed(&self.dag, me).contains(from)
+                {
+                    out.send(from, &Message::Hello(joining.nonce()));
+                }
                 self.fetcher.answered(now, from, outcome);
             }
             Message::Bundle(bundle) if bundle.author == from => {
