@@ -3,7 +3,8 @@
 ## The problem
 
 100 banks × 5,000 cells with 33 mixed liars should take at most twice the fault-free time. At 743c7c8 it took 5.9 times as
-long at level `cells` and 4.3 times at `groups`. **The target is still missed**: it now takes 2.4 and 2.9 times as long.
+long at level `cells` and 4.3 times at `groups`. **The target is still missed**: at 3ec1c80 it took 2.4 and 2.9 times as long,
+and with [shared blame](dealt-masks.md#shared-blame), on a quiet machine, 2.1 and 2.4.
 Every run was exact.
 
 | n = 100, seed 1 | `wan` | `wan-liars` | `wan-faulty` |

@@ -159,7 +159,8 @@ Each is `cargo run -p tidewater-sim -- … --threads 12`, on 12 cores of a busy 
 
 Those ran under the loosened limits. Under the restored ones, at 8336ab1, the first 1,237 seeds of `liars` and 1,392 of `all` to finish all passed.
 At 388f5b4, seeds 20,000 to 20,999 gave 1,000 passes in `liars` and 999 in `all`. The failure was bug 4. With its fix, the first 200 of
-those in `all` passed.
+those in `all` passed. From seed 100,000 at 388f5b4, 3,300 of `liars` and 3,150 of `all` passed. From seed 200,000 at 41bf67e, 1,500 of each passed, and so did
+all 965 cases of `writes`.
 
 A change of timing then made `all` 24 stall. Three parties restarted together with the fourth dead. One reported a block that nobody else had, and
 then jumped 16 rounds, so that block left the history that it serves. Its peer could never fetch it, and so never finished joining. A joining party
