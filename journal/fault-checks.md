@@ -89,7 +89,8 @@ Two more guesses were wrong.
 With the new checks, 20 seeds at n = 7, of 9 nights each with kills, pauses, cut-offs, lost disks and a liar, kept every
 promise. So did four runs of 16 banks on one machine, each of 10 nights with power losses and partitions, in 411 to 477 s.
 Sixteen separate machines then ran the check, with real power losses and partitions, after each late change to the product: 10 nights at 60ac96a,
-12 at 988dec2, 12 at 41bf67e and 10 at 3b30f9e, each with its own seed. Every run kept every promise.
+12 at 988dec2, 12 at 41bf67e, 10 at 3b30f9e and 10 at b19bb02, each with its own seed. Every run kept every promise. All but the last had a convicted dealer,
+and 11 or more partitions. A first try at b19bb02 was ended too early, and its records were incomplete.
 
 ## Power loss on one machine
 
