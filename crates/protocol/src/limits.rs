@@ -19,22 +19,40 @@ pub const MAX_SUBMISSIONS: u32 = 64;
 pub const MAX_DOCUMENT: usize = 256 << 20;
 /// The disk losses that one party may log in one session, and its repairs of one input.
 pub(crate) const RATION: u8 = 4;
+/// The most sections that an input has.
+pub(crate) const MAX_SECTIONS: usize = 4;
+/// The ids after an attempt's own that name its checkpoints' blobs before they are in the ledger.
+pub(crate) const CHECKPOINT_IDS: u64 = 1 << 20;
+/// An approval of a roster lapses after this many sealed sessions. Otherwise liars could complete
+/// the quorum of a plan that was dropped long ago.
+pub const LAPSE: u64 = 30;
 
-/// Sizes and caps. They shape the ledger or the wire, so the [`rulebook`](crate::rulebook) has them.
+/// Every number that the ledger's rules read, and the sizes that shape the wire. The
+/// [`rulebook`](crate::rulebook) has them all.
 #[derive(Clone, Debug, Serialize)]
 pub struct Limits {
-    /// The random sharings in one lot, in bytes per party. Cold sessions use half.
+    /// The random sharings in one lot, in bytes per party. Cold sessions use a part.
     pub lot_bytes: u64,
-    /// The lots of that size that one session deals at once. Twice as many may be in flight.
+    /// The lots of that size that one session deals at once.
     pub lots_at_once: usize,
+    /// How demand is turned into lots and slices.
+    pub sizing: Sizing,
+    /// The most doublings of the wait before a lot closes with few slices.
+    pub max_patience: u32,
     /// How far a cold session's stock of each item runs ahead of the stretch in use, in bytes.
     /// A stretch is what the evaluation uses between two checkpoints.
     pub window_bytes: u64,
+    /// However many kinds of item a cold session has, they share this many windows.
+    pub windows: u64,
     /// The stock used, or the values opened, between two checkpoints, in bytes.
     pub checkpoint_bytes: u64,
     /// The checkpoints that a restart replays at most. A cold session keeps only as many for
     /// laggards, because their fragments would grow with the program's length.
     pub replayed_checkpoints: usize,
+    /// Each new attempt of a cold session keeps this many times as many as the one before.
+    pub replayed_growth: usize,
+    /// How far past the last stable checkpoint votes are kept.
+    pub checkpoints_ahead: usize,
     /// The most that one step of an evaluation opens, in bytes.
     pub step_bytes: usize,
     /// Openings that cost a party at most this many bytes go in one hop.
@@ -49,9 +67,53 @@ pub struct Limits {
     pub complaints_at_once: usize,
     /// The repair lots that one session deals at once.
     pub repairs_at_once: usize,
+    /// The inputs of one repair take at most this part of a lot.
+    pub repaired_one_in: usize,
     /// What parties need not agree on.
     #[serde(skip)]
     pub tuning: Tuning,
+}
+
+/// The numbers by which the ledger turns demand into lots, and cuts lots into slices.
+#[derive(Clone, Debug, Serialize)]
+pub struct Sizing {
+    /// A cold session's lots are this many times as small, and it deals as many times more at once.
+    pub cold_split: u64,
+    /// The lots that may be in flight, for each that may be dealt at once.
+    pub in_flight_per_dealt: usize,
+    /// The room in a grade for the candidates that it drops, with much to spare for bad luck.
+    pub dropped_bytes: u64,
+    /// One slice in this many may be lost without a second round of lots.
+    pub spare_one_in: u64,
+    /// When all the stock is small, there is one further spare for this many items.
+    pub cheap_spare_one_in: u64,
+    /// For this many doubtful dealers, one dealer's part is made again as spares.
+    pub absentees_per_spare: u64,
+    /// After one setback, there is one further spare for this many items.
+    pub setback_spare_one_in: u64,
+    /// One slice in this many goes to a king whose last was not good, so that it can clear its name.
+    pub probation_one_in: usize,
+    /// A lot of less than this part of the most is planned for only a quorum of dealers.
+    pub small_one_in: u64,
+    /// The steps in which slices shrink to fit a lot that has too few dealers.
+    pub scale: u64,
+}
+
+impl Default for Sizing {
+    fn default() -> Self {
+        Self {
+            cold_split: 2,
+            in_flight_per_dealt: 2,
+            dropped_bytes: 40 << 10,
+            spare_one_in: 32,
+            cheap_spare_one_in: 2,
+            absentees_per_spare: 2,
+            setback_spare_one_in: 8,
+            probation_one_in: 32,
+            small_one_in: 32,
+            scale: 1 << 10,
+        }
+    }
 }
 
 /// How one party spends its own time and memory. None of it decides anything.
@@ -99,9 +161,14 @@ impl Default for Limits {
         Self {
             lot_bytes: 64 << 20,
             lots_at_once: 6,
+            sizing: Sizing::default(),
+            max_patience: 4,
             window_bytes: 176 << 20,
+            windows: 2,
             checkpoint_bytes: 24 << 20,
             replayed_checkpoints: 32,
+            replayed_growth: 4,
+            checkpoints_ahead: 16,
             step_bytes: 32 << 20,
             direct_bytes: 1 << 20,
             bundles: Allowance::default(),
@@ -109,6 +176,7 @@ impl Default for Limits {
             votes_per_party: 32,
             complaints_at_once: 64,
             repairs_at_once: 2,
+            repaired_one_in: 8,
             tuning: Tuning::default(),
         }
     }
@@ -123,8 +191,9 @@ impl Limits {
 
     /// All that parties must agree on, for the [`rulebook`](crate::rulebook).
     pub(crate) fn rules(&self) -> impl Serialize {
-        let lengths = (MAX_NAME, MAX_TERMS, MAX_DOCUMENT);
-        (self, lengths, MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION)
+        let lengths = (MAX_NAME, MAX_TERMS, MAX_SECTIONS, MAX_DOCUMENT);
+        let caps = (MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION, CHECKPOINT_IDS, LAPSE);
+        (self, lengths, caps)
     }
 
     /// Sizes at which a few hundred multiplications need several lots, steps and checkpoints, and
@@ -154,6 +223,7 @@ impl Limits {
                 regained_at_once: 4,
                 ..Tuning::default()
             },
+            ..Self::default()
         }
     }
 }

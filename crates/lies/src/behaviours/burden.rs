@@ -102,7 +102,7 @@ impl Lie for JunkVotes {
         for open in scene.engine.ledger().sessions.values() {
             let inputs = open.accepted().filter(|input| open.may_repair(me, input.dealer));
             let mut inputs: Vec<_> =
-                inputs.map(|input| input.id).take(open.repair_batch(limits.lot_bytes)).collect();
+                inputs.map(|input| input.id).take(open.repair_batch(limits)).collect();
             inputs.sort_unstable();
             effects.votes.push(Vote::In(open.id, avss::Motion::Repair(inputs).into()));
         }

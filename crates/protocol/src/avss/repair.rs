@@ -4,7 +4,7 @@
 //! inputs. So only a few are dealt at once, and the party that has had the fewest goes first.
 
 use crate::{
-    DealingId, LotId, RATION, Rejected,
+    DealingId, Limits, LotId, RATION, Rejected,
     ledger::{Env, Lot, LotPhase, LotUse, Session},
 };
 use tidewater_algebra::ring::{self, Extent};
@@ -31,9 +31,9 @@ impl Session {
     }
 
     /// How many inputs one repair may cover.
-    pub fn repair_batch(&self, lot_bytes: u64) -> usize {
+    pub fn repair_batch(&self, limits: &Limits) -> usize {
         let input = ring::bytes(&self.dealt());
-        (lot_bytes as usize / 8 / input.max(1)).max(1)
+        (limits.lot_bytes as usize / limits.repaired_one_in / input.max(1)).max(1)
     }
 
     pub(super) fn ask_repair(
@@ -44,7 +44,7 @@ impl Session {
     ) -> Result<(), Rejected> {
         let is_open = self.repairs.asked.contains_key(&party) || self.repair_of(party).is_some();
         Rejected::Repeated.unless(!is_open)?;
-        let sized = (1..=self.repair_batch(env.limits.lot_bytes)).contains(&inputs.len());
+        let sized = (1..=self.repair_batch(env.limits)).contains(&inputs.len());
         Rejected::Malformed.unless(sized && inputs.is_sorted_by(|a, b| a < b))?;
         for id in &inputs {
             let bank = self.dealings.get(id).ok_or(Rejected::NoDealing)?.dealer;

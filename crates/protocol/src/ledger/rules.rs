@@ -67,7 +67,7 @@ impl Session {
             Motion::Avss(motion) => self.apply_avss(env, author, motion),
             Motion::Dispersal(motion) => self.apply_dispersal(author, motion),
             Motion::Preprocessing(motion) => self.apply_preprocessing(env, author, motion),
-            Motion::Online(motion) => self.apply_online(author, motion),
+            Motion::Online(motion) => self.apply_online(env, author, motion),
             Motion::Session(motion) => self.apply_session(author, motion),
         }
     }

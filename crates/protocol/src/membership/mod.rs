@@ -16,7 +16,8 @@ mod task;
 #[cfg(test)]
 mod tests;
 
-pub use rules::{LAPSE, Vote};
+pub use crate::limits::LAPSE;
+pub use rules::Vote;
 pub use state::{Approval, Approvals};
 pub(crate) use task::Membership;
 

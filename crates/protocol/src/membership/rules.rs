@@ -1,13 +1,9 @@
 //! The choice of a successor roster in the ledger.
 
 use super::Approval;
-use crate::{Ledger, Rejected, ledger::Session};
+use crate::{Ledger, Rejected, ledger::Session, limits::LAPSE};
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Committee, Party};
-
-/// An approval of a roster lapses after this many sealed sessions. Otherwise liars could complete
-/// the quorum of a plan that was dropped long ago.
-pub const LAPSE: u64 = 30;
 
 /// A party's word on the roster, which replaces its last.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -98,7 +98,7 @@ impl Checkpoints {
             cx.again();
         }
         for (index, checkpoint) in &self.reached {
-            if session.attempt.takes_checkpoint(cx.me, *index) {
+            if session.attempt.takes_checkpoint(cx.limits, cx.me, *index) {
                 cx.motion(
                     session,
                     Motion::Checkpoint(session.attempt.id, *index, checkpoint.clone()),

@@ -51,11 +51,11 @@ impl Session {
             self.attempt.checkpoints.push(checkpoint);
             self.attempt.moved();
         }
-        // Each attempt keeps four times as many, so that in the end one leaves nobody behind.
+        // Each attempt keeps several times as many, so that in the end one leaves nobody behind.
         let kept = env
             .limits
             .replayed_checkpoints
-            .saturating_mul(4usize.saturating_pow(self.attempt.number));
+            .saturating_mul(env.limits.replayed_growth.saturating_pow(self.attempt.number));
         while self.terms.cold && self.attempt.checkpoints.len() - self.attempt.dropped > kept {
             self.blobs.remove(&self.attempt.replayable_blobs().start);
             self.remove_spent_lots(&self.attempt.checkpoints[self.attempt.dropped].used.clone());
@@ -75,11 +75,18 @@ impl Session {
         Rejected::Malformed.unless(named.iter().all(|(item, _)| self.terms.demand.get(item) > 0))
     }
 
-    pub(crate) fn apply_online(&mut self, author: Party, motion: Motion) -> Result<(), Rejected> {
+    pub(crate) fn apply_online(
+        &mut self,
+        env: &Env,
+        author: Party,
+        motion: Motion,
+    ) -> Result<(), Rejected> {
         match motion {
             Motion::Checkpoint(attempt, index, checkpoint) => {
                 self.check_stock(&checkpoint.used)?;
-                self.attempt.named(attempt)?.post_checkpoint(author, index, checkpoint)?
+                self.attempt
+                    .named(attempt)?
+                    .post_checkpoint(env.limits, author, index, checkpoint)?
             }
             Motion::Need(attempt, demand) => {
                 self.check_stock(&demand)?;

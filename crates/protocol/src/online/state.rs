@@ -1,20 +1,15 @@
 //! An attempt as the ledger has it: its tape of stock and its checkpoints.
 
 use crate::{
-    AttemptId, BlobId, LotId, Rejected,
+    AttemptId, BlobId, Limits, LotId, Rejected,
     ledger::{Record, Setbacks},
+    limits::CHECKPOINT_IDS,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range};
 use tidewater_base::{Committee, Party, PartySet};
 use tidewater_program::{Demand, Item};
 use tidewater_sharing::blob::Root;
-
-/// The ids after an attempt's own that name its checkpoints' blobs before they are in the ledger.
-const CHECKPOINT_IDS: u64 = 1 << 20;
-
-/// How far past the last stable checkpoint votes are kept.
-const CHECKPOINTS_AHEAD: usize = 16;
 
 /// A point of an evaluation that every honest party reaches alike.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,10 +82,10 @@ impl Attempt {
     }
 
     /// Whether the ledger would now count `author`'s vote for the checkpoint of this index.
-    pub fn takes_checkpoint(&self, author: Party, index: usize) -> bool {
+    pub fn takes_checkpoint(&self, limits: &Limits, author: Party, index: usize) -> bool {
         let stable = self.checkpoints.len();
         let voted = self.reached.get(&index).is_some_and(|votes| votes.contains_key(&author));
-        (stable..stable + CHECKPOINTS_AHEAD).contains(&index) && !voted
+        (stable..stable + limits.checkpoints_ahead).contains(&index) && !voted
     }
 
     pub(crate) fn named(&mut self, id: AttemptId) -> Result<&mut Self, Rejected> {
@@ -104,11 +99,12 @@ impl Attempt {
 
     pub(crate) fn post_checkpoint(
         &mut self,
+        limits: &Limits,
         author: Party,
         index: usize,
         checkpoint: Checkpoint,
     ) -> Result<(), Rejected> {
-        Rejected::WrongPhase.unless(self.takes_checkpoint(author, index))?;
+        Rejected::WrongPhase.unless(self.takes_checkpoint(limits, author, index))?;
         self.reached.entry(index).or_default().insert(author, checkpoint);
         Ok(())
     }

@@ -5,8 +5,8 @@
 
 use super::{Cut, Lot, LotPhase, LotUse};
 use crate::{
-    Limits,
-    ledger::{Env, Record, Session},
+    Limits, Sizing,
+    ledger::{Env, Session},
 };
 use std::cmp::Reverse;
 use tidewater_algebra::Pattern;
@@ -14,21 +14,15 @@ use tidewater_algebra::ring::{Demand, Item};
 use tidewater_base::{Committee, Party, PartySet};
 use tidewater_sharing::reduction::{Dealt, Dropped, Layout, Odds, footprint};
 
-/// The room in a grade for the candidates that it drops, with much to spare for bad luck.
-const DROPPED_BYTES: u64 = 40 << 10;
-/// One slice in this many may be lost without a second round of lots.
-const SPARE_ONE_IN: u64 = 32;
-/// One slice in this many goes to a king whose last was not good, so that it can clear its name.
-const PROBATION_ONE_IN: usize = 32;
-/// A lot of less than this part of the most is planned for only a quorum of dealers.
-const SMALL: u64 = 32;
-/// The steps in which slices shrink to fit a lot that has too few dealers.
-const SCALE: u64 = 1 << 10;
-
 impl Session {
     /// The most bytes of random sharings that one lot has.
     pub(super) fn lot_bytes(&self, limits: &Limits) -> u64 {
-        limits.lot_bytes >> u32::from(self.terms.cold)
+        limits.lot_bytes / self.lots_per_warm_lot(limits)
+    }
+
+    /// How many of its lots take the room of one lot of a warm session.
+    fn lots_per_warm_lot(&self, limits: &Limits) -> u64 {
+        if self.terms.cold { limits.sizing.cold_split } else { 1 }
     }
 
     /// The lots being made for stock.
@@ -59,7 +53,7 @@ impl Session {
             && let Some(wanted) = self.shortfall(env)
             && !self.can_put_off(env.limits, &wanted)
         {
-            for candidates in split(&wanted, self.lot_bytes(env.limits)) {
+            for candidates in split(&env.limits.sizing, &wanted, self.lot_bytes(env.limits)) {
                 if self.has_room_for_lot(env.limits) {
                     let dealt = dealt(env, &candidates);
                     self.open_lot(env, LotUse::Stock(candidates), dealt);
@@ -78,8 +72,8 @@ impl Session {
     /// A party has every lot in flight in memory, and twice over while it is dealt.
     fn has_room_for_lot(&self, limits: &Limits) -> bool {
         let dealing = self.lots_in_flight().filter(|lot| lot.phase() == LotPhase::Dealing).count();
-        let most = limits.lots_at_once << u32::from(self.terms.cold);
-        dealing < most && self.lots_in_flight().count() < 2 * most
+        let most = limits.lots_at_once * self.lots_per_warm_lot(limits) as usize;
+        dealing < most && self.lots_in_flight().count() < limits.sizing.in_flight_per_dealt * most
     }
 
     /// The items on the tape, and those that the lots in flight will add if all goes well.
@@ -125,15 +119,18 @@ impl Session {
     /// if some dealers were absent and not all t, or after a setback. A second setback means liars
     /// that the audits have not stopped.
     fn spares(&self, env: &Env, items: u64, bytes: u64) -> u64 {
-        let (free, dealers) = (u128::from(env.limits.lot_bytes / SPARE_ONE_IN), env.record.dealers);
+        let sizing = &env.limits.sizing;
+        let free = u128::from(env.limits.lot_bytes / sizing.spare_one_in);
+        let dealers = env.record.dealers;
         let doubtful = (env.committee.n - dealers).min(dealers - env.committee.quorum());
-        let cheap = (items / 2).min((u128::from(items) * free / u128::from(bytes)) as u64);
+        let cheap = (items / sizing.cheap_spare_one_in)
+            .min((u128::from(items) * free / u128::from(bytes)) as u64);
         let against_faults = match self.attempt.setbacks.count {
-            0 => items / (2 * dealers as u64) * doubtful as u64,
-            1 => items / 8,
+            0 => items / (sizing.absentees_per_spare * dealers as u64) * doubtful as u64,
+            1 => items / sizing.setback_spare_one_in,
             _ => items,
         };
-        (items / SPARE_ONE_IN + cheap).saturating_add(against_faults)
+        (items / sizing.spare_one_in + cheap).saturating_add(against_faults)
     }
 }
 
@@ -145,13 +142,14 @@ fn bytes(candidates: &Demand) -> u64 {
 
 /// Divides candidates among the fewest lots of even size. The widest kinds share the first, so that
 /// the others' checks have a low precision.
-fn split(wanted: &Demand, lot_bytes: u64) -> impl Iterator<Item = Demand> + use<> {
+fn split(sizing: &Sizing, wanted: &Demand, lot_bytes: u64) -> impl Iterator<Item = Demand> + use<> {
     let bytes = bytes(wanted);
     let even = bytes.div_ceil(bytes.div_ceil(lot_bytes).max(1));
+    let dropped_bytes = sizing.dropped_bytes;
     let mut left: Vec<_> = wanted.iter().collect();
     left.sort_by_key(|(item, _)| Reverse(item.columns()[0]));
     std::iter::from_fn(move || {
-        let (mut lot, mut room, mut drops) = (Demand::default(), even, DROPPED_BYTES);
+        let (mut lot, mut room, mut drops) = (Demand::default(), even, dropped_bytes);
         for (item, count) in &mut left {
             let fitting = room.div_ceil(footprint(*item)).min(*count);
             let taken = Dropped::fitting(*item, drops).min(fitting);
@@ -165,8 +163,8 @@ fn split(wanted: &Demand, lot_bytes: u64) -> impl Iterator<Item = Demand> + use<
 }
 
 /// The candidates of each of these many slices, if together they make this part of `wanted`.
-fn each(wanted: &Demand, slices: usize, part: u64) -> Demand {
-    let share = |count: u64| (count * part).div_ceil(SCALE * slices as u64).max(1);
+fn each(sizing: &Sizing, wanted: &Demand, slices: usize, part: u64) -> Demand {
+    let share = |count: u64| (count * part).div_ceil(sizing.scale * slices as u64).max(1);
     wanted
         .iter()
         .map(|(item, count)| (item, share(count).next_multiple_of(item.unit() as u64)))
@@ -174,27 +172,30 @@ fn each(wanted: &Demand, slices: usize, part: u64) -> Demand {
 }
 
 /// How many of a lot's kings are on probation, if these many of its dealers have a bad record.
-fn probation(committee: Committee, bad: usize) -> usize {
-    bad.min(committee.n.div_ceil(PROBATION_ONE_IN))
+fn probation(sizing: &Sizing, committee: Committee, bad: usize) -> usize {
+    bad.min(committee.n.div_ceil(sizing.probation_one_in))
 }
 
 /// What each dealer must deal for a lot of `wanted` candidates.
 fn dealt(env: &Env, wanted: &Demand) -> Dealt {
     let (committee, quorum) = (env.committee, env.committee.quorum());
-    let is_small = bytes(wanted) < env.limits.lot_bytes / SMALL;
+    let sizing = &env.limits.sizing;
+    let is_small = bytes(wanted) < env.limits.lot_bytes / sizing.small_one_in;
     let dealers = if is_small { quorum } else { env.record.dealers };
     let plan = |sealed: usize, part: u64| {
-        let trusted = sealed - probation(committee, env.record.bad_kings.len());
-        Dealt::new(committee, &Layout::new(&each(wanted, trusted, part)), sealed, sealed)
+        let trusted = sealed - probation(sizing, committee, env.record.bad_kings.len());
+        Dealt::new(committee, &Layout::new(&each(sizing, wanted, trusted, part)), sealed, sealed)
     };
     // Fewer dealers must make a lot smaller only in proportion, though its check does not shrink and
     // its masks run short faster. Past half way to a quorum, masks for that would cost too much.
     let (t, half_way) = (committee.t(), dealers.midpoint(quorum));
     let part = |sealed: usize| {
-        SCALE * ((sealed - t) * sealed.min(half_way)) as u64 / ((dealers - t) * half_way) as u64
+        sizing.scale * ((sealed - t) * sealed.min(half_way)) as u64
+            / ((dealers - t) * half_way) as u64
     };
     // However many deal, every king must get one candidate of each kind.
-    let least = Dealt::new(committee, &Layout::new(&each(wanted, 1, 0)), quorum, committee.n);
+    let least =
+        Dealt::new(committee, &Layout::new(&each(sizing, wanted, 1, 0)), quorum, committee.n);
     [dealers, half_way, quorum]
         .iter()
         .fold(least, |most, sealed| most.max(&plan(*sealed, part(*sealed))))
@@ -205,22 +206,26 @@ impl Lot {
     ///
     /// Dealers whose last slice was not good are left out, but for a few. A quorum always remains,
     /// as liars can spoil honest kings' slices.
-    pub(super) fn cut_for(&self, committee: Committee, record: &Record, wanted: &Demand) -> Cut {
+    pub(super) fn cut_for(&self, env: &Env, wanted: &Demand) -> Cut {
+        let committee = env.committee;
+        let record = &*env.record;
+        let sizing = &env.limits.sizing;
         let dealers: PartySet = self.dealings.keys().copied().collect();
         let (good, bad) = (dealers - record.bad_kings, dealers & record.bad_kings);
-        let on_probation = probation(committee, bad.len());
+        let on_probation = probation(sizing, committee, bad.len());
         let mut queue: Vec<Party> = bad.iter().collect();
         queue.rotate_left((self.id.0 % bad.len().max(1) as u64) as usize);
         queue.truncate(on_probation.max(committee.quorum().saturating_sub(good.len())));
         let kings = good | queue.into_iter().collect();
 
-        let candidates = |part| each(wanted, kings.len() - on_probation, part);
+        let candidates = |part| each(sizing, wanted, kings.len() - on_probation, part);
         let fits = |part| {
             let layout = Layout::new(&candidates(part));
             self.dealt.max(&Dealt::new(committee, &layout, dealers.len(), kings.len()))
                 == self.dealt
         };
-        let (mut part, mut too_much) = (if fits(SCALE) { SCALE } else { 0 }, SCALE);
+        let (mut part, mut too_much) =
+            (if fits(sizing.scale) { sizing.scale } else { 0 }, sizing.scale);
         while too_much - part > 1 {
             let middle = part.midpoint(too_much);
             if fits(middle) { part = middle } else { too_much = middle }

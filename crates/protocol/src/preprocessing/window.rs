@@ -8,9 +8,6 @@ use std::collections::BTreeMap;
 use tidewater_algebra::ring::{Demand, Item};
 use tidewater_base::Committee;
 
-/// However many kinds of item a cold session has, they share this many windows.
-const WINDOWS: u64 = 2;
-
 /// The bounds on one kind's tape.
 pub(super) struct Window {
     /// How long it should be by now.
@@ -70,7 +67,7 @@ impl Session {
         });
         let mut left: Vec<_> = left.collect();
         left.sort_unstable();
-        let windows = WINDOWS.min(left.len() as u64);
+        let windows = limits.windows.min(left.len() as u64);
         let stretch =
             if self.attempt.checkpoints.is_empty() { limits.step_bytes as u64 } else { 0 };
         let mut room = windows * (limits.window_bytes + self.lot_bytes(limits)) + stretch;

@@ -4,13 +4,10 @@ use super::state::{Session, Stance, Terms};
 use crate::{
     MAX_APPROVALS, MAX_NAME, Rejected,
     ledger::{Env, Ledger},
-    limits::MAX_TERMS,
+    limits::{MAX_SECTIONS, MAX_TERMS},
 };
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Committee, Party, PartySet, codec};
-
-/// The most sections that an input has.
-const MAX_SECTIONS: usize = 4;
 
 impl Terms {
     /// Whether the ledger would keep them.
