@@ -12,11 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::Party;
 use tidewater_fuzz::{LIAR, PARTIES, Script, night::NIGHT};
 use tidewater_lies::arbitrary::Arbitrary;
-use tidewater_protocol::{
-    Ledger, Limits, Motion, Vote,
-    ledger::Session,
-    online, session,
-};
+use tidewater_protocol::{Ledger, Limits, Motion, Vote, ledger::Session, online, session};
 
 const MAX_STEPS: usize = 64;
 
@@ -41,21 +37,33 @@ fn edited_vote(script: &mut Script) -> Option<(Party, Bytes)> {
 }
 
 fn check(session: &Session) {
-    for dealing in session.dealings.values() {
+    for dealing in session.avss.dealings.values() {
         assert_eq!(session.shape_of(dealing).dealer, dealing.dealer);
         assert!(dealing.dispersed.values().all(|blob| session.blobs.contains_key(blob)));
     }
     assert!(session.accepted().all(|input| input.complete));
-    for lot in session.lots.values() {
-        assert!(lot.dealings.values().all(|dealing| session.dealings.contains_key(dealing)));
+    for lot in session.preprocessing.lots.values() {
+        assert!(lot.dealings.values().all(|dealing| session.avss.dealings.contains_key(dealing)));
         assert!(lot.products().all(|(_, blob)| session.blobs.contains_key(&blob)));
     }
-    assert!(session.attempt.setbacks.burnt.iter().all(|lot| session.lots[lot].is_burnt()));
+    assert!(
+        session
+            .online
+            .attempt
+            .setbacks
+            .burnt
+            .iter()
+            .all(|lot| session.preprocessing.lots[lot].is_burnt())
+    );
     let (mut used, mut ends) = (BTreeSet::new(), BTreeMap::new());
-    for entry in &session.attempt.tape {
+    for entry in &session.online.attempt.tape {
         assert!(used.insert(entry.lot), "a lot is on the tape twice");
-        let is_barren = session.lots.get(&entry.lot).is_some_and(|lot| lot.live_kings().is_empty());
-assert!(entry.spans.is_empty() || !is_barren);
+        let is_barren = session
+            .preprocessing
+            .lots
+            .get(&entry.lot)
+            .is_some_and(|lot| lot.live_kings().is_empty());
+        assert!(entry.spans.is_empty() || !is_barren);
         for (&item, span) in &entry.spans {
             assert_eq!(
                 ends.insert(item, span.end).unwrap_or(0),

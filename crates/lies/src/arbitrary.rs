@@ -110,11 +110,11 @@ impl<'a> Arbitrary<'a> {
     }
 
     fn motion(&mut self, session: &'a Session) -> Option<Motion> {
-        let known = self.one_of(session.dealings.values());
+        let known = self.one_of(session.avss.dealings.values());
         let dealing = self.near(known.map(|dealing| dealing.id));
-        let lot = self.id_in(session.lots.keys());
-        let attempt = self.near(Some(session.attempt.id));
-        let answer_bytes = |stage| Some(session.lots.get(&lot)?.cut()?.length(stage));
+        let lot = self.id_in(session.preprocessing.lots.keys());
+        let attempt = self.near(Some(session.online.attempt.id));
+        let answer_bytes = |stage| Some(session.preprocessing.lots.get(&lot)?.cut()?.length(stage));
         Some(match self.below(22) {
             0 => {
                 let input = Purpose::Input { version: self.number() as u32 };
@@ -179,10 +179,10 @@ impl<'a> Arbitrary<'a> {
             16 => Motion::Online(online::Motion::DiskLoss(attempt)),
             17 => Motion::Online(online::Motion::Stalled(
                 attempt,
-                self.mostly(session.attempt.moves, Self::number),
+                self.mostly(session.online.attempt.moves, Self::number),
             )),
             18 => {
-                let inputs = (0..self.below(3)).map(|_| self.id_in(session.dealings.keys()));
+                let inputs = (0..self.below(3)).map(|_| self.id_in(session.avss.dealings.keys()));
                 Motion::Avss(avss::Motion::Repair(inputs.collect()))
             }
             19 => Motion::Avss(avss::Motion::Repaired(lot)),
@@ -192,7 +192,10 @@ impl<'a> Arbitrary<'a> {
     }
 
     fn topic(&mut self, session: &Session) -> Topic {
-        let (dealing, lot) = (self.id_in(session.dealings.keys()), self.id_in(session.lots.keys()));
+        let (dealing, lot) = (
+            self.id_in(session.avss.dealings.keys()),
+            self.id_in(session.preprocessing.lots.keys()),
+        );
         let slot = if self.flip() { Slot::Lot(lot) } else { Slot::Input(self.number() as u32) };
         match self.below(11) {
             0 => Topic::Avss(match self.below(4) {
@@ -217,7 +220,7 @@ impl<'a> Arbitrary<'a> {
                     9 if self.flip() => Batch::Proof(dealing),
                     9 => Batch::Check(lot, self.number() as u8),
                     _ => Batch::Step(
-                        self.near(Some(session.attempt.id)),
+                        self.near(Some(session.online.attempt.id)),
                         self.number(),
                         self.below(4) as u8,
                     ),

@@ -76,7 +76,7 @@ impl<'a> Scene<'a> {
     /// The live dealings of every open session.
     pub fn dealings(&self) -> impl Iterator<Item = (&'a Session, &'a Dealing)> + use<'a> {
         let sessions = self.engine.ledger().sessions.values();
-        sessions.flat_map(|session| session.dealings.values().map(move |d| (session, d)))
+        sessions.flat_map(|session| session.avss.dealings.values().map(move |d| (session, d)))
     }
 
     /// This party's live dealing in a slot.
@@ -89,7 +89,7 @@ impl<'a> Scene<'a> {
         let (avss::Topic::PostedHeader(id) | avss::Topic::PostedDelta(id)) = topic else {
             return topic.slot();
         };
-        let dealing = self.engine.ledger().sessions.get(&session)?.dealings.get(&id)?;
+        let dealing = self.engine.ledger().sessions.get(&session)?.avss.dealings.get(&id)?;
         (dealing.dealer == self.identity.me).then(|| dealing.slot())
     }
 

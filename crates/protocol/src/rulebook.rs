@@ -85,7 +85,8 @@ fn test_lot(members: &[Identity], modulus: Modulus) -> Digest {
         method: Digest::default(),
     };
     let headers = |session: Session| {
-        let lots = session.lots.keys().map(|&lot| Purpose::Lot { lot, nonce: [0; 16] });
+        let lots =
+            session.preprocessing.lots.keys().map(|&lot| Purpose::Lot { lot, nonce: [0; 16] });
         let pairs = lots.flat_map(|purpose| (0..committee.n).map(move |dealer| (dealer, purpose)));
         let deal = |(dealer, purpose)| {
             let shape = session.shape(dealer, purpose);
@@ -103,13 +104,14 @@ fn test_lot(members: &[Identity], modulus: Modulus) -> Digest {
         pairs.map(deal).collect()
     };
     let acks = |session: Session| {
-        let acks = session.dealings.keys().map(|id| Vote::In(session.id, Motion::Ack(*id).into()));
+        let acks =
+            session.avss.dealings.keys().map(|id| Vote::In(session.id, Motion::Ack(*id).into()));
         acks.flat_map(by_all).collect()
     };
     commit(&mut ledger, by_all(session::Vote::Approve(terms).into()).collect())
         .and_then(|opened| commit(&mut ledger, headers(opened)))
         .and_then(|dealt| commit(&mut ledger, acks(dealt)))
-        .filter(|sealed| sealed.lots.values().any(|lot| lot.cut().is_some()))
+        .filter(|sealed| sealed.preprocessing.lots.values().any(|lot| lot.cut().is_some()))
         .expect("the rehearsal reaches the cutting of a lot");
     Digest(hasher.finalize().into())
 }

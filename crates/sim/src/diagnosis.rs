@@ -22,17 +22,18 @@ pub(crate) fn diagnose(world: &mut World) -> String {
 }
 
 fn session(session: &Session) -> Vec<String> {
-    let Session { id, terms, sequence, seals, cancels, done, losses, .. } = session;
+    let Session { id, terms, sequence, seals, cancels, done, .. } = session;
+    let losses = &session.online.losses;
     let Attempt { number, stock, checkpoints, tainted, stalls, setbacks, needs, .. } =
-        &session.attempt;
+        &session.online.attempt;
     let mut lines = vec![
         format!("session {id} {}: sequence {sequence:?}, seals {seals:?}", terms.name),
         format!("  cancels {cancels:?}, done {done:?}, losses {losses:?}"),
         format!("  attempt {number}: stock {stock:?} of {:?}, needs {needs:?}", terms.demand),
         format!(
             "  complaints {:?}, repairs {:?}",
-            session.complaints.keys(),
-            session.repairs.asked
+            session.avss.complaints.keys(),
+            session.avss.repairs.asked
         ),
         format!("  tainted {tainted}, stalls {stalls:?}"),
         format!("  burnt {:?}, doubts {:?}", setbacks.burnt, setbacks.doubts),
@@ -40,9 +41,9 @@ fn session(session: &Session) -> Vec<String> {
     ];
     let inputs = session.filings.keys().flat_map(|bank| session.inputs_of(*bank)).flatten();
     lines.extend(inputs.map(|input| format!("  input {}", dealing(input))));
-    for lot in session.lots.values().filter(|lot| lot.phase() != LotPhase::Decided) {
+    for lot in session.preprocessing.lots.values().filter(|lot| lot.phase() != LotPhase::Decided) {
         lines.push(format!("  {}", self::lot(session, lot)));
-        let dealings = lot.dealings.values().map(|id| &session.dealings[id]);
+        let dealings = lot.dealings.values().map(|id| &session.avss.dealings[id]);
         lines.extend(dealings.map(|part| format!("    {}", dealing(part))));
     }
     lines

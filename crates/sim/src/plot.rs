@@ -37,9 +37,9 @@ impl Milestone {
         match self {
             Self::Opened => true,
             Self::Filed(count) => session.accepted().count() >= count,
-            Self::Lot(phase) => session.lots.values().any(|lot| lot.phase() >= phase),
+            Self::Lot(phase) => session.preprocessing.lots.values().any(|lot| lot.phase() >= phase),
             Self::Sealed => session.sequence.is_some(),
-            Self::Checkpoint => !session.attempt.checkpoints.is_empty(),
+            Self::Checkpoint => !session.online.attempt.checkpoints.is_empty(),
             Self::Delivered => !session.done.is_empty(),
             Self::Over => false,
         }

@@ -24,7 +24,7 @@ fn golden(name: &str) -> PathBuf {
 }
 
 fn session_facts(session: &Session) -> Vec<String> {
-    let attempt = &session.attempt;
+    let attempt = &session.online.attempt;
     let inputs: Vec<_> = session.accepted().map(|input| (input.dealer, input.version())).collect();
     let mut facts = vec![
         format!("session {}: place {:?}, inputs {inputs:?}", session.id, session.sequence),
@@ -32,7 +32,7 @@ fn session_facts(session: &Session) -> Vec<String> {
         format!("attempt {}: {} checkpoints", attempt.id, attempt.checkpoints.len()),
         format!("attempt {}: burnt {:?}", attempt.id, attempt.setbacks.burnt),
     ];
-    for lot in session.lots.values() {
+    for lot in session.preprocessing.lots.values() {
         let dealers = session.complete_dealers(Committee { n: PARTIES }, lot);
         facts.push(format!("lot {}: {:?}, {:?} from {dealers:?}", lot.id, lot.phase(), lot.dealt));
         facts.extend(lot.cut().map(|cut| {

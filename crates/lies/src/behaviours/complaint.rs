@@ -33,7 +33,7 @@ impl Lie for FalseComplaint {
             return Some(vote);
         };
         let session = &scene.engine.ledger().sessions[session];
-        self.slander(scene, session, &session.dealings[dealing]).or(Some(vote))
+        self.slander(scene, session, &session.avss.dealings[dealing]).or(Some(vote))
     }
 
     /// Where it is seeded, even a dealing that completed long ago without its ack will do.

@@ -61,7 +61,7 @@ impl Disperser {
     pub fn tidy(&mut self, scene: &Scene) {
         let sessions = scene.engine.ledger().sessions.values();
         let is_live = |id: &DealingId| {
-            sessions.clone().any(|s| s.dealings.get(id).is_some_and(|d| !d.complete))
+            sessions.clone().any(|s| s.avss.dealings.get(id).is_some_and(|d| !d.complete))
         };
         self.blobs.retain(|id, _| is_live(id));
         self.held.retain(|id, _| is_live(id));
@@ -109,7 +109,7 @@ impl Withholder {
         let Vote::In(session, Motion::Avss(avss::Motion::Disperse(dealing, _))) = vote else {
             return Some(vote);
         };
-        let slot = scene.engine.ledger().sessions[&session].dealings[&dealing].slot();
+        let slot = scene.engine.ledger().sessions[&session].avss.dealings[&dealing].slot();
         (!self.slots.contains_key(&(session, slot))).then_some(vote)
     }
 
@@ -192,7 +192,7 @@ impl Lie for UnservedDispersals {
             && !scene
                 .cast
                 .coalition
-                .contains(scene.engine.ledger().sessions[session].dealings[id].dealer)
+                .contains(scene.engine.ledger().sessions[session].avss.dealings[id].dealer)
         {
             return scene.lie(None);
         }

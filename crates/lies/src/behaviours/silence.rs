@@ -59,7 +59,7 @@ impl Lie for LateSilence {
 fn steps(scene: &Scene, session: SessionId) -> Option<u64> {
     let session = scene.engine.ledger().sessions.get(&session)?;
     let cost = scene.engine.plan(&session.terms.name)?.cost();
-    let extrapolated = session.attempt.checkpoints.last().and_then(|checkpoint| {
+    let extrapolated = session.online.attempt.checkpoints.last().and_then(|checkpoint| {
         let [all, used] = [&cost.demand, &checkpoint.used].map(|items| items.bytes());
         (checkpoint.step * all).checked_div(used)
     });

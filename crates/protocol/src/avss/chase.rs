@@ -113,7 +113,8 @@ impl Chase {
         }
         let mut overdue = gone;
         if cx.after(&mut self.brief, brief) {
-            let complains = |party: &Party| session.complaints.contains_key(&(*party, dealing.id));
+            let complains =
+                |party: &Party| session.avss.complaints.contains_key(&(*party, dealing.id));
             overdue = overdue
                 | holdouts.all()
                 | cx.suspects()

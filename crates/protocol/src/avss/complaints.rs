@@ -58,7 +58,7 @@ impl Complaints {
         let lodged = self.0.values().filter(|failure| matches!(failure.phase, Phase::Lodged(_)));
         let mut accused: PartySet = lodged.map(|failure| failure.dealer).collect();
         for (id, failure) in &mut self.0 {
-            let Some(dealing) = session.dealings.get(id) else { continue };
+            let Some(dealing) = session.avss.dealings.get(id) else { continue };
             if session.check_complaint(cx.limits, cx.me, dealing).is_err() {
                 continue;
             }
@@ -85,9 +85,9 @@ impl Complaints {
 fn is_check_proven(cx: &Cx, session: &Session, dealing: &Dealing, holdings: &Holdings) -> bool {
     let alike: Vec<DealingId> = match dealing.slot() {
         Slot::Input(_) => session.input_ids().collect(),
-        Slot::Lot(lot) => session.lots[&lot].dealings.values().copied().collect(),
+        Slot::Lot(lot) => session.preprocessing.lots[&lot].dealings.values().copied().collect(),
     };
     let passed = alike.into_iter().filter(|id| holdings.holds(*id));
-    let dealers: PartySet = passed.map(|id| session.dealings[&id].dealer).collect();
+    let dealers: PartySet = passed.map(|id| session.avss.dealings[&id].dealer).collect();
     (dealers & cx.others()).len() >= cx.committee.t()
 }

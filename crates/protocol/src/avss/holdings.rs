@@ -39,7 +39,7 @@ impl Holdings {
 
     pub fn tidy(&mut self, cx: &mut Cx, session: &Session) {
         let next_id = cx.ledger.record.next_id;
-        let live = |id| id >= next_id || session.dealings.contains_key(&id);
+        let live = |id| id >= next_id || session.avss.dealings.contains_key(&id);
         self.headers.retain(cx.disk, live);
         self.deltas.retain(cx.disk, live);
         self.evidence.retain(cx.disk, live);

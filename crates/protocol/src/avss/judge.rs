@@ -58,7 +58,7 @@ impl Judge {
     fn follow_ledger(&mut self, cx: &Cx, session: &Session) {
         let mut before = std::mem::take(&mut self.0);
         let mut places = vec![cx.limits.tuning.hearings_at_once; cx.committee.n];
-        for (key @ (complainer, _), complaint) in &session.complaints {
+        for (key @ (complainer, _), complaint) in &session.avss.complaints {
             let has_voted = (complaint.upholders | complaint.rejecters).contains(cx.me);
             if !has_voted && places[*complainer] > 0 {
                 places[*complainer] -= 1;
@@ -76,7 +76,7 @@ fn hear(
     blobs: &mut Blobs,
     (complainer, id): (Party, DealingId),
 ) -> Option<bool> {
-    let dealing = &session.dealings[&id];
+    let dealing = &session.avss.dealings[&id];
     headers.seek(cx, session, dealing, dealing.acks | one(complainer), false);
     if !headers.has(id) {
         return None;
@@ -91,7 +91,7 @@ fn hear(
         }
     };
     let (header, reveal) =
-        (headers.get(cx.disk, id)?, &session.complaints[&(complainer, id)].reveal);
+        (headers.get(cx.disk, id)?, &session.avss.complaints[&(complainer, id)].reveal);
     let Some(key) = Key::from_reveal(&cx.identity.roster, &shape, &header, complainer, reveal)
     else {
         return Some(false);

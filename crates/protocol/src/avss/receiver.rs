@@ -107,7 +107,7 @@ struct Stores<'a> {
 
 impl Receiver {
     pub fn tidy(&mut self, session: &Session) {
-        let live = |id| session.dealings.contains_key(&id);
+        let live = |id| session.avss.dealings.contains_key(&id);
         self.mishaps.complaints.retain(live);
         self.mishaps.refused.retain(|id| live(*id));
     }
@@ -122,7 +122,7 @@ impl Receiver {
     ) {
         self.inflows.retain(|_, inflow| std::mem::take(&mut inflow.is_wanted));
         if cx.changed || self.versions.is_empty() {
-            let posted = session.input_ids().map(|id| session.dealings[&id].version());
+            let posted = session.input_ids().map(|id| session.avss.dealings[&id].version());
             let next = (0..cx.committee.n).filter_map(|bank| session.next_version(bank));
             self.versions = posted.chain(next).collect();
             self.inflows
@@ -260,7 +260,7 @@ impl Inflow {
         to: &mut Stores,
     ) -> Option<Arrival<'s>> {
         let reception = self.receptions.get_mut(&dealer)?;
-        let dealing = &session.dealings[&reception.dealing];
+        let dealing = &session.avss.dealings[&reception.dealing];
         if to.holdings.holds(dealing.id) {
             self.finish(dealer);
             return None;

@@ -14,12 +14,12 @@ use tidewater_sharing::reduction::Dealt;
 impl Session {
     /// The repair lot of this party.
     pub fn repair_of(&self, party: Party) -> Option<&Lot> {
-        self.lots.get(self.repairs.lots.get(&party)?)
+        self.preprocessing.lots.get(self.avss.repairs.lots.get(&party)?)
     }
 
     /// The repair lots. Their owners close them, so a liar's may stay for good.
     pub fn repair_lots(&self) -> impl Iterator<Item = &Lot> {
-        self.repairs.lots.values().filter_map(|lot| self.lots.get(lot))
+        self.avss.repairs.lots.values().filter_map(|lot| self.preprocessing.lots.get(lot))
     }
 
     /// Whether a party has any of its ration left for repairs of this bank's input.
@@ -42,17 +42,18 @@ impl Session {
         party: Party,
         inputs: Vec<DealingId>,
     ) -> Result<(), Rejected> {
-        let is_open = self.repairs.asked.contains_key(&party) || self.repair_of(party).is_some();
+        let is_open =
+            self.avss.repairs.asked.contains_key(&party) || self.repair_of(party).is_some();
         Rejected::Repeated.unless(!is_open)?;
         let sized = (1..=self.repair_batch(env.limits)).contains(&inputs.len());
         Rejected::Malformed.unless(sized && inputs.is_sorted_by(|a, b| a < b))?;
         for id in &inputs {
-            let bank = self.dealings.get(id).ok_or(Rejected::NoDealing)?.dealer;
+            let bank = self.avss.dealings.get(id).ok_or(Rejected::NoDealing)?.dealer;
             Rejected::WrongPhase
                 .unless(self.accepted_of(bank).is_some_and(|input| input.id == *id))?;
             Rejected::Rationed.unless(self.may_repair(party, bank))?;
         }
-        self.repairs.asked.insert(party, inputs);
+        self.avss.repairs.asked.insert(party, inputs);
         Ok(())
     }
 
@@ -62,8 +63,8 @@ impl Session {
         while self.repair_lots().filter(|lot| lot.phase() == LotPhase::Dealing).count()
             < env.limits.repairs_at_once
             && let Some(&party) =
-                self.repairs.asked.keys().min_by_key(|party| self.repaired(**party))
-            && let Some(inputs) = self.repairs.asked.remove(&party)
+                self.avss.repairs.asked.keys().min_by_key(|party| self.repaired(**party))
+            && let Some(inputs) = self.avss.repairs.asked.remove(&party)
         {
             let extracted = env.committee.quorum() - env.committee.t();
             let masks = |Extent { modulus, len }| Extent {
@@ -71,7 +72,7 @@ impl Session {
                 len: (inputs.len() * len).div_ceil(extracted),
             };
             let randoms = self.dealt().into_iter().map(masks).collect();
-            self.repairs.lots.insert(party, env.record.next_id.id());
+            self.avss.repairs.lots.insert(party, env.record.next_id.id());
             self.open_lot(env, LotUse::Repair(party, inputs), Dealt { randoms, zeros: Vec::new() });
         }
     }
@@ -91,7 +92,7 @@ impl Session {
         Rejected::WrongPhase.unless(lot.phase() != LotPhase::Dealing)?;
         let LotUse::Repair(_, inputs) = lot.usage.clone() else { return Err(Rejected::NoLot) };
         for input in inputs {
-            let bank = self.dealings.get(&input).ok_or(Rejected::NoDealing)?.dealer;
+            let bank = self.avss.dealings.get(&input).ok_or(Rejected::NoDealing)?.dealer;
             let filing = self.filings.get_mut(&bank).ok_or(Rejected::NoDealing)?;
             *filing.repairs.entry(party).or_default() += 1;
         }

@@ -22,7 +22,7 @@ impl Holdouts {
     pub fn of(session: &Session, committee: Committee) -> Self {
         let (mut ackers, mut has_quorum) = (PartySet::default(), false);
         let mut dispersers = vec![PartySet::default(); committee.n];
-        let acked = session.dealings.values().rev().filter(|d| d.acks.len() > committee.t());
+        let acked = session.avss.dealings.values().rev().filter(|d| d.acks.len() > committee.t());
         for dealing in acked.take(2 * committee.n) {
             ackers = ackers | dealing.acks;
             has_quorum |= dealing.acks.len() >= committee.quorum();

@@ -6,6 +6,17 @@ use std::collections::BTreeMap;
 use tidewater_base::{Committee, Digest, Party, PartySet};
 use tidewater_sharing::dealing::Reveal;
 
+/// A session's dealings, and what is under way about them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Avss {
+    /// The live dealings, of inputs and lots alike.
+    pub dealings: BTreeMap<DealingId, Dealing>,
+    /// The open complaints, by complainer and dealing.
+    pub complaints: BTreeMap<(Party, DealingId), Complaint>,
+    /// The repairs of shares of its inputs.
+    pub repairs: Repairs,
+}
+
 /// What a dealing is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {

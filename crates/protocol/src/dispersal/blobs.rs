@@ -86,7 +86,8 @@ impl Blobs {
     }
 
     fn tidy(&mut self, cx: &mut Cx, session: &Session) {
-        let (next_id, checkpoints) = (cx.ledger.record.next_id, session.attempt.replayable_blobs());
+        let (next_id, checkpoints) =
+            (cx.ledger.record.next_id, session.online.attempt.replayable_blobs());
         let live =
             |id| id >= next_id || session.blobs.contains_key(&id) || checkpoints.contains(&id);
         self.fragments.retain(cx.disk, live);
@@ -195,7 +196,7 @@ impl Blobs {
         match self.fragments.get(view.disk, id) {
             Some(fragment) => Serve::Now(fragment),
             None if session.blobs.contains_key(&id)
-                || session.attempt.replayable_blobs().contains(&id) =>
+                || session.online.attempt.replayable_blobs().contains(&id) =>
             {
                 Serve::Later
             }

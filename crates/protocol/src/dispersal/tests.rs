@@ -27,7 +27,7 @@ impl Rig {
 
     fn on(mut bench: Bench, encoded: &[&Encoded]) -> Self {
         let holders = set(1..bench.committee.n);
-        let attempt = &bench.session().attempt;
+        let attempt = &bench.session().online.attempt;
         let ids: Vec<_> = (0..encoded.len()).map(|index| attempt.checkpoint_blob(index)).collect();
         let session = bench.ledger.sessions.values_mut().next().unwrap();
         for (id, encoded) in ids.iter().zip(encoded) {

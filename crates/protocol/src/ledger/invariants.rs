@@ -21,16 +21,20 @@ impl Ledger {
     pub fn check(&self, committee: Committee, limits: &Limits) -> Result<(), &'static str> {
         for (id, session) in &self.sessions {
             ensure!(session.id == *id && self.names.contains(&session.terms.name));
-            ensure!(session.dealings.keys().all(|id| *id < self.record.next_id));
+            ensure!(session.avss.dealings.keys().all(|id| *id < self.record.next_id));
             ensure!(session.blobs.keys().all(|id| *id < self.record.next_id));
-            ensure!(session.lots.keys().all(|id| *id < self.record.next_id));
+            ensure!(session.preprocessing.lots.keys().all(|id| *id < self.record.next_id));
             ensure!(!self.lapsed.contains(&session.terms.name));
             ensure!(!session.parked || session.accepted().count() < committee.quorum());
             ensure!(session.sequence.is_some() || session.stances.is_empty());
             ensure!(session.abandoned == (session.abandoners().len() >= committee.quorum()));
             session.check_inputs(committee)?;
-            session.dealings.values().try_for_each(|d| session.check_dealing(committee, d))?;
-            session.lots.values().try_for_each(|lot| session.check_lot(committee, lot))?;
+            session.avss.dealings.values().try_for_each(|d| session.check_dealing(committee, d))?;
+            session
+                .preprocessing
+                .lots
+                .values()
+                .try_for_each(|lot| session.check_lot(committee, lot))?;
             session.check_remedies(committee, limits)?;
         }
         Ok(())
@@ -39,7 +43,7 @@ impl Ledger {
 
 impl Session {
     fn check_inputs(&self, committee: Committee) -> Result<(), &'static str> {
-        ensure!(self.input_ids().all(|id| self.dealings.contains_key(&id)));
+        ensure!(self.input_ids().all(|id| self.avss.dealings.contains_key(&id)));
         for bank in self.filings.keys() {
             let [accepted, pending] = self.inputs_of(*bank);
             ensure!(accepted.is_none_or(|input| input.complete));
@@ -71,15 +75,15 @@ impl Session {
     }
 
     fn check_lot(&self, committee: Committee, lot: &Lot) -> Result<(), &'static str> {
-        ensure!(lot.dealings.values().all(|id| self.dealings.contains_key(id)));
+        ensure!(lot.dealings.values().all(|id| self.avss.dealings.contains_key(id)));
         ensure!(lot.products().all(|(_, blob)| self.blobs.contains_key(&blob)));
-        ensure!(lot.is_burnt() == self.attempt.setbacks.burnt.contains(&lot.id));
+        ensure!(lot.is_burnt() == self.online.attempt.setbacks.burnt.contains(&lot.id));
         // A burnt lot is public.
-        let places = self.attempt.tape.iter().filter(|entry| entry.lot == lot.id).count();
+        let places = self.online.attempt.tape.iter().filter(|entry| entry.lot == lot.id).count();
         ensure!(places == usize::from(matches!(lot.state, LotState::Decided { .. })));
         if lot.phase() != LotPhase::Dealing {
             ensure!(lot.dealings.len() >= committee.quorum());
-            ensure!(lot.dealings.values().all(|id| self.dealings[id].complete));
+            ensure!(lot.dealings.values().all(|id| self.avss.dealings[id].complete));
         }
         ensure!(
             lot.phase() == LotPhase::Decided
@@ -92,15 +96,18 @@ impl Session {
         for (id, blob) in &self.blobs {
             if let BlobKind::Delta(dealing, party) = blob.kind {
                 ensure!(
-                    self.dealings.get(&dealing).and_then(|d| d.dispersed.get(&party)) == Some(id)
+                    self.avss.dealings.get(&dealing).and_then(|d| d.dispersed.get(&party))
+                        == Some(id)
                 );
             }
         }
-        for (party, id) in self.complaints.keys() {
-            ensure!(self.dealings.get(id).is_some_and(|d| !d.upheld && !d.acks.contains(*party)));
+        for (party, id) in self.avss.complaints.keys() {
+            ensure!(
+                self.avss.dealings.get(id).is_some_and(|d| !d.upheld && !d.acks.contains(*party))
+            );
         }
-        ensure!(self.complaints.len() <= committee.n * limits.complaints_at_once);
-        for input in self.repairs.asked.values().flatten() {
+        ensure!(self.avss.complaints.len() <= committee.n * limits.complaints_at_once);
+        for input in self.avss.repairs.asked.values().flatten() {
             ensure!(self.accepted().any(|accepted| accepted.id == *input));
         }
         let dealt = self.repair_lots().filter(|lot| lot.phase() == LotPhase::Dealing);

@@ -12,10 +12,10 @@ mod state;
 mod tests;
 
 pub use crate::{
-    avss::state::{Complaint, Dealing, Repairs},
+    avss::state::{Avss, Complaint, Dealing, Repairs},
     dispersal::state::{Blob, BlobKind},
-    online::state::{Attempt, TapeEntry},
-    preprocessing::{Cut, Lot, LotPhase, LotState, LotUse, Setbacks, Slice},
+    online::state::{Attempt, Online, TapeEntry},
+    preprocessing::{Cut, Lot, LotPhase, LotState, LotUse, Preprocessing, Setbacks, Slice},
     session::state::{Filing, Session},
 };
 pub(crate) use record::Env;

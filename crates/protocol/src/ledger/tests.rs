@@ -133,30 +133,33 @@ fn corrections_do_not_renew_the_ration_of_repairs() {
 #[test]
 fn a_new_attempt_needs_a_taint_and_a_quorum_stalled_at_the_same_point() {
     let mut bench = Bench::open(10);
-    let (attempt, lot) = (bench.session().attempt.id, *bench.session().lots.keys().next().unwrap());
+    let (attempt, lot) = (
+        bench.session().online.attempt.id,
+        *bench.session().preprocessing.lots.keys().next().unwrap(),
+    );
     bench.motion(0..7, Motion::Online(online::Motion::Stalled(attempt, 0)));
-    assert_eq!(bench.session().attempt.number, 0);
+    assert_eq!(bench.session().online.attempt.number, 0);
     let dealing = bench.post(0, Purpose::Lot { lot, nonce: [0; 16] });
     bench.motion(0..7, Motion::Avss(avss::Motion::Ack(dealing)));
     bench.motion(6..7, Motion::Online(online::Motion::DiskLoss(attempt)));
     bench.motion(0..7, Motion::Online(online::Motion::Stalled(attempt, 0)));
-    assert_eq!(bench.session().attempt.number, 0);
+    assert_eq!(bench.session().online.attempt.number, 0);
     bench.motion(0..5, Motion::Online(online::Motion::Stalled(attempt, 1)));
-    assert_eq!(bench.session().attempt.number, 1);
-    assert!(!bench.session().lots.contains_key(&lot));
+    assert_eq!(bench.session().online.attempt.number, 1);
+    assert!(!bench.session().preprocessing.lots.contains_key(&lot));
 }
 
 #[test]
 fn a_dealer_that_never_completes_holds_up_only_one_lot() {
     let mut bench = Bench::open(1000);
-    let lots: Vec<_> = bench.session().lots.keys().copied().take(2).collect();
+    let lots: Vec<_> = bench.session().preprocessing.lots.keys().copied().take(2).collect();
     for (lot, expected) in lots.into_iter().zip([LotPhase::Dealing, LotPhase::Reducing]) {
         let ids: Vec<_> =
             (0..7).map(|dealer| bench.post(dealer, Purpose::Lot { lot, nonce: [0; 16] })).collect();
         ids[..6].iter().for_each(|id| bench.motion(0..7, Motion::Avss(avss::Motion::Ack(*id))));
-        assert_eq!(bench.session().lots[&lot].phase(), expected);
+        assert_eq!(bench.session().preprocessing.lots[&lot].phase(), expected);
         bench.motion(0..5, Motion::Preprocessing(preprocessing::Motion::SealLot(lot)));
-        assert_eq!(bench.session().lots[&lot].phase(), LotPhase::Reducing);
+        assert_eq!(bench.session().preprocessing.lots[&lot].phase(), LotPhase::Reducing);
     }
 }
 

@@ -45,12 +45,12 @@ pub(crate) struct Checkpoints {
 /// The resume point is saved beside the wires, under an id that no checkpoint reaches. So one commit
 /// both moves it and erases the wires before it.
 fn resume_id(session: &Session) -> BlobId {
-    BlobId(session.attempt.checkpoint_blobs().end.0 - 1)
+    BlobId(session.online.attempt.checkpoint_blobs().end.0 - 1)
 }
 
 impl Checkpoints {
     pub fn open(cx: &mut Cx, session: &Session) -> Self {
-        let (ids, next_id) = (session.attempt.checkpoint_blobs(), cx.ledger.record.next_id);
+        let (ids, next_id) = (session.online.attempt.checkpoint_blobs(), cx.ledger.record.next_id);
         let mut wires = Shelf::open(cx.disk, SECRET, session.id, "wires");
         wires.retain(cx.disk, |id| id >= next_id || ids.contains(&id));
         let resume = wires.read(cx.disk, resume_id(session), |bytes| codec::decode(&bytes));
@@ -65,7 +65,7 @@ impl Checkpoints {
 
     /// The machine at the resume point, unless that is the start.
     pub fn resume_machine(&self, cx: &mut Cx, session: &Session, plan: &Plan) -> Option<Machine> {
-        let id = session.attempt.checkpoint_blob(self.resume.passed.checked_sub(1)?);
+        let id = session.online.attempt.checkpoint_blob(self.resume.passed.checked_sub(1)?);
         self.wires.read(cx.disk, id, |wires| Machine::restore(plan, &wires))
     }
 
@@ -76,7 +76,7 @@ impl Checkpoints {
 
     pub fn save(&mut self, cx: &mut Cx, session: &Session, blobs: &mut Blobs) {
         for (Position { step, used, passed }, opened, wires) in self.unsaved.drain(..) {
-            let id = session.attempt.checkpoint_blob(passed - 1);
+            let id = session.online.attempt.checkpoint_blob(passed - 1);
             let (root, fragment) = blob::encode_for(cx.committee, &opened, cx.me);
             blobs.fragments.put(cx.disk, id, fragment);
             if let Some(wires) = wires {
@@ -88,20 +88,21 @@ impl Checkpoints {
 
     /// Votes for this party's checkpoints, and moves the resume point as they become stable.
     pub fn advance(&mut self, cx: &mut Cx, session: &Session) {
-        let stable = self.reached.extract_if(..session.attempt.checkpoints.len(), |_, _| true);
+        let stable =
+            self.reached.extract_if(..session.online.attempt.checkpoints.len(), |_, _| true);
         if let Some((index, Checkpoint { step, used, .. })) =
             stable.filter(|(index, _)| (index + 1).is_multiple_of(self.wires_every)).last()
         {
             self.resume = Position { step, used, passed: index + 1 };
             self.wires.put(cx.disk, resume_id(session), codec::encode(&self.resume).into());
-            self.wires.retain(cx.disk, |id| id >= session.attempt.checkpoint_blob(index));
+            self.wires.retain(cx.disk, |id| id >= session.online.attempt.checkpoint_blob(index));
             cx.again();
         }
         for (index, checkpoint) in &self.reached {
-            if session.attempt.takes_checkpoint(cx.limits, cx.me, *index) {
+            if session.online.attempt.takes_checkpoint(cx.limits, cx.me, *index) {
                 cx.motion(
                     session,
-                    Motion::Checkpoint(session.attempt.id, *index, checkpoint.clone()),
+                    Motion::Checkpoint(session.online.attempt.id, *index, checkpoint.clone()),
                 );
             }
         }

@@ -46,7 +46,7 @@ impl Intake {
         let is_accepted = |dealing: &Dealing| {
             session.accepted_of(dealing.dealer).is_some_and(|input| input.id == dealing.id)
         };
-        self.openers.retain(|id, _| session.dealings.get(id).is_some_and(is_accepted));
+        self.openers.retain(|id, _| session.avss.dealings.get(id).is_some_and(is_accepted));
         let gone = self.entries.extract_if(.., |_, entry| !is_accepted(&entry.dealing));
         for (_, Entry { dealing, status, .. }) in gone.collect::<Vec<_>>() {
             if status != Some(Status::OutOfRange) {
@@ -75,7 +75,7 @@ impl Intake {
             entry.status = Some(if passed { Status::Counted } else { Status::OutOfRange });
             self.open.retain(|open| *open != id);
             if !passed {
-                self.take_out(cx, session, holdings, &session.dealings[&id]);
+                self.take_out(cx, session, holdings, &session.avss.dealings[&id]);
             }
         }
     }
@@ -95,7 +95,7 @@ impl Intake {
         let unread =
             self.open.iter().filter(|id| !self.entries.contains_key(id) && holdings.holds(**id));
         let room = (TURN_BYTES / ring::bytes(&session.dealt()).max(1)).max(1);
-        let inputs = unread.take(room).map(|id| &session.dealings[id]);
+        let inputs = unread.take(room).map(|id| &session.avss.dealings[id]);
         let held: Option<Vec<_>> = inputs
             .map(|input| Some((input, holdings.held(&mut cx.view(), session, input)?)))
             .collect();

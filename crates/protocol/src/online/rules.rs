@@ -27,7 +27,8 @@ pub enum Motion {
 impl Session {
     /// Whether the ledger would now take this party's word that it lost its disk.
     pub fn takes_disk_loss(&self, party: Party) -> bool {
-        !self.attempt.tainted && self.losses.get(&party).is_none_or(|count| *count < RATION)
+        !self.online.attempt.tainted
+            && self.online.losses.get(&party).is_none_or(|count| *count < RATION)
     }
 
     pub(crate) fn log_disk_loss(
@@ -35,37 +36,42 @@ impl Session {
         author: Party,
         attempt: AttemptId,
     ) -> Result<(), Rejected> {
-        Rejected::Repeated.unless(!self.attempt.tainted)?;
+        Rejected::Repeated.unless(!self.online.attempt.tainted)?;
         Rejected::Rationed.unless(self.takes_disk_loss(author))?;
-        self.attempt.named(attempt)?.tainted = true;
-        *self.losses.entry(author).or_default() += 1;
+        self.online.attempt.named(attempt)?.tainted = true;
+        *self.online.losses.entry(author).or_default() += 1;
         Ok(())
     }
 
     pub(crate) fn settle_attempt(&mut self, env: &mut Env) {
-        while let Some((checkpoint, holders)) = self.attempt.next_stable(env.committee) {
-            let index = self.attempt.checkpoints.len();
+        while let Some((checkpoint, holders)) = self.online.attempt.next_stable(env.committee) {
+            let index = self.online.attempt.checkpoints.len();
             let blob = Blob { root: checkpoint.opened, kind: BlobKind::Opened, holders };
-            self.blobs.insert(self.attempt.checkpoint_blob(index), blob);
-            self.attempt.reached.remove(&index);
-            self.attempt.checkpoints.push(checkpoint);
-            self.attempt.moved();
+            self.blobs.insert(self.online.attempt.checkpoint_blob(index), blob);
+            self.online.attempt.reached.remove(&index);
+            self.online.attempt.checkpoints.push(checkpoint);
+            self.online.attempt.moved();
         }
         // Each attempt keeps several times as many, so that in the end one leaves nobody behind.
         let kept = env
             .limits
             .replayed_checkpoints
-            .saturating_mul(env.limits.replayed_growth.saturating_pow(self.attempt.number));
-        while self.terms.cold && self.attempt.checkpoints.len() - self.attempt.dropped > kept {
-            self.blobs.remove(&self.attempt.replayable_blobs().start);
-            self.remove_spent_lots(&self.attempt.checkpoints[self.attempt.dropped].used.clone());
-            self.attempt.dropped += 1;
+            .saturating_mul(env.limits.replayed_growth.saturating_pow(self.online.attempt.number));
+        while self.terms.cold
+            && self.online.attempt.checkpoints.len() - self.online.attempt.dropped > kept
+        {
+            self.blobs.remove(&self.online.attempt.replayable_blobs().start);
+            self.remove_spent_lots(
+                &self.online.attempt.checkpoints[self.online.attempt.dropped].used.clone(),
+            );
+            self.online.attempt.dropped += 1;
         }
         // Any other new attempt costs the adversary a conviction or a rationed loss, so they are few.
-        if self.attempt.tainted && self.attempt.stalls.len() >= env.committee.quorum() {
+        if self.online.attempt.tainted && self.online.attempt.stalls.len() >= env.committee.quorum()
+        {
             self.remove_lots(|_| true);
             self.blobs.retain(|_, blob| blob.kind != BlobKind::Opened);
-            self.attempt = Attempt::new(env.record, self.attempt.number + 1);
+            self.online.attempt = Attempt::new(env.record, self.online.attempt.number + 1);
         }
     }
 
@@ -84,22 +90,23 @@ impl Session {
         match motion {
             Motion::Checkpoint(attempt, index, checkpoint) => {
                 self.check_stock(&checkpoint.used)?;
-                self.attempt
+                self.online
+                    .attempt
                     .named(attempt)?
                     .post_checkpoint(env.limits, author, index, checkpoint)?
             }
             Motion::Need(attempt, demand) => {
                 self.check_stock(&demand)?;
-                self.attempt.named(attempt)?.needs.insert(author, demand);
+                self.online.attempt.named(attempt)?.needs.insert(author, demand);
             }
             Motion::DiskLoss(attempt) => self.log_disk_loss(author, attempt)?,
             Motion::LeftBehind(attempt) => {
-                let attempt = self.attempt.named(attempt)?;
+                let attempt = self.online.attempt.named(attempt)?;
                 Rejected::WrongPhase.unless(attempt.dropped > 0)?;
                 attempt.tainted = true;
             }
             Motion::Stalled(attempt, moves) => {
-                let attempt = self.attempt.named(attempt)?;
+                let attempt = self.online.attempt.named(attempt)?;
                 Rejected::StaleAttempt.unless(attempt.moves == moves)?;
                 attempt.stalls.insert(author);
             }

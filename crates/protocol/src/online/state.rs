@@ -11,6 +11,21 @@ use tidewater_base::{Committee, Party, PartySet};
 use tidewater_program::{Demand, Item};
 use tidewater_sharing::blob::Root;
 
+/// A session's evaluation, over all its attempts.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Online {
+    /// The current attempt.
+    pub attempt: Attempt,
+    /// The disk losses that each party has logged.
+    pub losses: BTreeMap<Party, u8>,
+}
+
+impl Online {
+    pub(crate) fn new(record: &mut Record) -> Self {
+        Self { attempt: Attempt::new(record, 0), losses: BTreeMap::new() }
+    }
+}
+
 /// A point of an evaluation that every honest party reaches alike.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {

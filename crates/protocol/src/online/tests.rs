@@ -15,11 +15,11 @@ use tidewater_sharing::{
 fn checkpoint(bench: &Bench, index: usize, step: u64) -> Motion {
     let opened = Root { digest: Digest::default(), len: 1 };
     let checkpoint = Checkpoint { step, used: Default::default(), opened };
-    Motion::Checkpoint(bench.session().attempt.id, index, checkpoint)
+    Motion::Checkpoint(bench.session().online.attempt.id, index, checkpoint)
 }
 
 fn reach(bench: &mut Bench, count: usize) {
-    for index in bench.session().attempt.checkpoints.len()..count {
+    for index in bench.session().online.attempt.checkpoints.len()..count {
         assert_eq!(bench.cast(0..5, checkpoint(bench, index, 1)), None);
     }
 }
@@ -38,26 +38,29 @@ fn checkpoints_become_stable_in_order_and_by_a_quorum_of_equal_votes() {
     bench.cast(2..6, checkpoint(&bench, 0, 1));
     assert_eq!(bench.cast([0], checkpoint(&bench, 0, 1)), Some(Rejected::WrongPhase));
     assert_eq!(bench.cast([0], checkpoint(&bench, 1000, 1)), Some(Rejected::WrongPhase));
-    assert!(bench.session().attempt.checkpoints.is_empty());
+    assert!(bench.session().online.attempt.checkpoints.is_empty());
 
     bench.cast([6], checkpoint(&bench, 0, 1));
     let session = bench.session();
-    assert_eq!(Vec::from_iter(session.attempt.checkpoints.iter().map(|at| at.step)), [1, 2]);
-    assert_eq!(session.blobs[&session.attempt.checkpoint_blobs().start].holders, set(2..7));
+    assert_eq!(Vec::from_iter(session.online.attempt.checkpoints.iter().map(|at| at.step)), [1, 2]);
+    assert_eq!(session.blobs[&session.online.attempt.checkpoint_blobs().start].holders, set(2..7));
 }
 
 #[test]
 fn only_a_cold_session_drops_checkpoints_and_only_then_can_a_party_be_left_behind() {
     for (mut bench, dropped) in [(Bench::open(0), 0), (cold_bench(), 3)] {
         let kept = bench.limits.replayed_checkpoints;
-        let behind = Motion::LeftBehind(bench.session().attempt.id);
+        let behind = Motion::LeftBehind(bench.session().online.attempt.id);
         reach(&mut bench, kept);
         assert_eq!(bench.cast([6], behind.clone()), Some(Rejected::WrongPhase));
         reach(&mut bench, kept + 3);
         bench.cast([6], behind);
         let session = bench.session();
         assert_eq!(session.blobs.len(), kept + 3 - dropped);
-        assert_eq!((session.attempt.dropped, session.attempt.tainted), (dropped, dropped > 0));
+        assert_eq!(
+            (session.online.attempt.dropped, session.online.attempt.tainted),
+            (dropped, dropped > 0)
+        );
     }
 }
 
@@ -66,18 +69,22 @@ fn each_new_attempt_of_a_cold_session_keeps_four_times_as_many() {
     let mut bench = cold_bench();
     let kept = bench.limits.replayed_checkpoints;
     reach(&mut bench, kept + 1);
-    let attempt = bench.session().attempt.clone();
+    let attempt = bench.session().online.attempt.clone();
     bench.cast([6], Motion::LeftBehind(attempt.id));
     bench.cast(2..7, Motion::Stalled(attempt.id, attempt.moves));
     reach(&mut bench, 4 * kept + 1);
-    assert_eq!((bench.session().attempt.number, bench.session().attempt.dropped), (1, 1));
+    assert_eq!(
+        (bench.session().online.attempt.number, bench.session().online.attempt.dropped),
+        (1, 1)
+    );
 }
 
 /// Each could be as long as a vote, and every snapshot would carry them all.
 #[test]
 fn votes_that_name_stock_which_the_session_has_no_use_for_are_not_kept() {
     let mut bench = Bench::open(10);
-    let (attempt, needed) = (bench.session().attempt.id, bench.session().terms.demand.clone());
+    let (attempt, needed) =
+        (bench.session().online.attempt.id, bench.session().terms.demand.clone());
     let other: Demand = [(Item::Random(Modulus::F61), 1)].into_iter().collect();
     for (used, fate) in [(other, Some(Rejected::Malformed)), (needed, None)] {
         assert_eq!(bench.cast([6], Motion::Need(attempt, used.clone())), fate);

@@ -82,7 +82,7 @@ impl Answerer {
                 .and_then(|question| Some(shares.answer(cut.place(king), question)?.into_bytes())),
         };
         // A king that has a digest asks for more only if it is lied to, or others are slow.
-        if whole || session.attempt.setbacks.doubts.is_empty() {
+        if whole || session.online.attempt.setbacks.doubts.is_empty() {
             self.ready.remove(&(king, stage));
         }
         match answer {

@@ -34,9 +34,9 @@ impl Audits {
     }
 
     pub fn advance(&mut self, cx: &mut Cx, session: &Session, holdings: &mut Holdings) {
-        let burnt = &session.attempt.setbacks.burnt;
+        let burnt = &session.online.attempt.setbacks.burnt;
         self.0.retain(|lot, _| burnt.contains(lot));
-        for lot in burnt.iter().map(|id| &session.lots[id]) {
+        for lot in burnt.iter().map(|id| &session.preprocessing.lots[id]) {
             self.0.entry(lot.id).or_default().advance(cx, session, lot, holdings);
         }
         for liar in cx.io.reputation.guilty_of(Offence::BadPreprocessing).iter() {
@@ -54,7 +54,7 @@ impl Inquest {
             lot.dealings.values().for_each(|dealing| holdings.release(cx, *dealing));
         }
         if let Some(own) = lot.dealings.get(&cx.me).filter(|_| !seeds.contains_key(&cx.me)) {
-            let seed = lot_seed(cx.identity, &session.shape_of(&session.dealings[own]));
+            let seed = lot_seed(cx.identity, &session.shape_of(&session.avss.dealings[own]));
             cx.motion(session, Motion::Confess(lot.id, seed));
         }
         // Nobody is shut out for a trial, so only its kings need its confessions.
@@ -93,7 +93,7 @@ impl Inquest {
     ) {
         let untested = seeds.iter().filter(|(dealer, _)| !self.tested.contains(**dealer));
         let due = untested.filter_map(|(dealer, seed)| {
-            let dealing = &session.dealings[&lot.dealings[dealer]];
+            let dealing = &session.avss.dealings[&lot.dealings[dealer]];
             Some((
                 *dealer,
                 session.shape_of(dealing),

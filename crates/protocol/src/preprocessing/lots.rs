@@ -55,11 +55,12 @@ impl Lots {
         session: &Session,
         (stock, from): (&mut Stockroom, &mut Ingredients),
     ) {
-        let undecided =
-            |id: &LotId| session.lots.get(id).is_some_and(|lot| lot.phase() != LotPhase::Decided);
+        let undecided = |id: &LotId| {
+            session.preprocessing.lots.get(id).is_some_and(|lot| lot.phase() != LotPhase::Decided)
+        };
         for (id, ended) in self.in_flight.extract_if(.., |id, _| !undecided(id)) {
             if let Some(audit) =
-                ended.king.audit.filter(|_| session.attempt.setbacks.burnt.contains(&id))
+                ended.king.audit.filter(|_| session.online.attempt.setbacks.burnt.contains(&id))
             {
                 self.audits.begin(id, audit);
             }
@@ -95,7 +96,7 @@ impl Lots {
         asker: Party,
     ) -> Serve {
         let (Topic::Answer { lot: id, .. } | Topic::Product(id)) = topic;
-        let Some(lot) = session.lots.get(&id) else { return view.absent(id) };
+        let Some(lot) = session.preprocessing.lots.get(&id) else { return view.absent(id) };
         match (topic, self.in_flight.get_mut(&id)) {
             (Topic::Answer { stage, whole, .. }, Some(work)) => {
                 work.answerer.serve(view, (session, lot), stock.shares(id), (asker, stage, whole))
@@ -124,7 +125,7 @@ impl Lots {
                 checking.serve(round, hop, data, asker)
             }
             Some(_) => Serve::Later,
-            None if session.lots.contains_key(&lot) => Serve::Never,
+            None if session.preprocessing.lots.contains_key(&lot) => Serve::Never,
             None => view.absent(lot),
         }
     }
@@ -157,7 +158,7 @@ impl InFlight {
             self.answerer.advance(session, lot, shares);
         }
         self.king.advance(cx, session, lot, drafts);
-        let setbacks = &session.attempt.setbacks;
+        let setbacks = &session.online.attempt.setbacks;
         if self.king.has_doubts && !setbacks.is_tried && !setbacks.doubts.contains(cx.me) {
             cx.motion(session, Motion::Doubt);
         }

@@ -31,7 +31,7 @@ mod window;
 
 pub use lots::DRAFTS;
 pub use rules::Motion;
-pub use state::{Cut, Lot, LotPhase, LotState, LotUse, Setbacks, Slice};
+pub use state::{Cut, Lot, LotPhase, LotState, LotUse, Preprocessing, Setbacks, Slice};
 
 use crate::LotId;
 use serde::{Deserialize, Serialize};

@@ -34,7 +34,8 @@ impl Session {
 
     /// Opens a trial once t+1 kings, and so an honest one, have had to correct an answer.
     fn open_trial(&mut self, env: &mut Env) {
-        let (first, setbacks) = (self.terms.demand.iter().next(), &mut self.attempt.setbacks);
+        let (first, setbacks) =
+            (self.terms.demand.iter().next(), &mut self.online.attempt.setbacks);
         if let Some((item, _)) = first
             && setbacks.doubts.len() > env.committee.t()
             && !std::mem::replace(&mut setbacks.is_tried, true)
@@ -87,7 +88,7 @@ impl Session {
             }
         }
         let kept = coming.iter().map(|(item, count)| (item, Odds::of(item).kept(count)));
-        kept.chain(self.attempt.stock.iter()).collect()
+        kept.chain(self.online.attempt.stock.iter()).collect()
     }
 
     /// The candidates to start on now, if any kind is short of its target.
@@ -101,7 +102,7 @@ impl Session {
             return None;
         }
         let outstanding =
-            |item: Item| demand.get(item).saturating_sub(self.attempt.stock.get(item));
+            |item: Item| demand.get(item).saturating_sub(self.online.attempt.stock.get(item));
         let bytes = bytes(&demand.iter().map(|(item, _)| (item, outstanding(item))).collect());
         let wanted = windows.iter().map(|(&item, window)| {
             let (missing, odds) =
@@ -125,7 +126,7 @@ impl Session {
         let doubtful = (env.committee.n - dealers).min(dealers - env.committee.quorum());
         let cheap = (items / sizing.cheap_spare_one_in)
             .min((u128::from(items) * free / u128::from(bytes)) as u64);
-        let against_faults = match self.attempt.setbacks.count {
+        let against_faults = match self.online.attempt.setbacks.count {
             0 => items / (sizing.absentees_per_spare * dealers as u64) * doubtful as u64,
             1 => items / sizing.setback_spare_one_in,
             _ => items,

@@ -1,12 +1,27 @@
 //! A lot as the ledger has it.
 
-use crate::{BlobId, DealingId, IdMark, LotId};
+use crate::{BlobId, DealingId, IdMark, LotId, SessionId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_algebra::ring::Demand;
 use tidewater_base::{Digest, Party, PartySet};
 use tidewater_sharing::reduction::{Dealt, Dropped, Layout, Stage};
+
+/// A session's lots.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Preprocessing {
+    /// The live lots.
+    pub lots: BTreeMap<LotId, Lot>,
+    /// Every lot below this id is decided, but for repair lots.
+    pub recent_from: LotId,
+}
+
+impl Preprocessing {
+    pub(crate) fn new(session: SessionId) -> Self {
+        Self { lots: BTreeMap::new(), recent_from: LotId(session.0) }
+    }
+}
 
 /// A batch of random sharings to which every party contributes.
 #[derive(Clone, Serialize, Deserialize)]

@@ -74,7 +74,8 @@ impl Stockroom {
     pub fn tidy(&mut self, cx: &mut Cx, session: &Session) {
         let next_id = cx.ledger.record.next_id;
         let live = |lot: LotId| {
-            lot >= next_id || session.lots.get(&lot).is_some_and(|lot| !lot.is_burnt())
+            lot >= next_id
+                || session.preprocessing.lots.get(&lot).is_some_and(|lot| !lot.is_burnt())
         };
         self.extracted.retain(|lot, _| live(*lot));
         self.products.retain(|lot, _| live(*lot));
@@ -175,7 +176,7 @@ impl Stockroom {
         session: &Session,
         lot: &Lot,
     ) -> Option<()> {
-        let dealings = lot.dealings.values().map(|id| &session.dealings[id]);
+        let dealings = lot.dealings.values().map(|id| &session.avss.dealings[id]);
         let held = dealings
             .map(|d| Some((session.shape_of(d), from.holdings.held(&mut cx.view(), session, d)?)));
         let held = held.collect::<Option<Vec<_>>>()?;

@@ -49,9 +49,9 @@ impl Tape {
         spent: &Demand,
         used: &Demand,
     ) {
-        let (tape, mut cursors) = (&session.attempt.tape, std::mem::take(&mut self.cursors));
-        if cursors.attempt != session.attempt.id {
-            cursors = Cursors { attempt: session.attempt.id, ..Cursors::default() };
+        let (tape, mut cursors) = (&session.online.attempt.tape, std::mem::take(&mut self.cursors));
+        if cursors.attempt != session.online.attempt.id {
+            cursors = Cursors { attempt: session.online.attempt.id, ..Cursors::default() };
         }
         if cursors.seen < tape.len() || (&cursors.position.0, &cursors.position.1) != (spent, used)
         {
@@ -74,7 +74,7 @@ impl Tape {
                 sought < LOTS_AT_ONCE && (!session.terms.cold || entry.spans.iter().any(is_near));
             let is_at_hand =
                 self.stock.is_finished(entry.lot) || self.stock.shares(entry.lot).is_some();
-            let Some(lot) = session.lots.get(&entry.lot) else { return false };
+            let Some(lot) = session.preprocessing.lots.get(&entry.lot) else { return false };
             let is_here = (is_due || is_at_hand) && self.stock.obtain_items(cx, from, session, lot);
             sought += usize::from(is_due && !is_here);
             !is_here
@@ -92,7 +92,7 @@ impl Tape {
         spent: &Demand,
         used: &Demand,
     ) -> bool {
-        let Some(lot) = session.lots.get(&entry.lot) else { return false };
+        let Some(lot) = session.preprocessing.lots.get(&entry.lot) else { return false };
         let mut is_left = false;
         for (&item, span) in &entry.spans {
             let end = session.useful_end(item, span);
@@ -113,17 +113,21 @@ impl Tape {
 
     /// Reads the next items that are only on disk into memory, one kind of one lot, if there is room.
     pub fn load_ahead(&mut self, cx: &mut Cx, session: &Session, used: &Demand) -> Option<()> {
-        let entries = self.cursors.unspent.iter().map(|index| &session.attempt.tape[*index]);
+        let entries = self.cursors.unspent.iter().map(|index| &session.online.attempt.tape[*index]);
         let (lot, item, span) = entries
             .flat_map(|entry| entry.spans.iter().map(|(item, span)| (entry.lot, *item, span)))
             .filter(|(_, item, span)| span.start >= used.get(*item))
             .filter(|(_, item, span)| span.start < session.terms.demand.get(*item))
             .find(|(lot, item, _)| {
-                session.lots.get(lot).is_some_and(|lot| self.stock.is_only_on_disk(lot, *item))
+                session
+                    .preprocessing
+                    .lots
+                    .get(lot)
+                    .is_some_and(|lot| self.stock.is_only_on_disk(lot, *item))
             })?;
         let count = span.end - span.start;
         require(self.stock.has_room(cx.limits, (count * item.bytes()) as usize))?;
-        self.stock.load(cx, &session.lots[&lot], item, count)
+        self.stock.load(cx, &session.preprocessing.lots[&lot], item, count)
     }
 
     /// This party's shares of the `count` items that follow the first `used` of each kind.
@@ -137,7 +141,7 @@ impl Tape {
         let total: Demand = used.iter().chain(count.iter()).collect();
         self.cursors.awaited = total.clone();
         let mut pieces = Vec::new();
-        for entry in self.cursors.unspent.iter().map(|index| &session.attempt.tape[*index]) {
+        for entry in self.cursors.unspent.iter().map(|index| &session.online.attempt.tape[*index]) {
             for (&item, span) in &entry.spans {
                 let (start, end) = (span.start.max(used.get(item)), span.end.min(total.get(item)));
                 if start < end {
@@ -155,7 +159,12 @@ impl Tape {
         require(found == *count)?;
         for (item, entry, _) in &pieces {
             let span = &entry.spans[item];
-            self.stock.load(cx, session.lots.get(&entry.lot)?, *item, span.end - span.start)?;
+            self.stock.load(
+                cx,
+                session.preprocessing.lots.get(&entry.lot)?,
+                *item,
+                span.end - span.start,
+            )?;
         }
         let mut stock = Stock::default();
         for (item, _) in count.iter() {

@@ -48,7 +48,7 @@ impl Session {
             let lot = lot_bytes.min(share / (limits.window_bytes / lot_bytes + 1)) / item.bytes();
             let mut target = ceiling + 1 - lot.max(1);
             // Part of a lot costs more for each item, but may feed a starved session a stretch more.
-            if self.attempt.stock.get(item) < used + stretch {
+            if self.online.attempt.stock.get(item) < used + stretch {
                 target = target.max(ceiling - (ceiling - used) % stretch);
             }
             let need = self.need(committee, item).min(demand);
@@ -69,7 +69,7 @@ impl Session {
         left.sort_unstable();
         let windows = limits.windows.min(left.len() as u64);
         let stretch =
-            if self.attempt.checkpoints.is_empty() { limits.step_bytes as u64 } else { 0 };
+            if self.online.attempt.checkpoints.is_empty() { limits.step_bytes as u64 } else { 0 };
         let mut room = windows * (limits.window_bytes + self.lot_bytes(limits)) + stretch;
         for (index, bytes) in left.iter().enumerate() {
             let share = room / (left.len() - index) as u64;
@@ -83,19 +83,21 @@ impl Session {
 
     /// The items used before the newest checkpoint, whose shares a prompt party has erased.
     fn used(&self, item: Item) -> u64 {
-        self.attempt.checkpoints.last().map_or(0, |checkpoint| checkpoint.used.get(item))
+        self.online.attempt.checkpoints.last().map_or(0, |checkpoint| checkpoint.used.get(item))
     }
 
     /// The most items used between two checkpoints. The window starts after the stretch in use.
     fn longest_stretch(&self, item: Item) -> u64 {
-        let ends = self.attempt.checkpoints.iter().map(|checkpoint| checkpoint.used.get(item));
+        let ends =
+            self.online.attempt.checkpoints.iter().map(|checkpoint| checkpoint.used.get(item));
         let starts = [0].into_iter().chain(ends.clone());
         ends.zip(starts).map(|(end, start)| end - start).max().unwrap_or(0)
     }
 
     /// An honest party needs at least the (t+1)th largest of the amounts that were asked for.
     fn need(&self, committee: Committee, item: Item) -> u64 {
-        let mut needs: Vec<_> = self.attempt.needs.values().map(|need| need.get(item)).collect();
+        let mut needs: Vec<_> =
+            self.online.attempt.needs.values().map(|need| need.get(item)).collect();
         needs.sort_unstable();
         needs.iter().rev().nth(committee.t()).copied().unwrap_or(0)
     }

@@ -303,7 +303,8 @@ impl Conduct for Engine {
             return effects;
         }
         let mut cx = self.shared.cx(clock, disk, links);
-        let entries = cx.ledger.sessions.values().map(|s| s.dealings.len() + s.blobs.len()).sum();
+        let entries =
+            cx.ledger.sessions.values().map(|s| s.avss.dealings.len() + s.blobs.len()).sum();
         cx.thorough = self.review.begins(clock.now, cx.changed, entries, cx.limits.tuning.grace);
         cx.changed |= cx.thorough;
         cx.epoch += u64::from(cx.changed);

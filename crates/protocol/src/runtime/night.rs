@@ -93,7 +93,7 @@ impl Night {
 
     /// Logs a disk loss, and votes to replace an attempt that some honest party may be shut out of.
     fn watch(&mut self, cx: &mut Cx, session: &Session) {
-        let (attempt, step) = (&session.attempt, self.evaluation.step());
+        let (attempt, step) = (&session.online.attempt, self.evaluation.step());
         let lost = self.receiver.take_loss()
             || self.blobs.has_loss()
             || Lots::has_lost_product(cx, session, &self.blobs);
@@ -114,7 +114,7 @@ impl Night {
         // A delivered session has no work, so a vote that it is done means that the result was lost.
         self.progress.whole = !lost
             && !session.done.contains(cx.me)
-            && self.receiver.missing_inputs().all(|id| !session.dealings[&id].complete);
+            && self.receiver.missing_inputs().all(|id| !session.avss.dealings[&id].complete);
         let busy = session.sequence.is_some() || session.lots_in_flight().next().is_some();
         let after = |attempts: u32| cx.wait(Wait::Stall) * (1 << attempts.min(STALL_DOUBLINGS));
         let patience =
@@ -136,7 +136,7 @@ impl Night {
         plan: Option<&Plan>,
         filings: Option<&mut Filings>,
     ) -> Option<Outcome> {
-        if self.evaluation.attempt != session.attempt.id {
+        if self.evaluation.attempt != session.online.attempt.id {
             self.evaluation = Evaluation::open(cx, session);
         }
         if cx.changed {
@@ -221,7 +221,7 @@ impl Night {
                 self.lots.serve_check(view, session, (lot, round), hop, data, asker)
             }
             Topic::Opening { batch: Batch::Proof(input), .. }
-                if !session.dealings.contains_key(&input) =>
+                if !session.avss.dealings.contains_key(&input) =>
             {
                 view.absent(input)
             }
@@ -229,7 +229,7 @@ impl Night {
                 self.intake.serve(input, hop, data, asker)
             }
             Topic::Opening { batch: Batch::Step(attempt, ..), .. }
-                if attempt != session.attempt.id =>
+                if attempt != session.online.attempt.id =>
             {
                 view.absent(attempt)
             }

@@ -105,9 +105,9 @@ impl Engine {
         SessionStatus {
             phase,
             filed: session.accepted().map(|input| input.dealer).collect(),
-            stock: session.attempt.stock.clone(),
+            stock: session.online.attempt.stock.clone(),
             lots: session.lots_in_flight().count(),
-            attempt: session.attempt.number,
+            attempt: session.online.attempt.number,
             step: progress.map_or(0, |progress| progress.step),
             stall: self.stall(clock, outlook.of_session(session, phase, moved)),
             parked: session.parked,

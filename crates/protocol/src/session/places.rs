@@ -28,7 +28,7 @@ impl Session {
     /// Starts a new attempt with no stock.
     fn drop_stock(&mut self, record: &mut Record) {
         self.remove_lots(|_| true);
-        self.attempt = Attempt::new(record, self.attempt.number);
+        self.online.attempt = Attempt::new(record, self.online.attempt.number);
     }
 }
 

@@ -9,12 +9,14 @@ use crate::{
 impl Session {
     /// The lots from the oldest undecided lot of stock or trial on, after the repair lots that are older.
     pub fn recent_lots(&self) -> impl Iterator<Item = &Lot> {
-        self.older_repairs().chain(self.lots.range(self.recent_from..).map(|(_, lot)| lot))
+        self.older_repairs().chain(
+            self.preprocessing.lots.range(self.preprocessing.recent_from..).map(|(_, lot)| lot),
+        )
     }
 
     /// A repair lot is never decided, and must not keep all later lots recent.
     fn older_repairs(&self) -> impl Iterator<Item = &Lot> {
-        self.repair_lots().filter(|lot| lot.id < self.recent_from)
+        self.repair_lots().filter(|lot| lot.id < self.preprocessing.recent_from)
     }
 
     /// The ids of the accepted and pending inputs.
@@ -26,13 +28,13 @@ impl Session {
     pub fn recent_dealings(&self) -> impl Iterator<Item = &Dealing> {
         let dealt = self.recent_lots().filter(|lot| lot.phase() == LotPhase::Dealing);
         let of_lots = dealt.flat_map(|lot| lot.dealings.values().copied());
-        self.input_ids().chain(of_lots).map(|id| &self.dealings[&id])
+        self.input_ids().chain(of_lots).map(|id| &self.avss.dealings[&id])
     }
 
     pub(crate) fn pass_decided_lots(&mut self, record: &Record) {
         let undecided = self.recent_lots().find(|lot| {
             lot.phase() != LotPhase::Decided && !matches!(lot.usage, LotUse::Repair(..))
         });
-        self.recent_from = undecided.map_or(record.next_id.id(), |lot| lot.id);
+        self.preprocessing.recent_from = undecided.map_or(record.next_id.id(), |lot| lot.id);
     }
 }

@@ -1,8 +1,8 @@
 //! A session as the ledger has it.
 
 use crate::{
-    BlobId, Cutoff, DealingId, LotId, SessionId,
-    ledger::{Attempt, Blob, Complaint, Dealing, Lot, Record, Repairs},
+    BlobId, Cutoff, DealingId, SessionId,
+    ledger::{Avss, Blob, Dealing, Online, Preprocessing, Record},
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -29,7 +29,7 @@ pub struct Terms {
     pub method: Digest,
 }
 
-/// An open session.
+/// An open session. Each protocol has a part of its own, which is declared in its `state.rs`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Session {
     /// Its id.
@@ -44,22 +44,14 @@ pub struct Session {
     pub seals: PartySet,
     /// Its place in the delivery order, once sealed. The accepted inputs never change after that.
     pub sequence: Option<u64>,
-    /// The live dealings, of inputs and lots alike.
-    pub dealings: BTreeMap<DealingId, Dealing>,
-    /// The open complaints, by complainer and dealing.
-    pub complaints: BTreeMap<(Party, DealingId), Complaint>,
-    /// The repairs of shares of its inputs.
-    pub repairs: Repairs,
+    /// Its dealings, complaints and repairs.
+    pub avss: Avss,
     /// The live blobs.
     pub blobs: BTreeMap<BlobId, Blob>,
-    /// The live lots.
-    pub lots: BTreeMap<LotId, Lot>,
-    /// Every lot below this id is decided, but for repair lots.
-    pub recent_from: LotId,
-    /// The current attempt at evaluating it.
-    pub attempt: Attempt,
-    /// The disk losses that each party has logged.
-    pub losses: BTreeMap<Party, u8>,
+    /// Its lots.
+    pub preprocessing: Preprocessing,
+    /// Its evaluation.
+    pub online: Online,
     /// Who wants it cancelled.
     pub cancels: PartySet,
     /// Who has delivered its result.
@@ -100,14 +92,10 @@ impl Session {
             filings: BTreeMap::new(),
             seals: PartySet::default(),
             sequence: None,
-            dealings: BTreeMap::new(),
-            complaints: BTreeMap::new(),
-            repairs: Repairs::default(),
+            avss: Avss::default(),
             blobs: BTreeMap::new(),
-            lots: BTreeMap::new(),
-            recent_from: LotId(id.0),
-            attempt: Attempt::new(record, 0),
-            losses: BTreeMap::new(),
+            preprocessing: Preprocessing::new(id),
+            online: Online::new(record),
             cancels: PartySet::default(),
             done: PartySet::default(),
             parked: false,
@@ -118,17 +106,20 @@ impl Session {
 
     /// The accepted inputs, in bank order. Once sealed, these are the contributors.
     pub fn accepted(&self) -> impl Iterator<Item = &Dealing> + Clone {
-        self.filings.values().filter_map(|filing| filing.accepted).map(|id| &self.dealings[&id])
+        self.filings
+            .values()
+            .filter_map(|filing| filing.accepted)
+            .map(|id| &self.avss.dealings[&id])
     }
 
     /// A bank's newest complete input.
     pub fn accepted_of(&self, bank: Party) -> Option<&Dealing> {
-        Some(&self.dealings[&self.filings.get(&bank)?.accepted?])
+        Some(&self.avss.dealings[&self.filings.get(&bank)?.accepted?])
     }
 
     /// A newer input of the bank's that is not complete.
     pub fn pending_of(&self, bank: Party) -> Option<&Dealing> {
-        Some(&self.dealings[&self.filings.get(&bank)?.pending?])
+        Some(&self.avss.dealings[&self.filings.get(&bank)?.pending?])
     }
 
     /// A bank's accepted and pending inputs.

@@ -58,11 +58,11 @@ fn an_overdue_session_is_parked_by_the_next_and_runs_again_with_a_quorum_of_book
     let mut bench = Bench::open(10);
     file(&mut bench, "night", 0..4);
     bench.cast(0..5, Motion::Seal);
-    assert!(parked(&bench).is_empty() && !bench.session().lots.is_empty());
+    assert!(parked(&bench).is_empty() && !bench.session().preprocessing.lots.is_empty());
     open(&mut bench, "next", Cutoff::Manual);
-    assert!(parked(&bench) == ["night"] && bench.session().lots.is_empty());
+    assert!(parked(&bench) == ["night"] && bench.session().preprocessing.lots.is_empty());
     file(&mut bench, "night", 4..5);
-    assert!(parked(&bench).is_empty() && !bench.session().lots.is_empty());
+    assert!(parked(&bench).is_empty() && !bench.session().preprocessing.lots.is_empty());
     assert_eq!((bench.session().sequence, bench.session().accepted().count()), (Some(0), 5));
 }
 

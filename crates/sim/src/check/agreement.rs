@@ -89,7 +89,8 @@ impl Agreement {
     }
 
     fn check_grades(&self) -> Result<(), Breach> {
-        let lots = self.ledger.sessions.values().flat_map(|session| session.lots.values());
+        let lots =
+            self.ledger.sessions.values().flat_map(|session| session.preprocessing.lots.values());
         let decided = lots.filter(|lot| lot.phase() == LotPhase::Decided);
         decided.filter(|lot| lot.products().next().is_some()).try_for_each(|lot| {
             let is_honest = self.grades.get(&lot.id) == Some(&lot.live_kings());

@@ -62,8 +62,8 @@ impl Privacy {
     pub fn follow(&mut self, ledger: &Ledger, tally: &mut Tally) -> Result<(), Breach> {
         for session in ledger.sessions.values() {
             self.learn_shapes(session);
-            self.dealers.extend(session.dealings.values().map(|d| (d.id, d.dealer)));
-            if session.attempt.number > 0 && self.retries.insert(session.attempt.id) {
+            self.dealers.extend(session.avss.dealings.values().map(|d| (d.id, d.dealer)));
+            if session.online.attempt.number > 0 && self.retries.insert(session.online.attempt.id) {
                 tally.count("new attempts");
             }
             self.follow_lots(session, tally)?;
@@ -84,7 +84,7 @@ impl Privacy {
     }
 
     fn follow_lots(&mut self, session: &Session, tally: &mut Tally) -> Result<(), Breach> {
-        for lot in session.lots.values() {
+        for lot in session.preprocessing.lots.values() {
             if lot.is_burnt() && self.burnt.insert(lot.id) {
                 tally.count(if matches!(lot.usage, LotUse::Trial(_)) {
                     "trials"
@@ -110,12 +110,12 @@ impl Privacy {
 
     fn follow_tapes(&mut self, session: &Session, tally: &mut Tally) -> Result<(), Breach> {
         let mut ends = BTreeMap::<Item, u64>::new();
-        for entry in &session.attempt.tape {
+        for entry in &session.online.attempt.tape {
             let is_bundle = |item: &Item| matches!(item, Item::Products { pattern, .. } if pattern.products() > 1);
             if entry.spans.keys().any(is_bundle) && !self.assigned.contains_key(&entry.lot) {
                 tally.count("lots of bundles");
             }
-            let place = (session.attempt.id, entry.spans.clone());
+            let place = (session.online.attempt.id, entry.spans.clone());
             let once = *self.assigned.entry(entry.lot).or_insert(place.clone()) == place;
             let mut spans = entry.spans.iter();
             let apart =

@@ -15,7 +15,9 @@ const REBOOT: Duration = ms(1500);
 /// What changes when a night moves on. No liar can change it without end.
 fn progress(ledger: &Ledger) -> Vec<(AttemptId, u64, usize, Option<u64>)> {
     let sessions = ledger.sessions.values();
-    sessions.map(|s| (s.attempt.id, s.attempt.moves, s.accepted().count(), s.sequence)).collect()
+    sessions
+        .map(|s| (s.online.attempt.id, s.online.attempt.moves, s.accepted().count(), s.sequence))
+        .collect()
 }
 
 impl World {

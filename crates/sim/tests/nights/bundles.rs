@@ -74,11 +74,16 @@ fn no_lie_spoils_matrices() -> Outcome {
 fn all_restart_from_wires_that_hold_half_used_bundles() -> Outcome {
     let mut world = World::new(Scenario::calm(4, 1, &[Program { lanes: 800, ..POWERS }]));
     world.play([Step::Crash(set([3]))])?;
-    world.run_until(|world| world.session(0).is_some_and(|s| s.attempt.checkpoints.len() > 8))?;
+    world.run_until(|world| {
+        world.session(0).is_some_and(|s| s.online.attempt.checkpoints.len() > 8)
+    })?;
     let session = world.session(0).unwrap();
     // The second group is drawn as soon as the first is used up, which the ninth step had not seen.
     assert_eq!(products(&session.terms.demand)[2], 1600);
-    assert_eq!([7, 8].map(|index| products(&session.attempt.checkpoints[index].used)[2]), [800; 2]);
+    assert_eq!(
+        [7, 8].map(|index| products(&session.online.attempt.checkpoints[index].used)[2]),
+        [800; 2]
+    );
     world.play([Step::Crash(set(0..3)), Step::Wait(ms(500)), Step::Restart(set(0..3))])?;
     world.finish()?;
     assert_eq!(world.tally().of("new attempts"), 0);

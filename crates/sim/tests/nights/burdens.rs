@@ -38,7 +38,7 @@ fn unserved_dispersals_hold_up_no_honest_one() -> Outcome {
     burdened(How::UnservedDispersals, |world| {
         let Some(session) = world.session(0) else { return };
         let by_liar = session.blobs.values().filter_map(|blob| match blob.kind {
-            BlobKind::Delta(dealing, _) => Some(session.dealings[&dealing].dealer >= 7),
+            BlobKind::Delta(dealing, _) => Some(session.avss.dealings[&dealing].dealer >= 7),
             _ => None,
         });
         honest_needed |= by_liar.clone().any(|by_liar| !by_liar);
@@ -99,7 +99,7 @@ fn a_thin_bank_sends_its_own_book_first_and_takes_back_what_is_not_wanted() -> O
     let mut world = World::new(scenario);
     world.run_until(|world| world.session(0).is_some_and(|s| s.pending_of(0).is_some()))?;
     let (session, committee) = (world.session(0).unwrap(), world.identity(0).committee());
-    assert!(session.lots.values().any(|lot| lot.phase() < LotPhase::Decided));
+    assert!(session.preprocessing.lots.values().any(|lot| lot.phase() < LotPhase::Decided));
     let shape = session.shape_of(session.pending_of(0).unwrap());
     let bytes = 4 * shape.delta_len(committee) + 6 * shape.header_len(committee);
     let least = seconds(2) + ms(bytes as u64 * 1000 / RATE);

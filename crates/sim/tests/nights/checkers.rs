@@ -31,10 +31,10 @@ pub fn shares_of(world: &mut World, party: Party, dealing: &Dealing) -> Vec<Colu
 pub fn plant_reused_triples(world: &mut World) -> Outcome {
     world.reach(0, Milestone::Lot(LotPhase::Decided))?;
     let session = world.session(0).unwrap().clone();
-    let [entry] = &session.attempt.tape[..] else { panic!("the stock is not one lot") };
+    let [entry] = &session.online.attempt.tape[..] else { panic!("the stock is not one lot") };
     assert_eq!(session.sequence, None);
     let triples = |(item, span): (&Item, &Range<u64>)| {
-        let seed = session.dealings.values().next().unwrap().header;
+        let seed = session.avss.dealings.values().next().unwrap().header;
         let [a, b] =
             [0, 1].map(|lane| Stream::new(seed.0).lane(lane).column(item.columns()[0], 1).get(0));
         ring::encode(&[a, b, a * b].map(|value| Column::filled(value, span.end as usize)))
@@ -74,7 +74,7 @@ fn an_answer_that_changes_with_a_restart_is_caught() -> Outcome {
     world.run_for(seconds(2))?;
     // A party comes back with zeros for its shares of one of the lot's dealings.
     let session = world.session(0).unwrap().clone();
-    let dealing = session.dealings.values().find(|dealing| dealing.version() == 0).unwrap();
+    let dealing = session.avss.dealings.values().find(|dealing| dealing.version() == 0).unwrap();
     let party = (everyone(4) - dealing.seeded - set([dealing.dealer])).iter().next().unwrap();
     world.play([Step::Crash(set([party]))])?;
     let (disk, key) = (world.disk(party), ((session.id.0, "delta".into()), dealing.id.0));

@@ -17,9 +17,9 @@ fn with_a_party_left_behind() -> Result<World, Breach> {
     let mut world = cold_night();
     world.reach(0, Milestone::Sealed)?;
     world.play([Step::Crash(set([3]))])?;
-    world.run_until(|world| world.session(0).unwrap().attempt.dropped > 0)?;
+    world.run_until(|world| world.session(0).unwrap().online.attempt.dropped > 0)?;
     world.play([Step::Restart(set([3]))])?;
-    world.run_until(|world| world.session(0).unwrap().attempt.tainted)?;
+    world.run_until(|world| world.session(0).unwrap().online.attempt.tainted)?;
     Ok(world)
 }
 
@@ -31,8 +31,8 @@ fn the_fragments_on_disk_do_not_grow_with_the_program() -> Outcome {
     let (mut checkpoints, mut most) = (0, 0);
     world.run_until(|world| {
         let Some(session) = world.session(0) else { return true };
-        let (id, blobs) = (session.id, session.attempt.checkpoint_blobs());
-        checkpoints = session.attempt.checkpoints.len();
+        let (id, blobs) = (session.id, session.online.attempt.checkpoint_blobs());
+        checkpoints = session.online.attempt.checkpoints.len();
         let saved = BLOBS.keys_under(world.disk(0), &(id.0, "fragment".to_owned()));
         most = most.max(saved.iter().filter(|blob| blobs.contains(&BlobId(**blob))).count());
         false
@@ -65,7 +65,8 @@ fn lots_that_nobody_can_replay_leave_the_ledger_and_the_disk() -> Outcome {
     world.run_until(|world| {
         let Some(session) = world.session(0) else { return true };
         let id = session.id;
-        (made, most_lots) = (session.attempt.tape.len(), most_lots.max(session.lots.len()));
+        (made, most_lots) =
+            (session.online.attempt.tape.len(), most_lots.max(session.preprocessing.lots.len()));
         let headers = BLOBS.keys_under(world.disk(0), &(id.into(), "header".to_owned()));
         most_headers = most_headers.max(headers.len());
         false

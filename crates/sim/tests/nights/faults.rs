@@ -24,7 +24,7 @@ fn a_party_whose_check_fails_everyone_complains_about_nobody() -> Outcome {
     world.spoil_checks(0);
     world.play(restart(0))?;
     world.run_until(|world| {
-        assert!(world.session(0).is_none_or(|session| session.complaints.is_empty()));
+        assert!(world.session(0).is_none_or(|session| session.avss.complaints.is_empty()));
         world.halted(0).is_some()
     })?;
     assert_eq!(world.halted(0), Some(Halt::FailsTooManyDealers(3)));
@@ -107,7 +107,7 @@ fn a_dealer_sends_nothing_that_its_header_does_not_name() -> Outcome {
     let input = world.session(0).unwrap().pending_of(3).unwrap().clone();
     let victim = (set(0..3) - input.seeded).iter().next().unwrap();
     world.play([Step::Deafen(set([victim]), Traffic::Dealings), Step::Feed(set([3]))])?;
-    world.run_until(|world| world.session(0).unwrap().dealings[&input.id].acks.len() == 3)?;
+    world.run_until(|world| world.session(0).unwrap().avss.dealings[&input.id].acks.len() == 3)?;
     let disk = world.disk(3);
     let key = disk.keys("").into_iter().find(|key| key.contains("figures/")).unwrap();
     let mut figures = disk.get(&key).unwrap().to_vec();

@@ -16,9 +16,9 @@ fn second_attempt_without_party_0() -> Result<World, Breach> {
     });
     world.run_for(seconds(10))?;
     hold(&mut world, 0, true);
-    let (session, attempt) = world.session(0).map(|own| (own.id, own.attempt.id)).unwrap();
+    let (session, attempt) = world.session(0).map(|own| (own.id, own.online.attempt.id)).unwrap();
     world.cast(3, &Vote::In(session, Motion::Online(online::Motion::DiskLoss(attempt))));
-    world.run_until(|world| world.session(0).unwrap().attempt.number == 1)?;
+    world.run_until(|world| world.session(0).unwrap().online.attempt.number == 1)?;
     world.set_snare(|_| false);
     Ok(world)
 }

@@ -73,7 +73,9 @@ fn the_starved_take_over_when_the_corrupt_fall_silent() -> Outcome {
     (scenario.corrupt, scenario.nights[0].cold) = (corrupt, true);
     let mut world = World::new(scenario);
     world.play([Step::Starve(starved, Traffic::All)])?;
-    world.run_until(|world| world.session(0).is_some_and(|s| s.attempt.checkpoints.len() >= 3))?;
+    world.run_until(|world| {
+        world.session(0).is_some_and(|s| s.online.attempt.checkpoints.len() >= 3)
+    })?;
     world.play([Step::Silence(corrupt), Step::Wait(seconds(30))])?;
     assert!(world.delivery(2, 0).is_none(), "three parties cannot finish alone");
     world.play([Step::Feed(starved)])?;
@@ -157,9 +159,10 @@ fn a_forged_dispersal_behind_the_tape_starts_a_new_attempt() -> Outcome {
         let scenario = Scenario { seed, corrupt: set([6]), ..scenario };
         let mut world = starve_a_victim(scenario, How::BadDispersal)?;
         let session = world.session(0).unwrap();
-        let decided = session.lots.values().filter(|lot| lot.phase() == LotPhase::Decided);
+        let decided =
+            session.preprocessing.lots.values().filter(|lot| lot.phase() == LotPhase::Decided);
         let mut dealt = decided.filter_map(|lot| lot.dealings.get(&3));
-        let is_forged = dealt.any(|id| session.dealings[id].dispersed.contains_key(&1));
+        let is_forged = dealt.any(|id| session.avss.dealings[id].dispersed.contains_key(&1));
         if is_forged && world.ledger().record.convicts.is_empty() {
             need_the_victim(&mut world, everyone(7), set([3, 6]))?;
             assert_eq!(world.tally().of("new attempts"), 1, "seed {seed}");
@@ -191,7 +194,7 @@ fn teams_of_liars_that_kings_cannot_correct_are_named_in_turn() -> Outcome {
     let mut world = World::new(scenario);
     let committee = world.identity(0).committee();
     world.run_until(|world| {
-        world.session(0).is_some_and(|s| !s.attempt.setbacks.burnt.is_empty())
+        world.session(0).is_some_and(|s| !s.online.attempt.setbacks.burnt.is_empty())
     })?;
     world.play([Step::Lie(liars)])?;
     let report = world.finish()?;

@@ -66,7 +66,8 @@ fn a_starved_cold_session_fills_its_room_and_no_more() -> Outcome {
     world.run_until(|world| {
         let session = world.ledger().sessions.values().next().unwrap();
         let (item, demand) = session.terms.demand.iter().max_by_key(|(_, count)| *count).unwrap();
-        let (end, checkpoints) = (session.expected_stock().get(item), &session.attempt.checkpoints);
+        let (end, checkpoints) =
+            (session.expected_stock().get(item), &session.online.attempt.checkpoints);
         let is_full = end >= demand;
         if !is_full {
             let used = checkpoints.last().map_or(0, |last| last.used.get(item));
@@ -91,7 +92,7 @@ fn a_long_cold_night_on_the_worst_network_finishes_in_time_without_t_parties() -
     scenario.plots.push(vec![Step::Crash(set([5, 6]))]);
     let (mut world, mut lots) = (World::new(scenario), 0);
     world.run_until(|world| {
-        lots = world.session(0).map_or(lots, |session| session.lots.len());
+        lots = world.session(0).map_or(lots, |session| session.preprocessing.lots.len());
         Milestone::Over.is_reached(world.ledger(), 0)
     })?;
     let report = world.finish()?;

@@ -127,9 +127,9 @@ fn a_tainted_attempt_that_moves_at_the_pace_of_a_slow_log_is_kept() -> Outcome {
     scenario.weather.turn = ms(3000);
     scenario.nights[0].cold = true;
     let mut world = World::new(scenario);
-    world.run_until(|world| world.session(0).is_some_and(|s| s.attempt.moves > 0))?;
+    world.run_until(|world| world.session(0).is_some_and(|s| s.online.attempt.moves > 0))?;
     world.play(replace(3, Loss::Empty))?;
-    world.run_until(|world| world.session(0).is_some_and(|s| s.attempt.tainted))?;
+    world.run_until(|world| world.session(0).is_some_and(|s| s.online.attempt.tainted))?;
     // Every round now waits for the slowest of the rest.
     world.play([Step::Crash(set([3]))])?;
     world.finish()?;
@@ -170,12 +170,14 @@ fn a_king_that_loses_its_named_product_does_not_strand_its_lot() -> Outcome {
         Step::Backup(0),
         Step::Feed(set([0])),
     ])?;
-    let first_lot = |world: &World| world.session(0).unwrap().lots.values().next().unwrap().clone();
+    let first_lot = |world: &World| {
+        world.session(0).unwrap().preprocessing.lots.values().next().unwrap().clone()
+    };
     world.run_until(|world| first_lot(world).product(0).is_some())?;
     assert_eq!(first_lot(&world).live_kings(), set(0..3));
     world.play(replace(0, Loss::Old))?;
     world.play([Step::Crash(set([1])), Step::Feed(everyone(4)), Step::Feed(set([3]))])?;
-    world.run_until(|world| world.session(0).unwrap().attempt.number > 0)?;
-    assert_eq!(Vec::from_iter(world.session(0).unwrap().losses.keys()), [&0]);
+    world.run_until(|world| world.session(0).unwrap().online.attempt.number > 0)?;
+    assert_eq!(Vec::from_iter(world.session(0).unwrap().online.losses.keys()), [&0]);
     world.finish().map(drop)
 }

@@ -58,7 +58,7 @@ fn input_of(world: &World, bank: Party) -> DealingId {
 fn nobody_reveals_a_good_slice_or_an_honest_input() -> Outcome {
     let mut world = stocked()?;
     let (input, lot) =
-        (input_of(&world, 0), *world.session(0).unwrap().lots.keys().next().unwrap());
+        (input_of(&world, 0), *world.session(0).unwrap().preprocessing.lots.keys().next().unwrap());
     let header = Topic::Avss(avss::Topic::PostedHeader(input));
     let topics = [answer(lot), avss::Topic::Repair(lot).into()];
     let topics = [
@@ -140,13 +140,19 @@ fn a_dealer_that_lost_its_disk_can_still_confess() -> Outcome {
     // From here on every king needs party 1, and a repair of stock makes them all work again.
     world.play([Step::Crash(set([5, 6]))])?;
     let session = world.session(0).unwrap();
-    let loss = Vote::In(session.id, Motion::Online(online::Motion::DiskLoss(session.attempt.id)));
+    let loss =
+        Vote::In(session.id, Motion::Online(online::Motion::DiskLoss(session.online.attempt.id)));
     world.cast(1, &loss);
     world.play([Step::Gag(everyone(7), Traffic::Steps)])?;
     world.run_until(|world| {
         let session = world.session(0).unwrap();
-        let good = session.attempt.tape.iter().map(|entry| session.lots[&entry.lot].live_kings());
-        session.attempt.number > 0 && good.fold(set([]), |all, kings| all | kings).len() >= 3
+        let good = session
+            .online
+            .attempt
+            .tape
+            .iter()
+            .map(|entry| session.preprocessing.lots[&entry.lot].live_kings());
+        session.online.attempt.number > 0 && good.fold(set([]), |all, kings| all | kings).len() >= 3
     })?;
     world.play([Step::Feed(everyone(7))])?;
     world.finish().map(drop)
@@ -165,8 +171,10 @@ fn two_attempts_agree_on_a_borderline_input() -> Outcome {
         let path = &archive::OUTCOMES.path(&archive::Place { roster, sequence: 0 });
         world.run_until(|world| world.disk(0).get(path).is_some())?;
         let (first, session) = (world.disk(0).get(path), world.session(0).unwrap());
-        let loss =
-            Vote::In(session.id, Motion::Online(online::Motion::DiskLoss(session.attempt.id)));
+        let loss = Vote::In(
+            session.id,
+            Motion::Online(online::Motion::DiskLoss(session.online.attempt.id)),
+        );
         world.cast(3, &loss);
         world.run_until(|world| world.status(0).unwrap().sessions[0].attempt == 1)?;
         world.disk(0).remove(path);
@@ -186,7 +194,10 @@ fn lateness_alone_starts_no_new_attempt_and_convicts_nobody() -> Outcome {
     let session = world.session(0).unwrap();
     let stalled = Vote::In(
         session.id,
-        Motion::Online(online::Motion::Stalled(session.attempt.id, session.attempt.moves)),
+        Motion::Online(online::Motion::Stalled(
+            session.online.attempt.id,
+            session.online.attempt.moves,
+        )),
     );
     world.cast(3, &stalled);
     world.play([Step::Wait(seconds(900)), Step::Feed(everyone(4))])?;
@@ -207,7 +218,7 @@ fn a_step_that_is_prepared_before_the_seal_is_shown_to_nobody() -> Outcome {
     world.run_for(seconds(10))?;
     let session = world.session(0).unwrap();
     assert_eq!((session.seals, session.sequence), (set([0]), None));
-    let batch = online::Batch::Step(session.attempt.id, 0, 0);
+    let batch = online::Batch::Step(session.online.attempt.id, 0, 0);
     let ask = |hop| [true, false].map(|data| Topic::Opening { batch, hop, data });
     let topics = [Hop::First, Hop::Second, Hop::Whole].map(ask).concat();
     assert_eq!(pry(&mut world, 3, &topics)?, BTreeMap::new());

@@ -64,7 +64,7 @@ fn a_party_acks_or_complains_and_has_only_a_few_complaints_open() {
     assert_eq!(third, Some(Rejected::Rationed));
     assert_eq!(bench.cast([6], Motion::Ack(first)), Some(Rejected::WrongPhase));
     bench.cast(0..3, Motion::Judge { dealing: first, complainer: 6, upheld: false });
-    assert!(bench.session().complaints.is_empty());
+    assert!(bench.session().avss.complaints.is_empty());
     assert!(bench.ledger.record.false_complainers.contains_key(&6));
 }
 
@@ -77,7 +77,7 @@ fn it_takes_more_than_t_judges_to_convict_and_the_convict_loses_its_input() {
     bench.cast([0, 1, 1], Motion::Judge { dealing, complainer: 6, upheld: true });
     assert!(bench.ledger.record.convicts.is_empty());
     bench.cast([3], Motion::Judge { dealing, complainer: 6, upheld: true });
-    assert!(bench.session().dealings.is_empty());
+    assert!(bench.session().avss.dealings.is_empty());
     assert_eq!(bench.cast([2], input.motion()), Some(Rejected::Discredited));
 }
 
@@ -93,7 +93,10 @@ fn repairs_take_turns_and_one_left_open_holds_up_nothing() {
             let Motion::Deal { purpose, seeded, .. } = &mut motion else { unreachable!() };
             (*purpose, *seeded) = (super::super::Slot::Lot(lot).purpose(), set(0..3));
             bench.cast([dealer], motion);
-            bench.cast(0..7, Motion::Ack(bench.session().lots[&lot].dealings[&dealer]));
+            bench.cast(
+                0..7,
+                Motion::Ack(bench.session().preprocessing.lots[&lot].dealings[&dealer]),
+            );
         }
         lot
     };
@@ -105,7 +108,7 @@ fn repairs_take_turns_and_one_left_open_holds_up_nothing() {
     let left_open = deal(&mut bench, 5);
     deal(&mut bench, 6);
     assert_eq!(bench.session().repair_of(0).unwrap().phase(), LotPhase::Dealing);
-    assert!(bench.session().recent_from > left_open);
+    assert!(bench.session().preprocessing.recent_from > left_open);
 }
 
 #[test]

@@ -35,7 +35,12 @@ impl Rig {
     fn run(&mut self, millis: u64) {
         for wait in [millis, 0, 0] {
             self.station.turn(&self.bench, |cx, session| {
-                self.king.advance(cx, session, &session.lots[&self.lot], &mut self.drafts)
+                self.king.advance(
+                    cx,
+                    session,
+                    &session.preprocessing.lots[&self.lot],
+                    &mut self.drafts,
+                )
             });
             self.station.now += Duration::from_millis(wait);
         }

@@ -23,12 +23,12 @@ const ONE_LOT: u64 = 500;
 
 impl Bench {
     fn lot(&self, id: LotId) -> &Lot {
-        &self.session().lots[&id]
+        &self.session().preprocessing.lots[&id]
     }
 
     /// The oldest lot that is being dealt.
     fn next_lot(&self) -> LotId {
-        let mut lots = self.session().lots.values();
+        let mut lots = self.session().preprocessing.lots.values();
         lots.find(|lot| matches!(lot.state, LotState::Dealing { .. })).expect("one is open").id
     }
 
@@ -66,6 +66,6 @@ impl Bench {
     }
 
     fn stock(&self) -> u64 {
-        self.session().attempt.stock.iter().map(|(_, count)| count).sum()
+        self.session().online.attempt.stock.iter().map(|(_, count)| count).sum()
     }
 }
