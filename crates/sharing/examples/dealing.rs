@@ -2,7 +2,7 @@
 
 use std::{hint::black_box, time::Instant};
 use tidewater_algebra::ring::{Column, Draws, Extent, Modulus};
-use tidewater_base::{Committee, Digest, Identity, codec};
+use tidewater_base::{Committee, Digest, Entropy, Identity, codec};
 use tidewater_sharing::blob::{self, Encoded};
 use tidewater_sharing::dealing::{Key, Shape, Source, deal, redeal};
 use tidewater_sharing::opening::{Hop, Opening};
@@ -80,7 +80,8 @@ fn opening(extent: Extent) {
     println!("opening of {extent:?}");
     // Constant polynomials make every party's messages the same, so one party can stand for all.
     let shares = random(&[extent]);
-    let start = || Opening::new(COMMITTEE, 50, shares.clone(), SEED, 0);
+    let private = Entropy::new(SEED).seed("example", &());
+    let start = || Opening::new(COMMITTEE, 50, shares.clone(), private, 0);
     let mut peer = time("copy and encode", start);
     let mut message =
         |from: usize, row| peer.message(Hop::First, row, from % 14 < 5).expect("a row");

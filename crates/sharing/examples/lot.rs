@@ -5,7 +5,7 @@
 
 use std::{cell::RefCell, cmp::Reverse, hint::black_box, time::Instant};
 use tidewater_algebra::ring::{self, Demand};
-use tidewater_base::{Committee, Digest, Identity, codec};
+use tidewater_base::{Committee, Digest, Entropy, Identity, codec};
 use tidewater_program::{
     compile,
     library::{Disclosure, clearing},
@@ -162,7 +162,11 @@ fn reduced(shares: &Shares, question: Question) -> bytes::Bytes {
     let answer = answers[0].as_bytes();
     size("answers", WHOLE * answer.len());
     time("decode as king", || {
-        let mut tally = Tally::new(COMMITTEE, shares.layout().answer(stage), [1; 32]);
+        let mut tally = Tally::new(
+            COMMITTEE,
+            shares.layout().answer(stage),
+            Entropy::new([1; 32]).seed("example", &()),
+        );
         (0..WHOLE).for_each(|party| _ = tally.add(party, answer));
         (WHOLE..N).for_each(|party| tally.add_digest(party, answer_digest(answer)));
         black_box(tally.find(COMMITTEE.all()));

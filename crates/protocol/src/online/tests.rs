@@ -114,8 +114,9 @@ impl Stage {
         let secrets = Column::from_i128s(Modulus::F61, &Vec::from_iter(0..400_000));
         let mut shares = ring::share(secrets.view(), committee.n, committee.t(), &mut draws);
         liars.iter().for_each(|liar| shares[liar] = secrets.clone());
+        let seed = tidewater_base::Entropy::new([2; 32]).seed("test", &());
         let opening = |(party, own): (Party, &Column)| {
-            Opening::new(committee, party, vec![own.clone()], [2; 32], bench.limits.direct_bytes)
+            Opening::new(committee, party, vec![own.clone()], seed, bench.limits.direct_bytes)
         };
         let peers = shares.iter().enumerate().map(opening).collect();
         let mut station = Station::new(&bench, 0);

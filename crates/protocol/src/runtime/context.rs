@@ -10,7 +10,7 @@ use std::{
     collections::{BTreeMap, btree_map::Entry},
     time::Duration,
 };
-use tidewater_base::{Committee, Digest, Disk, Identity, Party, PartySet};
+use tidewater_base::{Committee, Digest, Disk, Entropy, Identity, Party, PartySet, Seed};
 
 /// A party's outputs in the making, and its knowledge of its peers.
 pub(crate) struct Io {
@@ -47,7 +47,7 @@ pub(crate) struct Cx<'a> {
     /// Whether this turn should also look over what is long decided. One such turn follows every
     /// change, and it counts as changed too.
     pub thorough: bool,
-    pub entropy: &'a [u8; 32],
+    pub entropy: &'a Entropy,
     pub disk: &'a mut dyn Disk,
     pub io: &'a mut Io,
 }
@@ -60,11 +60,11 @@ impl Io {
     pub fn new(
         identity: &Identity,
         limits: &Limits,
-        entropy: &[u8; 32],
+        entropy: &Entropy,
         disk: &mut dyn Disk,
     ) -> Self {
         let committee = identity.committee();
-        let [a, b, c, d, e, f, g, ..] = Digest::of("tidewater 1 first ticket", entropy).0;
+        let [a, b, c, d, e, f, g, ..] = entropy.seed("tidewater 1 first ticket", &()).expose();
         Self {
             asking: Asking::new(u64::from_le_bytes([a, b, c, d, e, f, g, 0])),
             reputation: Reputation::load(disk, committee.n),
@@ -201,15 +201,15 @@ impl Cx<'_> {
     }
 
     /// Randomness that no peer knows, and that no other incarnation of this party shares.
-    pub fn fresh<T: Serialize>(&self, domain: &'static str, context: &T) -> [u8; 32] {
-        Digest::of(domain, &(self.entropy, context)).0
+    pub fn fresh<T: Serialize>(&self, domain: &'static str, context: &T) -> Seed {
+        self.entropy.seed(domain, context)
     }
 
     /// A private lottery ticket for each party.
     pub fn lottery<T: Serialize>(&self, context: &T) -> Vec<u8> {
         let mut tickets = vec![0; self.committee.n];
         Digest::hasher("tidewater 1 lottery")
-            .update(&self.fresh("tidewater 1 lottery seed", context))
+            .update(&self.fresh("tidewater 1 lottery seed", context).expose())
             .finalize_xof()
             .fill(&mut tickets);
         tickets

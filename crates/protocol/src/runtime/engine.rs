@@ -19,7 +19,7 @@ use crate::{
 };
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use tidewater_base::{Digest, Disk, Identity, Party};
+use tidewater_base::{Digest, Disk, Entropy, Identity, Party};
 use tidewater_log::Event;
 use tidewater_program::Plan;
 use tidewater_sharing::dealing::Header;
@@ -65,7 +65,7 @@ pub(crate) struct Shared {
     pub active: bool,
     changed: bool,
     epoch: u64,
-    entropy: [u8; 32],
+    entropy: Entropy,
 }
 
 impl Shared {
@@ -93,6 +93,7 @@ impl Engine {
     /// Starts or restarts a party. `entropy` must be fresh each time.
     pub fn new(identity: Identity, limits: Limits, entropy: [u8; 32], disk: &mut dyn Disk) -> Self {
         let committee = identity.committee();
+        let entropy = Entropy::new(entropy);
         let io = Io::new(&identity, &limits, &entropy, disk);
         let (desk, mut proposals) = (Desk::load(disk), Proposals::open(disk));
         for terms in desk.orders.approvals.values() {

@@ -18,7 +18,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_algebra::ring::{self, Column, Joined, MAX_DIGITS, point};
-use tidewater_base::{Committee, Digest, Party, PartySet};
+use tidewater_base::{Committee, Digest, Party, PartySet, Seed};
 
 /// No longer batch is direct or is sent whole, whatever the caller's threshold.
 pub const MAX_WHOLE: usize = 384 << 10;
@@ -131,14 +131,14 @@ impl Opening {
         committee: Committee,
         me: Party,
         shares: Vec<Column>,
-        private_seed: [u8; 32],
+        private_seed: Seed,
         direct_bytes: usize,
     ) -> Self {
         let (extents, shares) = (ring::extents(&shares), ring::views(&shares));
         let bytes = ring::bytes(&extents);
         let decoder = |hop: Hop, grid: &Grid| {
-            let seed = Digest::of("tidewater 1 opening fingerprint", &(private_seed, hop));
-            Decoder::new(committee, grid.row.clone(), seed.0)
+            let seed = private_seed.derive("tidewater 1 opening fingerprint", &hop);
+            Decoder::new(committee, grid.row.clone(), seed)
         };
         let whole = (bytes <= MAX_WHOLE).then(|| {
             let grid = Grid::new(&extents, 1);

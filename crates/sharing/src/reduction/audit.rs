@@ -12,7 +12,7 @@ use crate::dealing::Confession;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use tidewater_algebra::ring::{self, Column, Draws, Extent, Extractor, Joined, View};
-use tidewater_base::{Committee, Party, PartySet};
+use tidewater_base::{Committee, Party, PartySet, Seed};
 
 /// A liar escapes one audit with a chance of about 2 to the minus this.
 const ESCAPE_BITS: usize = 40;
@@ -23,7 +23,7 @@ pub struct Audit {
     masks: Masks,
     dealt: Dealt,
     place: usize,
-    seed: [u8; 32],
+    seed: Seed,
     /// The fingerprints of each party's answer to each question, column by column.
     heard: Vec<(Question, BTreeMap<Party, Vec<Column>>)>,
 }
@@ -43,7 +43,7 @@ impl Audit {
         layout: Layout,
         (dealt, dealers): (Dealt, usize),
         place: usize,
-        seed: [u8; 32],
+        seed: Seed,
     ) -> Self {
         Self { layout, masks: Masks { committee, dealers }, dealt, place, seed, heard: Vec::new() }
     }
@@ -78,7 +78,7 @@ impl Audit {
     }
 
     fn prints(&self, question: Question) -> Vec<Prints> {
-        let (answers, mut draws) = (self.layout.answers(), Draws::new(self.seed));
+        let (answers, mut draws) = (self.layout.answers(), Draws::new(self.seed.expose()));
         let prints = |column: usize| {
             let Extent { modulus, len } = self.dealt.zeros[column];
             let forms = (0..modulus.repetitions(ESCAPE_BITS))

@@ -9,7 +9,7 @@ use crate::decode::interpolate;
 use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
 use tidewater_algebra::ring::{self, Column, Extent, Forms, Joined, locate_errors};
-use tidewater_base::{Committee, Digest, Party, PartySet};
+use tidewater_base::{Committee, Digest, Party, PartySet, Seed};
 
 /// A wrong answer is taken for a right one with a chance of about 2 to the minus this.
 const FINGERPRINT_BITS: usize = 40;
@@ -52,9 +52,12 @@ pub struct Tally {
 
 impl Tally {
     /// For answers with these columns. No sender may know `private_seed`.
-    pub fn new(committee: Committee, extents: Vec<Extent>, private_seed: [u8; 32]) -> Self {
-        let forms =
-            Forms::new(private_seed, extents[0].modulus.repetitions(FINGERPRINT_BITS), &extents);
+    pub fn new(committee: Committee, extents: Vec<Extent>, private_seed: Seed) -> Self {
+        let forms = Forms::new(
+            private_seed.expose(),
+            extents[0].modulus.repetitions(FINGERPRINT_BITS),
+            &extents,
+        );
         let (answers, digests, tried) = Default::default();
         Self { committee, extents: extents.into(), forms, answers, digests, tried }
     }

@@ -15,7 +15,11 @@ fn setting(modulus: Modulus, committee: Committee) -> (Arc<Joined>, Vec<Arc<Join
     let extents = mixed(modulus, 50);
     let secrets = random("secrets", &extents);
     let shares = shared(committee, &secrets).iter().map(|own| Joined::of(own).into()).collect();
-    (Joined::of(&secrets).into(), shares, Decoder::new(committee, extents.into(), seed("private")))
+    (
+        Joined::of(&secrets).into(),
+        shares,
+        Decoder::new(committee, extents.into(), crate::tests::private("private")),
+    )
 }
 
 /// The strongest lie: 2t senders lie on one wrong polynomial, and they all come first.

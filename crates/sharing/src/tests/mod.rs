@@ -43,6 +43,10 @@ fn top_digit(modulus: Modulus) -> ring::Scalar {
     modulus.base().one().raise(modulus)
 }
 
+pub(crate) fn private(label: impl Serialize) -> tidewater_base::Seed {
+    tidewater_base::Entropy::new(seed(label)).seed("test seed", &())
+}
+
 pub(crate) fn seed(label: impl Serialize) -> [u8; 32] {
     Digest::of("tidewater 1 test seed", &label).0
 }

@@ -1,4 +1,4 @@
-use super::{choose, committees, in_every_ring, mixed, random, random_bytes, seed, shared};
+use super::{choose, committees, in_every_ring, mixed, random, random_bytes, shared};
 use crate::opening::{Hop, Opening, max_message};
 use tidewater_algebra::ring::{self, Column, Modulus};
 use tidewater_base::{Committee, Party, PartySet};
@@ -25,7 +25,9 @@ impl Cluster {
     fn new(modulus: Modulus, committee: Committee, len: usize, direct: bool) -> Self {
         let secrets = random("secrets", &mixed(modulus, len));
         let threshold = if direct { usize::MAX } else { 0 };
-        let start = |(me, shares)| Opening::new(committee, me, shares, seed(me), threshold);
+        let start = |(me, shares)| {
+            Opening::new(committee, me, shares, crate::tests::private(me), threshold)
+        };
         let parties: Vec<_> =
             shared(committee, &secrets).into_iter().enumerate().map(start).collect();
         assert_eq!(parties[0].has_hop(Hop::Second), !direct && len > 0);
@@ -148,8 +150,13 @@ fn strangers_get_and_change_nothing() {
 #[test]
 fn a_long_batch_is_never_direct_and_a_full_one_fits_a_megabyte() {
     let committee = Committee { n: 100 };
-    let opening =
-        Opening::new(committee, 0, vec![Column::zeros(Modulus::F61, 70_000)], seed(0), usize::MAX);
+    let opening = Opening::new(
+        committee,
+        0,
+        vec![Column::zeros(Modulus::F61, 70_000)],
+        crate::tests::private(0),
+        usize::MAX,
+    );
     assert!(
         opening.has_hop(Hop::Second)
             && !opening.has_hop(Hop::Whole)
@@ -175,7 +182,8 @@ fn a_party_that_took_the_batch_whole_still_relays_its_row(modulus: Modulus) {
 fn data_is_never_taken_for_a_digest() {
     let (committee, zeros) = (Committee { n: 4 }, |len| vec![Column::zeros(Modulus::ring(1), len)]);
     for len in 15..=17 {
-        let mut opening = Opening::new(committee, 0, zeros(len), seed(0), usize::MAX);
+        let mut opening =
+            Opening::new(committee, 0, zeros(len), crate::tests::private(0), usize::MAX);
         (1..3).for_each(|from| opening.receive(Hop::First, from, &vec![0; 2 * len]));
         opening.advance();
         assert_eq!(opening.take(), Some(zeros(len)));

@@ -1,6 +1,6 @@
 //! Attacks and stalls that a simpler protocol would fall for.
 
-use crate::*;
+use crate::{checkers::shares_of, *};
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 use tidewater_algebra::ring;
 use tidewater_base::Disk;
@@ -222,5 +222,49 @@ fn a_step_that_is_prepared_before_the_seal_is_shown_to_nobody() -> Outcome {
     let ask = |hop| [true, false].map(|data| Topic::Opening { batch, hop, data });
     let topics = [Hop::First, Hop::Second, Hop::Whole].map(ask).concat();
     assert_eq!(pry(&mut world, 3, &topics)?, BTreeMap::new());
+    world.finish().map(drop)
+}
+
+/// The correction leaves the number of inputs as it was.
+#[test]
+fn a_step_that_was_prepared_before_a_correction_is_computed_again() -> Outcome {
+    let mut scenario = Scenario::calm(4, 1, &[PRODUCTS]);
+    let banks = &mut scenario.nights[0].banks;
+    banks[1..].iter_mut().for_each(|bank| bank.cuts_off = seconds(100));
+    let mut correction = vec![1; 1 + PRODUCTS.lanes];
+    correction[0] = 2;
+    banks[1].books.push((seconds(50), correction));
+    let mut world = World::new(scenario);
+    world.run_for(seconds(40))?;
+    let session = world.session(0).unwrap();
+    assert_eq!((session.seals, session.accepted().count()), (set([0]), 4));
+    assert!(session.lots_in_flight().next().is_none());
+    world.run_until(|world| world.receipted(1, 0) == Some(2))?;
+    // Every opening now needs the party that has prepared its step.
+    world.play([Step::Crash(set([3]))])?;
+    world.finish()?;
+    assert_eq!(tags(&mut world, 0)[1], 2);
+    Ok(())
+}
+
+#[test]
+fn each_input_of_one_repair_has_masks_of_its_own() -> Outcome {
+    let mut world = World::new(Scenario { corrupt: set([3]), ..long_night(4, SUMS, 300) });
+    world.reach(0, Milestone::Filed(4))?;
+    let mut inputs = vec![input_of(&world, 0), input_of(&world, 1)];
+    inputs.sort_unstable();
+    let session = world.session(0).unwrap().clone();
+    world.take_over(3);
+    world.cast(3, &Vote::In(session.id, Motion::Avss(avss::Motion::Repair(inputs.clone()))));
+    world.run_for(seconds(10))?;
+    let topic = avss::Topic::Repair(world.session(0).unwrap().repair_of(3).unwrap().id).into();
+    let answers = pry(&mut world, 3, &[topic])?;
+
+    // The masks in one helper's answer are what is left without its shares.
+    let mut masks = ring::decode(&session.dealt().repeat(2), &answers[&topic][&0]).unwrap();
+    let shares = inputs.iter().flat_map(|id| shares_of(&mut world, 0, &session.avss.dealings[id]));
+    masks.iter_mut().zip(shares).for_each(|(masked, share)| masked.sub(&share));
+    let (first, second) = masks.split_at(masks.len() / 2);
+    assert!(ring::encode(first) != ring::encode(second));
     world.finish().map(drop)
 }

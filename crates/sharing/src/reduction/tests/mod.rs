@@ -108,7 +108,11 @@ impl Slice {
     /// What the king makes of the answers of some 2t+1 parties.
     fn reduce(&self, question: Question) -> Joined {
         let basis = choose(question.stage(), self.committee.all(), 2 * self.committee.t() + 1);
-        let mut tally = Tally::new(self.committee, self.layout.answer(question.stage()), seed(0));
+        let mut tally = Tally::new(
+            self.committee,
+            self.layout.answer(question.stage()),
+            crate::tests::private(0),
+        );
         for party in basis.iter() {
             assert!(tally.add(party, self.shares[party].answer(0, question).unwrap().as_bytes()));
         }
