@@ -1,7 +1,8 @@
-"""Records the folders beside this file: `record.py TIDEWATER`, with the first release's binary.
+"""Records the folders beside this file: `record.py RELEASE TIDEWATER`, with that release's binary.
 
-Each archive holds four banks' folders. Beside each is `<bank>.json`: what that bank's node answered
-to GET requests just before it stopped. The keys in them protect nothing.
+RELEASE is a key of `CASES`. Each archive holds four banks' folders. Beside each is `<bank>.json`:
+what that bank's node answered to GET requests just before it stopped. The keys in them protect
+nothing.
 """
 
 import json
@@ -18,6 +19,7 @@ import urllib.request
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+HERE = Path(__file__).resolve().parent
 BANKS = ["alder", "birch", "cedar", "dogwood"]
 FIRST_PORT = 19410
 CATALOGUE = "cell,group,limit\nacme/fx,acme,1000.00\nacme/rates,acme,500.00\nzen/fx,zen,250.00\n"
@@ -52,6 +54,8 @@ class Consortium:
         Path("catalogue.csv").write_text(CATALOGUE)
         for name, source in PROGRAMS.items():
             Path(f"{name}.tw").write_text(source)
+
+    def found(self) -> None:
         for index, bank in enumerate(BANKS):
             address = f"127.0.0.1:{FIRST_PORT + index}"
             sockets = ["--address", address, "--listen", address, "--api", "127.0.0.1:0"]
@@ -60,6 +64,13 @@ class Consortium:
         cards = [f"{bank}/card.json" for bank in BANKS]
         self.run("alder", "roster", "new", "--name", "clearing", "--out", "roster-1.json", *cards)
         self.each(BANKS, "join", *self.named("roster-1.json"))
+
+    def unpack(self, case: str) -> None:
+        with tarfile.open(HERE / f"{case}.tar.xz") as tar:
+            tar.extraction_filter = getattr(tarfile, "fully_trusted_filter", None)
+            tar.extractall()
+        answers = json.loads(Path("alder.json").read_text())
+        self.sessions = [result["name"] for result in json.loads(answers["/v1/results"])]
 
     def run(self, bank: str, *arguments: str) -> str:
         command = [self.binary, "-C", bank, *arguments]
@@ -99,7 +110,7 @@ class Consortium:
             paths = ["/v1/results", "/v1/rosters", "/v1/schedule"]
             for name in self.sessions:
                 paths.append(f"/v1/sessions/{name}/submissions")
-                parts = ["", "/tables", "/outcome", "/certificate", "/evidence"]
+                parts = ["", "/tables", "/outcome", "/certificate", "/evidence", "/report"]
                 paths += [f"/v1/results/{name}{part}" for part in parts]
             answers = {path: text for path in paths if (text := self.get(bank, path))}
             Path(f"{bank}.json").write_text(json.dumps(answers, indent=1))
@@ -137,6 +148,7 @@ class Consortium:
 def settled(c: Consortium) -> None:
     """Two rosters, a standing order and a lone approval of a third roster. Dogwood filed for
     the last two nights, and went away before their results."""
+    c.found()
     c.start(BANKS)
     c.approve("monday", None)
     Path("draft.csv").write_text("cell,amount\nacme/rates,5000.00\n")
@@ -168,6 +180,7 @@ def settled(c: Consortium) -> None:
 
 def midnight(c: Consortium) -> None:
     """One night delivered, one sealed, one open with receipts, and one that only alder approved."""
+    c.found()
     c.start(BANKS)
     c.night("delivered", "narrow")
     c.approve("open", None)
@@ -183,6 +196,7 @@ def midnight(c: Consortium) -> None:
 def handover(c: Consortium) -> None:
     """A certified change of birch's key. Alder has switched and is stuck in founding. Birch holds
     the succession and the new roster, cedar only the roster, and dogwood only the succession."""
+    c.found()
     for bank in BANKS[1:]:
         c.set_grace(bank, 3600)
     c.start(BANKS)
@@ -198,9 +212,107 @@ def handover(c: Consortium) -> None:
 
 def founding(c: Consortium) -> None:
     """A first roster that is stuck in founding, as dogwood never started."""
+    c.found()
     c.start(BANKS[:3])
     time.sleep(3)
     c.stop(BANKS[:3])
+
+
+def follow_a_night(c: Consortium) -> None:
+    """Runs one night of a standing order. The others follow alder, whose limit for `zen/fx` is
+    275.00 where their own catalogue has 250.00."""
+    Path("changed.csv").write_text(CATALOGUE.replace("250.00", "275.00"))
+    cutoff = time.gmtime(time.time() + 65)
+    order = ["nightly", "--cutoff-utc", time.strftime("%H:%M:%S", cutoff), "--lead-minutes", "1"]
+    c.run("alder", "schedule", "set", *order, "--catalogue", "changed.csv", "--yes")
+    following = [*CLEARING, "--follow", "alder", "--max-change-percent", "50", "--yes"]
+    time.sleep(2)
+    c.each(BANKS[1:], "schedule", "set", *order, *following)
+    night = time.strftime("nightly-%Y-%m-%d", cutoff)
+    c.sessions.append(night)
+    time.sleep(8)
+    c.submit(night, None)
+    c.each(BANKS, "result", night, "--wait")
+    assert "275" in str(c.get("birch", f"/v1/results/{night}/evidence"))
+
+
+def second_settled(c: Consortium) -> None:
+    """As `settled`, with named tokens, proofs of books, and a night that followers ran."""
+    c.found()
+    c.start(BANKS)
+    c.run("alder", "token", "new", "ledger", "--allow", "read,file", "--out", "ledger.token")
+    c.approve("monday", None)
+    Path("draft.csv").write_text("cell,amount\nacme/rates,5000.00\n")
+    c.run("alder", "submit", "monday", "draft.csv")
+    c.submit("monday", None)
+    c.finish("monday")
+    c.night("tuesday", "narrow")
+    c.each(BANKS, "roster", "approve", *c.rotate("birch", "roster-2.json"))
+    c.each(BANKS, "roster", "wait", "roster-2.json")
+    c.each(BANKS, "status", "--wait")
+    for program in ["narrow", "wide", "wrapping"]:
+        c.night(program, program)
+    c.approve("cancelled", None)
+    c.submit("cancelled", None, BANKS[:2])
+    c.each(BANKS[:3], "cancel", "cancelled")
+    follow_a_night(c)
+    missed = [("missed", "wide"), ("missed-too", "narrow"), ("missed-last", "wrapping")]
+    for name, program in missed:
+        c.approve(name, program)
+        c.submit(name, program)
+    c.stop(["dogwood"])
+    for name, _ in missed:
+        c.finish(name)
+    c.run("alder", "roster", "approve", *c.rotate("alder", "roster-3.json"))
+    time.sleep(2)
+    c.stop(BANKS[:3])
+
+
+def second_handover(c: Consortium) -> None:
+    """Dogwood was away for a change of birch's key, and for the night after it."""
+    c.found()
+    c.start(BANKS)
+    c.night("before", "narrow")
+    c.stop(["dogwood"])
+    c.each(BANKS[:3], "roster", "approve", *c.rotate("birch", "roster-2.json"))
+    c.each(BANKS[:3], "roster", "wait", "roster-2.json")
+    night_without_dogwood(c, "after")
+
+
+def night_without_dogwood(c: Consortium, name: str) -> None:
+    c.each(BANKS[:3], "status", "--wait")
+    c.approve(name, "narrow", BANKS[:3])
+    c.submit(name, "narrow", BANKS[:3])
+    c.finish(name)
+    c.stop(BANKS[:3])
+
+
+def second_skipped(c: Consortium) -> None:
+    """The first release's `settled`. All but dogwood upgraded to the second, and ran a night."""
+    c.unpack("settled")
+    c.start(BANKS[:3])
+    night_without_dogwood(c, "second")
+
+
+def second_alone(c: Consortium) -> None:
+    """The first release's `settled`. Only alder upgraded to the second, which no quorum served."""
+    c.unpack("settled")
+    c.start(["alder"])
+    time.sleep(3)
+    c.nodes["alder"].kill()
+    c.nodes.pop("alder").wait()
+
+
+CASES = {
+    "first": {case.__name__: case for case in [settled, midnight, handover, founding]},
+    "second": {
+        "second-settled": second_settled,
+        "second-midnight": midnight,
+        "second-handover": second_handover,
+        "second-skipped": second_skipped,
+        "second-alone": second_alone,
+    },
+}
 
 
 def anonymous(file: tarfile.TarInfo) -> tarfile.TarInfo:
@@ -208,8 +320,8 @@ def anonymous(file: tarfile.TarInfo) -> tarfile.TarInfo:
     return file
 
 
-def record(binary: str, case: Callable[[Consortium], None]) -> None:
-    archive = Path(__file__).resolve().with_name(f"{case.__name__}.tar.xz")
+def record(binary: str, name: str, case: Callable[[Consortium], None]) -> None:
+    archive = HERE / f"{name}.tar.xz"
     with tempfile.TemporaryDirectory() as folder:
         os.chdir(folder)
         consortium = Consortium(binary)
@@ -225,6 +337,6 @@ def record(binary: str, case: Callable[[Consortium], None]) -> None:
 
 
 if __name__ == "__main__":
-    released = str(Path(shutil.which(sys.argv[1]) or sys.argv[1]).resolve())
-    for each in [settled, midnight, handover, founding]:
-        record(released, each)
+    released = str(Path(shutil.which(sys.argv[2]) or sys.argv[2]).resolve())
+    for case_name, story in CASES[sys.argv[1]].items():
+        record(released, case_name, story)
