@@ -223,7 +223,7 @@ fn a_node_can_dump_no_core() {
 #[test]
 fn a_cancelled_session_takes_no_book() {
     let desk = Desk::running();
-    let cutoff = jiff::Timestamp::now() + Duration::from_secs(3600);
+    let cutoff = jiff::Timestamp::UNIX_EPOCH + tidewater_clock::unix() + Duration::from_secs(3600);
     desk.each(&format!("approve night --catalogue catalogue.csv --yes --cutoff {cutoff}"));
     desk.each("watch night --until open --timeout 60");
     desk.vote("cancel night");

@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
-    time::{SystemTime, UNIX_EPOCH},
 };
 
 /// The offence for which the log convicts a dealer.
@@ -20,7 +19,7 @@ pub(crate) struct Entry {
 }
 
 pub(crate) fn now_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+    tidewater_clock::unix_ms()
 }
 
 /// `disk` counts the data folders that the bank had lost when it made the request.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Condvar, Mutex, MutexGuard},
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::Duration,
 };
 use tidewater_base::{Card, Digest, Party};
 use tidewater_node::api::Phase;
@@ -20,7 +20,7 @@ use tidewater_protocol::{Offence, Verdict};
 pub(crate) type Time = u64;
 
 pub(crate) fn now() -> Time {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as Time)
+    tidewater_clock::unix_ms()
 }
 
 pub(crate) fn seconds(from: Time, to: Time) -> f64 {

@@ -1,6 +1,6 @@
 //! The first thing that each end says on a link: its clock and its release.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 pub(crate) const LEN: usize = 32;
 
@@ -34,5 +34,5 @@ impl Greeting {
 }
 
 fn unix_ms() -> i64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as i64)
+    tidewater_clock::unix_ms() as i64
 }

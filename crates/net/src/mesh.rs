@@ -58,6 +58,8 @@ pub(crate) struct Mesh {
     peers: Vec<Peer>,
     /// It only answers calls.
     retired: bool,
+    /// How often the clock had jumped at the last tick.
+    clock_jumps: u64,
     ipv6: bool,
     terms: Terms,
     tls: Tls,
@@ -92,6 +94,7 @@ impl Mesh {
             server: Arc::new(server),
             peers: membership.addresses.into_iter().map(peer).collect(),
             retired: false,
+            clock_jumps: tidewater_clock::jumps(),
             ipv6: config.listen.is_ipv6(),
             terms,
             tls,
@@ -151,6 +154,7 @@ impl Mesh {
 
     /// Dials, probes stalled connections, gives up on silent or stuck ones, and refreshes the figures.
     pub fn tick(&mut self, now: Instant, board: &mut Switchboard) {
+        self.greet_again_after_a_jump(now, board);
         let budget = board.wire.budget.rate;
         for (_, link) in board.links.iter().filter(|(_, link)| link.mesh == self.id) {
             if let Some(party) = link.party.filter(|_| link.up) {
@@ -177,6 +181,18 @@ impl Mesh {
             if party != self.me && self.lacks(party) && !peer.resolving && peer.next_dial <= now {
                 self.resolve(now, party, board);
             }
+        }
+    }
+
+    /// Clocks are compared only in the greeting, so after a jump both ends need a new one.
+    fn greet_again_after_a_jump(&mut self, now: Instant, board: &mut Switchboard) {
+        let jumps = tidewater_clock::jumps();
+        if jumps == self.clock_jumps {
+            return;
+        }
+        self.clock_jumps = jumps;
+        for id in board.links.find(|link| link.mesh == self.id && link.outgoing.is_some()) {
+            self.end(now, id, LinkError::Closed("a clock was set".into()), board);
         }
     }
 

@@ -139,6 +139,7 @@ impl Inbox {
         now: Instant,
     ) -> impl Iterator<Item = (Route, impl Iterator<Item = (Instant, &[u8])>)> {
         let route = |meta: &RecvMeta| Route { remote: meta.addr, local: meta.dst_ip };
+        #[expect(clippy::disallowed_methods, reason = "the kernel stamps packets by the raw clock")]
         let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let arrival = move |meta: &RecvMeta| {
             let age = meta.timestamp.map_or(Duration::ZERO, |stamp| clock.saturating_sub(stamp));

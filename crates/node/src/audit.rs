@@ -46,7 +46,7 @@ impl Audit {
                 _ => return,
             }
         }
-        entry.time = format!("{:.3}", jiff::Timestamp::now());
+        entry.time = format!("{:.3}", jiff::Timestamp::UNIX_EPOCH + tidewater_clock::unix());
         let audit = self.clone();
         let written = tokio::task::spawn_blocking(move || audit.append(&entry)).await;
         if let Ok(Err(cause)) = written {

@@ -14,9 +14,10 @@ use crate::{
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex, MutexGuard},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 use tidewater_base::{Digest, Disk, DiskError, Roster};
+pub(crate) use tidewater_clock::unix_ms;
 use tidewater_program::Plan;
 use tidewater_protocol::{Accusation, Means, Refusal, SessionStatus, Status};
 use tokio::sync::{Semaphore, watch};
@@ -265,8 +266,4 @@ pub(crate) async fn parsing<T: Send + 'static>(
     static PARSERS: Semaphore = Semaphore::const_new(2);
     let turn = PARSERS.acquire().await;
     blocking(move || (work(), turn).0).await
-}
-
-pub(crate) fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -12,7 +12,7 @@ use tidewater_evidence::{Job, Outcome, OwnRows};
 pub struct Clock {
     /// Time since any fixed start. It never goes back. All timers use it.
     pub now: Duration,
-    /// Time since the Unix epoch. Only cut-offs use it.
+    /// The believed time since the Unix epoch, which ignores a passing jump. Only cut-offs use it.
     pub unix: Duration,
 }
 

@@ -2,8 +2,9 @@
 
 use crate::{Scenario, client::Errand, founding::founded, ms, uplink::Uplink};
 use bytes::Bytes;
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 use tidewater_base::{Disk, Identity, MemoryDisk, Party, PartySet, Secrets};
+use tidewater_clock::Wall;
 use tidewater_dkg::FoundedLog;
 use tidewater_lies::{How, Liar, LogFilter, Switch, log_filter};
 use tidewater_log::Config;
@@ -46,6 +47,7 @@ pub(crate) struct Process {
     pub engine: Box<dyn Conduct>,
     filter: Option<LogFilter>,
     started: Duration,
+    wall: Cell<Wall>,
     pub log_inbox: Vec<tidewater_log::Input>,
     pub engine_inbox: Vec<Input>,
     pub commands: Vec<(Errand, Command)>,
@@ -125,6 +127,7 @@ impl Node {
                 .lie
                 .map(|how| log_filter(own.clone(), &Config::tiny(), how, self.switch.clone())),
             started: now,
+            wall: Cell::default(),
             log_inbox: Vec::new(),
             engine_inbox: Vec::new(),
             commands: Vec::new(),
@@ -148,8 +151,15 @@ impl Node {
 
     /// Each process has a clock of its own, which starts with it.
     pub fn clock(&self, now: Duration) -> Clock {
-        let started = self.process.as_ref().map_or(now, |process| process.started);
-        Clock { now: now - started, unix: now + self.skew }
+        let shown = now + self.skew;
+        let Some(process) = &self.process else {
+            return Clock { now: Duration::ZERO, unix: shown };
+        };
+        let running = now - process.started;
+        let mut wall = process.wall.get();
+        let unix = wall.believe(running, shown);
+        process.wall.set(wall);
+        Clock { now: running, unix }
     }
 
     pub fn commit(&mut self, machine: Machine) {

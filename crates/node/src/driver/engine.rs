@@ -16,7 +16,7 @@ use crate::{
 };
 use std::{
     sync::{Arc, mpsc::Receiver},
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 use tidewater_base::{Digest, Disk, DiskError, Identity, fresh_entropy};
 use tidewater_net::Permit;
@@ -76,10 +76,7 @@ impl Seat {
     }
 
     fn clock(&self) -> Clock {
-        Clock {
-            now: self.start.elapsed(),
-            unix: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
-        }
+        Clock { now: self.start.elapsed(), unix: tidewater_clock::unix() }
     }
 
     /// Feeds the engine a batch. Returns nothing if the batch says to stop.

@@ -1,16 +1,10 @@
 //! Sessions from approval to certificate.
 
 use crate::harness::*;
-use std::{
-    fs,
-    time::{Duration, SystemTime},
-};
+use std::{fs, time::Duration};
+use tidewater_clock::unix_ms;
 use tidewater_node::{Error, api::*};
 use tidewater_program::library::{Disclosure, EXAMPLES};
-
-fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
-}
 
 /// A schedule whose next cut-off is at this time.
 fn daily(cutoff: u64) -> ScheduleRequest {

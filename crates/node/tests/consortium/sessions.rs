@@ -1,13 +1,13 @@
 //! Nights that missed their approvals, or that cannot finish.
 
 use crate::harness::*;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use tidewater_node::{Config, api::*};
 
 #[test]
 fn banks_that_were_away_until_after_the_cut_off_join_the_night_that_still_waits() {
     let mut consortium = Consortium::found(4);
-    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let now = || tidewater_clock::unix().as_secs();
     // Two banks get the order only after the cut-off, as if they had been down until then.
     let cutoff = now() + 3;
     let (hour, minute, second) = (cutoff / 3600 % 24, cutoff / 60 % 60, cutoff % 60);

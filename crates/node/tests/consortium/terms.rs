@@ -1,7 +1,7 @@
 //! Terms that one member proposes, and results that are kept only for a time.
 
 use crate::harness::*;
-use std::{fs, time::SystemTime};
+use std::fs;
 use tidewater_node::{Config, api::*};
 
 fn cells(count: usize) -> String {
@@ -62,7 +62,7 @@ fn order(cutoff: u64, catalogue: &str, follow: bool) -> ScheduleRequest {
 }
 
 fn now() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()
+    tidewater_clock::unix().as_secs()
 }
 
 #[test]

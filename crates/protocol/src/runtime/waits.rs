@@ -90,8 +90,6 @@ waits! {
     LastResort = 10.0;
 
     // Sessions and results.
-    /// Before believing that the wall clock has really jumped.
-    ClockJump = 30.0;
     /// For this party's own evaluation, which is usually about to finish, before it fetches an outcome
     /// that t+1 have signed. A certified one it fetches at once.
     OwnOutcome = 0.5;

@@ -2,7 +2,6 @@
 
 mod commands;
 mod votes;
-mod wall;
 
 use super::{Stance, filing::Filings, results::Results};
 use crate::{Means, SessionId, Terms, ledger::Session, runtime::context::Cx};
@@ -13,7 +12,6 @@ use std::{
 };
 use tidewater_base::{Disk, Party, Table};
 use tidewater_program::Plan;
-use wall::Wall;
 
 const ORDERS: Table<(), Orders> = Table::public("desk", 1);
 
@@ -39,7 +37,6 @@ pub(crate) struct Desk {
     means: Means,
     /// Whether this party can afford each open session whose plan it has.
     affords: BTreeMap<SessionId, bool>,
-    wall: Wall,
     /// For each unsealed session: since when this party has known of it, and that its books are due.
     times: BTreeMap<String, (Duration, Option<Duration>)>,
     /// Only for liars: figures need not keep their bounds.
@@ -51,8 +48,8 @@ impl Desk {
         let orders: Orders = ORDERS.get(disk, &()).unwrap_or_default();
         let filings =
             orders.approvals.keys().map(|name| (name.clone(), Filings::load(disk, name))).collect();
-        let (means, affords, wall, times) = Default::default();
-        Self { orders, filings, means, affords, wall, times, unchecked: false }
+        let (means, affords, times) = Default::default();
+        Self { orders, filings, means, affords, times, unchecked: false }
     }
 
     pub fn approves(&self, terms: &Terms) -> bool {

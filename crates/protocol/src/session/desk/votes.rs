@@ -51,7 +51,7 @@ impl Desk {
     /// Votes to seal the sessions whose cut-off has come. A vote that a wrong clock cast is
     /// withdrawn, or passing errors at different banks would add up to a quorum.
     fn follow_cutoffs(&mut self, cx: &mut Cx) {
-        let (ledger, unix, mut times) = (cx.ledger, self.wall.read(cx), BTreeMap::new());
+        let (ledger, unix, mut times) = (cx.ledger, cx.clock.unix, BTreeMap::new());
         let open = ledger.sessions.values().filter(|session| session.sequence.is_none());
         let waiting =
             self.orders.approvals.values().filter(|own| !ledger.names.contains(&own.name));
