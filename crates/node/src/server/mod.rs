@@ -9,6 +9,7 @@ mod metrics;
 mod page;
 mod reports;
 mod results;
+mod schedule;
 mod sessions;
 mod status;
 mod tls;
@@ -55,7 +56,7 @@ fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
         .routes(routes!(sessions::cut_off))
         .routes(routes!(sessions::cancel))
         .routes(routes!(sessions::abandon, sessions::resume))
-        .routes(routes!(sessions::schedule, sessions::set_schedule, sessions::clear_schedule))
+        .routes(routes!(schedule::schedule, schedule::set_schedule, schedule::clear_schedule))
         .routes(routes!(books::check))
         .routes(routes!(books::submit, books::submissions))
         .routes(routes!(books::submission))
