@@ -3,7 +3,7 @@
 use crate::api::{Alerts, Contribution, Overview, ResultSummary, RosterFile};
 use serde::{Deserialize, Serialize};
 use std::{
-    sync::{Arc, Mutex, atomic::AtomicU64},
+    sync::{Arc, Mutex},
     time::Instant,
 };
 use tidewater_program::Status;
@@ -31,8 +31,6 @@ pub(crate) struct Recent {
     pub result: Mutex<Option<(u64, Instant, Arc<Loaded>)>>,
     /// Held while a report is worked out, which uses up the book.
     pub reporting: Mutex<()>,
-    /// How many of the oldest results are known to be discarded.
-    pub expired: AtomicU64,
 }
 
 /// A result in brief.

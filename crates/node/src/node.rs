@@ -78,6 +78,7 @@ impl Node {
         runtime.spawn(server::serve(listeners, hub.clone()));
         runtime.spawn(schedule::keep(hub.clone()));
         runtime.spawn(crate::results::keep(hub.clone()));
+        runtime.spawn(crate::results::discard_old(hub.clone()));
         runtime.spawn(upgrade::interrupted::tend(hub.clone()));
         runtime.spawn(scrub::keep(hub.clone()));
 

@@ -41,7 +41,8 @@ pub struct NewToken {
 pub struct AuditEntry {
     /// When it was answered, in UTC.
     pub time: String,
-    /// The token's name, `owner` for the folder's own, or `schedule`. Null for a wrong token.
+    /// The token's name, `owner` for the folder's own, `schedule` or `keep_results`.
+    /// Null for a wrong token.
     pub who: Option<String>,
     /// The caller's address, or `socket`.
     pub from: Option<String>,

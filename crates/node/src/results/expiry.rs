@@ -1,15 +1,35 @@
 //! Discards results that are older than the bank wants to keep.
+//!
+//! That cannot be undone and is never urgent, and a clock may be wrong from the start. So a result
+//! goes only once it has been due for a while, with t+1 peers' clocks agreeing all along.
 
 use super::{brief::BRIEFS, member::REPORTS, read::has_expired};
 use crate::{
-    api::{Problem, ResultSummary},
-    hub::{Hub, unix_ms},
+    api::{AuditEntry, Problem, ResultSummary},
+    hub::{Hub, blocking, unix_ms},
+    service::Service,
 };
-use std::sync::atomic::Ordering;
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tidewater_base::{Disk, Table};
 use tidewater_protocol::{
     Certificate, Input,
     archive::{CERTIFICATES, LISTING},
 };
+
+/// How many results have had their time of delivery confirmed, or else replaced.
+const CONFIRMED: Table<(), u64> = Table::public("times-confirmed", 1);
+/// When a result's term began, if the peers did not agree with the clock at its delivery.
+const LATE_STARTS: Table<u64, u64> = Table::public("kept-since", 1);
+
+/// Clocks that differ by no more than this agree.
+const TOLERATED_SKEW_MS: u64 = 60_000;
+/// The longest that a result must have been due, in running time.
+const LONGEST_HOLD: Duration = Duration::from_secs(3600);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 /// The certificate of a result, which is all that is left once it has expired.
 pub(crate) fn certificate(
@@ -22,29 +42,193 @@ pub(crate) fn certificate(
     })
 }
 
-/// Has the engine discard what is due, and then discards what the node has made from it.
-pub(super) fn expire(hub: &Hub) -> Result<(), Problem> {
-    let (view, Some(retention)) = (hub.view(), hub.config.retention()) else { return Ok(()) };
-    let is_due =
-        |own: &&ResultSummary| own.delivered_unix_ms + (retention.as_millis() as u64) < unix_ms();
-    let done = &hub.recent.expired;
-    for summary in
-        view.results.iter().skip(done.load(Ordering::Relaxed) as usize).take_while(is_due)
-    {
-        if has_expired(hub, summary)? {
+/// Discards results for as long as the node runs.
+pub(crate) async fn discard_old(hub: Arc<Hub>) {
+    let pause = hub.config.retention().map_or(LONGEST_PAUSE, |term| hold(term).min(LONGEST_PAUSE));
+    let mut sweeper = Sweeper::default();
+    loop {
+        let own = hub.clone();
+        let swept = blocking(move || Ok((sweeper.sweep(&own), sweeper))).await;
+        let Ok((ripe, returned)) = swept else { return };
+        sweeper = returned;
+        // What fails now is tried again at the next turn.
+        for summary in ripe.unwrap_or_default() {
+            if sweeper.audited <= summary.index {
+                audit(&hub, &summary).await;
+                sweeper.audited = summary.index + 1;
+            }
+            let own = hub.clone();
+            drop(blocking(move || have_discarded(&own, &summary)).await);
+        }
+        tokio::time::sleep(pause).await;
+    }
+}
+
+/// How long a result must have been due.
+fn hold(term: Duration) -> Duration {
+    LONGEST_HOLD.min(term / 10)
+}
+
+#[derive(Default)]
+struct Sweeper {
+    /// How many of the oldest results are known to be discarded.
+    discarded: usize,
+    /// The discards of the results before this index are in the audit log.
+    audited: u64,
+    due: Due,
+    is_clock_doubted: bool,
+}
+
+impl Sweeper {
+    /// Removes what the node has made from discarded results, and gives those that may go next.
+    fn sweep(&mut self, hub: &Hub) -> Result<Vec<ResultSummary>, Problem> {
+        let view = hub.view();
+        let agrees = clock_agrees(view.service()?);
+        let now_ms = unix_ms();
+        hub.transact(|disk| confirm_times(disk, &view.results, agrees.then_some(now_ms)))?;
+        while let Some(summary) = view.results.get(self.discarded)
+            && has_expired(hub, summary)?
+        {
             hub.transact(|disk| {
                 BRIEFS.remove(disk, &summary.index);
                 REPORTS.remove(disk, &summary.index);
+                LATE_STARTS.remove(disk, &summary.index);
             })?;
-            let _ = done.compare_exchange(
-                summary.index,
-                summary.index + 1,
-                Ordering::Relaxed,
-                Ordering::Relaxed,
+            self.discarded += 1;
+        }
+        let Some(term) = hub.config.retention() else { return Ok(Vec::new()) };
+        let kept = &view.results[self.discarded..];
+        let count = hub.transact(|disk| count_due(disk, kept, term, now_ms))?;
+        let is_clock_doubted = count > 0 && !agrees;
+        if is_clock_doubted && !self.is_clock_doubted {
+            tracing::warn!(
+                count,
+                "old results stay until enough peers' clocks agree with this one"
             );
-        } else if let Some(listed) = hub.transact(|disk| LISTING.get(disk, &summary.index))? {
-            view.service()?.tell(Input::Expire(listed.place));
+        }
+        self.is_clock_doubted = is_clock_doubted;
+        let due = if agrees { &kept[..count] } else { &[] };
+        let mut ripe = Vec::new();
+        for summary in self.due.ripe(due, hold(term), Instant::now()) {
+            if !has_expired(hub, summary)? {
+                ripe.push(summary.clone());
+            }
+        }
+        Ok(ripe)
+    }
+}
+
+/// Since when each result has been due without a break, by its index.
+#[derive(Default)]
+struct Due(BTreeMap<u64, Instant>);
+
+impl Due {
+    /// Notes which results are due now, and gives those that have been so for long enough.
+    fn ripe<'a>(
+        &mut self,
+        due: &'a [ResultSummary],
+        hold: Duration,
+        now: Instant,
+    ) -> Vec<&'a ResultSummary> {
+        let since = |index| self.0.get(&index).copied().unwrap_or(now);
+        self.0 = due.iter().map(|summary| (summary.index, since(summary.index))).collect();
+        due.iter().filter(|summary| now - self.0[&summary.index] >= hold).collect()
+    }
+}
+
+/// Whether t+1 peers, and so an honest one, have about the same time as this node.
+fn clock_agrees(service: &Service) -> bool {
+    let skews = service.network.peers().into_iter().filter_map(|peer| peer.clock_skew_ms);
+    let agreeing = skews.filter(|skew| skew.unsigned_abs() <= TOLERATED_SKEW_MS).count();
+    agreeing > service.identity.committee().t()
+}
+
+/// A result that came while the clock was years behind would be due as soon as that is set. So a
+/// term begins when the clock first agrees with the peers', at `agreed_ms`.
+fn confirm_times(disk: &mut dyn Disk, results: &[ResultSummary], agreed_ms: Option<u64>) {
+    let Some(confirmed) = CONFIRMED.get(disk, &()) else {
+        // Nothing more can be learnt of the results that an earlier release delivered.
+        return CONFIRMED.put(disk, &(), &(results.len() as u64));
+    };
+    let new = results.get(confirmed as usize..).unwrap_or_default();
+    let Some(agreed_ms) = agreed_ms.filter(|_| !new.is_empty()) else { return };
+    for summary in new {
+        if summary.delivered_unix_ms.abs_diff(agreed_ms) > TOLERATED_SKEW_MS {
+            LATE_STARTS.put(disk, &summary.index, &agreed_ms);
         }
     }
+    CONFIRMED.put(disk, &(), &(results.len() as u64));
+}
+
+/// How many of the oldest of these results have had their term.
+fn count_due(disk: &mut dyn Disk, kept: &[ResultSummary], term: Duration, now_ms: u64) -> usize {
+    let is_due = |summary: &&ResultSummary| {
+        let since_ms = LATE_STARTS.get(disk, &summary.index).unwrap_or(summary.delivered_unix_ms);
+        Duration::from_millis(now_ms.saturating_sub(since_ms)) > term
+    };
+    kept.iter().take_while(is_due).count()
+}
+
+/// The line comes before the discard, so a crash can repeat it but never leave it out.
+async fn audit(hub: &Hub, summary: &ResultSummary) {
+    let term = hub.config.keep_results.as_deref().unwrap_or_default();
+    tracing::info!(session = summary.name, keep_results = term, "discarding a result");
+    let entry = AuditEntry {
+        who: Some("keep_results".into()),
+        request: format!("DELETE /v1/results/{}", summary.name),
+        status: 200,
+        detail: Some(format!("older than {term}; only its certificate is kept")),
+        ..AuditEntry::default()
+    };
+    hub.audit.note(entry).await;
+}
+
+fn have_discarded(hub: &Hub, summary: &ResultSummary) -> Result<(), Problem> {
+    if let Some(listed) = hub.transact(|disk| LISTING.get(disk, &summary.index))? {
+        hub.view().service()?.tell(Input::Expire(listed.place));
+    }
     Ok(())
+}
+
+#[cfg(test)]
+tidewater_golden::pin!(table(CONFIRMED), table(LATE_STARTS));
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_base::MemoryDisk;
+    use tidewater_protocol::archive::{Listed, Place};
+
+    const DAY_MS: u64 = 86_400_000;
+    const WEEK: Duration = Duration::from_millis(7 * DAY_MS);
+
+    fn delivered(index: u64, day: u64) -> ResultSummary {
+        let place = Place { roster: Default::default(), sequence: index };
+        let listed = Listed { name: "n".into(), place, abandoned: false };
+        crate::archive::summary(index, &listed, day * DAY_MS)
+    }
+
+    #[test]
+    fn a_result_must_be_due_for_an_hour_without_a_break() {
+        let results = [delivered(0, 0)];
+        let start = Instant::now();
+        let mut due = Due::default();
+        let mut ripe = |results, minutes: u64| {
+            due.ripe(results, hold(WEEK), start + Duration::from_secs(60 * minutes)).len()
+        };
+        assert_eq!([ripe(&results, 0), ripe(&results, 59), ripe(&[], 60)], [0, 0, 0]);
+        assert_eq!([ripe(&results, 61), ripe(&results, 120), ripe(&results, 121)], [0, 0, 1]);
+        assert_eq!(hold(Duration::from_secs(50)), Duration::from_secs(5));
+    }
+
+    #[test]
+    fn a_term_begins_only_once_the_clock_is_right() {
+        let disk = &mut MemoryDisk::default();
+        let results = [delivered(0, 20_000), delivered(1, 0)];
+        confirm_times(disk, &results[..1], None);
+        confirm_times(disk, &results, None);
+        confirm_times(disk, &results, Some(20_005 * DAY_MS));
+        let due = [20_005, 20_008, 20_013].map(|day| count_due(disk, &results, WEEK, day * DAY_MS));
+        assert_eq!(due, [0, 1, 2]);
+    }
 }

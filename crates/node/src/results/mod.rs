@@ -7,7 +7,7 @@ mod read;
 
 pub(crate) use self::{
     brief::{brief, night_before},
-    expiry::certificate,
+    expiry::{certificate, discard_old},
     member::{keep_book, report},
     read::load,
 };
@@ -104,5 +104,5 @@ fn tend(hub: &Arc<Hub>) -> Result<(), Problem> {
     {
         hub.update(|view| view.last_brief = Some((last.index, Arc::new(brief))));
     }
-    member::settle_books(hub).and(expiry::expire(hub))
+    member::settle_books(hub)
 }

@@ -126,6 +126,10 @@ fn old_results_are_discarded_and_a_restored_node_gets_what_any_member_keeps() {
         refusal(client.report("first", &Selection::default())).message.contains("no longer kept")
     );
     client.certificate("first").unwrap().verify(&consortium.roster).unwrap();
+    let mut lines = client.audit(999).unwrap();
+    lines.retain(|line| line.who.as_deref() == Some("keep_results"));
+    let discards: Vec<_> = lines.iter().map(|line| line.request.as_str()).collect();
+    assert_eq!(discards, ["first", "second", "third"].map(|it| format!("DELETE /v1/results/{it}")));
 
     let restored = &mut consortium.banks[3];
     restored.stop();
@@ -135,4 +139,23 @@ fn old_results_are_discarded_and_a_restored_node_gets_what_any_member_keeps() {
     assert_eq!(code(restored.client().overview("second")), Code::NotFound);
     assert_eq!(restored.table("third", "cells"), cells);
     consortium.night(&clearing("fourth", CATALOGUE), "acme-fx,4\n");
+}
+
+#[test]
+fn no_result_is_discarded_until_enough_peers_confirm_the_time() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("first", CATALOGUE), "acme-fx,1\n");
+    consortium.banks[..3].iter_mut().for_each(Bank::stop);
+    let bank = &mut consortium.banks[0];
+    let config = Config { keep_results: Some("1s".into()), ..bank.folder.config().unwrap() };
+    bank.folder.set_config(&config).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    bank.start();
+    let client = bank.client();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let is_discard = |line: &AuditEntry| line.who.as_deref() == Some("keep_results");
+    assert!(!client.audit(99).unwrap().iter().any(is_discard), "one peer's word is not enough");
+    client.overview("first").unwrap();
+    consortium.banks[1].start();
+    eventually("the discard", || client.overview("first").is_err());
 }
