@@ -6,11 +6,12 @@ use rand::{Rng, seq::IndexedRandom};
 use tidewater_base::{Committee, Party};
 use tidewater_lies::How;
 
-pub(super) const NAMES: [&str; 10] = [
+pub(super) const NAMES: [&str; 11] = [
     "wan",
     "wan-100",
     "wan-faulty",
     "wan-thin",
+    "wan-crisis",
     "wan-crashed",
     "wan-killed",
     "wan-restart",
@@ -46,6 +47,7 @@ pub(super) fn named(name: &str, extent: &Extent) -> Option<Scenario> {
         "wan" => {}
         "wan-100" => scenario.banks.iter_mut().for_each(|link| link.mbit_s = Some(100.0)),
         "wan-thin" => scenario.faults = each(thin),
+        "wan-crisis" => scenario.faults = crisis(extent),
         "wan-killed" => scenario.faults = each(|_, _| (Kind::Crashed, When::Cutoff)),
         "wan-restart" => {
             let cue = Cue { when: When::Evaluation, ..Cue::default() };
@@ -125,6 +127,45 @@ fn thin(index: usize, extent: &Extent) -> (Kind, When) {
         0 => (Kind::Slow(Slowness { mbit_s: Some(20.0), ..Slowness::default() }), When::Start),
         _ => mixed(index - 1, extent),
     }
+}
+
+/// Of every 33 faults, 8 are thin and far banks, 1 forks the log at the cut-off, and 2 die then.
+/// Each kind has at least one bank while any are left, and the rest are [`mixed`].
+fn crisis(extent: &Extent) -> Vec<Fault> {
+    let committee = extent.committee;
+    let scaled = |in_33: usize| ((in_33 * committee.t() + 16) / 33).max(1);
+    let mut left: Vec<Party> = spread(committee).collect();
+    let mut faults = Vec::new();
+    let mut add = |bank, (kind, when)| {
+        faults.push(Fault { bank, kind, cue: Cue { when, ..Cue::default() } });
+    };
+
+    // The seal waits for the nearest quorum, so that is where a fault at the cut-off costs most.
+    let forkers = scaled(1);
+    let struck = take_evenly(&mut left, committee.quorum(), forkers + scaled(2));
+    for (index, bank) in struck.into_iter().enumerate() {
+        let forks = Kind::Lying { how: How::Equivocate };
+        add(bank, (if index < forkers { forks } else { Kind::Crashed }, When::Cutoff));
+    }
+    let thin = take_evenly(&mut left, committee.n, scaled(8));
+    for (index, &bank) in thin.iter().enumerate() {
+        let extra_delay_ms = 500.0 + 2000.0 * index as f64 / (thin.len() - 1).max(1) as f64;
+        let slowness = Slowness { pause_s: 0.0, extra_delay_ms, mbit_s: Some(20.0) };
+        add(bank, (Kind::Slow(slowness), When::Start));
+    }
+    for (index, bank) in left.into_iter().enumerate() {
+        add(bank, mixed(index, extent));
+    }
+    faults
+}
+
+/// Takes up to `count` of the sorted `banks`, spread evenly over those below `end`.
+fn take_evenly(banks: &mut Vec<Party>, end: Party, count: usize) -> Vec<Party> {
+    let eligible = banks.partition_point(|bank| *bank < end);
+    let count = count.min(eligible);
+    let taken: Vec<_> = (0..count).map(|index| banks[index * eligible / count]).collect();
+    banks.retain(|bank| !taken.contains(bank));
+    taken
 }
 
 fn pause(pause_s: f64) -> Kind {

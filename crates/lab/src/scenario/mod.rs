@@ -327,12 +327,30 @@ mod tests {
     }
 
     #[test]
+    fn a_crisis_of_100_banks_has_eight_thin_banks_and_three_near_faults_at_the_cutoff() {
+        let faults = Scenario::load("wan-crisis", &extent(100)).unwrap().faults;
+        let thin = faults.iter().filter_map(|fault| match fault.kind {
+            Kind::Slow(slow) if slow.mbit_s == Some(20.0) => Some(slow.extra_delay_ms),
+            _ => None,
+        });
+        let thin: Vec<_> = thin.collect();
+        assert_eq!((thin.len(), thin[0], thin[7]), (8, 500.0, 2500.0));
+        let struck = faults.iter().filter(|fault| fault.cue.when == When::Cutoff);
+        let struck: Vec<_> = struck.filter(|it| !matches!(it.kind, Kind::Restarted(_))).collect();
+        let kinds: Vec<_> = struck.iter().map(|fault| fault.kind.clone()).collect();
+        let forks = Kind::Lying { how: tidewater_lies::How::Equivocate };
+        assert_eq!(kinds, [forks, Kind::Crashed, Kind::Crashed]);
+        assert!(struck.iter().all(|fault| fault.bank < 67));
+    }
+
+    #[test]
     fn built_in_scenarios_fit_any_size() {
         for n in [4, 5, 7, 16, 100, 256] {
             for name in builtin::NAMES {
                 Scenario::load(name, &extent(n)).unwrap().validate(&extent(n)).unwrap();
             }
-            for name in ["wan-faulty", "wan-thin", "wan-crashed", "wan-killed", "wan-liars"] {
+            for name in ["faulty", "thin", "crisis", "crashed", "killed", "liars"] {
+                let name = &format!("wan-{name}");
                 let scenario = Scenario::load(name, &extent(n)).unwrap();
                 assert_eq!(
                     (0..n).filter(|bank| !scenario.is_steady(*bank, 0)).count(),
