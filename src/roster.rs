@@ -114,7 +114,7 @@ impl Command {
                 approve(context, &read_confirmed(&roster, &fingerprint)?)
             }
             Self::Withdraw { patience } => withdraw(context, &patience),
-            Self::Wait { roster, patience } => wait(context, read_roster(&roster)?.id(), &patience),
+            Self::Wait { roster, patience } => wait(context, &read_roster(&roster)?, &patience),
             Self::History { out } => {
                 let terms = context.ask(|node| node.rosters())?;
                 let ids = verify_lineage(&terms).map_err(|cause| Kind::Unsound.because(cause))?;
@@ -233,10 +233,19 @@ fn withdraw(context: &Context, patience: &Patience) -> Result<()> {
 fn hand_over(context: &Context, next: &Term) -> Result<()> {
     let change = context.ask(|node| node.hand_over(next))?;
     let then = if change.stays { "switches to it" } else { "stops, as it holds no key in it," };
+    let (verb, outlook) = match next.succession {
+        Some(_) => ("Following", format!("A quorum has signed for it, so this node {then} now.")),
+        None => (
+            "Approved",
+            format!(
+                "This node {then} once a quorum of each roster is ready and no open session holds \
+                 a receipt.\nThe approval lapses after {LAPSE} sessions; `tidewater roster \
+                 withdraw` takes it back."
+            ),
+        ),
+    };
     let text = format!(
-        "Approved roster {}.\nJoining: {}\nLeaving: {}\nNew card: {}\n\
-         This node {then} once a quorum of each roster is ready and no open session holds a \
-         receipt.\nThe approval lapses after {LAPSE} sessions; `tidewater roster withdraw` takes it back.",
+        "{verb} roster {}.\nJoining: {}\nLeaving: {}\nNew card: {}\n{outlook}",
         change.successor,
         listed(&change.added),
         listed(&change.removed),
@@ -245,16 +254,34 @@ fn hand_over(context: &Context, next: &Term) -> Result<()> {
     context.print(&change, text)
 }
 
-fn wait(context: &Context, id: Digest, patience: &Patience) -> Result<()> {
-    context.wait(patience, "the handover", |node, wait| {
+/// Waits until the node serves a roster or one of its successors, unless it never will.
+fn wait(context: &Context, roster: &Roster, patience: &Patience) -> Result<()> {
+    let id = roster.id();
+    let serving = context.wait(patience, "the handover", |node, wait| {
         let status = node.status()?;
-        let serving = status.roster == id && status.readiness >= Readiness::Active;
-        if !serving {
+        let mut lineage = Vec::new();
+        for term in node.rosters()? {
+            lineage.push(term.roster.roster().map_err(|cause| Kind::Unsound.because(cause))?);
+        }
+        let is_rival = |other: &&Roster| other.predecessor() == roster.predecessor();
+        if let Some(rival) = lineage.iter().find(is_rival).filter(|other| other.id() != id) {
+            let cause =
+                format!("roster {} took the place of {id}, which will never serve", rival.id());
+            return Err(Kind::Refused.because(cause));
+        }
+        let mut reached = lineage.iter().map(Roster::id).skip_while(|other| *other != id);
+        let is_done =
+            reached.any(|it| it == status.roster) && status.readiness >= Readiness::Active;
+        if !is_done {
             thread::sleep(wait / 4);
         }
-        Ok(serving.then_some(()))
+        Ok(is_done.then_some(status.roster))
     })?;
-    context.print(&json!({ "fingerprint": id }), format!("This node serves roster {id}."))
+    let text = match serving == id {
+        true => format!("This node serves roster {id}."),
+        false => format!("This node has passed roster {id}, and serves {serving}."),
+    };
+    context.print(&json!({ "fingerprint": id, "serving": serving }), text)
 }
 
 /// A roster file, or else the roster in service.
