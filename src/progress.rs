@@ -93,14 +93,12 @@ fn describe_peer(peer: &Peer) -> Vec<String> {
     vec![peer.name.clone(), peer.address.clone(), peer.release.clone().unwrap_or("-".into()), link]
 }
 
-/// Honest votes are ignored too when they come late, so only the other reasons are named.
+/// Honest votes are ignored whenever they come late, so only the other reasons are shown.
 fn describe_refused_votes(Peer { refused_votes, .. }: &Peer) -> Option<String> {
-    let total = Some(refused_votes.values().sum::<u64>()).filter(|total| *total > 0)?;
     let named = |reason| Some(format!("{} {reason}", refused_votes.get(reason)?));
     let odd: Vec<_> =
         ["undecodable", "malformed", "rationed"].into_iter().filter_map(named).collect();
-    let odd = if odd.is_empty() { String::new() } else { format!(" ({})", listed(&odd)) };
-    Some(format!("; votes ignored: {total}{odd}"))
+    (!odd.is_empty()).then(|| format!("; votes refused: {}", listed(&odd)))
 }
 
 fn describe_session(session: &Session) -> String {
@@ -171,7 +169,7 @@ mod tests {
     use serde_json::json;
 
     #[test]
-    fn ignored_votes_are_counted_and_those_that_lateness_cannot_explain_are_named() {
+    fn only_ignored_votes_that_lateness_cannot_explain_are_shown() {
         let link = |votes| {
             let peer = json!({
                 "name": "b", "address": "b:1", "up": false, "packets_sent": 0, "packets_lost": 0,
@@ -181,8 +179,8 @@ mod tests {
             describe_peer(&serde_json::from_value(peer).unwrap()).pop().unwrap()
         };
         assert_eq!(link(json!({})), "down");
-        assert_eq!(link(json!({"repeated": 5})), "down; votes ignored: 5");
+        assert_eq!(link(json!({"repeated": 5})), "down");
         let mixed = json!({"malformed": 2, "repeated": 5});
-        assert_eq!(link(mixed), "down; votes ignored: 7 (2 malformed)");
+        assert_eq!(link(mixed), "down; votes refused: 2 malformed");
     }
 }
