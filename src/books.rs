@@ -141,16 +141,18 @@ pub struct ShowReceipt {
 }
 
 impl ShowReceipt {
-    /// Finds the newest accepted submission.
+    /// Gives the receipt of the book that counts, or says why there is none.
     pub fn run(self, context: &Context) -> Result<()> {
-        let all = context.ask(|node| node.submissions(&self.session))?;
-        let none = format!("this bank has no accepted book for {}", self.session);
-        let counted = all.iter().rfind(|submission| submission.receipt.is_some());
-        let counted = counted.ok_or_else(|| Kind::Refused.because(none))?;
+        let own = context.ask(|node| node.own_book(&self.session))?;
+        let counted = own.counted.as_ref().ok_or_else(|| Kind::Refused.because(&own.note))?;
         if let Some(path) = &self.proof {
             let proof = context.ask(|node| node.book_proof(&self.session))?;
             write_file(path, &serde_json::to_vec(&proof)?, Readers::Owner)?;
         }
-        context.print(counted, conclude(&self.session, counted, self.out.as_deref())?)
+        let mut text = conclude(&self.session, counted, self.out.as_deref())?;
+        if own.later.is_some() {
+            text += &format!("\n{}.", own.note);
+        }
+        context.print(counted, text)
     }
 }

@@ -147,15 +147,15 @@ impl Archive {
         })
     }
 
-    /// This bank's submissions to the latest session of this name under an earlier roster.
-    pub fn submissions(&self, session: &str) -> Result<Vec<Submission>> {
-        let (name, terms) = (name_digest(session), self.terms()?);
-        let rosters = self.transact(|disk| SUBMISSIONS.keys_under(disk, &name))?;
-        let mut earlier = terms.iter().rev().filter_map(|term| term.roster.predecessor);
-        let latest = earlier.find(|roster| rosters.contains(roster));
-        Ok(latest
-            .map_or(Ok(None), |roster| self.get(SUBMISSIONS, (name, roster)))?
-            .unwrap_or_default())
+    /// This bank's submissions to the latest session of this name under one of these earlier
+    /// rosters, which are listed oldest first.
+    pub fn submissions(&self, session: &str, rosters: &[Digest]) -> Result<Vec<Submission>> {
+        let name = name_digest(session);
+        self.transact(|disk| {
+            let mut newest_first = rosters.iter().rev();
+            let found = newest_first.find_map(|roster| SUBMISSIONS.get(disk, &(name, *roster)));
+            found.unwrap_or_default()
+        })
     }
 
     /// Keeps the submissions of a roster that ends, by the digests of their sessions' names.
@@ -235,7 +235,8 @@ pub(crate) fn keep_submissions(
 
 pub(crate) fn summary(index: u64, listed: &Listed, delivered_unix_ms: u64) -> ResultSummary {
     let Listed { name, place, abandoned } = listed.clone();
-    ResultSummary { name, index, roster: place.roster, delivered_unix_ms, abandoned }
+    let Place { roster, sequence } = place;
+    ResultSummary { name, index, roster, sequence, delivered_unix_ms, abandoned }
 }
 
 /// Whether the data folder holds a roster's store, which is never made before the archive.

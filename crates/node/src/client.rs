@@ -187,6 +187,11 @@ impl Client {
         self.get(&session(name, "/submissions"))
     }
 
+    /// Which of this bank's books counts in a session.
+    pub fn own_book(&self, name: &str) -> Result<OwnBook> {
+        self.get(&session(name, "/book"))
+    }
+
     /// A submission, once it is no longer being dealt.
     pub fn wait_submission(&self, name: &str, version: u32, wait: Duration) -> Result<Submission> {
         self.poll(&session(name, format_args!("/submissions/{version}?")), wait)

@@ -2,7 +2,7 @@
 
 use crate::{
     Config, Error, Folder,
-    api::{Code, Problem, ResultSummary, Submission, Term},
+    api::{Code, Problem, ResultSummary, Term},
     archive::Archive,
     audit::Audit,
     fates::{Fate, Fates, fates},
@@ -32,7 +32,10 @@ pub(crate) struct View {
     pub plans: Arc<BTreeMap<String, Plan>>,
     /// The names of all sessions that have opened under this roster.
     pub opened: Arc<BTreeSet<String>>,
+    /// In the order in which they arrived here.
     pub results: Arc<Vec<ResultSummary>>,
+    /// The fingerprints of the rosters that this node knows of, oldest first.
+    pub rosters: Arc<Vec<Digest>>,
     /// A result in brief, with its index.
     pub last_brief: Option<(u64, Arc<Brief>)>,
     pub schedule: Option<Arc<Standing>>,
@@ -73,6 +76,23 @@ impl View {
 
     pub fn result(&self, name: &str) -> Option<&ResultSummary> {
         self.results.iter().rfind(|result| result.name == name)
+    }
+
+    /// The results in the order of their seals. One that no peer could serve at first has arrived
+    /// after newer ones.
+    pub fn in_seal_order(&self) -> Vec<&ResultSummary> {
+        let mut results: Vec<_> = self.results.iter().collect();
+        results.sort_by_cached_key(|result| self.seal_of(result));
+        results
+    }
+
+    /// The result that was sealed last.
+    pub fn latest(&self) -> Option<&ResultSummary> {
+        self.in_seal_order().pop()
+    }
+
+    fn seal_of(&self, result: &ResultSummary) -> (Option<usize>, u64) {
+        (self.rosters.iter().rposition(|roster| *roster == result.roster), result.sequence)
     }
 
     /// Whether a session opened, and ended without a result.
@@ -221,17 +241,6 @@ impl Hub {
     /// Uses the archive on this thread. What it changes is durable when this returns.
     pub fn transact<T>(&self, work: impl FnOnce(&mut dyn Disk) -> T) -> Result<T, Problem> {
         self.archive.transact(work).map_err(|cause| self.disk_failed(cause))
-    }
-
-    /// This bank's submissions to a session, under this roster or an earlier one.
-    pub async fn submissions(self: &Arc<Self>, name: &str) -> Result<Vec<Submission>, Problem> {
-        let (view, session, past) = (self.view(), name.to_owned(), name.to_owned());
-        let found =
-            view.service()?.query(move |engine, disk| engine.submissions(disk, &session)).await?;
-        if found.is_empty() && view.session(name).is_none() {
-            return self.with_archive(move |hub| hub.archive.submissions(&past)).await;
-        }
-        Ok(found.into_iter().map(Submission::from).collect())
     }
 
     /// What the host can spare now for the sessions of this roster.

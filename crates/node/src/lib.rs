@@ -53,6 +53,7 @@ mod means;
 mod names;
 mod node;
 mod notice;
+mod own_books;
 mod proposals;
 mod report;
 mod results;

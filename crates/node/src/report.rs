@@ -60,7 +60,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         receive_buffer_bytes: service.network.socket_buffers().receive as u64,
         send_buffer_bytes: service.network.socket_buffers().send as u64,
         results: view.results.len() as u64,
-        last_result: view.results.last().cloned(),
+        last_result: view.latest().cloned(),
         interrupted: view.interrupted_sessions().cloned().collect(),
         damaged: view.engine.damaged.clone(),
         last_contribution: view.last_brief().map(|brief| brief.own),

@@ -184,13 +184,16 @@ class Client:
 
     def receipt(self, session: str, *, proof: StrPath | None = None) -> Json:
         """The receipt of the book that counts. `proof` is a file for what ties it to that book."""
-        submissions = self._line.ask("GET", f"{_session(session)}/submissions")
-        receipts = [own["receipt"] for own in submissions if own["receipt"]]
-        if not receipts:
-            raise RefusedError("not-found", f"this bank has no accepted book for {session!r}")
+        own = self.own_book(session)
+        if own["counted"] is None:
+            raise RefusedError("not-found", own["note"])
         if proof is not None:
             save(proof, self._line.fetch("GET", f"{_session(session)}/proof"), private=True)
-        return dict(receipts[-1])
+        return dict(own["counted"]["receipt"])
+
+    def own_book(self, session: str) -> Json:
+        """Which of this bank's books counts, and what became of a later one."""
+        return dict(self._line.ask("GET", f"{_session(session)}/book"))
 
     def cut_off(self, session: str) -> None:
         """Gives this bank's word that a session's manual cut-off has come."""

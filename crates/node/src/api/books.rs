@@ -44,6 +44,19 @@ pub struct Submission {
     pub receipt: Option<Receipt>,
 }
 
+/// Which of this bank's books counts in a session.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OwnBook {
+    /// Whether one does: the result names it, or it is accepted while there is no result yet.
+    pub counts: bool,
+    /// That book, with its receipt. It is null if this node lacks the receipt, as after a restore.
+    pub counted: Option<Submission>,
+    /// The last submission, if it has no receipt: it is being dealt, was late, or was interrupted.
+    pub later: Option<Submission>,
+    /// All this in one sentence.
+    pub note: String,
+}
+
 /// Where a submission stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
@@ -52,7 +65,7 @@ pub enum SubmissionState {
     Dealing,
     /// It has a receipt. It counts unless a later version has one too.
     Accepted,
-    /// A later version took its place before it got a receipt.
+    /// A later version took its place before it got a receipt, or one that this disk has lost did.
     Replaced,
     /// The session closed first.
     Late,

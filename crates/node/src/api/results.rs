@@ -31,6 +31,9 @@ pub struct ResultSummary {
     /// The fingerprint of the roster that certified it.
     #[schema(value_type = String)]
     pub roster: Digest,
+    /// Its place among that roster's seals, from 0.
+    #[serde(default)]
+    pub sequence: u64,
     /// When it became durable on this node, in milliseconds since the Unix epoch.
     pub delivered_unix_ms: u64,
     /// Whether a quorum abandoned the session. It then has a certificate, and no tables.

@@ -147,6 +147,7 @@ pub(super) fn settle(hub: &Hub) -> Result<(Lineage, Option<Identity>), Error> {
         successor.and_then(|term| Some(Arc::new((Arc::new(term.roster.roster().ok()?), term))));
     hub.update(|view| {
         (view.successor, view.awaits_transfer) = (successor, lineage.awaits_transfer());
+        view.rosters = Arc::new(lineage.rosters.iter().map(|roster| roster.id()).collect());
         view.old_liars = old_liars.unwrap_or_default().into();
     });
     Ok((lineage, identity))

@@ -11,6 +11,7 @@ use crate::{
     api::*,
     hub::Hub,
     loaded::{Brief, Loaded},
+    own_books::Counted,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use tidewater_program::Status;
 use tidewater_protocol::name_digest;
 use tidewater_tables::{Line, Lines, Night, format_decimal};
 
-/// This bank's figures, by the digest of the session's name and the submission's version.
+/// This bank's figures, by the digest of the session's name and a number for each submission.
 const BOOKS: Table<(Digest, u64), Vec<i128>> = Table::secret("report-book", 1);
 /// By the result's index. A damaged one is made again, without the bank's positions.
 pub(super) const REPORTS: Table<u64, Kept> = Table::secret("report", 1);
@@ -44,10 +45,14 @@ pub(crate) struct Whole {
 pub(crate) fn keep_book(
     hub: &Hub,
     session: &str,
+    roster: Digest,
     version: u32,
     figures: &Vec<i128>,
 ) -> Result<(), Problem> {
-    let key = (name_digest(session), version.into());
+    // Versions start again under each roster.
+    let Digest(submission) = Digest::of("tidewater 1 kept book", &(roster, version));
+    let number = submission.first_chunk().expect("a digest is longer than a number");
+    let key = (name_digest(session), u64::from_le_bytes(*number));
     hub.transact(|disk| {
         if !BOOKS.contains(disk, &key) {
             BOOKS.put(disk, &key, figures);
@@ -110,31 +115,23 @@ fn work_out(hub: &Arc<Hub>, summary: &ResultSummary) -> Result<Kept, Problem> {
     })
 }
 
-/// The book whose receipt names the input that the certificate counts.
+/// The copy that opens the commitment of the input that the certificate counts.
 fn counted_book(
     hub: &Arc<Hub>,
     summary: &ResultSummary,
     loaded: &Loaded,
 ) -> Result<Option<Vec<i128>>, Problem> {
-    let (name, record) = (name_digest(&summary.name), &loaded.record);
-    let me = loaded.me.filter(|me| record.outcome.statuses.get(*me) == Some(&Status::Counted));
-    let Some(input) = me.and_then(|me| record.certificate.statement.inputs[me]) else {
-        return Ok(None);
-    };
-    if hub.transact(|disk| BOOKS.keys_under(disk, &name))?.is_empty() {
-        return Ok(None);
+    let status = loaded.me.and_then(|me| loaded.record.outcome.statuses.get(me));
+    let counted = Counted::in_result(hub, summary)?.filter(|_| status == Some(&Status::Counted));
+    let Some(counted) = counted else { return Ok(None) };
+    let name = name_digest(&summary.name);
+    for number in hub.transact(|disk| BOOKS.keys_under(disk, &name))? {
+        let copy = hub.transact(|disk| BOOKS.salvage(disk, &(name, number)))?;
+        if let Some(copy) = copy.filter(|copy| counted.has(copy)) {
+            return Ok(Some(copy));
+        }
     }
-    let all = tokio::runtime::Handle::current().block_on(hub.submissions(&summary.name))?;
-    let counts =
-        |own: &&Submission| own.receipt.as_ref().is_some_and(|r| r.statement.input == input);
-    match all.iter().find(counts) {
-        Some(counted) => hub.transact(|disk| BOOKS.salvage(disk, &(name, counted.version.into()))),
-        None if all.iter().any(|own| own.state == SubmissionState::Dealing) => Err(Problem::new(
-            Code::Unavailable,
-            "the report awaits this bank's receipt; try again shortly",
-        )),
-        None => Ok(None),
-    }
+    Ok(None)
 }
 
 impl Whole {

@@ -26,13 +26,13 @@ impl View {
     /// The result of this name. `latest` is the newest, unless a session has that name.
     pub fn result_or_latest(&self, name: &str) -> Option<&ResultSummary> {
         let is_latest = name == "latest" && self.session(name).is_none();
-        self.result(name).or(self.results.last().filter(|_| is_latest))
+        self.result(name).or(self.latest().filter(|_| is_latest))
     }
 
     /// The newest result in brief, a moment after it is delivered.
     pub fn last_brief(&self) -> Option<&Brief> {
         let (index, brief) = self.last_brief.as_ref()?;
-        (self.results.last()?.index == *index).then_some(brief)
+        (self.latest()?.index == *index).then_some(brief)
     }
 
     pub fn delivered(&self, name: &str) -> Result<ResultSummary, Problem> {
@@ -98,7 +98,7 @@ fn tend(hub: &Arc<Hub>) -> Result<(), Problem> {
     let view = hub.view();
     let recent = hub.recent.result.lock();
     drop(recent.expect("the lock is not poisoned").take_if(|(_, at, _)| at.elapsed() > LINGER));
-    if let Some(last) = view.results.last()
+    if let Some(last) = view.latest()
         && view.last_brief().is_none()
         && let Ok(brief) = brief(hub, last)
     {

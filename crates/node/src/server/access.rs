@@ -36,7 +36,7 @@ fn needs(method: &Method, route: &str) -> Option<&'static [Right]> {
         [] | ["metrics"] | ["v1", "status"] => return None,
         ["v1", "sessions", _] if reads => return None,
         ["v1", "tokens", ..] => &[],
-        ["v1", "sessions", _, "submissions" | "proof", ..] if reads => &[Read, File],
+        ["v1", "sessions", _, "submissions" | "book" | "proof", ..] if reads => &[Read, File],
         ["v1", "sessions", _, "submissions" | "check"] => &[File],
         ["v1", "results" | "audit", ..] => &[Read],
         ["v1", "preview"] | ["v1", "sessions", _, "terms"] => &[Read, Approve],

@@ -9,6 +9,7 @@ use super::{
 use crate::{
     api::*,
     hub::{Hub, blocking, parsing},
+    own_books::{self, OwnBooks},
     proposals, results,
 };
 use axum::{
@@ -21,10 +22,10 @@ use bytes::Bytes;
 use std::sync::Arc;
 use tidewater_program::{Plan, compile};
 use tidewater_protocol::{
-    Command, Refusal, Reply,
+    Refusal,
     archive::{OPENINGS, Opening},
 };
-use tidewater_tables::{self as tables, DecimalMark, Rounding, Source, is_clearing, read_book};
+use tidewater_tables::{self as tables, DecimalMark, Rounding, Source, read_book};
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
@@ -96,17 +97,7 @@ pub(super) async fn submit(
 ) -> Result<(Extension<Detail>, Json<Submitted>), Problem> {
     let key = idempotency_key(&headers)?;
     let tables::Book { figures, totals } = read(&hub, &session, options, &headers, body).await?;
-    let is_reported =
-        hub.view().plans.get(&session).is_some_and(|plan| is_clearing(plan.declarations()));
-    let copy = (is_reported && hub.config.keep_positions).then(|| figures.clone());
-    let command = Command::Submit { session: session.clone(), key, figures };
-    let Reply::Submitted(version) = hub.view().service()?.command(command).await? else {
-        unreachable!("the engine answers a submission with its version");
-    };
-    tracing::info!(session, version, "book submitted");
-    if let Some(copy) = copy {
-        blocking(move || results::keep_book(&hub, &session, version, &copy)).await?;
-    }
+    let version = own_books::submit(&hub, session, key, figures).await?;
     Ok((
         detail(format_args!("version {version}")),
         Json(Submitted { version, book: BookCheck { totals } }),
@@ -150,6 +141,16 @@ pub(super) async fn submission(
     }
 }
 
+/// Say which of this bank's books counts in a session, and give its receipt.
+#[utoipa::path(get, path = "/v1/sessions/{name}/book", params(("name" = String, Path)),
+    responses((status = OK, body = OwnBook, description = "As the result has it, or else the log.")))]
+pub(super) async fn own_book(
+    State(hub): State<Arc<Hub>>,
+    Path(name): Path<String>,
+) -> Result<Json<OwnBook>, Problem> {
+    OwnBooks::of(&hub, &name).await?.describe(&hub.view(), &name).map(Json)
+}
+
 /// Give what shows that the receipt of the book that counts is for that book.
 #[utoipa::path(get, path = "/v1/sessions/{name}/proof", params(("name" = String, Path)),
     responses((status = OK, body = BookProof, description = "It is as secret as the book.")))]
@@ -157,22 +158,24 @@ pub(super) async fn proof(
     State(hub): State<Arc<Hub>>,
     Path(name): Path<String>,
 ) -> Result<Response, Problem> {
-    let receipt = list(&hub, &name).await?.into_iter().rev().find_map(|own| own.receipt);
+    let own = OwnBooks::of(&hub, &name).await?.describe(&hub.view(), &name)?;
+    let receipt = own.counted.and_then(|counted| counted.receipt);
+    let receipt = receipt.ok_or_else(|| Problem::new(Code::NotFound, own.note))?;
     blocking(move || {
-        let none = |cause| Problem::new(Code::NotFound, format_args!("{cause} for {name:?}"));
-        let receipt = receipt.ok_or_else(|| none("this bank has no accepted book"))?;
+        let none = format!("this node keeps no proof for {name:?}");
         let claim = &receipt.statement;
         let kept = hub.transact(|disk| OPENINGS.salvage(disk, &claim.input))?;
         let kept = kept.zip(proposals::stored(&hub, claim.proposal)?);
         let (Opening { posting, salt, .. }, proposal) =
-            kept.ok_or_else(|| none("this node keeps no proof"))?;
+            kept.ok_or_else(|| Problem::new(Code::NotFound, none))?;
         Ok(json(&BookProof { format: FORMAT, receipt, posting, salt, proposal }))
     })
     .await
 }
 
 async fn list(hub: &Arc<Hub>, name: &str) -> Result<Vec<Submission>, Problem> {
-    let (view, found) = (hub.view(), hub.submissions(name).await?);
+    let view = hub.view();
+    let found = OwnBooks::of(hub, name).await?.submissions;
     let known = !found.is_empty() || view.session(name).is_some() || view.result(name).is_some();
     if known { Ok(found) } else { Err(view.missing(name)) }
 }
@@ -193,7 +196,7 @@ async fn read(
     headers: &HeaderMap,
     body: Bytes,
 ) -> Result<tables::Book, Problem> {
-    let (plan, banks) = (plan(hub, name).await?, hub.view().service()?.banks());
+    let (plan, banks) = plan(hub, name).await?;
     let kind = headers.get(CONTENT_TYPE).map(|kind| kind.as_bytes().to_ascii_lowercase());
     let is_json = kind.is_some_and(|kind| kind.starts_with(b"application/json"));
     parsing(move || {
@@ -223,21 +226,22 @@ async fn read(
     .await
 }
 
-async fn plan(hub: &Arc<Hub>, name: &str) -> Result<Plan, Problem> {
+/// The plan that a session's books are read by, and the names of its banks.
+async fn plan(hub: &Arc<Hub>, name: &str) -> Result<(Plan, Vec<String>), Problem> {
     let view = hub.view();
-    let roster = &view.service()?.identity.roster;
     match (view.plans.get(name), view.result(name)) {
-        (Some(plan), _) => Ok(plan.clone()),
+        (Some(plan), _) => Ok((plan.clone(), view.service()?.banks())),
         // A client that lost its answer may repeat a submission after the session has finished.
-        (None, Some(result)) if result.roster == roster.id() => {
+        (None, Some(_)) => {
             results::with(hub, name, |hub, summary| {
                 let loaded = results::load(hub, &summary)?;
-                compile(loaded.record.proposal.job.clone(), loaded.banks.len())
-                    .map_err(Problem::invalid)
+                let plan = compile(loaded.record.proposal.job.clone(), loaded.banks.len());
+                // Only a program of an earlier release can fail here.
+                let plan = plan.map_err(|_| Refusal::Closed(summary.name))?;
+                Ok((plan, loaded.banks.clone()))
             })
             .await
         }
-        (None, Some(_)) => Err(Refusal::Closed(name.to_owned()).into()),
         (None, None) => Err(view.missing(name)),
     }
 }

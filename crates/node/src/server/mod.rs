@@ -60,6 +60,7 @@ fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
         .routes(routes!(books::check))
         .routes(routes!(books::submit, books::submissions))
         .routes(routes!(books::submission))
+        .routes(routes!(books::own_book))
         .routes(routes!(books::proof))
         .routes(routes!(results::results))
         .routes(routes!(results::overview))

@@ -7,10 +7,11 @@ use crate::{
     api::{Code, Problem},
     fates::{FATES, Fate, Fates, fates},
     hub::{Hub, View},
+    own_books,
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Disk, DiskError, Table};
-use tidewater_protocol::{Command, Proposal, name_digest};
+use tidewater_protocol::{Proposal, name_digest};
 use tidewater_upgrade::Unfinished;
 
 /// By the digest of the session's name, until its fate is settled.
@@ -56,7 +57,7 @@ pub(crate) async fn refile(hub: &Arc<Hub>, old: String, new: String) -> Result<(
     if let Some(figures) = figures.await? {
         // With a key, so that approving again cannot undo a correction.
         let key = Some("interrupted".to_owned());
-        hub.view().service()?.command(Command::Submit { session, key, figures }).await?;
+        own_books::submit(hub, session, key, figures).await?;
     }
     Ok(())
 }

@@ -69,7 +69,15 @@ impl Consortium {
         });
     }
 
-    fn await_switch(&mut self, new: &Roster) {
+    /// Has the running banks hand over to a roster in which this one has a new key.
+    pub fn rotate(&mut self, bank: usize) {
+        let new = self.successor(self.rotated(&[bank]));
+        let running = (0..self.banks.len()).filter(|bank| self.banks[*bank].node.is_some());
+        running.for_each(|bank| self.approve_at(bank, &new));
+        self.await_switch(&new);
+    }
+
+    pub fn await_switch(&mut self, new: &Roster) {
         self.running().for_each(|bank| eventually("the switch", || serves(bank, new)));
         self.roster = new.clone();
     }

@@ -2,6 +2,8 @@
 
 use std::{
     net::{SocketAddr, UdpSocket},
+    path::Path,
+    process::Command,
     sync::atomic::{AtomicU32, Ordering},
     time::Duration,
 };
@@ -27,6 +29,10 @@ pub fn free_address() -> SocketAddr {
             return address;
         }
     }
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
 pub struct Bank {
@@ -57,6 +63,24 @@ impl Bank {
 
     pub fn stop(&mut self) {
         assert_eq!(self.node.take().unwrap().stop().unwrap(), Exit::Stopped);
+    }
+
+    /// Copies the data folder while the node is stopped.
+    pub fn back_up(&mut self) -> TempDir {
+        let backup = TempDir::new().unwrap();
+        self.stop();
+        copy_folder(&self.folder.data_path(), &backup.path().join("data"));
+        self.start();
+        self.ready();
+        backup
+    }
+
+    pub fn restore(&mut self, backup: &TempDir) {
+        self.stop();
+        std::fs::remove_dir_all(self.folder.data_path()).unwrap();
+        copy_folder(&backup.path().join("data"), &self.folder.data_path());
+        self.start();
+        self.ready();
     }
 
     pub fn client(&self) -> Client {

@@ -24,7 +24,7 @@ pub const CERTIFICATES: Table<Place, Certificate> = Table::public("archive/certi
 pub const EXPIRED: Table<Place, ()> = Table::public("archive/expired", 1);
 /// The results in the order in which this bank's client sees them.
 pub const LISTING: Table<u64, Listed> = Table::public("archive/listing", 1);
-/// What opens the label of each of this bank's accepted inputs, by the input's digest.
+/// What opens the label of each of this bank's dealt inputs, by the input's digest.
 pub const OPENINGS: Table<Digest, Opening> = Table::public("archive/opening", 1);
 
 /// An input with the secrets behind its label.

@@ -18,7 +18,16 @@ impl Desk {
     ) -> Result<Reply, Refusal> {
         match command {
             Command::Submit { session, key, figures } => {
-                return self.submit(cx, proposals, session, key, figures).map(Reply::Submitted);
+                let me = cx.me;
+                let accepted = results.accepted_input(&mut cx.view(), &session, me);
+                let accepted = accepted.map(|(_, input)| input);
+                let closed = is_closed(cx, &session);
+                let filings = Filings::load(cx.disk, &session);
+                let version = match filings.repeat_of(accepted, &key, &figures, closed)? {
+                    Some(earlier) => earlier,
+                    None => self.submit(cx, proposals, session, key, figures)?,
+                };
+                return Ok(Reply::Submitted(version));
             }
             Command::Approve(proposal) => self.approve(cx, proposals, &proposal)?,
             Command::CutOff(name) => self.cut_off(cx, name)?,
@@ -114,14 +123,7 @@ impl Desk {
         figures: Vec<i128>,
     ) -> Result<u32, Refusal> {
         let session = cx.ledger.session_named(&name);
-        let closed = cx.ledger.names.contains(&name)
-            && session.is_none_or(|session| session.sequence.is_some());
-        if let Some(version) =
-            Filings::load(cx.disk, &name).repeat_of(cx, &key, &figures, closed)?
-        {
-            return Ok(version);
-        }
-        if closed {
+        if is_closed(cx, &name) {
             return Err(Refusal::Closed(name));
         }
         let terms = self
@@ -199,6 +201,12 @@ impl Desk {
             None => Err(Refusal::Unknown(name)),
         }
     }
+}
+
+/// Whether a session of this name has opened, and takes no more books.
+fn is_closed(cx: &Cx, name: &str) -> bool {
+    let session = cx.ledger.session_named(name);
+    cx.ledger.names.contains(name) && session.is_none_or(|session| session.sequence.is_some())
 }
 
 /// Checks a proposal, and returns its terms and its encoding.

@@ -1,0 +1,74 @@
+//! A book keeps its identity across rosters and restores.
+
+use crate::harness::*;
+use tidewater_node::api::*;
+
+fn own_position(bank: &Bank, session: &str) -> Option<String> {
+    let all = Selection { show: Some(Show::All), ..Selection::default() };
+    let rows = bank.client().report(session, &all).unwrap().rows;
+    rows.into_iter().find(|row| row.cell.as_deref() == Some("acme-fx")).unwrap().own
+}
+
+#[test]
+fn the_report_shows_the_book_that_counted_and_a_repeat_is_known_under_the_next_roster() {
+    let mut consortium = Consortium::found(4);
+    let client = consortium.banks[0].client();
+    client.approve(&clearing("night", CATALOGUE)).unwrap();
+    client.submit_csv("night", &book("acme-fx,100\n"), None).unwrap();
+    consortium.rotate(1);
+    consortium.night(&clearing("night", CATALOGUE), "acme-fx,777\n");
+    assert_eq!(own_position(&consortium.banks[0], "night").unwrap(), "777.00");
+
+    consortium.rotate(1);
+    let repeat = client.submit_csv("night", &book("acme-fx,777\n"), Some("key")).unwrap();
+    let counted = client.own_book("night").unwrap().counted.unwrap();
+    assert_eq!(counted, client.wait_submission("night", repeat.version, WAIT).unwrap());
+    assert_eq!(code(client.submit_csv("night", &book("acme-fx,100\n"), None)), Code::Closed);
+}
+
+#[test]
+fn a_restored_node_does_not_vouch_for_a_book_that_was_corrected() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("night", CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.file("night", "acme-fx,100\n")));
+    let backup = consortium.banks[3].back_up();
+    consortium.banks[3].file("night", "acme-fx,777\n");
+    let assert_lost = |bank: &Bank| {
+        let own = bank.client().own_book("night").unwrap();
+        assert!(own.counts && own.counted.is_none() && own.note.contains("receipt is lost"));
+        assert_eq!(bank.client().submissions("night").unwrap()[0].state, SubmissionState::Replaced);
+        assert_eq!(code(bank.client().book_proof("night")), Code::NotFound);
+    };
+    consortium.banks[3].restore(&backup);
+    assert_lost(&consortium.banks[3]);
+    consortium.finish("night");
+    consortium.banks[3].restore(&backup);
+    let restored = &consortium.banks[3];
+    assert_lost(restored);
+    assert_eq!(own_position(restored, "night"), None);
+    for rows in ["acme-fx,100\n", "acme-fx,777\n"] {
+        let closed = refusal(restored.client().submit_csv("night", &book(rows), None));
+        assert!(closed.message.contains("cannot tell"), "{}", closed.message);
+    }
+}
+
+#[test]
+fn a_correction_that_came_too_late_is_named_beside_the_book_that_counted() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("night", CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.file("night", "acme-fx,950\n")));
+    consortium.banks[1..].iter_mut().for_each(Bank::stop);
+    let client = consortium.banks[0].client();
+    client.submit_csv("night", &book("acme-fx,1\n"), None).unwrap();
+    assert!(client.own_book("night").unwrap().note.ends_with("version 2 has no receipt yet"));
+    consortium.banks[0].stop();
+    consortium.banks[1..].iter_mut().for_each(Bank::start);
+    consortium.running().for_each(Bank::ready);
+    consortium.finish("night");
+    consortium.banks[0].start();
+    consortium.banks[0].ready();
+    let client = consortium.banks[0].client();
+    client.wait_submission("night", 2, WAIT).unwrap();
+    let note = client.own_book("night").unwrap().note;
+    assert_eq!(note, "Version 1 of the book for night counts; version 2 came too late");
+}
