@@ -67,14 +67,14 @@ fn the_guide_founds_runs_three_nights_and_changes_the_roster() {
 
     assert_eq!(rows("monday/contributors.csv"), format!("{stayers} dogwood,counted"));
     // With dogwood's corrected 500.00, not its first 5000.00.
-    assert_eq!(rows("monday/groups.csv"), "acme,0,1,300.15,2700000.0000 zenith,0,1,,");
+    assert_eq!(rows("monday/groups.csv"), "acme,0,1,300.15, zenith,0,1,,");
     assert_eq!(rows("monday/cells.csv"), "acme/fx,1 acme/rates,1 zenith/fx,0");
 
     assert_eq!(rows("tuesday/contributors.csv"), format!("{stayers} dogwood,absent"));
     assert_eq!(rows("tuesday/groups.csv"), "acme,0,1,, zenith,0,1,,");
 
     assert_eq!(rows("wednesday/contributors.csv"), format!("{stayers} elm,counted"));
-    assert_eq!(rows("wednesday/groups.csv"), "acme,0,1,-200.00,2500000.0000 zenith,1,1,,");
+    assert_eq!(rows("wednesday/groups.csv"), "acme,0,1,-200.00, zenith,1,1,,");
 
     let count = |start| transcript.lines().filter(|line| line.starts_with(start)).count();
     assert_eq!(count("Valid, with"), 4, "{transcript}");

@@ -181,8 +181,9 @@ mod tests {
 
     #[test]
     fn the_default_level_rounds_the_sum_of_squares_down() {
-        let [_, groups] = results(&["a,0.10", "a,0.10", "a,0.15", "a,-0.06"], Disclosure::Groups);
-        assert!(groups.contains("x,0,1,0.29,0.0460\n"), "{groups}");
+        let [_, groups] =
+            results(&["a,0.10", "a,0.10", "a,0.15", "a,-0.06", "a,0.11"], Disclosure::Groups);
+        assert!(groups.contains("x,0,0,0.40,0.0580\n"), "{groups}");
     }
 
     #[test]

@@ -4,7 +4,7 @@ import { ask, byId, capital, count, fill, make, request } from "./shared.js";
 
 const PAGE_ROWS = 15;
 const TYPING_MS = 150;
-const HIDDEN = { "few-holders": "too few holders", "not-disclosed": "not disclosed" };
+const HIDDEN = { "few-holders": "too few holders, or a dominant one", "not-disclosed": "not disclosed" };
 const CHANGE_TONES = { "new": "bad", "cured": "good", "unconfirmed": "warn", "limit-raised": "warn" };
 
 let known = 0;

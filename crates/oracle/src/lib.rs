@@ -10,7 +10,7 @@ use std::fmt;
 pub enum Level {
     /// Alerts alone.
     Alerts,
-    /// Also the totals of groups with t+3 holders, with the sum of squares rounded.
+    /// Also the totals of groups that t+3 banks hold and none dominates, with the sum of squares rounded.
     Groups,
     /// Every total.
     Cells,
@@ -61,6 +61,11 @@ impl Totals {
         self.gross += figure.abs();
         self.holders += usize::from(figure != 0);
     }
+
+    /// Whether the Herfindahl index is above one in `parts`.
+    fn index_exceeds_one_in(&self, parts: i128) -> bool {
+        parts * self.squares > self.gross * self.gross
+    }
 }
 
 /// One night's catalogue, and the books counted so far.
@@ -102,7 +107,7 @@ impl Clearing {
     /// The columns of `cells` and then of `groups`, where `t` banks may collude.
     pub fn columns(&self, level: Level, t: usize) -> Vec<Column> {
         let alert = |row: &Totals| Some((row.net.abs() > row.limit).into());
-        let concentrated = |row: &Totals| Some((4 * row.squares > row.gross * row.gross).into());
+        let concentrated = |row: &Totals| Some(row.index_exceeds_one_in(4).into());
         let column = |table, name, places, value: &dyn Fn(&Totals) -> Option<i128>| {
             let rows = if table == "cells" { &self.cells } else { &self.groups };
             Column { table, name, places, values: rows.iter().map(value).collect() }
@@ -114,12 +119,15 @@ impl Clearing {
         }
         columns.push(column("groups", "alert", 0, &alert));
         columns.push(column("groups", "concentrated", 0, &concentrated));
-        let shown = |row: &Totals, value| (row.holders >= t + 3).then_some(value);
+        let shows_net = |row: &Totals| row.holders >= t + 3 && !row.index_exceeds_one_in(2);
+        let shows_squares = |row: &Totals| shows_net(row) && !row.index_exceeds_one_in(4);
         match level {
             Level::Alerts => {}
             Level::Groups => columns.extend([
-                column("groups", "net", 2, &|row| shown(row, row.net)),
-                column("groups", "sum_squares", 4, &|row| shown(row, two_digits(row.squares))),
+                column("groups", "net", 2, &|row| shows_net(row).then_some(row.net)),
+                column("groups", "sum_squares", 4, &|row| {
+                    shows_squares(row).then(|| two_digits(row.squares))
+                }),
             ]),
             Level::Cells => columns.extend([
                 column("groups", "net", 2, &|row| Some(row.net)),

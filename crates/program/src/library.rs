@@ -25,7 +25,7 @@ pub const EXAMPLES: [(&str, &str); 8] = [
 pub enum Disclosure {
     /// Only the alerts.
     Alerts,
-    /// Also the totals of groups that enough banks hold.
+    /// Also the totals of groups that enough banks hold, and that none of them dominates.
     #[default]
     Groups,
     /// Every total, of cells and of groups.

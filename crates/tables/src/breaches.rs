@@ -46,7 +46,7 @@ pub enum Change {
 pub enum Hidden {
     /// The session's disclosure level publishes no such net.
     NotDisclosed,
-    /// Too few banks hold a position in it.
+    /// Too few banks hold a position in it, or one of them dominates it. The result does not say which.
     FewHolders,
 }
 

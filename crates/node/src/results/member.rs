@@ -237,7 +237,7 @@ impl Whole {
             let holders = Committee { n: self.brief.members() }.t() + 3;
             notes.push(format!(
                 "A group's net is published only if enough banks hold it, {holders} in the standard \
-                 job. So it is blank for {few} of the groups."
+                 job, and none of them dominates it. So it is blank for {few} of the groups."
             ));
         }
         for (level, what) in [(Level::Group, "group"), (Level::Cell, "cell")] {

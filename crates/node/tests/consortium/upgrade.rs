@@ -162,8 +162,8 @@ fn sessions_that_were_open_are_interrupted_and_run_again_only_when_told() {
         assert_eq!(filed.state, SubmissionState::Accepted);
     }
     consortium.finish("again");
-    // The exact sum of squares is 349,099.61: the rerun has today's text.
-    assert!(consortium.banks[2].table("again", "groups").contains("acme,0,1,1093.80,340000.0000"));
+    // The rerun has today's text, which hides the sum of squares of a concentrated group.
+    assert!(consortium.banks[2].table("again", "groups").contains("acme,0,1,1093.80,\n"));
     first.cancel("sealed").unwrap();
     assert_eq!(first.status().unwrap().interrupted, ["lonely"]);
 }

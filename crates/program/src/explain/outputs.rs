@@ -11,7 +11,9 @@ const UNSUPPRESSED: &str =
     "Nothing is suppressed: a value that few banks contribute to can give their figures away.";
 const SUPPRESSED: &str = "A value that few banks contribute to can give their figures away. A \
                           condition prevents that only for its own output, and only if it asks \
-                          for enough banks.";
+                          for enough banks. Banks that file false figures can meet a condition: \
+                          they can pad a count of holders, or dilute a dominant holder and then \
+                          subtract what they filed.";
 const PROBING: &str = "A bank can probe the threshold of an alert, or of any comparison, with its \
                        own figure. Night after night, that narrows down the other banks' total.";
 

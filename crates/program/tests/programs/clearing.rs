@@ -133,6 +133,60 @@ fn four_equal_holders_are_not_concentrated_until_one_cent_moves() {
     assert_eq!(values(&outcome, "groups.alert"), [Some(0), Some(1)]);
 }
 
+/// Seven banks, so a total needs five holders. Each group has one cell.
+fn night_of(groups: &[[i128; 7]]) -> Night {
+    let book = |bank: usize| Some(groups.iter().map(|positions| positions[bank]).collect());
+    Night {
+        group_of: (0..groups.len() as u32).collect(),
+        limits: vec![0; groups.len()],
+        books: (0..7).map(book).collect(),
+    }
+}
+
+#[test]
+fn a_total_is_shown_only_if_enough_banks_hold_it_and_none_dominates() {
+    let (positions, expected): (Vec<_>, Vec<_>) = [
+        ([7, 7, 7, 7, -7, 0, 0], (Some(21), Some(240))),
+        ([7, 7, 7, -7, 0, 0, 0], (None, None)),
+        // An index of exactly a quarter, and just above it.
+        ([3, 2, 1, 1, 1, 0, 0], (Some(8), Some(16))),
+        ([4, 2, 1, 1, 1, 0, 0], (Some(9), None)),
+        // The same at a half.
+        ([11, 2, 1, 1, 1, 0, 0], (Some(16), None)),
+        ([12, 2, 1, 1, 1, 0, 0], (None, None)),
+        ([900, 1, 1, 1, 1, 1, 1], (None, None)),
+        ([900, 1, 0, 0, 0, 0, 0], (None, None)),
+        ([0; 7], (None, None)),
+    ]
+    .into_iter()
+    .unzip();
+    let night = night_of(&positions);
+    night.check();
+    let outcome = both_ways(&night.plan(Disclosure::Groups), &night.books);
+    let (nets, squares): (Vec<_>, Vec<_>) = expected.into_iter().unzip();
+    assert_eq!(values(&outcome, "groups.net"), nets);
+    assert_eq!(values(&outcome, "groups.sum_squares"), squares);
+}
+
+/// Both groups are concentrated. One has too few holders, and the other a dominant one.
+#[test]
+fn nothing_opened_says_which_condition_hid_a_total() {
+    let opened = |positions, seed| {
+        let night = night_of(&[positions]);
+        let setup = Setup { seed, ..Setup::default() };
+        run(&night.plan(Disclosure::Groups), &night.books, &setup).steps
+    };
+    // A value that is the same under any masks is not hidden by them.
+    let unmasked = |positions| {
+        let runs = [1, 2, 3].map(|seed| opened(positions, seed).concat());
+        let is_steady = |at: &usize| runs.iter().all(|run| run[*at] == runs[0][*at]);
+        (0..runs[0].len()).filter(is_steady).map(|at| runs[0][at].clone()).collect::<Vec<_>>()
+    };
+    let few = unmasked([5, 5, 5, 0, 0, 0, 0]);
+    assert!(!few.is_empty());
+    assert_eq!(few, unmasked([900, 1, 1, 1, 1, 1, 1]));
+}
+
 #[test]
 fn nobody_contributing_gives_zeros() {
     let mut night = Night::random(4, 6, 2, 3);
@@ -179,7 +233,7 @@ fn the_plan_does_not_grow_with_the_catalogue_and_is_shallow() {
         Night { group_of, limits: vec![1 << 40; cells], books: vec![None; 100] }
     };
     let (small, full) = (night(20_000), night(200_000));
-    for (level, most_layers) in Disclosure::ALL.into_iter().zip([4, 4, 1]) {
+    for (level, most_layers) in Disclosure::ALL.into_iter().zip([4, 6, 1]) {
         let plan = full.plan(level);
         assert_eq!(plan.operations(), small.plan(level).operations());
         assert!(plan.cost().layers <= most_layers, "{level}: {plan:?}");

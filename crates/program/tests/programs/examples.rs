@@ -143,10 +143,12 @@ fn the_median_is_that_of_the_banks_that_quote() {
 }
 
 #[test]
-fn cover_two_is_the_worst_sum_of_the_two_largest_losses() {
+fn cover_two_is_the_worst_sum_of_the_two_largest_losses_to_two_digits() {
     let (outcome, held) = uneven("cover-two", "scenario", 10_000_000_000_000);
-    let worst = held.iter().map(|held| held.iter().rev().take(2).sum::<i128>()).max();
-    assert_eq!(values(&outcome, "fund"), [worst]);
+    let worst = held.iter().map(|held| held.iter().rev().take(2).sum::<i128>()).max().unwrap();
+    let unit = 10i128.pow(worst.ilog10() - 1);
+    assert_ne!(worst % unit, 0);
+    assert_eq!(values(&outcome, "fund"), [Some(worst - worst % unit)]);
 }
 
 #[test]

@@ -85,6 +85,9 @@ fn every_level_of_the_clearing_job_says_that_its_alerts_can_be_probed() {
             "{summary}"
         );
     }
+    assert!(
+        Night::random(7, 20, 3, 1).plan(Disclosure::Groups).explain().contains("dilute a dominant")
+    );
     assert!(!summary("output o: integer = sum(x)").contains("probe"));
 }
 
