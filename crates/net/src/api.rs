@@ -20,11 +20,13 @@ pub enum Lane {
     Filing,
     /// Large transfers, which yield to the others.
     Bulk,
+    /// Large transfers that start new work, and so yield even to those that finish older work.
+    Spare,
 }
 
 impl Lane {
     /// Every lane, most urgent first.
-    pub const ALL: [Self; 4] = [Self::Log, Self::Prompt, Self::Filing, Self::Bulk];
+    pub const ALL: [Self; 5] = [Self::Log, Self::Prompt, Self::Filing, Self::Bulk, Self::Spare];
 
     /// Whether a round of some protocol waits for it.
     pub(crate) fn is_urgent(self) -> bool {

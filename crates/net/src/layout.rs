@@ -10,7 +10,7 @@ pub(crate) const STREAM_WINDOW: usize = 2 * MAX_MESSAGE + 1024;
 /// Which streams carry what. Both ends derive it from the size of the roster.
 #[derive(Clone, Copy)]
 pub(crate) struct Layout {
-    /// Streams for each of the three wide lanes.
+    /// Streams for each of the wide lanes, which are all but the log's.
     width: usize,
 }
 
@@ -24,16 +24,14 @@ impl Layout {
     }
 
     pub fn streams(self, lane: Lane) -> Range<usize> {
-        match lane {
-            Lane::Log => 1..3,
-            Lane::Prompt => 3..3 + self.width,
-            Lane::Filing => 3 + self.width..3 + 2 * self.width,
-            Lane::Bulk => 3 + 2 * self.width..self.total(),
+        match (lane as usize).checked_sub(1) {
+            None => 1..3,
+            Some(before) => 3 + before * self.width..3 + (before + 1) * self.width,
         }
     }
 
     pub fn total(self) -> usize {
-        3 + 3 * self.width
+        3 + (Lane::ALL.len() - 1) * self.width
     }
 
     /// The window of a whole link, which is wide enough that no lane can block another.

@@ -103,7 +103,7 @@ impl Outgoing {
     pub fn open(connection: &mut Connection, layout: Layout, greeting: &[u8]) -> Option<Self> {
         let first = connection.streams().open(Dir::Uni)?;
         connection.send_stream(first).write(greeting).ok()?;
-        let [log, prompt, filing, bulk] = Lane::ALL.map(|lane| {
+        let lanes = Lane::ALL.map(|lane| {
             let open = |_| {
                 let id = connection.streams().open(Dir::Uni)?;
                 connection.send_stream(id).set_priority(-(lane as i32)).ok()?;
@@ -112,7 +112,8 @@ impl Outgoing {
             let streams = layout.streams(lane).map(open).collect::<Option<_>>()?;
             Some(Queue { streams, ..Queue::default() })
         });
-        Some(Self { lanes: [log?, prompt?, filing?, bulk?] })
+        let lanes: Vec<_> = lanes.into_iter().collect::<Option<_>>()?;
+        Some(Self { lanes: lanes.try_into().ok()? })
     }
 
     pub fn push(&mut self, lane: Lane, message: Message) {

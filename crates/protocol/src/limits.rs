@@ -81,6 +81,8 @@ pub struct Sizing {
     pub cold_split: u64,
     /// The lots that may be in flight, for each that may be dealt at once.
     pub in_flight_per_dealt: usize,
+    /// The lots that an attempt may begin with, for each of those, if it then needs no more.
+    pub first_round_per_dealt: usize,
     /// The room in a grade for the candidates that it drops, with much to spare for bad luck.
     pub dropped_bytes: u64,
     /// One slice in this many may be lost without a second round of lots.
@@ -104,6 +106,7 @@ impl Default for Sizing {
         Self {
             cold_split: 2,
             in_flight_per_dealt: 2,
+            first_round_per_dealt: 3,
             dropped_bytes: 40 << 10,
             spare_one_in: 32,
             cheap_spare_one_in: 2,

@@ -1,7 +1,7 @@
 //! What the driver tells the engine about the network on each turn.
 
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 use tidewater_base::{Committee, Party, PartySet};
 
 /// How soon an answer should leave. An earlier class goes before a later one, across all peers.
@@ -13,11 +13,13 @@ pub enum Urgency {
     Filing,
     /// Anything else that is large.
     Bulk,
+    /// It is part of a lot's dealing. That starts new work, so it yields to what ends older lots.
+    Dealing,
 }
 
 impl Urgency {
     /// Every class, most urgent first.
-    pub const ALL: [Self; 3] = [Self::Prompt, Self::Filing, Self::Bulk];
+    pub const ALL: [Self; 4] = [Self::Prompt, Self::Filing, Self::Bulk, Self::Dealing];
 }
 
 /// The state of this party's links. The default is a network with room for everything.
@@ -65,11 +67,12 @@ impl Links {
         Duration::try_from_secs_f64(seconds).unwrap_or_default()
     }
 
-    /// How long the uplink needs for what is queued. The t longest queues count only as much as
-    /// the next, because peers that do not read say nothing about the uplink.
-    pub fn backlog(&self, committee: Committee) -> Duration {
+    /// How long the uplink needs for what is queued of these classes. The t longest queues count only
+    /// as much as the next, because peers that do not read say nothing about the uplink.
+    pub fn backlog(&self, committee: Committee, classes: RangeInclusive<Urgency>) -> Duration {
+        let classes = *classes.start() as usize..=*classes.end() as usize;
         let mut queues: Vec<usize> =
-            self.peers.iter().map(|link| link.queued.iter().sum()).collect();
+            self.peers.iter().map(|link| link.queued[classes.clone()].iter().sum()).collect();
         queues.sort_unstable();
         let longest = queues.iter().rev().nth(committee.t()).copied().unwrap_or(0);
         self.time_for(queues.iter().map(|bytes| longest.min(*bytes)).sum())
@@ -83,10 +86,10 @@ mod tests {
     #[test]
     fn t_peers_that_do_not_read_make_no_backlog() {
         let backlog = |megabytes: [usize; 4]| {
-            let link = |count| Link { queued: [0, 0, count * 1_000_000], ..Link::default() };
+            let link = |count| Link { queued: [count * 1_000_000; _], ..Link::default() };
             let peers = megabytes.map(link).into();
             let links = Links { uplink_mbit_s: Some(8.0), peers, ..Links::default() };
-            links.backlog(Committee { n: 4 }).as_secs_f64().round()
+            links.backlog(Committee { n: 4 }, Urgency::Bulk..=Urgency::Bulk).as_secs_f64().round()
         };
         assert_eq!([backlog([0, 0, 0, 50]), backlog([0, 1, 2, 50])], [0.0, 5.0]);
     }

@@ -35,7 +35,7 @@ impl Link {
     /// Whether the link may have something to send in such a turn.
     pub fn wants(&self, turn: Turn) -> bool {
         match turn {
-            Turn::Lane(Lane::Bulk) if self.untried => false,
+            Turn::Lane(lane) if self.untried && lane >= Lane::Bulk => false,
             Turn::Lane(lane) if self.stalled && !lane.is_urgent() => false,
             Turn::Lane(lane) => {
                 self.arrears.owed(|other| other == lane) > 0

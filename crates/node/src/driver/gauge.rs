@@ -19,6 +19,7 @@ pub(super) fn lane(urgency: Urgency) -> Lane {
         Urgency::Prompt => Lane::Prompt,
         Urgency::Filing => Lane::Filing,
         Urgency::Bulk => Lane::Bulk,
+        Urgency::Dealing => Lane::Spare,
     }
 }
 

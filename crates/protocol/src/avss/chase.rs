@@ -1,11 +1,11 @@
 //! A dealer's wait for the last acks of a dealing, and its dispersal of the Δ of whoever gives none.
 
 use super::{
-    Fragments, Motion,
+    Fragments, Motion, Topic,
     seeding::{Holdouts, gone},
 };
 use crate::{
-    Halt,
+    Halt, Urgency,
     ledger::{Dealing, Session},
     runtime::{
         context::{Cx, Timer},
@@ -101,6 +101,10 @@ impl Chase {
                 && cx.after(&mut self.early, cx.wait(Wait::Gone));
             return if is_due { early } else { PartySet::default() };
         }
+        if is_sending(cx, dealing, unacked - gone - holdouts.all()) {
+            (self.lull.1, self.limit) = (Timer::default(), Timer::default());
+            cx.wake_at(cx.now() + cx.wait(Wait::BacklogPoll));
+        }
         if self.lull.0 != dealing.acks.len() {
             self.lull = (dealing.acks.len(), Timer::default());
         }
@@ -164,6 +168,15 @@ impl Chase {
         }
         Serve::Now(codec::encode(&Fragments { dealing: dealing.id, fragments }).into())
     }
+}
+
+/// Whether the Δ of one of these parties may still wait for this party's own uplink. Its dispersal
+/// would then queue up behind it. Peers that do not read cannot make this last.
+fn is_sending(cx: &Cx, dealing: &Dealing, parties: PartySet) -> bool {
+    let urgency = Topic::Delta(dealing.slot()).urgency();
+    let is_queued = |party| cx.links.to(party).queued[urgency as usize] > 0;
+    parties.iter().any(is_queued)
+        && cx.links.backlog(cx.committee, Urgency::Prompt..=urgency) > cx.wait(Wait::Unsent)
 }
 
 impl Dispersal {

@@ -14,7 +14,7 @@
 //! | File | Does |
 //! | --- | --- |
 //! | `state`, `rules`, `repair` | The ledger's part |
-//! | `dealer`, `seeding`, `chase` | Makes and serves a dealing, and disperses what is not acked |
+//! | `dealer`, `pacing`, `seeding`, `chase` | Makes and serves a dealing, and disperses what is not acked |
 //! | `receiver`, `headers`, `check`, `holdings` | Fetches, checks, saves and acks it |
 //! | `holder` | Keeps fragments of what is dispersed |
 //! | `complaints`, `judge` | Proves that a dealer cheated |
@@ -28,6 +28,7 @@ pub(crate) mod headers;
 pub(crate) mod holder;
 pub(crate) mod holdings;
 pub(crate) mod judge;
+mod pacing;
 pub(crate) mod receiver;
 pub(crate) mod recovery;
 pub(crate) mod repair;
@@ -87,7 +88,11 @@ impl Topic {
     }
 
     pub(crate) fn urgency(self) -> Urgency {
-        if matches!(self.slot(), Some(Slot::Input(_))) { Urgency::Filing } else { Urgency::Bulk }
+        match (self, self.slot()) {
+            (_, Some(Slot::Input(_))) => Urgency::Filing,
+            (Self::Delta(_), _) => Urgency::Dealing,
+            _ => Urgency::Bulk,
+        }
     }
 
     /// The topic that this one counts as, when repeats are slowed down.

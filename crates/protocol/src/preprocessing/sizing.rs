@@ -50,17 +50,40 @@ impl Session {
 
     pub(crate) fn open_lots(&mut self, env: &mut Env) {
         self.open_trial(env);
+        self.open_first_round(env);
         while self.has_room_for_lot(env.limits)
             && let Some(wanted) = self.shortfall(env)
             && !self.can_put_off(env.limits, &wanted)
         {
             for candidates in split(&env.limits.sizing, &wanted, self.lot_bytes(env.limits)) {
                 if self.has_room_for_lot(env.limits) {
-                    let dealt = dealt(env, &candidates);
-                    self.open_lot(env, LotUse::Stock(candidates), dealt);
+                    self.open_stock(env, candidates);
                 }
             }
         }
+    }
+
+    /// Opens all of a warm attempt's lots at once, unless they are very many. Dealers take them at the
+    /// pace of their links, and none waits for an earlier one to be decided.
+    fn open_first_round(&mut self, env: &mut Env) {
+        let has_begun = !self.online.attempt.tape.is_empty()
+            || !self.online.attempt.setbacks.burnt.is_empty()
+            || self.lots_in_flight().next().is_some();
+        if self.terms.cold || has_begun {
+            return;
+        }
+        let Some(wanted) = self.shortfall(env) else { return };
+        let most = env.limits.sizing.first_round_per_dealt * env.limits.lots_at_once;
+        let round = split(&env.limits.sizing, &wanted, env.limits.lot_bytes);
+        let round: Vec<_> = round.take(most + 1).collect();
+        if round.len() <= most {
+            round.into_iter().for_each(|candidates| self.open_stock(env, candidates));
+        }
+    }
+
+    fn open_stock(&mut self, env: &mut Env, candidates: Demand) {
+        let dealt = dealt(env, &candidates);
+        self.open_lot(env, LotUse::Stock(candidates), dealt);
     }
 
     /// Less than a lot can wait for the lots that are being dealt, which may fall short as well.

@@ -39,7 +39,7 @@ impl Pair {
             self.serving.receive(&limits, ASKER, asks, drops);
         }
         self.now += Duration::from_millis(100);
-        let link = Link { queued: [backlog; 3], ..Link::default() };
+        let link = Link { queued: [backlog; _], ..Link::default() };
         let (links, mut effects) =
             (Links { peers: vec![link], ..Links::default() }, Effects::default());
         self.serving.answer((self.now, &limits, &links), &mut effects, |request, asker, _| {

@@ -299,6 +299,7 @@ impl Serving {
         };
         let length = bytes.len();
         *queued += length;
+        tracing::trace!(length, asker, ?request, "served");
         self.given.insert(class, (now, last.map_or(0, |(_, repeats)| repeats + 1)));
         round.effects.sends.extend(parts(ticket, urgency, bytes).map(|part| (asker, part)));
         Look::Done(price.max(length))

@@ -31,6 +31,9 @@ waits! {
     RollCall = 0.5;
     /// A party that was heard this recently has answered the roll call.
     RecentlyHeard = 2.0;
+    /// The next lot is dealt once the uplink needs no longer than this for the stock that is unsent.
+    /// That covers the dealing's computation, and the turn before it.
+    Unsent = 0.5;
     /// No lot is dealt while the uplink needs longer than this for what is queued. It would be
     /// sealed without that dealing.
     Backlog = 3.0;

@@ -43,7 +43,7 @@ fn private_chains_reach_the_honest_and_cost_a_night_little() -> Outcome {
 
 #[test]
 fn liars_that_take_turns_are_banned_one_by_one() -> Outcome {
-    let scenario = Scenario::calm(7, 1, &[Program { lanes: 1200, wide: true, ..PRODUCTS }]);
+    let scenario = Scenario::calm(7, 1, &[Program { lanes: 2400, wide: true, ..PRODUCTS }]);
     let mut world = World::new(with_liars(scenario, set([5, 6]), How::TakeTurns));
     world.finish()?;
     assert!(world.has_lied(5) && world.has_lied(6));
@@ -54,7 +54,7 @@ fn liars_that_take_turns_are_banned_one_by_one() -> Outcome {
 /// One liar that is shut out and one that lies are within what a king of ten can correct.
 #[test]
 fn liars_that_kings_can_correct_spoil_nothing_and_the_first_is_named() -> Outcome {
-    let scenario = Scenario::calm(10, 1, &[Program { lanes: 1200, wide: true, ..PRODUCTS }]);
+    let scenario = Scenario::calm(10, 1, &[Program { lanes: 2400, wide: true, ..PRODUCTS }]);
     let mut world = World::new(with_liars(scenario, set([5, 6]), How::TakeTurns));
     world.finish()?;
     assert!(world.has_lied(5) && world.has_lied(6));
