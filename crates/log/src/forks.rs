@@ -5,17 +5,19 @@ use crate::quota::{Alarm, Bucket, CHECK_COST};
 use std::time::Duration;
 use tidewater_base::{Committee, Party, PartySet};
 
-/// How long a party puts up with a stalled round rather than point at a first-time forker, which
-/// may have been restored from a backup. It doubles with each new offence.
-const FIRST_PATIENCE: Duration = Duration::from_secs(2);
-/// A forker that no round needs is ignored for this many times the patience.
-const SENTENCE: u32 = 64;
+/// How long a party puts up with a stalled round rather than point at a forker. It must not grow
+/// with the offences: an honest party may have skipped the round, and then the wait is in vain.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How long a forker that no round needs is ignored, at first. It may only have been restored from
+/// a backup. Each new offence doubles that, up to the longest.
+const FIRST_SENTENCE: Duration = Duration::from_secs(128);
+const LONGEST_SENTENCE: Duration = Duration::from_secs(8192);
 
 /// What is held against one author.
 #[derive(Clone, Default)]
 struct Grudge {
     /// Zero before the first offence.
-    patience: Duration,
+    sentence: Duration,
     until: Duration,
 }
 
@@ -60,9 +62,8 @@ impl Forks {
         self.authors.insert(author);
         let grudge = &mut self.grudges[author];
         if now >= grudge.until {
-            grudge.patience =
-                (2 * grudge.patience).clamp(FIRST_PATIENCE, FIRST_PATIENCE * (1 << 20));
-            grudge.until = now + grudge.patience * SENTENCE;
+            grudge.sentence = (2 * grudge.sentence).clamp(FIRST_SENTENCE, LONGEST_SENTENCE);
+            grudge.until = now + grudge.sentence;
         }
     }
 
@@ -84,10 +85,8 @@ impl Forks {
     /// There will be a turn when there are more.
     pub fn pardonable(&self, alarm: &mut Alarm, since: Duration) -> PartySet {
         let ignored = self.ignored(alarm.now);
-        let is_due = |author: &Party| {
-            let Grudge { patience, until } = self.grudges[*author];
-            alarm.is_due(until.min(since + patience))
-        };
+        let is_due =
+            |author: &Party| alarm.is_due(self.grudges[*author].until.min(since + PATIENCE));
         ignored.iter().filter(is_due).collect()
     }
 
@@ -104,26 +103,26 @@ mod tests {
     const TICK: Duration = Duration::from_millis(1);
 
     #[test]
-    fn the_period_doubles_with_each_new_offence() {
+    fn the_sentence_doubles_with_each_new_offence_up_to_the_longest() {
         let (mut forks, mut now) =
             (Forks::new(Committee { n: 4 }, &Config::default()), Duration::ZERO);
-        for factor in [1, 2, 4, 8] {
+        for factor in [1, 2, 4, 8, 16, 32, 64, 64] {
             forks.record(now, 0, 2);
-            forks.record(now + FIRST_PATIENCE / 2, 1, 2);
-            now += FIRST_PATIENCE * SENTENCE * factor;
+            forks.record(now + PATIENCE / 2, 1, 2);
+            now += FIRST_SENTENCE * factor;
             assert_eq!(forks.ignored(now - TICK), PartySet::from_iter([2]));
             assert!(forks.ignored(now).is_empty());
         }
     }
 
     #[test]
-    fn a_stalled_round_pardons_sooner_and_waits_twice_as_long_next_time() {
+    fn a_stalled_round_pardons_after_the_same_wait_every_time() {
         let (mut forks, mut now) =
             (Forks::new(Committee { n: 4 }, &Config::default()), Duration::ZERO);
-        for factor in [1, 2, 4, 8] {
+        for _ in 0..4 {
             forks.record(now, 0, 2);
-            let stalled = now + FIRST_PATIENCE;
-            now = stalled + FIRST_PATIENCE * factor;
+            let stalled = now + PATIENCE;
+            now = stalled + PATIENCE;
             let mut early = Alarm { now: now - TICK, wake: None };
             assert!(forks.pardonable(&mut early, stalled).is_empty());
             assert_eq!(early.wake, Some(now));

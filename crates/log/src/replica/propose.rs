@@ -74,8 +74,17 @@ impl Replica {
 
     /// The authors to point at.
     fn trusted(&self, now: Duration) -> PartySet {
-        let mut trusted = self.identity.committee().all() - self.forks.ignored(now);
+        let committee = self.identity.committee();
+        let mut trusted = committee.all() - self.forks.ignored(now);
         trusted.insert(self.identity.me);
+        // Once an honest party has built on forkers' blocks, they are in the history anyway. The
+        // quorum without them may never come, as a party that jumps leaves its slot empty.
+        let top = self.dag.top();
+        let is_under_way = (self.dag.authors(top) & trusted).len() > committee.t();
+        let is_open = self.dag.newest_round(self.identity.me) < top;
+        if is_under_way && is_open && self.next_round(trusted) < Some(top) {
+            return trusted | self.dag.authors(top - 1);
+        }
         trusted
     }
 
