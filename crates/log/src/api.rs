@@ -145,6 +145,9 @@ pub enum Event {
         /// What an honest party gave as its snapshot.
         state: Bytes,
     },
+    /// This party may have said things that its disk does not remember: it was old or empty, or
+    /// the party was away for so long that nobody can tell. It comes just before `CaughtUp`.
+    DiskWasBehind,
     /// This party is no longer behind what it had seen before it started. It comes once.
     CaughtUp,
 }

@@ -1,6 +1,7 @@
 //! At every start a party asks a quorum what it has missed, since its disk may be old or empty.
 
 use crate::dag::Dag;
+use crate::order::Cursor;
 use std::collections::BTreeMap;
 use tidewater_base::{Digest, Party, PartySet};
 
@@ -17,19 +18,38 @@ pub struct Arrival {
     pub index: Option<u64>,
     /// The round up to which it waits for the votes of its earlier incarnation.
     pub patience: u64,
+    /// If its disk was behind: the round by which the blocks and pledges that it has lost no longer
+    /// count. Until then a parcel could be ordered on its word, which it cannot keep.
+    pub lapse: Option<u64>,
+}
+
+impl Arrival {
+    pub fn awaits_lapse(&self, cursor: &Cursor) -> bool {
+        self.lapse.is_some_and(|lapse| cursor.round < lapse)
+    }
 }
 
 pub struct Joining {
     nonce: Digest,
-    /// Our newest round and our horizon, as the disk had them.
-    from_disk: (u64, u64),
+    /// Our newest round, as the disk had it.
+    own_round: u64,
+    /// Our horizon, likewise.
+    horizon: u64,
+    /// The disk was found to be behind, at this start or at one that never caught up.
+    pub was_behind: bool,
     reports: BTreeMap<Party, Report>,
 }
 
 impl Joining {
-    pub fn new(entropy: Digest, own_round: u64, horizon: u64) -> Self {
-        let nonce = Digest::of("tidewater 1 hello", &entropy);
-        Self { nonce, from_disk: (own_round, horizon), reports: BTreeMap::new() }
+    /// `dag` is what the disk held.
+    pub fn new(entropy: Digest, dag: &Dag, me: Party, was_behind: bool) -> Self {
+        Self {
+            nonce: Digest::of("tidewater 1 hello", &entropy),
+            own_round: dag.newest_round(me),
+            horizon: dag.horizon(),
+            was_behind,
+            reports: BTreeMap::new(),
+        }
     }
 
     pub fn nonce(&self) -> Digest {
@@ -50,8 +70,8 @@ impl Joining {
     }
 
     /// Whether we may have signed blocks that the disk did not have.
-    pub fn disk_was_behind(&self, dag: &Dag, me: Party) -> bool {
-        let (own_round, horizon) = self.from_disk;
-        dag.newest_round(me) > own_round || (dag.horizon() > horizon && dag.horizon() > own_round)
+    pub fn finds_disk_behind(&self, dag: &Dag, me: Party) -> bool {
+        let has_skipped = dag.horizon() > self.horizon.max(self.own_round);
+        dag.newest_round(me) > self.own_round || has_skipped
     }
 }

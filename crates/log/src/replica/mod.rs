@@ -17,7 +17,7 @@ use crate::parcel::MAX_WEIGHT;
 use crate::quota::Alarm;
 use crate::rule::{REACH, Rule};
 use crate::snapshot::{Snapshot, Snapshots};
-use crate::store::{STUMPS, Segments};
+use crate::store::{BEHIND, STUMPS, Segments};
 use crate::votes::OwnVotes;
 use crate::wire::{Hinted, Message, Outbox};
 use crate::{Config, Event, Status};
@@ -90,9 +90,10 @@ impl Replica {
         };
         replica.segments = Segments::open(disk, log, |hinted| replica.reload(hinted));
         replica.depot.load(disk, replica.dag.top());
-        let own_round = replica.dag.newest_round(replica.identity.me);
-        replica.joining = Some(Joining::new(entropy, own_round, replica.dag.horizon()));
-        replica.pace.announced = own_round;
+        let me = replica.identity.me;
+        let was_behind = BEHIND.get(disk, &log).is_some();
+        replica.joining = Some(Joining::new(entropy, &replica.dag, me, was_behind));
+        replica.pace.announced = replica.dag.newest_round(me);
         replica
     }
 
@@ -156,7 +157,7 @@ impl Replica {
             self.order(disk);
             self.own.chase(&self.cursor, &mut self.depot, out);
             if !self.rebase(alarm, disk, out)
-                && !self.finish_joining(alarm.now)
+                && !self.finish_joining(alarm.now, disk)
                 && !self.propose(alarm, disk, out)
             {
                 break;
@@ -175,7 +176,7 @@ impl Replica {
                 self.segments.flush(disk, &self.dag);
                 self.events.push(commit);
             }
-            self.report_caught_up();
+            self.report_caught_up(disk);
             if self.delivery.is_full(&self.config) {
                 return;
             }
@@ -197,15 +198,24 @@ impl Replica {
 
     /// The application should first see what an earlier incarnation has voted, or it could report
     /// itself whole just before the order credits it with shares that it has lost.
-    fn report_caught_up(&mut self) {
-        let Some(Arrival { index, patience }) = &mut self.arrival else { return };
+    fn report_caught_up(&mut self, disk: &mut dyn Disk) {
+        let Some(arrival) = &mut self.arrival else { return };
         let is_voting = self.unordered.includes(self.identity.me) && self.unordered.exists();
-        if is_voting && self.cursor.round < *patience {
-            *index = None;
-        } else if self.delivery.has_given(*index.get_or_insert(self.cursor.index)) {
-            self.arrival = None;
-            self.events.push(Event::CaughtUp);
+        let awaits_votes = is_voting && self.cursor.round < arrival.patience;
+        if awaits_votes || arrival.awaits_lapse(&self.cursor) {
+            arrival.index = None;
+            return;
         }
+        let index = *arrival.index.get_or_insert(self.cursor.index);
+        if !self.delivery.has_given(index) {
+            return;
+        }
+        if arrival.lapse.is_some() {
+            BEHIND.remove(disk, &self.leaders.log());
+            self.events.push(Event::DiskWasBehind);
+        }
+        self.events.push(Event::CaughtUp);
+        self.arrival = None;
     }
 
     fn decide(&mut self) -> Option<Vec<Place>> {

@@ -1,7 +1,9 @@
 //! When a party makes a block, and what goes in it.
 
-use super::{Arrival, Joining, Replica};
+use super::{Arrival, Replica};
+use crate::order::WINDOW;
 use crate::quota::Alarm;
+use crate::store::BEHIND;
 use crate::votes::OVERDUE;
 use crate::wire::{Body, Hinted, Message, Outbox, others};
 use std::ops::RangeInclusive;
@@ -103,17 +105,29 @@ impl Replica {
     }
 
     /// Says whether this party has just found that it lacks nothing that a quorum reported.
-    pub(super) fn finish_joining(&mut self, now: Duration) -> bool {
-        let (dag, me) = (&self.dag, self.identity.me);
-        let is_done = |joining: &mut Joining| {
-            !self.delivery.is_full(&self.config)
-                && joining.confirmed(dag, me).len() >= dag.committee().quorum()
-        };
-        let Some(joining) = self.joining.take_if(is_done) else { return false };
-        if joining.disk_was_behind(dag, me) {
-            self.pace.caution = (dag.top() + 1, now + CAUTION);
+    pub(super) fn finish_joining(&mut self, now: Duration, disk: &mut dyn Disk) -> bool {
+        let Some(joining) = &mut self.joining else { return false };
+        let me = self.identity.me;
+        // This is saved with the blocks that show it, which the next start takes for its own.
+        if !joining.was_behind && joining.finds_disk_behind(&self.dag, me) {
+            joining.was_behind = true;
+            BEHIND.put(disk, &self.leaders.log(), &());
         }
-        self.arrival = Some(Arrival { index: None, patience: dag.top() + OVERDUE });
+        let is_confirmed = joining.confirmed(&self.dag, me).len() >= self.dag.committee().quorum();
+        if !is_confirmed || self.delivery.is_full(&self.config) {
+            return false;
+        }
+        // An earlier incarnation may have signed a block in the round after the newest.
+        let last_signed = self.dag.top() + 1;
+        if joining.was_behind {
+            self.pace.caution = (last_signed, now + CAUTION);
+        }
+        self.arrival = Some(Arrival {
+            index: None,
+            patience: self.dag.top() + OVERDUE,
+            lapse: joining.was_behind.then_some(last_signed + WINDOW),
+        });
+        self.joining = None;
         true
     }
 
@@ -134,6 +148,7 @@ impl Replica {
         self.own.need_rounds()
             || self.unordered.exists()
             || self.depot.owes_pledge()
+            || self.arrival.as_ref().is_some_and(|arrival| arrival.awaits_lapse(&self.cursor))
             || self.dag.top() >= self.cursor.next_snapshot(&self.config)
             || self.dag.top() < self.pace.run_until
     }

@@ -5,6 +5,7 @@ use super::{blocks, dag, forge};
 use crate::wire::{Hinted, Label, Message, Parcel};
 use crate::{Config, Input, MAX_VOTE};
 use std::{cell::RefCell, rc::Rc};
+use tidewater_base::MemoryDisk;
 
 fn parcel(author: usize, sequence: u64) -> Parcel {
     Parcel { author, sequence, votes: vec!["a".into()] }
@@ -26,7 +27,7 @@ fn pledge(cluster: &mut Cluster, labels: &[Label]) -> u64 {
     let Hinted { mut block, hints } = forge(&liar, round + 1, &Vec::from_iter(&parents), None);
     block.body.pledges = labels.to_vec();
     let message = Message::Block(Hinted { block: block.body.sign(&liar), hints }.into());
-    (1..4).for_each(|to| cluster.inject(0, to, &message));
+    (1..cluster.nodes.len()).for_each(|to| cluster.inject(0, to, &message));
     cluster.vote(1, 8);
     cluster.finish();
     assert_eq!(cluster.log(1).status().rounds[0], round + 1, "the block was taken in");
@@ -133,4 +134,22 @@ fn t_parties_whose_blocks_never_arrive_can_vote_in_every_round_and_wait_little_l
     let waits = cluster.timings[last..][..7].iter().map(|(cast, ordered)| ordered[0].1 - *cast);
     let longest = waits.max().unwrap();
     assert!(longest <= ms(700), "{longest:?}");
+}
+
+/// Party 0 lies. Parties 1 and 2 lose their disks in turn, so never more than t = 2 are faulty.
+#[test]
+fn pledges_that_lost_disks_gave_get_no_parcel_ordered() {
+    let mut cluster = Cluster::started(7, 1, Config::default());
+    cluster.crash(0);
+    cluster.vote(3, 8);
+    cluster.settle();
+    (1..3).for_each(|to| cluster.inject(0, to, &Message::Parcel(parcel(0, 1))));
+    cluster.settle();
+    for party in 1..3 {
+        cluster.crash(party);
+        cluster.nodes[party].disk = MemoryDisk::default();
+        cluster.start(party);
+        cluster.finish();
+    }
+    assert_eq!(pledge(&mut cluster, &[parcel(0, 1).label()]), 0);
 }
