@@ -24,6 +24,10 @@ pub struct Config {
     /// The parcels of one author that may await the order. Each does for five or six rounds, so with
     /// fewer a busy author would have to skip rounds.
     pub parcels_in_flight: usize,
+    /// The weight of parcels that an author may have ordered at once, after a quiet spell.
+    pub ration_bytes: usize,
+    /// What each round gives back of that.
+    pub ration_per_round: usize,
     /// What each step of the order may oblige one party to serve to each other, on average, of
     /// parcels with less than a quorum of pledges. It must stay well within a peer's share of work.
     pub thinly_pledged_bytes: usize,
@@ -52,6 +56,8 @@ impl Default for Config {
             chunk_bytes: 256 << 10,
             inline_bytes: 1 << 10,
             parcels_in_flight: 10,
+            ration_bytes: 1 << 20,
+            ration_per_round: 4 << 10,
             thinly_pledged_bytes: 16 << 10,
             waiting_commits: 64,
             answer_bytes: MAX_MESSAGE / 2,
@@ -73,6 +79,8 @@ impl Config {
             chunk_bytes: 4 << 10,
             inline_bytes: 128,
             parcels_in_flight: 8,
+            ration_bytes: 128 << 10,
+            ration_per_round: 4 << 10,
             thinly_pledged_bytes: 2 << 10,
             waiting_commits: 4,
             answer_bytes: 8 << 10,
@@ -145,11 +153,23 @@ pub enum Event {
         /// What an honest party gave as its snapshot.
         state: Bytes,
     },
+    /// The rations have changed. Parties learn this at different commits, so it is only a hint.
+    Rations(Rations),
     /// This party may have said things that its disk does not remember: it was old or empty, or
     /// the party was away for so long that nobody can tell. It comes just before `CaughtUp`.
     DiskWasBehind,
     /// This party is no longer behind what it had seen before it started. It comes once.
     CaughtUp,
+}
+
+/// How the authors stand with their rations of bytes in the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Rations {
+    /// What this party has used of its own, counting votes that are not yet ordered. It moves in
+    /// steps of 10. From 100 on, its votes wait.
+    pub own_percent: u8,
+    /// The authors that have used three quarters of theirs.
+    pub rationed: PartySet,
 }
 
 /// A view for operators.
@@ -165,6 +185,8 @@ pub struct Status {
     pub rounds: Vec<u64>,
     /// The parties seen with two blocks in one round. A restored party can do that innocently.
     pub forkers: PartySet,
+    /// Who is short of room in the log.
+    pub rations: Rations,
 }
 
 impl Status {

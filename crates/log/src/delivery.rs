@@ -1,8 +1,9 @@
 //! Ordered rounds on their way to the application. They wait here for parcels that this party
-//! lacks, and for an application that is far behind.
+//! lacks, and for an application that is far behind. So that they seldom wait, parcels are fetched
+//! as soon as they are expected.
 
 use crate::depot::Depot;
-use crate::order::Commit;
+use crate::order::{Commit, Cursor};
 use crate::parcel::{Label, Parcel};
 use crate::quota::Alarm;
 use crate::wire::{Message, Outbox, others};
@@ -15,21 +16,45 @@ use tidewater_base::{Disk, Identity, Party, PartySet};
 const PATIENCE: Duration = Duration::from_millis(500);
 /// An application that owes this many snapshots is far behind.
 const MAX_UNANSWERED: usize = 2;
+/// The requests that a peer may owe answers to. A silent one is soon asked no more, and the only
+/// holder of two parcels is asked for both within one round trip.
+const MAX_OWED: usize = 4;
 /// The most parcels in one request.
 pub const MAX_WANTED: usize = 256;
 
-/// An ordered parcel that is not here.
+/// A parcel that is likely to be ordered.
+pub struct Expected {
+    pub label: Label,
+    pub pledgers: PartySet,
+    /// The round by which it is given up.
+    pub until: u64,
+}
+
+/// Why a parcel is wanted, the most urgent first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    OrderedWith(u64),
+    ExpectedBy(u64),
+}
+
+/// A parcel that is not here.
 struct Missing {
-    round: u64,
+    need: Need,
     pledgers: PartySet,
     asked: PartySet,
     next_request: Duration,
 }
 
+impl Missing {
+    fn new(need: Need, pledgers: PartySet) -> Self {
+        Self { need, pledgers, asked: PartySet::default(), next_request: Duration::ZERO }
+    }
+}
+
 #[derive(Clone, Default)]
 struct Source {
-    /// When it was asked. One request at a time, so a silent peer is never asked again.
-    asked: Option<Duration>,
+    /// When it was sent each request that it has not answered.
+    asked: VecDeque<Duration>,
     /// Its requests since the last that it answered in time.
     strikes: u32,
 }
@@ -44,8 +69,12 @@ pub struct Delivery {
 
 impl Delivery {
     pub fn new(n: usize) -> Self {
-        let (queue, missing, unanswered) = Default::default();
-        Self { queue, missing, sources: vec![Source::default(); n], unanswered }
+        Self {
+            queue: VecDeque::new(),
+            missing: BTreeMap::new(),
+            sources: vec![Source::default(); n],
+            unanswered: BTreeSet::new(),
+        }
     }
 
     pub fn is_application_behind(&self) -> bool {
@@ -71,14 +100,36 @@ impl Delivery {
         self.queue.front().is_none_or(|next| next.index > index)
     }
 
+    pub fn expect(&mut self, depot: &mut Depot, expected: Expected) {
+        let Expected { label, pledgers, until } = expected;
+        if depot.get(&label).is_some() {
+            depot.keep(&label, until);
+        } else {
+            self.missing.entry(label).or_insert(Missing::new(Need::ExpectedBy(until), pledgers));
+        }
+    }
+
     pub fn push(&mut self, depot: &mut Depot, commit: Commit) {
+        let need = Need::OrderedWith(commit.round);
         for (label, pledgers) in commit.parcels.iter().copied() {
-            if !depot.ordered(&label, commit.round) {
-                let (round, (asked, next_request)) = (commit.round, Default::default());
-                self.missing.insert(label, Missing { round, pledgers, asked, next_request });
+            if depot.get(&label).is_some() {
+                depot.note_ordered(&label, commit.round);
+                self.missing.remove(&label);
+            } else {
+                let missing = self.missing.entry(label).or_insert(Missing::new(need, pledgers));
+                missing.need = need;
+                missing.pledgers = missing.pledgers | pledgers;
             }
         }
         self.queue.push_back(commit);
+    }
+
+    /// Gives up the parcels that were expected in vain.
+    pub fn tidy(&mut self, cursor: &Cursor) {
+        self.missing.retain(|label, missing| match missing.need {
+            Need::OrderedWith(_) => true,
+            Need::ExpectedBy(until) => cursor.is_fresh(label) && cursor.round < until,
+        });
     }
 
     /// The next commit, if it is whole and wanted. Its parcels are saved.
@@ -103,14 +154,17 @@ impl Delivery {
     /// Forgets the rounds that a snapshot reflects.
     pub fn skip_through(&mut self, round: u64) {
         self.queue.retain(|commit| commit.round > round);
-        self.missing.retain(|_, missing| missing.round > round);
+        self.missing.retain(|_, it| !matches!(it.need, Need::OrderedWith(at) if at <= round));
     }
 
-    /// Takes a parcel from anyone if it is missing, and otherwise gives it back.
-    pub fn take(&mut self, depot: &mut Depot, label: Label, parcel: Parcel) -> Option<Parcel> {
-        let Some(missing) = self.missing.remove(&label) else { return Some(parcel) };
-        depot.receive_late(label, parcel, missing.round);
-        None
+    /// Takes a parcel from anyone, if it is missing.
+    pub fn take(&mut self, depot: &mut Depot, label: Label, parcel: &Parcel) {
+        let Some(missing) = self.missing.remove(&label) else { return };
+        depot.hold(label, parcel.clone());
+        match missing.need {
+            Need::OrderedWith(round) => depot.note_ordered(&label, round),
+            Need::ExpectedBy(until) => depot.keep(&label, until),
+        }
     }
 
     pub fn received(
@@ -121,9 +175,9 @@ impl Delivery {
         parcels: Vec<Parcel>,
     ) {
         let before = self.missing.len();
-        parcels.into_iter().for_each(|parcel| drop(self.take(depot, parcel.label(), parcel)));
+        parcels.iter().for_each(|parcel| self.take(depot, parcel.label(), parcel));
         let source = &mut self.sources[from];
-        let is_timely = source.asked.take().is_some_and(|then| now < then + 2 * PATIENCE);
+        let is_timely = source.asked.pop_front().is_some_and(|then| now < then + 2 * PATIENCE);
         if is_timely && self.missing.len() < before {
             source.strikes = 0;
         }
@@ -131,7 +185,7 @@ impl Delivery {
 
     /// A request to this peer, or its answer, may have been lost.
     pub fn relink(&mut self, peer: Party) {
-        self.sources[peer].asked = None;
+        self.sources[peer].asked.clear();
         self.missing.values_mut().for_each(|missing| missing.asked.remove(peer));
     }
 
@@ -146,12 +200,14 @@ impl Delivery {
         if self.missing.is_empty() {
             return;
         }
-        let idle = others(identity).iter().filter(|peer| self.sources[*peer].asked.is_none());
+        let idle =
+            others(identity).iter().filter(|peer| self.sources[*peer].asked.len() < MAX_OWED);
         let mut idle: Vec<_> = idle.collect();
         idle.sort_by_key(|peer| (self.sources[*peer].strikes, peer.wrapping_sub(identity.me)));
         let mut requests = BTreeMap::<Party, (usize, Vec<Label>)>::new();
-        for (label, _) in self.queue.iter().flat_map(|commit| &commit.parcels) {
-            let Some(missing) = self.missing.get_mut(label) else { continue };
+        let mut wanted: Vec<_> = self.missing.iter_mut().collect();
+        wanted.sort_by_key(|(_, missing)| missing.need);
+        for (label, missing) in wanted {
             if !alarm.is_due(missing.next_request) {
                 continue;
             }
@@ -177,7 +233,8 @@ impl Delivery {
         }
         for (peer, (_, labels)) in requests {
             let source = &mut self.sources[peer];
-            (source.asked, source.strikes) = (Some(alarm.now), source.strikes.saturating_add(1));
+            source.asked.push_back(alarm.now);
+            source.strikes = source.strikes.saturating_add(1);
             out.send(peer, &Message::WantParcels(labels));
         }
     }

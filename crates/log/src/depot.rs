@@ -1,9 +1,11 @@
 //! The parcels that a party holds, and its pledges to serve them.
 
+use crate::Config;
 use crate::block::{Body, max_pledges};
 use crate::dag::Dag;
 use crate::order::{Cursor, WINDOW};
 use crate::parcel::{Label, Parcel};
+use crate::ration::Usage;
 use crate::store::PARCELS;
 use std::collections::{BTreeMap, VecDeque};
 use tidewater_base::{Committee, Digest, Disk, Party, PartySet};
@@ -22,6 +24,8 @@ struct Held {
     pledged: Option<u64>,
     /// The round with which it was ordered.
     ordered: Option<u64>,
+    /// Until this round it is expected to be ordered, on others' pledges.
+    expected: u64,
     saved: bool,
 }
 
@@ -34,12 +38,26 @@ pub struct Depot {
     senders: PartySet,
     /// By author: the round in which we last spelled out a pledge for it.
     served: Vec<u64>,
+    /// What we have pledged. The order has its own count, which knows nothing of parcels that a
+    /// liar has us save and never lets it reach.
+    usage: Usage,
+    /// The round of our last block.
+    round: u64,
+    config: Config,
 }
 
 impl Depot {
-    pub fn new(log: Digest, committee: Committee) -> Self {
-        let (pending, served) = (vec![VecDeque::new(); committee.n], vec![0; committee.n]);
-        Self { log, held: BTreeMap::new(), pending, senders: PartySet::default(), served }
+    pub fn new(log: Digest, committee: Committee, config: Config) -> Self {
+        Self {
+            log,
+            held: BTreeMap::new(),
+            pending: vec![VecDeque::new(); committee.n],
+            senders: PartySet::default(),
+            served: vec![0; committee.n],
+            usage: Usage::new(committee.n),
+            round: 0,
+            config,
+        }
     }
 
     /// Loads what was pledged or delivered before, in no round after `top`.
@@ -61,9 +79,11 @@ impl Depot {
         self.pending[author].iter().map(|label| label.sequence).max().unwrap_or(0)
     }
 
-    fn hold(&mut self, label: Label, parcel: Parcel) -> &mut Held {
-        let new = Held { parcel, chances: 0, pledged: None, ordered: None, saved: false };
-        self.held.entry(label).or_insert(new)
+    /// Holds a parcel until the next tidying, unless it is given a reason to stay.
+    pub fn hold(&mut self, label: Label, parcel: Parcel) {
+        let new =
+            Held { parcel, chances: 0, pledged: None, ordered: None, expected: 0, saved: false };
+        self.held.entry(label).or_insert(new);
     }
 
     /// Takes a parcel from its author, of whose unordered parcels it keeps the last `room`.
@@ -76,20 +96,21 @@ impl Depot {
         while pending.len() > room
             && let Some(oldest) = pending.pop_front()
         {
-            if self.held[&oldest].pledged.or(self.held[&oldest].ordered).is_none() {
+            let held = &self.held[&oldest];
+            if held.pledged.is_none() && held.ordered.is_none() && held.expected == 0 {
                 self.held.remove(&oldest);
             }
         }
     }
 
-    /// Takes a parcel that was ordered with this round before it came.
-    pub fn receive_late(&mut self, label: Label, parcel: Parcel, round: u64) {
-        self.hold(label, parcel).ordered = Some(round);
+    /// Notes that a parcel here is ordered with this round.
+    pub fn note_ordered(&mut self, label: &Label, round: u64) {
+        self.held.entry(*label).and_modify(|held| held.ordered = Some(round));
     }
 
-    /// Notes that a parcel is ordered, and says whether it is here.
-    pub fn ordered(&mut self, label: &Label, round: u64) -> bool {
-        self.held.get_mut(label).map(|held| held.ordered = Some(round)).is_some()
+    /// Keeps a parcel here that others have pledged, until this round is ordered.
+    pub fn keep(&mut self, label: &Label, until: u64) {
+        self.held.entry(*label).and_modify(|held| held.expected = held.expected.max(until));
     }
 
     pub fn save(&mut self, disk: &mut dyn Disk, label: &Label) {
@@ -102,16 +123,27 @@ impl Depot {
     /// Whether some parcel awaits our first pledge.
     pub fn owes_pledge(&self) -> bool {
         let mut pending = self.senders.iter().flat_map(|author| &self.pending[author]);
-        pending.any(|label| self.held[label].pledged.is_none())
+        pending.any(|label| self.held[label].pledged.is_none() && self.may_pledge(label))
+    }
+
+    /// Only a parcel's first pledge draws on its author's ration.
+    fn may_pledge(&self, label: &Label) -> bool {
+        self.held[label].pledged.is_some() || self.usage.has_room(label.author, &self.config)
     }
 
     /// Fills in the pledges of a new block, and saves their parcels.
     pub fn pledge(&mut self, disk: &mut dyn Disk, dag: &Dag, body: &mut Body) {
-        let (round, mut lacks, mut labels) = (body.round, Vec::new(), Vec::from_iter(body.parcel));
+        let round = body.round;
+        self.usage.top_up(round.saturating_sub(self.round), &self.config);
+        self.round = round;
+        let mut lacks = Vec::new();
+        let mut labels = Vec::from_iter(body.parcel);
         for (earlier, author) in body.parent_slots() {
             let parent = dag.first(earlier, author).map(|place| dag.node(place).body());
             match parent.and_then(|parent| parent.parcel) {
-                Some(label) if self.pending[author].contains(&label) => labels.push(label),
+                Some(label) if self.pending[author].contains(&label) && self.may_pledge(&label) => {
+                    labels.push(label)
+                }
                 Some(label) if self.held.get(&label).is_none_or(|it| it.ordered.is_none()) => {
                     lacks.push(author as u8);
                 }
@@ -130,7 +162,11 @@ impl Depot {
 
     fn promise(&mut self, disk: &mut dyn Disk, label: &Label, round: u64) {
         self.save(disk, label);
-        self.held.entry(*label).and_modify(|held| held.pledged = Some(round));
+        let Some(held) = self.held.get_mut(label) else { return };
+        if held.pledged.is_none() {
+            self.usage.charge(label.author, label.weight);
+        }
+        held.pledged = Some(round);
     }
 
     /// The pledges to spell out, one for each of the authors that have waited the longest.
@@ -154,7 +190,7 @@ impl Depot {
                     !is_prompt || chances + 1 >= CHANCES || overtaken > Some(*label)
                 }
             };
-            pending().filter(is_due).min().copied()
+            pending().filter(|label| self.may_pledge(label)).filter(is_due).min().copied()
         };
         let mut due: Vec<_> = self.senders.iter().filter_map(first_due).collect();
         due.sort_by_key(|label| (label.author != favoured, self.served[label.author]));
@@ -176,6 +212,7 @@ impl Depot {
             None if !cursor.is_fresh(label) => true,
             None => {
                 held.pledged.is_none_or(|round| round + WINDOW <= cursor.round)
+                    && held.expected <= cursor.round
                     && !self.pending[label.author].contains(label)
             }
         });

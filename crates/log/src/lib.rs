@@ -14,6 +14,7 @@
 //!   open.
 //! - The order waits for the quickest quorum first, and never for the slow (`order`).
 //! - Blocks are small. Large or late votes travel as parcels, on pledges to serve them (`parcel`).
+//! - Each author has a ration of bytes (`ration`).
 //! - Forks convict nobody, since a restored party can sign them (`forks`), and a party does not build
 //!   on what would be dear to pass on (`baggage`).
 //! - An idle log makes no rounds, and snapshots let parties forget (`snapshot`).
@@ -35,6 +36,7 @@ mod lags;
 mod order;
 mod parcel;
 pub mod quota;
+mod ration;
 mod replica;
 mod rule;
 mod snapshot;
@@ -44,7 +46,7 @@ mod tests;
 mod votes;
 pub mod wire;
 
-pub use api::{Config, Effects, Event, Input, MAX_MESSAGE, MAX_VOTE, Status};
+pub use api::{Config, Effects, Event, Input, MAX_MESSAGE, MAX_VOTE, Rations, Status};
 pub use coin::Leaders;
 pub use store::erase;
 

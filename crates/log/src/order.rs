@@ -6,9 +6,10 @@
 //! those blocks have pledged enough.
 
 use crate::Config;
-use crate::block::{MAX_LAG, parties};
+use crate::block::{MAX_LAG, inline_len, parties};
 use crate::dag::{Dag, Place};
-use crate::parcel::{Label, weight};
+use crate::parcel::{Label, many_pledges};
+use crate::ration::Usage;
 use crate::rule::{Elect, Fate, Rule};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,10 @@ use tidewater_base::{Committee, Party, PartySet};
 /// A block can be ordered, and its pledges count, with its own round or one of the next
 /// `WINDOW - 1`, and never after.
 pub const WINDOW: u64 = MAX_LAG + 1;
+
+/// The rounds for which a parcel with few pledges waits, while everyone fetches it. They last about
+/// as long as the longest round trip.
+const NOTICE: u64 = 3;
 
 /// The oldest round that matters once `round` is ordered.
 pub fn horizon_after(round: u64) -> u64 {
@@ -34,6 +39,14 @@ pub struct Commit {
     /// The votes that the blocks hold themselves.
     pub votes: Vec<(Party, Bytes)>,
     pub snapshot: bool,
+}
+
+/// What one step does.
+pub struct Step {
+    pub blocks: Vec<Place>,
+    /// The parcels that a later step will order, each with the parties that pledged it.
+    pub booked: Vec<(Label, PartySet)>,
+    pub commit: Option<Commit>,
 }
 
 /// What the order holds of one round.
@@ -61,6 +74,9 @@ pub struct Cursor {
     ordered: VecDeque<Ordered>,
     /// The sequence number of each author's last parcel.
     sequences: Vec<u64>,
+    pub usage: Usage,
+    /// The thinly pledged parcels that their ration has let through, and in which round.
+    booked: BTreeMap<Label, u64>,
     /// What thinly pledged parcels have drawn on their ration, and whose turn comes first.
     overdraft: usize,
     next_rationed: Party,
@@ -78,6 +94,8 @@ impl Cursor {
             halfway: None,
             ordered: VecDeque::new(),
             sequences: vec![0; committee.n],
+            usage: Usage::new(committee.n),
+            booked: BTreeMap::new(),
             overdraft: 0,
             next_rationed: 0,
             snapshot_round: 0,
@@ -130,13 +148,8 @@ impl Cursor {
         Some(taken)
     }
 
-    /// Takes the next step. Returns the blocks that it orders, and any commit that they make.
-    pub fn advance(
-        &mut self,
-        dag: &Dag,
-        taken: Vec<Place>,
-        config: &Config,
-    ) -> (Vec<Place>, Option<Commit>) {
+    /// Takes the next step.
+    pub fn advance(&mut self, dag: &Dag, taken: Vec<Place>, config: &Config) -> Step {
         let round = self.round + 1;
         if let Some([quick, slower]) = self.halfway.take() {
             (self.round, self.quick, self.slower) = (round, quick, slower);
@@ -144,23 +157,26 @@ impl Cursor {
             self.halfway = Some(rank(dag, &taken, self.quick));
             self.ordered.push_front(Ordered::default());
             self.ordered.truncate(WINDOW as usize);
+            self.usage.top_up(1, config);
         }
         let blocks = self.claim_history(dag, taken);
-        let parcels = self.claim_parcels(dag.committee(), config);
+        let pledged = self.pledged(dag.committee());
+        let booked = self.book(&pledged, dag.committee(), config);
+        let parcels = self.claim_parcels(pledged, dag.committee(), config);
         let bodies = blocks.iter().map(|&place| dag.node(place).body());
         let votes = bodies.flat_map(|body| body.votes.iter().map(|it| (body.author, it.clone())));
         let votes: Vec<_> = votes.collect();
-        let weights = votes.iter().map(|(_, vote)| weight(vote));
-        self.bytes_since_snapshot +=
-            weights.chain(parcels.iter().map(|(label, _)| label.weight)).sum::<usize>() as u64;
+        let in_blocks: usize = votes.iter().map(|(_, vote)| inline_len(vote)).sum();
+        let in_parcels: usize = parcels.iter().map(|(label, _)| label.weight).sum();
+        self.bytes_since_snapshot += (in_blocks + in_parcels) as u64;
         let snapshot = self.round == round && round >= self.next_snapshot(config);
         if snapshot {
             (self.snapshot_round, self.bytes_since_snapshot) = (self.round, 0);
         }
         let is_commit = snapshot || !votes.is_empty() || !parcels.is_empty();
         self.index += u64::from(is_commit);
-        let index = self.index;
-        (blocks, is_commit.then_some(Commit { round, index, parcels, votes, snapshot }))
+        let commit = Commit { round, index: self.index, parcels, votes, snapshot };
+        Step { blocks, booked, commit: is_commit.then_some(commit) }
     }
 
     fn claim(&mut self, round: u64, author: Party) -> bool {
@@ -193,9 +209,8 @@ impl Cursor {
         blocks
     }
 
-    /// Orders the parcels that a quorum has pledged, and a ration of those with fewer, from t+1 on.
-    /// All but t of the pledgers are honest, and those may have to serve everyone else.
-    fn claim_parcels(&mut self, committee: Committee, config: &Config) -> Vec<(Label, PartySet)> {
+    /// The parcels with t+1 pledges. Each author's come oldest first, and the authors take turns.
+    fn pledged(&self, committee: Committee) -> Vec<(Label, PartySet)> {
         let mut all = BTreeMap::<Label, PartySet>::new();
         for (label, by) in self.ordered.iter().flat_map(|round| &round.pledges) {
             let pledgers = all.entry(*label).or_default();
@@ -204,25 +219,66 @@ impl Cursor {
         let mut parcels: Vec<_> =
             all.into_iter().filter(|(_, by)| by.len() > committee.t()).collect();
         parcels.sort_by_key(|(label, _)| label.author.wrapping_sub(self.next_rationed));
+        parcels
+    }
+
+    /// Lets through a ration of the parcels with less than a quorum of pledges, and returns them.
+    fn book(
+        &mut self,
+        pledged: &[(Label, PartySet)],
+        committee: Committee,
+        config: &Config,
+    ) -> Vec<(Label, PartySet)> {
+        let round = self.begun();
+        self.booked.retain(|_, booked| round < *booked + WINDOW);
         self.overdraft = self.overdraft.saturating_sub(config.thinly_pledged_bytes);
-        let mut held_up = PartySet::default();
-        parcels.retain(|(label, by)| {
-            let is_thin = by.len() < committee.quorum();
-            if is_thin && self.overdraft >= config.thinly_pledged_bytes {
-                held_up.insert(label.author);
+        let mut booked = Vec::new();
+        for &(label, by) in pledged {
+            if self.overdraft >= config.thinly_pledged_bytes {
+                break;
             }
-            let goes = self.is_fresh(label) && !held_up.contains(label.author);
-            if goes {
-                self.sequences[label.author] = label.sequence;
-            }
-            if goes && is_thin {
+            let is_new = by.len() < committee.quorum() && !self.booked.contains_key(&label);
+            if is_new && self.usage.has_room(label.author, config) {
+                // All but t of the pledgers are honest, and those may have to serve everyone else.
                 self.overdraft += label.weight / (by.len() - committee.t());
                 self.next_rationed = label.author + 1;
+                self.booked.insert(label, round);
+                booked.push((label, by));
             }
-            goes
-        });
+        }
+        booked
+    }
+
+    /// Orders the parcels that everyone has had time to fetch, as far as their authors have room.
+    fn claim_parcels(
+        &mut self,
+        pledged: Vec<(Label, PartySet)>,
+        committee: Committee,
+        config: &Config,
+    ) -> Vec<(Label, PartySet)> {
+        let mut parcels = Vec::new();
+        // A later parcel that went first would void the one that waits.
+        let mut held_up = PartySet::default();
+        for (label, by) in pledged {
+            if !self.is_fresh(&label) || held_up.contains(label.author) {
+                continue;
+            }
+            let notice = if by.len() >= many_pledges(committee) { 0 } else { NOTICE };
+            let is_due = |booked: &u64| booked + notice <= self.begun();
+            let is_ready =
+                by.len() >= committee.quorum() || self.booked.get(&label).is_some_and(is_due);
+            if is_ready && self.usage.has_room(label.author, config) {
+                self.sequences[label.author] = label.sequence;
+                self.usage.charge(label.author, label.weight);
+                parcels.push((label, by));
+            } else {
+                held_up.insert(label.author);
+            }
+        }
+        let is_fresh = |label: &Label| label.sequence > self.sequences[label.author];
+        self.booked.retain(|label, _| is_fresh(label));
         for round in &mut self.ordered {
-            round.pledges.retain(|label, _| label.sequence > self.sequences[label.author]);
+            round.pledges.retain(|label, _| is_fresh(label));
         }
         parcels
     }

@@ -17,6 +17,12 @@ pub fn weight(vote: &Bytes) -> usize {
     vote.len() + 32
 }
 
+/// With this many pledges in the DAG, a parcel is fetched before it is ordered. Over t/2 of them are
+/// honest, so a liar cannot have many more fetched than its ration lets it send to everyone.
+pub fn many_pledges(committee: Committee) -> usize {
+    committee.quorum() - committee.t() / 2
+}
+
 /// One party's votes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parcel {

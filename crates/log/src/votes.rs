@@ -18,6 +18,7 @@ pub struct OwnVotes {
     identity: Identity,
     config: Config,
     fresh: VecDeque<Bytes>,
+    fresh_weight: usize,
     in_blocks: BTreeMap<(u64, Digest), Vec<Bytes>>,
     overdue: VecDeque<Bytes>,
     /// Each with the last round that was ordered when it was sent.
@@ -26,16 +27,25 @@ pub struct OwnVotes {
 
 impl OwnVotes {
     pub fn new(identity: Identity, config: Config) -> Self {
-        let (fresh, in_blocks, overdue, in_parcels) = Default::default();
-        Self { identity, config, fresh, in_blocks, overdue, in_parcels }
+        Self {
+            identity,
+            config,
+            fresh: VecDeque::new(),
+            fresh_weight: 0,
+            in_blocks: BTreeMap::new(),
+            overdue: VecDeque::new(),
+            in_parcels: BTreeMap::new(),
+        }
     }
 
     pub fn submit(&mut self, vote: Bytes) {
+        self.fresh_weight += weight(&vote);
         self.fresh.push_back(vote);
     }
 
     pub fn need_rounds(&self) -> bool {
-        !self.fresh.is_empty() || !self.in_blocks.is_empty() || !self.in_parcels.is_empty()
+        let are_waiting = !self.fresh.is_empty() || !self.overdue.is_empty();
+        are_waiting || !self.in_blocks.is_empty() || !self.in_parcels.is_empty()
     }
 
     /// The votes for a new block, which must then be passed to [`Self::sent`]. Those that do not
@@ -47,8 +57,10 @@ impl OwnVotes {
         out: &mut Outbox,
     ) -> (Vec<Bytes>, Option<Label>) {
         let inline = take_quota(&mut self.fresh, inline_len, self.config.inline_bytes);
-        let rest = self.has_room().then(|| take_quota(&mut self.fresh, weight, MAX_WEIGHT));
-        (inline, rest.and_then(|votes| self.post(votes, cursor, depot, out)))
+        let room = if self.has_room(cursor) { MAX_WEIGHT } else { 0 };
+        let rest = take_quota(&mut self.fresh, weight, room);
+        self.fresh_weight -= inline.iter().chain(&rest).map(weight).sum::<usize>();
+        (inline, self.post(rest, cursor, depot, out))
     }
 
     pub fn sent(&mut self, round: u64, block: Digest, votes: &[Bytes]) {
@@ -83,7 +95,7 @@ impl OwnVotes {
                 out.multicast(others(&self.identity), &Message::Parcel(parcel.clone()));
             }
         }
-        while !self.overdue.is_empty() && self.has_room() {
+        while !self.overdue.is_empty() && self.has_room(cursor) {
             let votes = take_quota(&mut self.overdue, weight, MAX_WEIGHT);
             self.post(votes, cursor, depot, out);
         }
@@ -93,8 +105,22 @@ impl OwnVotes {
         self.in_parcels.len()
     }
 
-    fn has_room(&self) -> bool {
+    /// What the order has charged to this party's ration, and will for its parcels in flight.
+    fn spent(&self, cursor: &Cursor) -> usize {
+        let in_flight: usize = self.in_parcels.keys().map(|label| label.weight).sum();
+        cursor.usage.of(self.identity.me) + in_flight
+    }
+
+    /// How much of its ration this party has used or has votes for, in steps of 10.
+    pub fn ration_percent(&self, cursor: &Cursor) -> u8 {
+        let overdue: usize = self.overdue.iter().map(weight).sum();
+        let used = self.spent(cursor) + self.fresh_weight + overdue;
+        10 * (10 * used / self.config.ration_bytes).min(10) as u8
+    }
+
+    fn has_room(&self, cursor: &Cursor) -> bool {
         self.in_parcels.len() < self.config.parcels_in_flight
+            && self.spent(cursor) < self.config.ration_bytes
     }
 
     fn post(

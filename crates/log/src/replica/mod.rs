@@ -8,11 +8,11 @@ mod unordered;
 use crate::baggage::Baggage;
 use crate::coin::Leaders;
 use crate::dag::{Dag, Place};
-use crate::delivery::Delivery;
+use crate::delivery::{Delivery, Expected};
 use crate::depot::Depot;
 use crate::fetch::Fetcher;
 use crate::forks::Forks;
-use crate::order::{Cursor, horizon_after};
+use crate::order::{Cursor, WINDOW, horizon_after};
 use crate::parcel::MAX_WEIGHT;
 use crate::quota::Alarm;
 use crate::rule::{REACH, Rule};
@@ -20,7 +20,7 @@ use crate::snapshot::{Snapshot, Snapshots};
 use crate::store::{BEHIND, STUMPS, Segments};
 use crate::votes::OwnVotes;
 use crate::wire::{Hinted, Message, Outbox};
-use crate::{Config, Event, Status};
+use crate::{Config, Event, Rations, Status};
 use bytes::Bytes;
 use joining::{Arrival, Joining};
 use propose::Pace;
@@ -46,6 +46,8 @@ pub struct Replica {
     joining: Option<Joining>,
     arrival: Option<Arrival>,
     pace: Pace,
+    /// As the application last heard of them.
+    rations: Rations,
     events: Vec<Event>,
 }
 
@@ -74,7 +76,7 @@ impl Replica {
             delivery: Delivery::new(committee.n),
             unordered: Unordered::default(),
             own: OwnVotes::new(identity.clone(), config.clone()),
-            depot: Depot::new(log, committee),
+            depot: Depot::new(log, committee, config.clone()),
             fetcher: Fetcher::new(committee.n, config.clone(), entropy),
             forks: Forks::new(committee, &config),
             baggage: Baggage::default(),
@@ -82,6 +84,7 @@ impl Replica {
             joining: None,
             arrival: None,
             pace: Pace::default(),
+            rations: Rations::default(),
             identity,
             config,
             leaders,
@@ -163,6 +166,10 @@ impl Replica {
                 break;
             }
         }
+        for expected in self.unordered.take_likely() {
+            self.delivery.expect(&mut self.depot, expected);
+        }
+        self.report_rations();
         self.delivery.ask(alarm, &self.identity, &self.config, out);
         self.fetcher.pull(alarm, &self.dag, self.forks.authors(), out);
         std::mem::take(&mut self.events)
@@ -181,11 +188,15 @@ impl Replica {
                 return;
             }
             let Some(taken) = self.decide() else { return };
-            let (blocks, commit) = self.cursor.advance(&self.dag, taken, &self.config);
-            for place in blocks {
+            let step = self.cursor.advance(&self.dag, taken, &self.config);
+            for place in step.blocks {
                 self.own.block_ordered(place.round, self.dag.node(place).digest);
             }
-            if let Some(commit) = commit {
+            for (label, pledgers) in step.booked {
+                let until = self.cursor.round + WINDOW;
+                self.delivery.expect(&mut self.depot, Expected { label, pledgers, until });
+            }
+            if let Some(commit) = step.commit {
                 commit.parcels.iter().for_each(|(label, _)| self.own.parcel_ordered(label));
                 if commit.snapshot {
                     self.snapshots.request(&self.cursor);
@@ -218,6 +229,17 @@ impl Replica {
         self.arrival = None;
     }
 
+    fn report_rations(&mut self) {
+        let rations = Rations {
+            own_percent: self.own.ration_percent(&self.cursor),
+            rationed: self.cursor.usage.rationed(&self.config),
+        };
+        if rations != self.rations {
+            self.rations = rations;
+            self.events.push(Event::Rations(rations));
+        }
+    }
+
     fn decide(&mut self) -> Option<Vec<Place>> {
         let (dag, leaders) = (&self.dag, &mut self.leaders);
         self.cursor.decide(dag, &mut self.rule, &mut |round| {
@@ -230,6 +252,7 @@ impl Replica {
     fn after_ordering(&mut self, disk: &mut dyn Disk) {
         self.rule.close(self.cursor.round);
         self.unordered.tidy(self.dag.committee(), &self.cursor);
+        self.delivery.tidy(&self.cursor);
         self.depot.tidy(disk, &self.cursor, self.snapshots.base_round());
     }
 
@@ -277,6 +300,7 @@ impl Replica {
             round,
             rounds: (0..committee.n).map(|party| self.dag.newest_round(party)).collect(),
             forkers: self.forks.authors(),
+            rations: self.rations,
         }
     }
 

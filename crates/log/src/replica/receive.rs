@@ -66,8 +66,8 @@ impl Replica {
             }
             Message::Parcel(parcel) if parcel.author == from && parcel.is_well_formed() => {
                 let label = parcel.label();
-                let unordered = self.delivery.take(&mut self.depot, label, parcel);
-                if let Some(parcel) = unordered.filter(|_| self.cursor.is_fresh(&label)) {
+                self.delivery.take(&mut self.depot, label, &parcel);
+                if self.cursor.is_fresh(&label) {
                     self.depot.receive(label, parcel, self.config.parcels_in_flight);
                 }
             }

@@ -4,8 +4,9 @@
 //! here and starts rounds, which the others join.
 
 use crate::dag::{Dag, Place};
+use crate::delivery::Expected;
 use crate::order::{Cursor, WINDOW};
-use crate::parcel::Label;
+use crate::parcel::{Label, many_pledges};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Committee, Party, PartySet};
 
@@ -17,6 +18,8 @@ pub struct Unordered {
     parcels: BTreeMap<Label, (PartySet, u64)>,
     /// Whether one of them has enough pledges.
     is_pledged: bool,
+    /// Those that have just reached many pledges.
+    likely: Vec<Label>,
 }
 
 impl Unordered {
@@ -30,9 +33,21 @@ impl Unordered {
             // The end is never put off, or a few that pledge for ever would keep the log running.
             let new = (PartySet::default(), body.round + 2 * WINDOW);
             let (pledgers, _) = self.parcels.entry(*label).or_insert(new);
-            pledgers.insert(body.author);
+            let is_new = pledgers.insert(body.author);
+            if is_new && pledgers.len() == many_pledges(committee) {
+                self.likely.push(*label);
+            }
             self.is_pledged |= pledgers.len() > committee.t();
         }
+    }
+
+    /// The parcels that have become likely to be ordered since the last call.
+    pub fn take_likely(&mut self) -> Vec<Expected> {
+        let expected = |label| {
+            let &(pledgers, until) = self.parcels.get(&label)?;
+            Some(Expected { label, pledgers, until })
+        };
+        self.likely.drain(..).filter_map(expected).collect()
     }
 
     pub fn tidy(&mut self, committee: Committee, cursor: &Cursor) {

@@ -215,6 +215,7 @@ impl Engine {
                 io.unordered.clear();
                 self.review = Review::default();
             }
+            Event::Rations(_) => {}
             Event::DiskWasBehind => {}
             Event::CaughtUp => *active = true,
         }
