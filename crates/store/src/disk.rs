@@ -2,12 +2,11 @@
 
 use crate::error::{At, Result, StoreError};
 use crate::files;
-use crate::index::{self, Index, Place};
-use crate::packs::Packs;
+use crate::index::{self, Index, Lookup, Place};
+use crate::packs::{self, Packs};
 use bytes::Bytes;
 use std::fs::File;
-use std::ops::Bound;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tidewater_base::{Disk, DiskError, SECRET_PREFIX};
 
@@ -46,6 +45,27 @@ impl StoreDisk {
         }
     }
 
+    /// What another thread needs to read the disk: its folder and its index.
+    pub(crate) fn lookup(&self) -> std::result::Result<(PathBuf, Arc<Lookup>), DiskError> {
+        let files = self.state.as_ref().map_err(DiskError::clone)?;
+        Ok((files.packs.folder().into(), files.index.lookup().clone()))
+    }
+
+    /// A commit that calls `durable` as soon as it is, and only then erases what it removed.
+    pub(crate) fn commit_then(
+        &mut self,
+        durable: impl FnOnce(),
+    ) -> std::result::Result<(), DiskError> {
+        self.attempt(|files| files.commit(durable));
+        self.failure().map_or(Ok(()), Err)
+    }
+
+    /// Sends the next large or secret values to a device that fails.
+    #[cfg(test)]
+    pub(crate) fn redirect(&mut self, device: &str) {
+        self.state.as_mut().unwrap().packs.redirect(device);
+    }
+
     /// Runs `operation`, unless the disk has failed. Any failure gives the default result.
     fn attempt<T: Default>(&mut self, operation: impl FnOnce(&mut Files) -> Result<T>) -> T {
         let Ok(files) = &mut self.state else { return T::default() };
@@ -56,7 +76,7 @@ impl StoreDisk {
     }
 }
 
-fn to_disk_error(error: StoreError) -> DiskError {
+pub(crate) fn to_disk_error(error: StoreError) -> DiskError {
     DiskError(error.to_string())
 }
 
@@ -66,7 +86,7 @@ impl Disk for StoreDisk {
     }
 
     fn salvage(&mut self, key: &str) -> Option<Bytes> {
-        self.attempt(|files| match (files.get(key), files.index.places().get(key)) {
+        self.attempt(|files| match (files.get(key), files.index.lookup().place(key)) {
             (Err(StoreError::Damaged(_)), Some(Place::Packed(_))) => {
                 files.remove(key);
                 Ok(None)
@@ -76,7 +96,7 @@ impl Disk for StoreDisk {
     }
 
     fn keys(&mut self, prefix: &str) -> Vec<String> {
-        self.attempt(|files| Ok(files.keys(prefix)))
+        self.attempt(|files| Ok(files.index.lookup().keys(prefix)))
     }
 
     fn put(&mut self, key: &str, value: Bytes) {
@@ -90,8 +110,7 @@ impl Disk for StoreDisk {
     }
 
     fn commit(&mut self) -> std::result::Result<(), DiskError> {
-        self.attempt(Files::commit);
-        self.state.as_ref().map(drop).map_err(DiskError::clone)
+        self.commit_then(|| ())
     }
 
     fn fail(&mut self, error: DiskError) {
@@ -119,24 +138,16 @@ impl Files {
             files::create_whole(store, mark, |file| file.sync_all())?;
         }
         let index = Index::open(folder)?;
-        let live = index.places().values().filter_map(|place| match place {
-            Place::Packed(extent) => Some(*extent),
-            Place::Inline(_) => None,
-        });
+        let live = index.extents().into_iter();
         Ok(Self { packs: Packs::open(folder, live)?, index, lock: Some(lock) })
     }
 
     fn get(&self, key: &str) -> Result<Option<Bytes>> {
-        match self.index.places().get(key) {
+        match self.index.lookup().place(key) {
             Some(Place::Inline(_)) => self.index.read(key),
-            Some(Place::Packed(extent)) => self.packs.read(key, *extent).map(Some),
+            Some(Place::Packed(extent)) => packs::read(self.packs.folder(), key, extent).map(Some),
             None => Ok(None),
         }
-    }
-
-    fn keys(&self, prefix: &str) -> Vec<String> {
-        let from = self.index.places().range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
-        from.map(|(key, _)| key).take_while(|key| key.starts_with(prefix)).cloned().collect()
     }
 
     fn put(&mut self, key: &str, value: Bytes) -> Result<()> {
@@ -155,12 +166,14 @@ impl Files {
         }
     }
 
-    fn commit(&mut self) -> Result<()> {
+    fn commit(&mut self, durable: impl FnOnce()) -> Result<()> {
         if !self.index.is_dirty() || self.lock.is_none() {
+            durable();
             return Ok(());
         }
         self.packs.sync()?;
         self.index.commit()?;
+        durable();
         self.packs.erase_released()?;
         self.index.shrink()
     }
@@ -179,7 +192,7 @@ mod tests {
         disk.put("secret/old", "kept".into());
         disk.commit().unwrap();
 
-        disk.state.as_mut().unwrap().packs.redirect(device);
+        disk.redirect(device);
         disk.remove("secret/old");
         disk.put("small", "lost".into());
         disk.put("secret/new", "lost".into());

@@ -9,7 +9,9 @@ use redb::{CompactionMode, Database, ReadableDatabase, ReadableTable, TableDefin
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::ops::Bound;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 /// The index's name in a disk's folder.
 pub const FILE: &str = "index";
@@ -38,11 +40,49 @@ impl Place {
     }
 }
 
+/// The part of an [`Index`] that another thread may read while it commits. Of a key that has been
+/// changed since the last commit, it says nothing reliable.
+pub struct Lookup {
+    path: PathBuf,
+    /// Locked for writing only by a compaction.
+    database: RwLock<Database>,
+    places: RwLock<BTreeMap<String, Place>>,
+}
+
+impl Lookup {
+    pub fn place(&self, key: &str) -> Option<Place> {
+        shared(&self.places).get(key).copied()
+    }
+
+    /// The keys that start with `prefix`, in ascending order.
+    pub fn keys(&self, prefix: &str) -> Vec<String> {
+        let places = shared(&self.places);
+        let from = places.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+        from.map(|(key, _)| key).take_while(|key| key.starts_with(prefix)).cloned().collect()
+    }
+
+    /// The committed value of a key whose place is inline.
+    pub fn read(&self, key: &str) -> Result<Option<Bytes>> {
+        let database = shared(&self.database);
+        let read = || {
+            let values = database.begin_read()?.open_table(VALUES)?;
+            Ok(values.get(key)?.map(|value| Bytes::copy_from_slice(value.value())))
+        };
+        attempt(read).at(&self.path)
+    }
+}
+
+fn shared<T>(lock: &RwLock<T>) -> RwLockReadGuard<'_, T> {
+    lock.read().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn exclusive<T>(lock: &RwLock<T>) -> RwLockWriteGuard<'_, T> {
+    lock.write().unwrap_or_else(PoisonError::into_inner)
+}
+
 /// An ordered map from keys to places, with the inline values. The keys are all kept in memory.
 pub struct Index {
-    path: PathBuf,
-    database: Database,
-    places: BTreeMap<String, Place>,
+    lookup: Arc<Lookup>,
     /// The keys changed since the last commit, each with its value if that is inline.
     changes: BTreeMap<String, Option<Bytes>>,
     weight: u64,
@@ -90,34 +130,40 @@ impl Index {
         let places = attempt(|| read_places(&database)).at(&path)?;
         let weight = places.iter().map(|(key, place)| place.weight(key)).sum();
         let peak_weight = fs::metadata(&path).at(&path)?.len();
-        Ok(Self { path, database, places, changes: BTreeMap::new(), weight, peak_weight })
+        let lookup = Arc::new(Lookup { path, database: database.into(), places: places.into() });
+        Ok(Self { lookup, changes: BTreeMap::new(), weight, peak_weight })
     }
 
-    pub fn places(&self) -> &BTreeMap<String, Place> {
-        &self.places
+    pub fn lookup(&self) -> &Arc<Lookup> {
+        &self.lookup
+    }
+
+    /// Where each value outside the index lies.
+    pub fn extents(&self) -> Vec<Extent> {
+        let extent = |place: &Place| match place {
+            Place::Packed(extent) => Some(*extent),
+            Place::Inline(_) => None,
+        };
+        shared(&self.lookup.places).values().filter_map(extent).collect()
     }
 
     /// The value of a key whose place is inline.
     pub fn read(&self, key: &str) -> Result<Option<Bytes>> {
-        if let Some(value) = self.changes.get(key) {
-            return Ok(value.clone());
+        match self.changes.get(key) {
+            Some(value) => Ok(value.clone()),
+            None => self.lookup.read(key),
         }
-        let read = || {
-            let values = self.database.begin_read()?.open_table(VALUES)?;
-            Ok(values.get(key)?.map(|value| Bytes::copy_from_slice(value.value())))
-        };
-        attempt(read).at(&self.path)
     }
 
     /// Adds a key that is absent, with its value if its place is inline.
     pub fn insert(&mut self, key: &str, place: Place, value: Option<Bytes>) {
         self.weight += place.weight(key);
-        self.places.insert(key.into(), place);
+        exclusive(&self.lookup.places).insert(key.into(), place);
         self.changes.insert(key.into(), value);
     }
 
     pub fn remove(&mut self, key: &str) -> Option<Place> {
-        let place = self.places.remove(key)?;
+        let place = exclusive(&self.lookup.places).remove(key)?;
         self.weight -= place.weight(key);
         self.changes.insert(key.into(), None);
         Some(place)
@@ -128,7 +174,7 @@ impl Index {
     }
 
     pub fn commit(&mut self) -> Result<()> {
-        attempt(|| self.write_changes()).at(&self.path)?;
+        attempt(|| self.write_changes()).at(&self.lookup.path)?;
         self.changes.clear();
         Ok(())
     }
@@ -136,18 +182,19 @@ impl Index {
     /// Gives back the file's unused space, once most of its contents have gone. Demanding that the
     /// contents have halved too keeps a file that cannot shrink from being compacted again and again.
     pub fn shrink(&mut self) -> Result<()> {
+        let Lookup { path, database, .. } = &*self.lookup;
         self.peak_weight = self.peak_weight.max(self.weight);
         if self.weight < self.peak_weight / 2
-            && fs::metadata(&self.path).at(&self.path)?.len() > 4 * self.weight + SLACK_BYTES
+            && fs::metadata(path).at(path)?.len() > 4 * self.weight + SLACK_BYTES
         {
             self.peak_weight = self.weight;
-            attempt(|| Ok(self.database.compact(CompactionMode::Balanced)?)).at(&self.path)?;
+            attempt(|| Ok(exclusive(database).compact(CompactionMode::Balanced)?)).at(path)?;
         }
         Ok(())
     }
 
     fn write_changes(&self) -> std::result::Result<(), redb::Error> {
-        let transaction = self.database.begin_write()?;
+        let transaction = shared(&self.lookup.database).begin_write()?;
         let mut values = transaction.open_table(VALUES)?;
         let mut extents = transaction.open_table(EXTENTS)?;
         for (key, value) in &self.changes {
@@ -155,7 +202,7 @@ impl Index {
                 Some(value) => values.insert(key.as_str(), &value[..])?,
                 None => values.remove(key.as_str())?,
             };
-            match self.places.get(key) {
+            match self.lookup.place(key) {
                 Some(Place::Packed(at)) => {
                     extents.insert(key.as_str(), (at.pack, at.offset, at.len))?
                 }

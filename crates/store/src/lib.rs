@@ -8,6 +8,7 @@
 //! <disk>/<n>.pack   the large and the secret values of one commit
 //! ```
 
+mod behind;
 mod disk;
 mod error;
 mod files;
@@ -17,6 +18,7 @@ mod packs;
 mod pages;
 pub mod released;
 
+pub use behind::{Durable, WriteBehind};
 pub use disk::StoreDisk;
 pub use error::StoreError;
 pub use folder::Store;

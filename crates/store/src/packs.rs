@@ -97,19 +97,8 @@ impl Packs {
         Ok(extent)
     }
 
-    pub fn read(&self, key: &str, extent: Extent) -> Result<Bytes> {
-        let path = self.path(extent.pack);
-        let mut file = File::open(&path).at(&path)?;
-        file.seek(SeekFrom::Start(extent.offset)).at(&path)?;
-        // Reading into spare capacity saves zeroing the buffer first.
-        let mut bytes = Vec::with_capacity((extent.len + CHECKSUM_LEN) as usize);
-        file.take(extent.len + CHECKSUM_LEN).read_to_end(&mut bytes).at(&path)?;
-        match bytes.split_at_checked(extent.len as usize) {
-            Some((value, sum)) if sum == checksum(key.as_bytes(), value) => {
-                Ok(Bytes::from(bytes).slice(..extent.len as usize))
-            }
-            _ => Err(StoreError::Damaged(path)),
-        }
+    pub fn folder(&self) -> &Path {
+        &self.folder
     }
 
     /// Marks a value for [`Packs::erase_released`].
@@ -162,7 +151,7 @@ impl Packs {
     }
 
     fn path(&self, pack: u64) -> PathBuf {
-        self.folder.join(format!("{pack}.pack"))
+        path(&self.folder, pack)
     }
 
     /// Sends the next writes to a device that fails.
@@ -170,6 +159,26 @@ impl Packs {
     pub fn redirect(&mut self, device: &str) {
         self.open = Some((files::private().open(device).unwrap(), 0));
     }
+}
+
+/// Reads the value of `key` from a pack in `folder`.
+pub fn read(folder: &Path, key: &str, extent: Extent) -> Result<Bytes> {
+    let path = path(folder, extent.pack);
+    let mut file = File::open(&path).at(&path)?;
+    file.seek(SeekFrom::Start(extent.offset)).at(&path)?;
+    // Reading into spare capacity saves zeroing the buffer first.
+    let mut bytes = Vec::with_capacity((extent.len + CHECKSUM_LEN) as usize);
+    file.take(extent.len + CHECKSUM_LEN).read_to_end(&mut bytes).at(&path)?;
+    match bytes.split_at_checked(extent.len as usize) {
+        Some((value, sum)) if sum == checksum(key.as_bytes(), value) => {
+            Ok(Bytes::from(bytes).slice(..extent.len as usize))
+        }
+        _ => Err(StoreError::Damaged(path)),
+    }
+}
+
+fn path(folder: &Path, pack: u64) -> PathBuf {
+    folder.join(format!("{pack}.pack"))
 }
 
 /// A pack that is gone needs no erasing. Its loss shows when one of its values is read.
