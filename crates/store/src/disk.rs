@@ -173,9 +173,9 @@ impl Files {
         }
         self.packs.sync()?;
         self.index.commit()?;
+        self.index.shrink()?;
         durable();
-        self.packs.erase_released()?;
-        self.index.shrink()
+        self.packs.erase_released()
     }
 }
 

@@ -176,6 +176,8 @@ impl Index {
     pub fn commit(&mut self) -> Result<()> {
         attempt(|| self.write_changes()).at(&self.lookup.path)?;
         self.changes.clear();
+        // An open file takes writes and syncs even after it has been deleted, but keeps none.
+        fs::metadata(&self.lookup.path).at(&self.lookup.path)?;
         Ok(())
     }
 

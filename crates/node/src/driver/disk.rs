@@ -5,6 +5,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use tidewater_base::{Disk, DiskError};
 use tidewater_protocol::archive::holds;
+use tidewater_store::{Durable, WriteBehind};
 
 /// A commit has three steps: the archive's new entries, the roster's own disk, and the archive's
 /// removals. So the roster's disk never names an entry that the archive lacks.
@@ -43,6 +44,23 @@ impl<D: Disk> EngineDisk<D> {
 
     fn read<T: Default>(&mut self, read: impl FnOnce(&mut dyn Disk) -> T) -> T {
         self.archive.transact(read).map_err(|cause| self.own.fail(cause)).unwrap_or_default()
+    }
+}
+
+impl EngineDisk<WriteBehind> {
+    /// A commit whose second step is left to the disk's thread, which then runs `durable`. Only the
+    /// rare turn that removes something from the archive waits for it.
+    pub fn commit_then(&mut self, durable: Durable) -> Result<(), DiskError> {
+        self.commit_new_entries()?;
+        if self.changes.is_empty() {
+            return self.own.commit_then(durable);
+        }
+        self.commit().map(|()| durable())
+    }
+
+    /// Waits for every commit so far.
+    pub fn drain(&self) -> Result<(), DiskError> {
+        self.own.drain()
     }
 }
 

@@ -2,7 +2,8 @@
 
 use super::{
     disk::EngineDisk,
-    gauge::{Gauge, lane},
+    gauge::Gauge,
+    outbox::Outbox,
     pace::{Spacing, batch},
     throttle::Throttle,
 };
@@ -12,7 +13,7 @@ use crate::{
     archive,
     hub::{Hub, unix_ms},
     logs,
-    service::{Answer, EngineWork as Work, LogWork, Query, Service},
+    service::{Answer, EngineWork as Work, Query, Service},
 };
 use std::{
     sync::{Arc, mpsc::Receiver},
@@ -21,7 +22,7 @@ use std::{
 use tidewater_base::{Digest, Disk, DiskError, Identity, fresh_entropy};
 use tidewater_net::Permit;
 use tidewater_protocol::{Clock, Conduct, Effects, Engine, Input, Limits, Message, Refusal, Reply};
-use tidewater_store::StoreDisk;
+use tidewater_store::{Durable, WriteBehind};
 
 /// The status is published at most this often, since a busy engine takes thousands of turns a second.
 const THROTTLE: Duration = Duration::from_millis(50);
@@ -31,9 +32,10 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 /// The engine with its disk and clock.
 pub(crate) struct Seat {
     conduct: Box<dyn Conduct + Send>,
-    disk: EngineDisk<StoreDisk>,
+    disk: EngineDisk<WriteBehind>,
     start: Instant,
     gauge: Gauge,
+    outbox: Outbox,
     throttle: Throttle<(Input, Option<Permit>)>,
 }
 
@@ -48,7 +50,7 @@ struct Held {
 impl Seat {
     pub(super) fn new(
         identity: &Identity,
-        mut disk: EngineDisk<StoreDisk>,
+        mut disk: EngineDisk<WriteBehind>,
         hooks: &mut Hooks,
     ) -> Self {
         let engine = Engine::new(identity.clone(), Limits::default(), fresh_entropy(), &mut disk);
@@ -61,6 +63,7 @@ impl Seat {
             disk,
             start: Instant::now(),
             gauge: Gauge::default(),
+            outbox: Outbox::new(identity.committee()),
             throttle: Throttle::new(identity.committee().n),
         }
     }
@@ -129,6 +132,7 @@ impl Seat {
 
     fn turn(&mut self, service: &Service) -> Effects {
         self.gauge.read(service);
+        self.outbox.add_to(&mut self.gauge.links);
         let clock = self.clock();
         self.conduct.turn(clock, &mut self.disk, &self.gauge.links)
     }
@@ -148,39 +152,50 @@ impl Seat {
         hub.archive.note_delivery_times(&new).map(|()| true)
     }
 
-    /// Publishes the committed state.
-    fn publish(&self, hub: &Hub, identity: &Identity) {
-        let (engine, old) = (self.conduct.engine(), hub.view());
+    /// Takes the state as it is now. The result publishes it, once that state is durable.
+    fn status(&self, hub: Arc<Hub>, service: Arc<Service>) -> impl FnOnce() + use<> {
+        let engine = self.conduct.engine();
         let status = engine.status(self.clock());
         let plans = (status.sessions.iter())
             .filter_map(|session| Some((session.name.clone(), engine.plan(&session.name)?)))
             .collect();
         let names = &engine.ledger().names;
-        let opened =
-            if names.len() == old.opened.len() { old.opened } else { names.clone().into() };
-        logs::changes(&identity.roster, &old.engine, &status);
-        hub.update(|view| {
-            view.opened = opened;
-            (view.engine, view.plans) = (status.into(), Arc::new(plans));
-        });
+        let known = hub.view().opened;
+        let opened = if names.len() == known.len() { known } else { names.clone().into() };
+        move || {
+            logs::changes(&service.identity.roster, &hub.view().engine, &status);
+            hub.update(|view| {
+                view.opened = opened;
+                view.engine = status.into();
+                view.plans = Arc::new(plans);
+            });
+        }
     }
 }
 
 /// Runs the engine until it is stopped, it halts, or its disk fails.
+///
+/// All that a batch produces goes to the disk's thread with its commit, so the next batch is
+/// computed while this one is synced.
 pub(super) fn drive(
-    hub: &Hub,
-    service: &Service,
+    hub: &Arc<Hub>,
+    service: &Arc<Service>,
     mut seat: Seat,
     inbox: &Receiver<Work>,
 ) -> Result<Seat, Error> {
-    let (mut due, mut published) = (Duration::ZERO, None);
+    let mut due = Duration::ZERO;
+    let mut published = None;
     let mut spacing = Spacing::default();
     loop {
         spacing.wait(due.saturating_sub(seat.start.elapsed()));
         let until = seat.throttle.due().map_or(due, |parked| parked.min(due));
         let works = batch(inbox, until.saturating_sub(seat.start.elapsed()));
         let began = Instant::now();
-        let Some(held) = seat.feed(works) else { return Ok(seat) };
+        let Some(held) = seat.feed(works) else {
+            seat.disk.drain()?;
+            return Ok(seat);
+        };
+        let mut when_durable: Vec<Durable> = Vec::new();
         // A query alone takes no turn, or a long poll would keep waking itself.
         if held.inputs > 0 || !held.replies.is_empty() || seat.start.elapsed() >= due {
             let fed = Instant::now();
@@ -191,14 +206,14 @@ pub(super) fn drive(
             }
             spacing.note(fed.elapsed());
             let delivered = seat.deliver(hub)?;
-            service.engine_meter.commit(began, &mut seat.disk)?;
-            let wake = release(service, effects);
+            let wake = effects.wake;
+            when_durable.push(Box::new(seat.outbox.hold(service.clone(), effects)));
 
             let now = seat.start.elapsed();
             let allowed = published.map_or(now, |at| at + THROTTLE);
             // A client must see its own command in the status that it asks for next.
             let next = if now >= allowed || delivered || !held.replies.is_empty() {
-                seat.publish(hub, &service.identity);
+                when_durable.push(Box::new(seat.status(hub.clone(), service.clone())));
                 published = Some(now);
                 now + HEARTBEAT
             } else {
@@ -207,32 +222,12 @@ pub(super) fn drive(
             due = wake.map_or(next, |wake| wake.min(next));
         }
         for (answer, reply) in held.replies {
-            drop(answer.send(reply));
+            when_durable.push(Box::new(move || drop(answer.send(reply))));
         }
         for query in held.queries {
-            query(seat.conduct.engine(), &mut seat.disk);
+            when_durable.push(query(seat.conduct.engine(), &mut seat.disk));
         }
+        let release = Box::new(move || when_durable.into_iter().for_each(|step| step()));
+        service.engine_meter.commit(began, || seat.disk.commit_then(release))?;
     }
-}
-
-/// Sends what a committed turn produced, and returns when the engine wants its next.
-fn release(service: &Service, effects: Effects) -> Option<Duration> {
-    let to_log = |input| service.tell_log(LogWork::Input(input, None));
-    for vote in effects.votes {
-        to_log(tidewater_log::Input::Vote(vote.encode()));
-    }
-    for (index, state) in effects.snapshots {
-        to_log(tidewater_log::Input::Snapshot { index, state });
-    }
-    for (party, ticket) in effects.withdrawn {
-        service.network.withdraw(party, ticket);
-    }
-    for (party, message) in effects.sends {
-        let (lane, (head, body)) = (lane(message.urgency()), message.encode());
-        match message {
-            Message::Part(part, _) => service.network.offer(party, lane, part.ticket, head, body),
-            _ => service.network.send(party, lane, head, body),
-        }
-    }
-    effects.wake
 }

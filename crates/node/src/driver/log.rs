@@ -39,7 +39,7 @@ pub(super) fn drive(
             log.handle(start.elapsed(), &mut disk, input);
         }
         let effects = log.turn(start.elapsed(), &mut disk);
-        service.log_meter.commit(began, &mut disk)?;
+        service.log_meter.commit(began, || disk.commit())?;
 
         let sends = match &mut filter {
             Some(filter) => filter(&heard, effects.sends),

@@ -2,7 +2,8 @@
 //!
 //! The log and the engine each have a thread and a disk. Both loops drain a batch of inputs, take a
 //! turn, commit, and only then release what the turn produced. So nothing is sent, and no request
-//! is answered, on the strength of state that a power loss could undo.
+//! is answered, on the strength of state that a power loss could undo. The engine's commits are
+//! large, so a third thread makes them and releases each turn, while the engine takes the next.
 
 mod candidate;
 mod disk;
@@ -10,6 +11,7 @@ mod engine;
 mod gauge;
 mod host;
 mod log;
+mod outbox;
 mod pace;
 mod past;
 mod thread;
@@ -31,7 +33,7 @@ use thread::spawn;
 use tidewater_base::{Disk, Identity};
 use tidewater_net::{Event, Lane};
 use tidewater_protocol::Input;
-use tidewater_store::Store;
+use tidewater_store::{Store, WriteBehind};
 use tokio::runtime::Handle;
 
 /// A service with its threads.
@@ -60,7 +62,8 @@ impl Running {
             .thread_name(|index| format!("compute-{index}"))
             .build()
             .map_err(Error::start)?;
-        let engine_disk = disk::EngineDisk::new(engine_disk, hub.archive.clone());
+        let engine_disk =
+            disk::EngineDisk::new(WriteBehind::new(engine_disk)?, hub.archive.clone());
         let seat = compute.install(|| Seat::new(&identity, engine_disk, &mut host.hooks));
         let (to_engine, engine_inbox) = mpsc::channel();
         let (to_log, log_inbox) = mpsc::channel();

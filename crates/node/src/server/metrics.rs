@@ -158,7 +158,9 @@ fn threads(page: &mut Page, service: &Service) {
     };
     each("turns_total", "Turns taken.", |one| one.turns() as f64);
     each("compute_seconds_total", "Time in turns.", |one| one.computing().as_secs_f64());
-    each("commit_seconds_total", "Time in commits.", |one| one.committing().as_secs_f64());
+    each("commit_seconds_total", "Time spent waiting for commits.", |one| {
+        one.committing().as_secs_f64()
+    });
 }
 
 #[derive(Default)]

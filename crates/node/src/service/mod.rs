@@ -11,10 +11,12 @@ use tidewater_net::{Network, Permit};
 use tidewater_protocol::{
     self as protocol, Command, Engine, Input, Refusal, Reply, archive::Place,
 };
+use tidewater_store::Durable;
 use tokio::sync::oneshot;
 
 pub(crate) type Answer = oneshot::Sender<Result<Reply, Refusal>>;
-pub(crate) type Query = Box<dyn FnOnce(&Engine, &mut dyn Disk) + Send>;
+/// Reads the engine, and returns what answers once all that it may have read is durable.
+pub(crate) type Query = Box<dyn FnOnce(&Engine, &mut dyn Disk) -> Durable + Send>;
 
 /// What the engine's thread is asked to do.
 pub(crate) enum EngineWork {
@@ -86,14 +88,15 @@ impl Service {
         self.tell_engine(EngineWork::Input(Input::Damaged(place), None));
     }
 
-    /// Reads the engine's committed state, between two turns.
+    /// Reads the engine between two turns. The answer comes once that state is on disk.
     pub async fn query<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Engine, &mut dyn Disk) -> T + Send + 'static,
     ) -> Result<T, Problem> {
         let (answer, answered) = oneshot::channel();
         self.tell_engine(EngineWork::Query(Box::new(move |engine, disk| {
-            drop(answer.send(read(engine, disk)))
+            let value = read(engine, disk);
+            Box::new(move || drop(answer.send(value)))
         })));
         answered.await.map_err(|_| Problem::interrupted())
     }

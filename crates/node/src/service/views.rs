@@ -7,7 +7,7 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use tidewater_base::{Disk, DiskError, PartySet, Roster};
+use tidewater_base::{DiskError, PartySet, Roster};
 use tidewater_log::Status;
 
 /// The log's status after its last turn.
@@ -50,9 +50,13 @@ pub(crate) struct Meter {
 
 impl Meter {
     /// Commits a turn whose first input came at `began`.
-    pub fn commit(&self, began: Instant, disk: &mut dyn Disk) -> Result<(), DiskError> {
+    pub fn commit(
+        &self,
+        began: Instant,
+        commit: impl FnOnce() -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
         let computed = Instant::now();
-        disk.commit()?;
+        commit()?;
         self.turns.fetch_add(1, Relaxed);
         self.compute_us.fetch_add((computed - began).as_micros() as u64, Relaxed);
         self.commit_us.fetch_add(computed.elapsed().as_micros() as u64, Relaxed);

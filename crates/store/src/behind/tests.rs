@@ -109,3 +109,18 @@ fn the_owner_waits_for_a_disk_that_is_far_behind() {
     is_done.recv().unwrap().unwrap();
     owner.join().unwrap();
 }
+
+#[test]
+fn a_commit_to_an_index_that_was_deleted_releases_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut filled = open(&folder);
+    // An index that is mostly full is never looked at for compaction.
+    (0..200).for_each(|key| filled.put(&key.to_string(), vec![1; 30_000].into()));
+    filled.commit().unwrap();
+    let mut disk = WriteBehind::new(filled).unwrap();
+    std::fs::remove_file(folder.path().join("engine/index")).unwrap();
+    let (report, reports) = mpsc::channel();
+    disk.put("small", "lost".into());
+    disk.commit_then(Box::new(move || report.send(()).unwrap())).unwrap();
+    assert!(disk.drain().is_err() && reports.recv().is_err());
+}
