@@ -1,4 +1,4 @@
-//! Looking a folder of the first release over before its upgrade.
+//! Looking a folder of an earlier release over before its upgrade.
 
 use crate::context::{Context, aligned, listed};
 use anyhow::Result;
@@ -23,7 +23,7 @@ impl Upgrade {
 
 fn describe(check: &UpgradeCheck) -> String {
     if !check.needed {
-        return "This folder holds no data of the first release, and needs no upgrade.".into();
+        return "This folder holds no data of an earlier release, and needs no upgrade.".into();
     }
     let order = match &check.order_refused {
         Some(cause) => format!("would be refused: {cause}"),
@@ -42,6 +42,11 @@ fn describe(check: &UpgradeCheck) -> String {
         (
             !check.open_sessions.is_empty(),
             "Finish or cancel the open sessions first, or they are interrupted.",
+        ),
+        (
+            !check.held_by_filers.is_empty(),
+            "Filers may hold receipts for some of them. The node refuses to start until those are \
+             finished, or `may_interrupt` in node.toml lists them.",
         ),
         (
             check.roster_change.is_some(),

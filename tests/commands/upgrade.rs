@@ -104,8 +104,8 @@ fn a_conversion_that_is_killed_again_and_again_loses_nothing() {
     let (data, old) = (desk.path("alder/data"), files(&desk.path("alder/data")));
     let is_old = || fs::read_to_string(data.join("archive/owner")).unwrap().starts_with("format 2");
     let state = || {
-        let folders =
-            ["", "archive", "archive/tables", "archive/node"].map(|it| fs::read_dir(data.join(it)));
+        let folders = ["", "archive", "archive/release-3", "archive/node"]
+            .map(|it| fs::read_dir(data.join(it)));
         let entries = folders.into_iter().flatten().flatten().flatten();
         let stamp =
             |entry: fs::DirEntry| Some((entry.path(), entry.metadata().ok()?.modified().ok()?));

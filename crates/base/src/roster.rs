@@ -1,6 +1,8 @@
 //! Who is in a consortium, and signatures bound to it.
 
-use crate::{Committee, Digest, MAX_PARTIES, MIN_PARTIES, Party, PublicKey, Secrets, Signature};
+use crate::{
+    Committee, Digest, MAX_PARTIES, MIN_PARTIES, Party, PublicKey, Secrets, Signature, Upgrade,
+};
 use curve25519_dalek::{RistrettoPoint, ristretto::CompressedRistretto, traits::IsIdentity};
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -42,7 +44,7 @@ pub struct Roster {
     predecessor: Option<Digest>,
     cards: Vec<Card>,
     id: Digest,
-    is_upgrade: bool,
+    upgrade: Option<Upgrade>,
     keys: Vec<(VerifyingKey, RistrettoPoint)>,
 }
 
@@ -72,30 +74,38 @@ impl Roster {
             );
         }
         let id = Digest::of("tidewater 1 roster", &(name, predecessor, &cards));
-        Ok(Self { name: name.to_owned(), predecessor, cards, id, is_upgrade: false, keys })
+        Ok(Self { name: name.to_owned(), predecessor, cards, id, upgrade: None, keys })
     }
 
-    /// The roster that takes over from this one when its members leave the first release: the same
+    /// The roster that takes over from this one when its members move to a later release: the same
     /// name and cards under a new fingerprint, which parts every key, pad and signature from the old.
-    pub fn upgraded(&self) -> Self {
-        Self::upgrade_of(self.id, self.clone())
+    pub fn upgraded(&self, upgrade: Upgrade) -> Self {
+        Self::upgrade_of(self.id, self.clone(), upgrade)
     }
 
     /// The upgrade of the roster with this fingerprint, which has the name and cards of `like`.
-    pub fn upgrade_of(old: Digest, like: Self) -> Self {
-        let id = Digest::of("tidewater 2 roster", &(&like.name, old, &like.cards));
-        Self { predecessor: Some(old), id, is_upgrade: true, ..like }
+    pub fn upgrade_of(old: Digest, like: Self, upgrade: Upgrade) -> Self {
+        let id = match upgrade {
+            Upgrade::FIRST => Digest::of("tidewater 2 roster", &(&like.name, old, &like.cards)),
+            _ => Digest::of("tidewater 3 roster", &(&like.name, old, &like.cards, upgrade)),
+        };
+        Self { predecessor: Some(old), id, upgrade: Some(upgrade), ..like }
+    }
+
+    /// The step between releases, if this is [`Roster::upgraded`] of its predecessor.
+    pub fn upgrade(&self) -> Option<Upgrade> {
+        self.upgrade
     }
 
     /// Whether this is [`Roster::upgraded`] of its predecessor.
     pub fn is_upgrade(&self) -> bool {
-        self.is_upgrade
+        self.upgrade.is_some()
     }
 
     /// The roster that this is the upgrade of, but for its own predecessor, which is not known here.
     pub fn before_upgrade(&self) -> Option<Self> {
-        let id = self.predecessor.filter(|_| self.is_upgrade)?;
-        Some(Self { predecessor: None, id, is_upgrade: false, ..self.clone() })
+        let id = self.predecessor.filter(|_| self.is_upgrade())?;
+        Some(Self { predecessor: None, id, upgrade: None, ..self.clone() })
     }
 
     /// The fingerprint, which every signature and key derivation binds.
@@ -200,6 +210,14 @@ mod tests {
         assert!(!roster.verify(1, digest, &signature) && !roster.verify(9, digest, &signature));
         let other = Roster::new("other", None, roster.cards().to_vec()).unwrap();
         assert!(!other.verify(2, digest, &signature));
+    }
+
+    #[test]
+    fn each_step_between_releases_has_its_own_fingerprint() {
+        let roster = Identity::for_tests(4, 1).remove(0).roster;
+        let steps = [(1, 2), (1, 3), (2, 3), (2, 4)];
+        let ids = steps.map(|(from, to)| roster.upgraded(Upgrade { from, to }).id());
+        assert_eq!(BTreeSet::from(ids).len(), steps.len());
     }
 
     #[test]

@@ -15,8 +15,8 @@ use std::{
     net::Ipv4Addr,
     path::{Path, PathBuf},
 };
-use tidewater_base::Roster;
-use tidewater_node::{Config, Folder, RosterFile};
+use tidewater_base::{Roster, Upgrade};
+use tidewater_node::{Config, Folder, RELEASE, RosterFile};
 use tidewater_oracle::Level;
 
 /// The version of the plan and of the histories beside it.
@@ -195,7 +195,7 @@ fn make_rosters(
     let mut cards = folders.iter().map(Folder::card).collect::<Result<Vec<_>, _>>()?;
     let mut rosters = vec![Roster::new("history", None, cards[..founders].to_vec())?];
     if calendar.upgrade.is_some() {
-        rosters.push(rosters[0].upgraded());
+        rosters.push(rosters[0].upgraded(Upgrade { from: 1, to: RELEASE }));
     }
     if calendar.handover.is_some() {
         for bank in (0..founders).step_by(3) {

@@ -12,31 +12,38 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use tidewater_base::{Digest, Disk, DiskError, Key, Party, Table};
+use tidewater_base::{Digest, Disk, DiskError, Key, Party, Release, Table};
 use tidewater_protocol::{
     Accusation, Delivery, Proposal,
     archive::{self, LISTING, Listed, Place},
     name_digest,
 };
-use tidewater_store::{Store, StoreError};
+use tidewater_store::{Owner, Store, StoreDisk, StoreError};
 
-pub(crate) const TERMS: Table<(), Vec<Term>> = Table::public("terms", 1);
-const APPROVED: Table<(), Term> = Table::public("approved", 1);
+pub(crate) const TERMS: Table<(), Vec<Term>> = Table::public("terms", 2);
+pub(crate) const APPROVED: Table<(), Term> = Table::public("approved", 2);
 /// This bank's place and link key in each earlier roster whose key has been erased.
 const LINK_KEYS: Table<Digest, (Party, [u8; 32])> = Table::secret("link-key", 1);
 /// The sessions that this bank had approved when a roster ended, until it has approved them again.
-const UNRUN: Table<(), Vec<Proposal>> = Table::public("unrun", 1);
+pub(crate) const UNRUN: Table<(), Vec<Proposal>> = Table::public("unrun", 1);
 pub(crate) const SCHEDULE: Table<(), Standing> = Table::public("schedule", 1);
 /// When each listed result became durable here, in milliseconds since the Unix epoch.
 pub(crate) const DELIVERED_AT: Table<u64, u64> = Table::public("delivered-at", 1);
 /// This bank's submissions under earlier rosters, by the digest of the session's name and the
 /// roster's fingerprint. The engine holds those of the roster in service.
 const SUBMISSIONS: Table<(Digest, Digest), Vec<Submission>> = Table::public("submissions", 1);
-/// The lies that the first release had proven, by the roster that took its members over.
+/// The lies that earlier releases had proven, by the roster that took its members over.
 pub(crate) const ACCUSATIONS: Table<Digest, Vec<Accusation>> = Table::public("accusations", 1);
 
-/// The name of the archive's one disk.
-pub(crate) const DISK: &str = "tables";
+/// The name of a release's disk in the archive's store. Each has its own, so that an upgrade leaves
+/// the earlier release's as it is.
+pub(crate) fn disk_name(release: u32) -> String {
+    match release {
+        1 => "node".into(),
+        2 => "tables".into(),
+        _ => format!("release-{release}"),
+    }
+}
 
 /// The node's own store, which also has the engine's tables that outlive rosters. Every change is
 /// durable when its method returns.
@@ -52,12 +59,17 @@ type Result<T> = std::result::Result<T, DiskError>;
 
 impl Archive {
     /// Opens the archive, which also locks the data folder against a second process.
-    pub fn open(path: &Path) -> std::result::Result<Self, Error> {
+    pub fn open(path: &Path, release: Release) -> std::result::Result<Self, Error> {
         if !path.exists() && has_stores(path.parent().unwrap_or(path)) {
             return Err(Error::start(StoreError::Damaged(path.into())));
         }
-        let store = patiently(|| Store::open(path, owner(), 0))?;
-        let archive = Self { disk: Arc::new(Mutex::new(store.disk(DISK))) };
+        let store = patiently(|| Store::open(path, owner(release)))?;
+        Self::on(store.disk(&disk_name(release.number)))
+    }
+
+    /// The archive on a disk that is open already.
+    pub fn on(disk: StoreDisk) -> std::result::Result<Self, Error> {
+        let archive = Self { disk: Arc::new(Mutex::new(disk)) };
         // A disk that did not open says so at its first commit.
         archive.transact(|_| ())?;
         Ok(archive)
@@ -198,8 +210,8 @@ impl Archive {
 }
 
 /// The archive outlives rosters, so its real owner is checked against the lineage in it.
-pub(crate) fn owner() -> Digest {
-    Digest::of("tidewater 1 archive", &())
+pub(crate) fn owner(release: Release) -> Owner {
+    Owner { roster: Digest::of("tidewater 1 archive", &()), me: 0, release }
 }
 
 /// Takes the archive's lock, waiting for a process that is dying but not for one that lives.
@@ -264,13 +276,13 @@ mod tests {
     #[test]
     fn a_node_waits_for_a_dying_predecessor_and_not_for_a_live_one() {
         let folder = tempfile::tempdir().unwrap();
-        let dying = Archive::open(folder.path()).unwrap();
+        let dying = Archive::open(folder.path(), Release::default()).unwrap();
         thread::spawn(move || {
             thread::sleep(Duration::from_millis(300));
             drop(dying);
         });
-        let _live = Archive::open(folder.path()).unwrap();
-        let refusal = Archive::open(folder.path()).err().unwrap();
+        let _live = Archive::open(folder.path(), Release::default()).unwrap();
+        let refusal = Archive::open(folder.path(), Release::default()).err().unwrap();
         assert!(refusal.to_string().contains("in use by another process"));
     }
 }

@@ -34,6 +34,9 @@ pub struct Config {
     /// Sessions to do no work for, so that a node which one of them crashes can vote to abandon it.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub hold: BTreeSet<String>,
+    /// Sessions that an upgrade may interrupt although filers hold receipts for them.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub may_interrupt: BTreeSet<String>,
     /// Addresses to dial instead of those on the cards, by member's name.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub addresses: BTreeMap<String, String>,
@@ -62,6 +65,7 @@ impl Default for Config {
             tls: None,
             memory_mib: None,
             hold: BTreeSet::new(),
+            may_interrupt: BTreeSet::new(),
             addresses: BTreeMap::new(),
         }
     }

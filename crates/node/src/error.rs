@@ -25,6 +25,9 @@ pub enum Error {
          processor, check that it runs its peers' release, then restart"
     )]
     Halted(#[from] tidewater_protocol::Halt),
+    /// The machine computes wrongly. The node has touched nothing.
+    #[error(transparent)]
+    FaultyProcessor(#[from] tidewater_protocol::FaultyProcessor),
     /// One of the node's threads broke an invariant.
     #[error("the {0} thread panicked; this is a bug, and a restart resumes from the last commit")]
     Panic(&'static str),

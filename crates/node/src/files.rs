@@ -50,7 +50,7 @@ fn read_json_up_to<T: DeserializeOwned>(path: &Path, newest: u32) -> Result<T, E
     }
     let text = read_text(path)?;
     let head: Head = serde_json::from_str(&text).map_err(|cause| Error::file(path, cause))?;
-    if head.format != newest {
+    if !(FORMAT..=newest).contains(&head.format) {
         check_format(head.format).map_err(|cause| Error::file(path, cause))?;
     }
     serde_json::from_str(&text).map_err(|cause| Error::file(path, cause))

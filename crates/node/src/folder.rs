@@ -28,6 +28,8 @@ use std::{
     sync::Arc,
 };
 use tidewater_base::{Card, Digest, Identity, Roster, Secrets, fresh_entropy};
+use tidewater_protocol::RELEASE;
+use tidewater_store::Owner;
 use zeroize::Zeroizing;
 
 /// What a key file starts with. The digit is the version of its format.
@@ -36,6 +38,9 @@ const KEY_PREFIX: &str = "tidewater-secret-key-1-";
 const TOKEN_PREFIX: &str = "tw1_";
 
 const HISTORY: &str = "history.json";
+
+/// Settings that earlier releases wrote, and that the upgrade drops.
+const RETIRED_SETTINGS: [&str; 1] = ["handover_grace_s"];
 
 /// A bank's folder.
 #[derive(Clone, Debug)]
@@ -118,7 +123,20 @@ impl Folder {
         if !path.exists() {
             return Err(Error::file(&self.path, "it has no node.toml, so it is no bank's folder"));
         }
-        parse_config(&files::read_text(&path)?).map_err(|cause| Error::file(path, cause))
+        // An upgrade may begin in between, so the owner is read before the settings.
+        let owner = Owner::of(&self.archive_path()).ok().flatten();
+        let mut text = files::read_text(&path)?;
+        if owner.is_none_or(|owner| owner.release.number < RELEASE) {
+            text = without_retired_settings(&text);
+        }
+        parse_config(&text).map_err(|cause| Error::file(path, cause))
+    }
+
+    /// Takes the settings that only earlier releases had out of `node.toml`, and keeps its comments.
+    pub(crate) fn drop_retired_settings(&self) -> Result<(), Error> {
+        let text = files::read_text(&self.config_path())?;
+        let kept = without_retired_settings(&text);
+        if kept == text { Ok(()) } else { files::write_text(&self.config_path(), &kept) }
     }
 
     /// Replaces the settings. A running node reads them at its next start.
@@ -256,12 +274,17 @@ pub(crate) fn private_folder(path: &Path) -> Result<(), Error> {
     made.map_err(|cause| Error::file(path, cause))
 }
 
+fn without_retired_settings(text: &str) -> String {
+    let is_retired = |line: &str| {
+        line.split_once('=').is_some_and(|(name, _)| RETIRED_SETTINGS.contains(&name.trim()))
+    };
+    text.split_inclusive('\n').filter(|line| !is_retired(line)).collect()
+}
+
 fn parse_config(text: &str) -> Result<Config, String> {
     let mut table: toml::Table = text.parse().map_err(|cause| format!("{cause}"))?;
     let format = table.remove("format").and_then(|format| format.as_integer()?.try_into().ok());
     check_format(format.ok_or("it must start with `format = 1`")?)?;
-    // Folders that earlier releases made have this setting, which no longer means anything.
-    table.remove("handover_grace_s");
     let config: Config = table.try_into().map_err(|cause| format!("{cause}"))?;
     config.check()?;
     Ok(config)

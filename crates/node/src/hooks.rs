@@ -1,7 +1,7 @@
 //! Where a test harness may interfere with a node.
 
 use bytes::Bytes;
-use tidewater_base::{Identity, Party, PartySet};
+use tidewater_base::{Identity, Party, PartySet, Release};
 use tidewater_net::Impairment;
 use tidewater_protocol::{Conduct, Engine};
 
@@ -25,4 +25,6 @@ pub struct Hooks {
     pub conduct: Option<ConductFactory>,
     /// Changes what its log sends.
     pub log_filter: Option<LogFilterFactory>,
+    /// Makes it pass for another release.
+    pub release: Option<Release>,
 }

@@ -76,4 +76,5 @@ pub use folder::Folder;
 pub use hooks::{ConductFactory, Hooks, LogFilter, LogFilterFactory};
 pub use logs::{flush_logs, init_logs};
 pub use node::{Node, run};
+pub use tidewater_protocol::RELEASE;
 pub use upgrade::{UpgradeCheck, check_upgrade};

@@ -1,8 +1,12 @@
 //! Starting and stopping a node.
 
 use crate::{
-    Error, Exit, Folder, Hooks, archive::Archive, folder::private_folder, handover::Supervisor,
-    hub::Hub, schedule, scrub, server, upgrade,
+    Error, Exit, Folder, Hooks,
+    folder::private_folder,
+    handover::Supervisor,
+    hub::Hub,
+    schedule, scrub, server,
+    upgrade::{self, Trial},
 };
 use std::{
     net::SocketAddr,
@@ -10,6 +14,7 @@ use std::{
     thread::{self, JoinHandle},
     time::Duration,
 };
+use tidewater_protocol::this_release;
 use tokio::{
     runtime::{self, Runtime},
     signal::unix::{SignalKind, signal},
@@ -59,9 +64,10 @@ impl Node {
     fn launch(folder: &Folder, hooks: Hooks, obey_signals: bool) -> Result<Self, Error> {
         let config = folder.config()?;
         folder.token()?;
+        let release = hooks.release.map_or_else(this_release, Ok)?;
         private_folder(&folder.data_path())?;
-        upgrade::convert(folder)?;
-        let hub = Arc::new(Hub::new(folder.clone(), Archive::open(&folder.archive_path())?)?);
+        let (trial, archive) = Trial::open(folder, release)?;
+        let hub = Arc::new(Hub::new(folder.clone(), archive)?);
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("api")
@@ -73,7 +79,7 @@ impl Node {
         }
         let listeners = runtime.block_on(server::Listeners::open(folder, &config))?;
         let api_address = listeners.address;
-        let rosters = Supervisor::start(&hub, config, hooks, runtime.handle())?;
+        let rosters = Supervisor::start(&hub, config, hooks, trial, runtime.handle())?;
         tracing::info!(api = %api_address, "listening");
         runtime.spawn(server::serve(listeners, hub.clone()));
         runtime.spawn(schedule::keep(hub.clone()));

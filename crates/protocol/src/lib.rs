@@ -52,7 +52,7 @@ pub use links::{Link, Links, Urgency};
 pub use message::*;
 pub use online::{Batch, state::Checkpoint};
 pub use rejected::Rejected;
-pub use rulebook::rulebook;
+pub use rulebook::{FaultyProcessor, RELEASE, rulebook, this_release};
 pub use runtime::{
     engine::{Conduct, Engine},
     serving::parts,

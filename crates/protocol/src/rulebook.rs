@@ -6,20 +6,44 @@
 //! runs on this machine's kernels, so it also catches one that computes wrongly.
 
 use crate::{Cutoff, Ledger, Limits, Purpose, Terms, Vote, avss::Motion, ledger::Session, session};
+use std::sync::LazyLock;
 use tidewater_algebra::{
     Pattern,
-    ring::{Draws, Extent, Item, Modulus},
+    ring::{Draws, Extent, Item, Kernels, Modulus},
 };
-use tidewater_base::{Digest, Identity, Party, PartySet};
+use tidewater_base::{Digest, Identity, Party, PartySet, Release};
 use tidewater_sharing::{
     blob::Encoded,
     dealing::{self, Key, Shape},
 };
 
+/// The number of this release. Raise it for the first change of the rulebook, or of a stored table,
+/// after a release: a node then upgrades its folder, where it would otherwise refuse it.
+pub const RELEASE: u32 = 3;
 /// Raised for a change of rules that the rehearsal does not reach.
 const REVISION: u32 = 1;
 /// Long enough to cross every stripe and row that the mathematics works in.
 const LENGTH: usize = 9000;
+
+/// The rehearsal came out differently on this machine's vector kernels and on the portable ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this machine gave two answers to one test calculation; test its memory and processor")]
+pub struct FaultyProcessor;
+
+/// This program's release. The rulebook is stored, so a wrong one must not pass for new rules.
+pub fn this_release() -> Result<Release, FaultyProcessor> {
+    static CHECKED: LazyLock<Result<Release, FaultyProcessor>> =
+        LazyLock::new(|| rehearse_twice(|| rulebook(&Limits::default())));
+    *CHECKED
+}
+
+fn rehearse_twice(rehearse: impl Fn() -> Digest) -> Result<Release, FaultyProcessor> {
+    let rulebook = rehearse();
+    if Kernels::Portable.run(rehearse) != rulebook {
+        return Err(FaultyProcessor);
+    }
+    Ok(Release { number: RELEASE, rulebook })
+}
 
 /// The digest of the rules, of the sizes in `limits`, and of a test dealing with each prime.
 pub fn rulebook(limits: &Limits) -> Digest {
@@ -119,6 +143,14 @@ fn test_lot(members: &[Identity], modulus: Modulus) -> Digest {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_processor_that_answers_in_two_ways_has_no_release() {
+        let calls = std::cell::Cell::new(0);
+        let unsteady = || Digest::of("test", &calls.replace(1));
+        assert_eq!(rehearse_twice(unsteady), Err(FaultyProcessor));
+        assert_eq!(this_release().unwrap().rulebook, rulebook(&Limits::default()));
+    }
 
     #[test]
     fn it_follows_the_sizes_and_neither_the_tuning_nor_the_kernel() {

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use std::time::Instant;
-use tidewater_base::{Digest, Disk};
-use tidewater_store::Store;
+use tidewater_base::Disk;
+use tidewater_store::{Owner, Store};
 
 /// The milliseconds that `work` takes.
 fn time(work: impl FnOnce()) -> f64 {
@@ -14,7 +14,7 @@ fn time(work: impl FnOnce()) -> f64 {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let folder = tempfile::tempdir()?;
-    let mut disk = Store::open(&folder, Digest::default(), 0)?.disk("example");
+    let mut disk = Store::open(&folder, Owner::default())?.disk("example");
     println!("values x bytes: median ms to put and commit, to read, to remove and commit");
     for (count, len) in
         [(4, 1000), (1, 100_000), (200, 100_000), (200, 1_000_000), (1, 100_000_000)]

@@ -181,13 +181,13 @@ impl Files {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use crate::Store;
-    use tidewater_base::{Digest, Disk};
+    use crate::{Owner, Store};
+    use tidewater_base::Disk;
 
     /// The error of a commit whose pack is `device`, which must be final and must change nothing.
     fn failure_on(device: &str) -> String {
         let folder = tempfile::tempdir().unwrap();
-        let store = Store::open(&folder, Digest::default(), 0).unwrap();
+        let store = Store::open(&folder, Owner::default()).unwrap();
         let mut disk = store.disk("engine");
         disk.put("secret/old", "kept".into());
         disk.commit().unwrap();

@@ -32,9 +32,26 @@ pub enum StoreError {
     /// A later release wrote the folder.
     #[error("{0} is in storage format {1}, which is newer than this program. Upgrade Tidewater")]
     NewerFormat(PathBuf, u32),
-    /// The first release wrote the folder, and it has not been converted.
-    #[error("{0} is in storage format 2. Start the node, which converts it")]
-    OlderFormat(PathBuf),
+    /// Another release wrote the folder.
+    #[error(
+        "{folder} was written by release {found}, and this program is release {own}. Start it \
+         with release {found}, or a later one"
+    )]
+    OtherRelease {
+        /// The data folder.
+        folder: PathBuf,
+        /// The number of the release that wrote it.
+        found: u32,
+        /// The number of the release that tried to open it.
+        own: u32,
+    },
+    /// A build with the same release number and other rules wrote the folder.
+    #[error(
+        "{0} was written under another rulebook than this program's, though by the same release. \
+         Start the build that wrote it. If this is that build, test this machine's memory and \
+         processor"
+    )]
+    OtherRules(PathBuf),
     /// A build from before the first release wrote the folder.
     #[error(
         "{0} is in storage format 1, which no release reads. Save its results with the build that \

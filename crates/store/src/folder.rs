@@ -6,33 +6,40 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use tidewater_base::{Digest, Party};
+use tidewater_base::{Digest, Key, Party, Release};
 
 /// The version of everything in the folder.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
-/// The version that the first release wrote.
-pub(crate) const RELEASED_FORMAT: u32 = 2;
+const OWNER_FILE: &str = "owner";
 
-pub(crate) const OWNER_FILE: &str = "owner";
+/// Whose a store is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Owner {
+    /// The fingerprint of the consortium's roster.
+    pub roster: Digest,
+    /// The member.
+    pub me: Party,
+    /// The release that writes it. No other may, since it would read the same votes differently.
+    pub release: Release,
+}
 
 /// An open data folder. It stays locked until this and all its disks are dropped.
 pub struct Store {
-    folder: PathBuf,
-    lock: Arc<File>,
+    pub(crate) folder: PathBuf,
+    pub(crate) lock: Arc<File>,
 }
 
 impl Store {
-    /// Opens the folder of member `me` in the consortium with this roster, creating it if needed.
-    pub fn open(folder: impl AsRef<Path>, roster: Digest, me: Party) -> Result<Self> {
+    /// Opens the folder of this owner, creating it if needed.
+    pub fn open(folder: impl AsRef<Path>, owner: Owner) -> Result<Self> {
         let folder = std::path::absolute(&folder).at(folder.as_ref())?;
         files::make_folder(&folder)?;
         let lock = Arc::new(files::lock(&folder)?);
-        let path = folder.join(OWNER_FILE);
-        if !path.try_exists().at(&path)? {
-            claim(&folder, roster, me)?;
+        match Owner::of(&folder)? {
+            Some(found) => found.admit(&folder, owner)?,
+            None => claim(&folder, owner)?,
         }
-        check_owner(&folder, roster, me)?;
         Ok(Self { folder, lock })
     }
 
@@ -45,48 +52,79 @@ impl Store {
 }
 
 /// Records the owner of a new folder. It refuses to adopt disks whose owner is unknown.
-fn claim(folder: &Path, roster: Digest, me: Party) -> Result<()> {
+fn claim(folder: &Path, owner: Owner) -> Result<()> {
     let mut entries = fs::read_dir(folder).at(folder)?.flatten();
     if entries.any(|entry| entry.path().join(crate::index::FILE).exists()) {
         return Err(StoreError::Damaged(folder.join(OWNER_FILE)));
     }
-    write_owner(folder, roster, me)
+    owner.write(folder)
 }
 
-pub(crate) fn write_owner(folder: &Path, roster: Digest, me: Party) -> Result<()> {
-    let text = format!("format {FORMAT}\nconsortium {roster}\nmember {me}\n");
-    let text = format!("{text}check {}\n", check(&text));
-    files::create_whole(folder, OWNER_FILE, |mut file| {
-        file.write_all(text.as_bytes())?;
-        file.sync_all()
-    })
-}
+impl Owner {
+    /// The owner of the store in `folder`, if there is one. This takes no lock and changes nothing.
+    pub fn of(folder: &Path) -> Result<Option<Self>> {
+        let path = folder.join(OWNER_FILE);
+        if !path.try_exists().at(&path)? {
+            return Ok(None);
+        }
+        let text = fs::read_to_string(&path).at(&path)?;
+        let damaged = || StoreError::Damaged(path.clone());
+        let field = |name| text.lines().find_map(|line| line.strip_prefix(name));
+        let number = |name| field(name).and_then(|digits| digits.parse().ok()).ok_or_else(damaged);
+        let digest = |name| Digest::read(&mut field(name).into_iter()).ok_or_else(damaged);
 
-fn check_owner(folder: &Path, roster: Digest, me: Party) -> Result<()> {
-    let path = folder.join(OWNER_FILE);
-    let text = fs::read_to_string(&path).at(&path)?;
-    let damaged = || StoreError::Damaged(path.clone());
-    let field = |name| text.lines().find_map(|line| line.strip_prefix(name)).ok_or_else(damaged);
+        // The version comes first, because a later format may have other fields.
+        let release = match number("format ")? {
+            0 => return Err(damaged()),
+            1 => return Err(StoreError::UnreleasedFormat(folder.into())),
+            // The first two releases each had a format of their own, and recorded nothing else.
+            2 => Release { number: 1, ..Release::default() },
+            3 => Release { number: 2, ..Release::default() },
+            FORMAT => Release { number: number("release ")?, rulebook: digest("rulebook ")? },
+            newer => return Err(StoreError::NewerFormat(folder.into(), newer)),
+        };
+        let is_whole = match text.split_once("check ") {
+            Some((body, sum)) => sum.trim_end() == check(body),
+            None => release.number == 1,
+        };
+        if !is_whole {
+            return Err(damaged());
+        }
+        let me = number("member ")? as Party;
+        Ok(Some(Self { roster: digest("consortium ")?, me, release }))
+    }
 
-    // The version comes first, because a later format may have other fields.
-    match field("format ")?.parse() {
-        Ok(FORMAT) => {}
-        Ok(newer) if newer > FORMAT => return Err(StoreError::NewerFormat(folder.into(), newer)),
-        Ok(1) => return Err(StoreError::UnreleasedFormat(folder.into())),
-        Ok(RELEASED_FORMAT) => return Err(StoreError::OlderFormat(folder.into())),
-        _ => return Err(damaged()),
+    pub(crate) fn write(self, folder: &Path) -> Result<()> {
+        let Self { roster, me, release: Release { number, rulebook } } = self;
+        let text = format!(
+            "format {FORMAT}\nconsortium {roster}\nmember {me}\nrelease {number}\nrulebook {rulebook}\n"
+        );
+        let text = format!("{text}check {}\n", check(&text));
+        files::create_whole(folder, OWNER_FILE, |mut file| {
+            file.write_all(text.as_bytes())?;
+            file.sync_all()
+        })
     }
-    if text.split_once("check ").is_none_or(|(body, sum)| sum.trim_end() != check(body)) {
-        return Err(damaged());
+
+    /// Checks that `comer` is this owner of the store in `folder`.
+    pub fn admit(self, folder: &Path, comer: Self) -> Result<()> {
+        let folder = folder.into();
+        if self.release.number != comer.release.number {
+            let found = self.release.number;
+            let own = comer.release.number;
+            return Err(StoreError::OtherRelease { folder, found, own });
+        }
+        if self.release.rulebook != comer.release.rulebook {
+            return Err(StoreError::OtherRules(folder));
+        }
+        if self.roster != comer.roster {
+            return Err(StoreError::OtherConsortium(folder));
+        }
+        if self.me != comer.me {
+            return Err(StoreError::OtherMember { folder, owner: self.me, me: comer.me });
+        }
+        Ok(())
     }
-    let owner = field("member ")?.parse().map_err(|_| damaged())?;
-    if field("consortium ")? != roster.to_string() {
-        return Err(StoreError::OtherConsortium(folder.into()));
-    }
-    if owner != me {
-        return Err(StoreError::OtherMember { folder: folder.into(), owner, me });
-    }
-    Ok(())
 }
 
 /// Tells a damaged owner from another one.

@@ -1,7 +1,7 @@
 //! A party's data folder.
 //!
 //! ```text
-//! owner             the format version, the consortium and the member
+//! owner             the format version, the consortium, the member, the release and its rulebook
 //! lock              held by the process that has the folder open
 //! <disk>.made       says that the disk exists, so that a lost one is never made anew
 //! <disk>/index      a redb database: every key, the small values, and where the others lie
@@ -21,4 +21,4 @@ pub mod released;
 pub use behind::{Durable, WriteBehind};
 pub use disk::StoreDisk;
 pub use error::StoreError;
-pub use folder::Store;
+pub use folder::{Owner, Store};

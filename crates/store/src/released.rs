@@ -1,58 +1,64 @@
-//! Data folders in storage format 2, which the first release wrote.
+//! Stores that an earlier release wrote.
 //!
-//! Their files are laid out as today's, but their values are not in tables. They are only ever read
-//! here, so the first release can still use a folder whose conversion did not finish.
+//! Their disks are only ever read here. A later release works on a disk of its own beside them, so
+//! the earlier one can still use the folder until [`Borrowed::take_over`].
 
-use crate::error::{At, Result, StoreError};
-use crate::folder::{OWNER_FILE, RELEASED_FORMAT, write_owner};
-use crate::{StoreDisk, files};
-use std::fs;
+use crate::error::{At, Result};
+use crate::{Owner, Store, StoreDisk, files, index};
+use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
-use tidewater_base::{Digest, Disk, DiskError, Party};
-
-/// Whether `folder` is a store in format 2.
-pub fn is_store(folder: &Path) -> bool {
-    let owner = fs::read_to_string(folder.join(OWNER_FILE)).unwrap_or_default();
-    owner.lines().next() == Some(&format!("format {RELEASED_FORMAT}"))
-}
+use tidewater_base::Digest;
 
 /// Opens the disk called `name` for reading, without its lock, and changes none of its files.
 pub fn read(folder: &Path, name: &str) -> StoreDisk {
     StoreDisk::read_only(&folder.join(name))
 }
 
-/// A store in format 2 that is being converted. It stays locked until this is dropped.
-pub struct Conversion<'a> {
-    folder: &'a Path,
-    /// The one disk that the converted store starts with.
-    pub disk: StoreDisk,
+/// A digest of the disk called `name` that every commit to it changes, if there is such a disk.
+pub fn state(folder: &Path, name: &str) -> Result<Option<Digest>> {
+    let path = folder.join(name).join(index::FILE);
+    if !path.try_exists().at(&path)? {
+        return Ok(None);
+    }
+    let mut hasher = Digest::hasher("tidewater 3 disk's state");
+    hasher.update_reader(File::open(&path).at(&path)?).at(&path)?;
+    Ok(Some(Digest(hasher.finalize().into())))
 }
 
-impl<'a> Conversion<'a> {
-    /// Makes an empty disk called `name` beside the old ones, in place of an unfinished attempt's.
-    /// Gives nothing if another process has converted the store meanwhile.
-    pub fn begin(folder: &'a Path, name: &str) -> Result<Option<Self>> {
+/// Erases the disk called `name`, if there is one. The caller holds the store's lock.
+pub fn erase(folder: &Path, name: &str) -> Result<()> {
+    // The mark goes first, or a disk that was half erased would count as damaged.
+    let mark = folder.join(format!("{name}.made"));
+    if mark.exists() {
+        fs::remove_file(&mark).at(&mark)?;
+        files::sync_folder(folder)?;
+    }
+    let disk = folder.join(name);
+    if disk.exists() {
+        fs::remove_dir_all(&disk).at(&disk)?;
+    }
+    Ok(())
+}
+
+/// A store that still belongs to another release. It stays locked, against that release too, until
+/// this and all its disks are dropped.
+pub struct Borrowed(Store);
+
+impl Borrowed {
+    /// Locks the store in `folder`, whoever owns it.
+    pub fn lock(folder: &Path) -> Result<Self> {
         let lock = Arc::new(files::lock(folder)?);
-        if !is_store(folder) {
-            return Ok(None);
-        }
-        let (mark, disk) = (folder.join(format!("{name}.made")), folder.join(name));
-        if mark.exists() {
-            fs::remove_file(&mark).at(&mark)?;
-            files::sync_folder(folder)?;
-        }
-        if disk.exists() {
-            fs::remove_dir_all(&disk).at(&disk)?;
-        }
-        Ok(Some(Self { folder, disk: StoreDisk::open(folder, name, lock) }))
+        Ok(Self(Store { folder: std::path::absolute(folder).at(folder)?, lock }))
     }
 
-    /// Commits the new disk, and then raises the store's format. The first release refuses it from
-    /// then on, and the old disks may be erased.
-    pub fn finish(mut self, roster: Digest, me: Party) -> std::result::Result<(), DiskError> {
-        self.disk.commit()?;
-        write_owner(self.folder, roster, me)
-            .map_err(|error: StoreError| DiskError(error.to_string()))
+    /// Opens a disk beside the owner's.
+    pub fn disk(&self, name: &str) -> StoreDisk {
+        self.0.disk(name)
+    }
+
+    /// Gives the store a new owner, in one durable write. Earlier releases refuse it from then on.
+    pub fn take_over(&self, owner: Owner) -> Result<()> {
+        owner.write(&self.0.folder)
     }
 }

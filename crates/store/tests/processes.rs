@@ -5,13 +5,13 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
-use tidewater_base::{Digest, Disk};
-use tidewater_store::{Store, StoreError};
+use tidewater_base::Disk;
+use tidewater_store::{Owner, Store, StoreError};
 
 const FOLDER: &str = "TIDEWATER_TEST_FOLDER";
 
 fn open(folder: &Path) -> Result<Store, StoreError> {
-    Store::open(folder, Digest::default(), 0)
+    Store::open(folder, Owner::default())
 }
 
 /// Commits generation after generation, and reports each, until the disk fails.

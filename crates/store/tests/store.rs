@@ -8,10 +8,10 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use tempfile::tempdir;
 use tidewater_base::{Digest, Disk, MemoryDisk};
-use tidewater_store::{Store, StoreDisk, StoreError};
+use tidewater_store::{Owner, Store, StoreDisk, StoreError};
 
 fn open(folder: impl AsRef<Path>) -> StoreDisk {
-    Store::open(folder, Digest::default(), 0).unwrap().disk("engine")
+    Store::open(folder, Owner::default()).unwrap().disk("engine")
 }
 
 fn noise(seed: u64, len: usize) -> Bytes {
@@ -90,7 +90,7 @@ fn it_agrees_with_the_memory_disk_through_crashes() {
 #[test]
 fn disks_commit_independently() {
     let folder = tempdir().unwrap();
-    let store = Store::open(&folder, Digest::default(), 0).unwrap();
+    let store = Store::open(&folder, Owner::default()).unwrap();
     let (mut log, mut engine) = (store.disk("log"), store.disk("engine"));
     log.put("key", "log".into());
     engine.put("key", "engine".into());
@@ -178,7 +178,7 @@ fn only_the_owner_can_read_the_folder() {
 #[test]
 fn a_folder_has_one_user_at_a_time() {
     let folder = tempdir().unwrap();
-    let open = || Store::open(&folder, Digest::default(), 0);
+    let open = || Store::open(&folder, Owner::default());
     let store = open().unwrap();
     let disk = store.disk("log");
     assert!(store.disk("log").commit().unwrap_err().0.contains("in use"));
@@ -192,14 +192,17 @@ fn a_folder_has_one_user_at_a_time() {
 fn a_foreign_or_newer_folder_is_refused() {
     let folder = tempdir().unwrap();
     drop(open(&folder));
-    let refusal = |roster, me| Store::open(&folder, Digest([roster; 32]), me).err().unwrap();
+    let refusal = |roster, me| {
+        let owner = Owner { roster: Digest([roster; 32]), me, ..Owner::default() };
+        Store::open(&folder, owner).err().unwrap()
+    };
     assert!(matches!(refusal(1, 0), StoreError::OtherConsortium(_)));
     assert!(matches!(refusal(0, 3), StoreError::OtherMember { owner: 0, me: 3, .. }));
     let owner = folder.path().join("owner");
     flip(&owner, 25);
     assert!(matches!(refusal(0, 0), StoreError::Damaged(_)));
-    fs::write(&owner, "format 4\n").unwrap();
-    assert!(matches!(refusal(0, 0), StoreError::NewerFormat(_, 4)));
+    fs::write(&owner, "format 5\n").unwrap();
+    assert!(matches!(refusal(0, 0), StoreError::NewerFormat(_, 5)));
     fs::write(&owner, "format 1\n").unwrap();
     assert!(matches!(refusal(0, 0), StoreError::UnreleasedFormat(_)));
     fs::write(&owner, [0xff]).unwrap();

@@ -1,16 +1,24 @@
-//! Reads what the first release stored, in storage format 2.
+//! Reads what earlier releases stored.
 //!
-//! Everything that knows that release's encodings, pads or programs is here. The node copies a
-//! [`Released`] folder into today's tables at its first start, and then hands the consortium over to
-//! a roster with the same cards. `docs/upgrade.md` describes the whole.
+//! Everything that knows their encodings, pads or programs is here. At its first start the node
+//! copies what a bank keeps into today's tables, and then hands the consortium over to a roster with
+//! the same cards. `docs/upgrade.md` describes the whole.
 
-mod folder;
-pub mod formats;
-mod pads;
+pub mod first;
 mod programs;
-mod results;
+pub mod second;
+mod shared;
 
-pub use folder::{Released, Unfinished};
-pub use pads::unpad;
 pub use programs::renewed;
-pub use results::Copied;
+pub use shared::Term;
+
+use tidewater_protocol::Unpad;
+
+/// How to take a bank's pads off the results of an earlier release. Today's compiler cannot say,
+/// since it may open an output modulo another number.
+pub fn unpad(release: u32) -> Unpad {
+    match release {
+        1 => first::unpad,
+        _ => second::unpad,
+    }
+}

@@ -182,7 +182,7 @@ impl Child {
         let mut hooks = Hooks {
             impairment: self.impairment.clone(),
             conduct: Some(Box::new(conduct)),
-            log_filter: None,
+            ..Hooks::default()
         };
         if let Some(Lie { how, .. }) = lie {
             let trap = self.trap.clone();

@@ -1,15 +1,18 @@
 //! The versions of files, and a roster as one.
 
-use super::forms::CardForm;
+use super::forms::{CardForm, UpgradeForm};
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Card, Digest, Roster};
+use tidewater_base::{Card, Digest, Roster, Upgrade};
 use utoipa::ToSchema;
 
 /// The version of every file format in this crate.
 pub(crate) const FORMAT: u32 = 1;
 
-/// The format of a roster that is the upgrade of its predecessor. The first release refuses it.
-pub(crate) const UPGRADE_FORMAT: u32 = 2;
+/// The format of a roster that is the upgrade from the first release to the second.
+const FIRST_UPGRADE_FORMAT: u32 = 2;
+
+/// The format of a roster that is any other upgrade. The first two releases refuse it.
+pub(crate) const UPGRADE_FORMAT: u32 = 3;
 
 /// Refuses a format that this release does not know.
 pub(crate) fn check_format(format: u32) -> Result<(), String> {
@@ -32,33 +35,51 @@ pub struct RosterFile {
     /// The members' cards, in party order.
     #[schema(value_type = Vec<CardForm>)]
     pub members: Vec<Card>,
+    /// In format 3, the releases between which it upgrades its predecessor.
+    #[serde(default)]
+    #[schema(value_type = Option<UpgradeForm>)]
+    pub upgrade: Option<Upgrade>,
 }
 
 impl RosterFile {
+    /// Its step between releases, if it is the upgrade of its predecessor.
+    pub fn step(&self) -> Option<Upgrade> {
+        match self.format {
+            FIRST_UPGRADE_FORMAT => Some(Upgrade::FIRST),
+            UPGRADE_FORMAT => self.upgrade,
+            _ => None,
+        }
+    }
+
     /// Whether it is the upgrade of its predecessor.
     pub fn is_upgrade(&self) -> bool {
-        self.format == UPGRADE_FORMAT
+        self.step().is_some()
     }
 
     /// Validates the format, the names and the keys.
     pub fn roster(&self) -> Result<Roster, String> {
-        let upgraded = self.predecessor.filter(|_| self.is_upgrade());
-        if upgraded.is_none() {
-            check_format(self.format)?;
-        }
         let roster = Roster::new(&self.name, self.predecessor, self.members.clone());
-        let roster = roster.map_err(|cause| cause.to_string())?;
-        Ok(upgraded.into_iter().fold(roster, |like, old| Roster::upgrade_of(old, like)))
+        let roster = roster.map_err(|cause| cause.to_string());
+        match self.predecessor.zip(self.step()) {
+            Some((old, step)) if step.from < step.to => Ok(Roster::upgrade_of(old, roster?, step)),
+            _ => check_format(self.format).and(roster),
+        }
     }
 }
 
 impl From<&Roster> for RosterFile {
     fn from(roster: &Roster) -> Self {
+        let format = match roster.upgrade() {
+            None => FORMAT,
+            Some(Upgrade::FIRST) => FIRST_UPGRADE_FORMAT,
+            Some(_) => UPGRADE_FORMAT,
+        };
         Self {
-            format: if roster.is_upgrade() { UPGRADE_FORMAT } else { FORMAT },
+            format,
             name: roster.name().to_owned(),
             predecessor: roster.predecessor(),
             members: roster.cards().to_vec(),
+            upgrade: roster.upgrade().filter(|_| format == UPGRADE_FORMAT),
         }
     }
 }

@@ -133,3 +133,13 @@ pub(crate) enum DisclosureForm {
     Groups,
     Cells,
 }
+
+/// A roster's step between two releases, which count from 1.
+#[derive(ToSchema)]
+#[schema(as = Upgrade)]
+pub(crate) struct UpgradeForm {
+    /// The release that its predecessor served under.
+    from: u32,
+    /// The release that it serves under.
+    to: u32,
+}

@@ -17,7 +17,6 @@ use tidewater_base::{Disk, DiskError, Identity, fresh_entropy};
 use tidewater_dkg::Founding;
 use tidewater_log::{Config, Input};
 use tidewater_net::{Event, Lane, Network};
-use tidewater_store::Store;
 use tokio::runtime::Handle;
 
 pub(crate) struct Candidate {
@@ -29,9 +28,8 @@ pub(crate) struct Candidate {
 impl Candidate {
     /// Founds a roster in the store that it will serve from. `ear` is told of its charter.
     pub fn start(hub: &Arc<Hub>, host: &Host, identity: Identity, ear: Ear) -> Result<Self, Error> {
-        let (roster, id) = (identity.roster.clone(), identity.roster.id());
-        let store =
-            Store::open(hub.folder.store_path(id), id, identity.me).map_err(Error::start)?;
+        let roster = identity.roster.clone();
+        let store = host.store(&hub.folder, &identity)?;
         let (inbox, works) = mpsc::channel();
         let sender = inbox.clone();
         let network =

@@ -130,7 +130,7 @@ mod tests {
     #[test]
     fn the_archive_gains_before_the_own_disk_commits_and_loses_after() {
         let folder = tempfile::tempdir().unwrap();
-        let archive = Archive::open(&folder.path().join("archive")).unwrap();
+        let archive = Archive::open(&folder.path().join("archive"), Default::default()).unwrap();
         let archived = || archive.transact(|disk| disk.keys("")).unwrap();
         let mut disk = EngineDisk::new(MemoryDisk::default(), archive.clone());
         disk.put("archive/old", "old".into());

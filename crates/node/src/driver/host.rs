@@ -1,19 +1,20 @@
-//! What a node's rosters share: its settings and its one UDP port.
+//! What a node's rosters share: its settings, its release and its one UDP port.
 
-use crate::{Config, Error, Hooks};
+use crate::{Config, Error, Folder, Hooks, upgrade::Trial};
 use std::sync::Arc;
-use tidewater_base::{Party, Roster};
+use tidewater_base::{Digest, Identity, Party, Roster};
 use tidewater_net::{Event, Membership, Network, Port, SigningKey};
-use tidewater_protocol::{Limits, rulebook};
+use tidewater_store::{Owner, Store};
 
 pub(crate) struct Host {
     pub config: Config,
     pub hooks: Hooks,
     pub port: Port,
+    pub trial: Arc<Trial>,
 }
 
 impl Host {
-    pub fn open(config: Config, hooks: Hooks, members: usize) -> Result<Self, Error> {
+    pub fn open(config: Config, hooks: Hooks, trial: Trial, members: usize) -> Result<Self, Error> {
         let settings = tidewater_net::Config {
             listen: config.listen,
             members,
@@ -21,7 +22,15 @@ impl Host {
             mtu: config.mtu,
             impairment: hooks.impairment.clone(),
         };
-        Ok(Self { port: Port::open(settings).map_err(Error::start)?, config, hooks })
+        let port = Port::open(settings).map_err(Error::start)?;
+        Ok(Self { port, config, hooks, trial: trial.into() })
+    }
+
+    /// Opens a roster's store, which keeps the release that first opened it.
+    pub fn store(&self, folder: &Folder, identity: &Identity) -> Result<Store, Error> {
+        let roster = identity.roster.id();
+        let owner = Owner { roster, me: identity.me, release: self.trial.release };
+        Store::open(folder.store_path(roster), owner).map_err(Error::start)
     }
 
     /// The address to dial for each member.
@@ -40,7 +49,9 @@ impl Host {
         (me, link_key): (Party, SigningKey),
         sink: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Network, Error> {
-        let (addresses, rules) = (self.addresses(roster), rulebook(&Limits::default()));
+        let addresses = self.addresses(roster);
+        // With the release's number, or a node could follow its peers into a later one's roster.
+        let rules = Digest::of("tidewater 3 link's rules", &self.trial.release);
         let membership = Membership { roster: roster.clone(), me, link_key, addresses, rules };
         self.port.join(membership, sink).map_err(Error::start)
     }

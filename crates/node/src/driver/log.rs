@@ -4,6 +4,7 @@ use super::pace::batch;
 use crate::{
     LogFilter,
     service::{EngineWork, LogWork as Work, Service},
+    upgrade::Trial,
 };
 use bytes::Bytes;
 use std::{
@@ -22,6 +23,7 @@ pub(super) fn drive(
     mut disk: impl Disk,
     mut filter: Option<LogFilter>,
     may_serve: bool,
+    trial: &Trial,
     inbox: &Receiver<Work>,
 ) -> Result<(), DiskError> {
     let start = Instant::now();
@@ -56,6 +58,10 @@ pub(super) fn drive(
         for event in
             effects.events.into_iter().filter(|event| may_serve || *event != Event::CaughtUp)
         {
+            // The engine casts no vote until it has caught up.
+            if event == Event::CaughtUp {
+                trial.end()?;
+            }
             service.tell_engine(EngineWork::Log(event));
         }
         wake = effects.wake;

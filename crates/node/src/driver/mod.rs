@@ -33,7 +33,7 @@ use thread::spawn;
 use tidewater_base::{Disk, Identity};
 use tidewater_net::{Event, Lane};
 use tidewater_protocol::Input;
-use tidewater_store::{Store, WriteBehind};
+use tidewater_store::WriteBehind;
 use tokio::runtime::Handle;
 
 /// A service with its threads.
@@ -52,8 +52,7 @@ impl Running {
         ear: Ear,
     ) -> Result<Self, Error> {
         let roster = identity.roster.id();
-        let store = Store::open(hub.folder.store_path(roster), roster, identity.me)
-            .map_err(Error::start)?;
+        let store = host.store(&hub.folder, &identity)?;
         let (mut engine_disk, mut log_disk) = (store.disk("engine"), store.disk("log"));
         // A disk that did not open says so at its first commit.
         engine_disk.commit().and(log_disk.commit())?;
@@ -74,8 +73,9 @@ impl Running {
 
         let filter = host.hooks.log_filter.as_mut().map(|make| make(&service.identity));
         let (shared, may_serve) = (service.clone(), !hub.view().awaits_transfer);
+        let trial = host.trial.clone();
         let log = spawn("log", hub, move || {
-            log::drive(&shared, log_disk, filter, may_serve, &log_inbox)
+            log::drive(&shared, log_disk, filter, may_serve, &trial, &log_inbox)
         })?;
         let (shared, own_hub) = (service.clone(), hub.clone());
         // The loop runs on the pool itself, so that a pool of one thread costs no hand-offs.

@@ -3,13 +3,12 @@
 use crate::{Error, hub::Hub};
 use std::sync::Arc;
 use tidewater_base::{DiskError, Identity};
-use tidewater_protocol::{Term, Unpad};
+use tidewater_protocol::Term;
 
 /// The earlier rosters that had a member of this bank's name, oldest first.
 pub(super) fn terms(hub: &Hub, present: &Identity) -> Result<Vec<Term>, Error> {
     let (lineage, name) = (hub.archive.terms()?, &present.roster.cards()[present.me].name);
     let mut past = Vec::new();
-    let upgrade = lineage.iter().position(|term| term.roster.is_upgrade());
     for (at, [term, next]) in lineage.array_windows().enumerate() {
         let roster = Arc::new(term.roster.roster().map_err(DiskError)?);
         if roster.id() == present.roster.id() {
@@ -20,7 +19,9 @@ pub(super) fn terms(hub: &Hub, present: &Identity) -> Result<Vec<Term>, Error> {
         if let Some(me) = identity.as_ref().map(|identity| identity.me).or(by_name) {
             let last = next.succession.as_ref().map(|signed| signed.statement.last);
             let secrets = identity.map(|identity| identity.secrets);
-            let unpad = (Some(at) < upgrade).then_some(tidewater_upgrade::unpad as Unpad);
+            // The next upgrade says which release this roster served under.
+            let upgrade = lineage[at + 1..].iter().find_map(|later| later.roster.step());
+            let unpad = upgrade.map(|upgrade| tidewater_upgrade::unpad(upgrade.from));
             past.push(Term { roster, me, secrets, last, unpad });
         }
     }

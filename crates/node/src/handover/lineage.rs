@@ -10,9 +10,10 @@ use crate::{
     archive::ACCUSATIONS,
     driver::Seat,
     hub::Hub,
+    upgrade::Trial,
 };
 use std::{fs, sync::Arc};
-use tidewater_base::{Digest, DiskError, Identity, Roster};
+use tidewater_base::{Digest, DiskError, Identity, Roster, Upgrade};
 
 /// Every roster that this node knows of, ending with the one in service.
 pub(super) struct Lineage {
@@ -37,9 +38,12 @@ impl Lineage {
 
     /// Whether some handover on the way to the roster in service is not proven here, so that the
     /// node could neither trust its roster nor know all its results. The first release kept no
-    /// rosters from before a member's own, so those before an upgrade are not waited for.
+    /// rosters from before a member's own, so those before its upgrade are not waited for. Nor is
+    /// any while the node inherits, since the inheritance may need its vote.
     pub fn awaits_transfer(&self) -> bool {
-        self.open_end().is_some() && !self.rosters[1..].iter().any(|roster| roster.is_upgrade())
+        let mut upgrades = self.rosters[1..].iter().filter_map(|roster| roster.upgrade());
+        let had_first_release = upgrades.any(|upgrade| upgrade.from == 1);
+        self.open_end().is_some() && !had_first_release && !self.inherits()
     }
 
     /// The terms up to this roster's, if there is one before it.
@@ -64,40 +68,57 @@ impl Lineage {
 
     /// The terms that `term` leads to, while an upgrade is not certified.
     ///
-    /// If the first release certified a change of roster that only some members saved, they derive
-    /// different upgrades. A member follows that change when it hears of it, and goes back if the
-    /// upgrade of the earlier roster is certified first. A certified upgrade is final.
+    /// If an earlier release certified a change of roster, or an upgrade, that only some members
+    /// saved, they derive different upgrades. A member follows that change when it hears of it, and
+    /// goes back if the upgrade of the earlier roster is certified first. A certified upgrade to
+    /// this release is final.
     pub fn amended(&self, term: &Term, results: &[ResultSummary]) -> Option<Vec<Term>> {
         let upgraded = self.rosters.len().checked_sub(2).filter(|_| self.inherits())?;
         let from = self.rosters.iter().position(|old| term.roster.predecessor == Some(old.id()))?;
         let has_served = results.iter().any(|result| result.roster == self.rosters[upgraded].id());
-        let is_sibling = term.roster.is_upgrade() && from + 1 == upgraded && !has_served;
-        if !(from == upgraded || is_sibling) || proven(&self.rosters[from], term).is_err() {
+        let own = self.current().upgrade()?;
+        let reached = term.roster.step().map_or(own.from, |step| step.to);
+        let is_final = reached == own.to;
+        let is_sibling = is_final && from + 1 == upgraded && !has_served;
+        let is_next = from == upgraded && reached <= own.to;
+        if !(is_next || is_sibling) || proven(&self.rosters[from], term).is_err() {
             return None;
         }
         let mut terms = [&self.terms[..=from], std::slice::from_ref(term)].concat();
-        if !term.roster.is_upgrade() {
-            let next = term.roster.roster().ok()?.upgraded();
+        if !is_final {
+            let next = term.roster.roster().ok()?.upgraded(Upgrade { from: reached, ..own });
             terms.push(Term { roster: (&next).into(), succession: None });
         }
         Some(terms)
     }
 
     /// The rosters that a member who is behind may call under. After an upgrade, those include the
-    /// upgrade of each roster whose end it may have missed in the first release.
+    /// upgrade of each roster whose end it may have missed in an earlier release.
     pub fn retirements(&self) -> Vec<Retirement> {
-        let upgrade = self.rosters.iter().position(|roster| roster.is_upgrade());
         let mut all = Vec::new();
         for (at, (roster, next)) in self.past().enumerate() {
             let own = roster.is_upgrade().then(|| &self.terms[at]);
             let news = own.into_iter().chain([next]).filter(|term| term.succession.is_some());
             let (like, news) = (roster.id(), news.cloned().collect::<Vec<_>>());
-            if Some(at + 1) < upgrade {
-                all.push(Retirement { roster: roster.upgraded().into(), like, news: news.clone() });
+            for stray in self.strays(at) {
+                all.push(Retirement { roster: stray.into(), like, news: news.clone() });
             }
             all.push(Retirement { roster: roster.clone(), like, news });
         }
         all
+    }
+
+    /// The upgrades of an earlier release's roster that are not in this lineage, and that a member
+    /// whose folder ends with that roster would derive.
+    fn strays(&self, at: usize) -> Vec<Roster> {
+        let later = self.rosters[at + 1..].iter().filter_map(|roster| roster.upgrade());
+        let Some((next, last)) = later.clone().next().zip(later.clone().next_back()) else {
+            return Vec::new();
+        };
+        // Its folder may be of a later release than the roster, if it lost its disk and was not told.
+        let steps = (next.from..last.to).map(|from| Upgrade { from, to: last.to });
+        let upgrades = steps.map(|step| self.rosters[at].upgraded(step));
+        upgrades.filter(|stray| stray.id() != self.rosters[at + 1].id()).collect()
     }
 }
 
@@ -110,7 +131,7 @@ pub(super) struct Retirement {
 }
 
 /// Makes the folder agree with the archive, and returns this bank's place in the roster in service.
-pub(super) fn settle(hub: &Hub) -> Result<(Lineage, Option<Identity>), Error> {
+pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identity>), Error> {
     let (folder, written) = (&hub.folder, hub.folder.roster()?);
     let mut terms = hub.archive.terms()?;
     if terms.is_empty() {
@@ -135,12 +156,18 @@ pub(super) fn settle(hub: &Hub) -> Result<(Lineage, Option<Identity>), Error> {
         );
         return Err(Error::file(folder.data_path(), cause));
     }
-    if written.id() != current.id() {
-        folder.set_roster(current)?;
+    if !lineage.inherits() {
+        trial.erase_earlier()?;
+        erase_stores(hub, |store| lineage.past().any(|(roster, _)| roster.id() == store))?;
     }
-    folder.set_history(&lineage.terms)?;
+    // The earlier release could not read them.
+    if !trial.is_on() {
+        if written.id() != current.id() {
+            folder.set_roster(current)?;
+        }
+        folder.set_history(&lineage.terms)?;
+    }
     let old_liars = hub.archive.transact(|disk| ACCUSATIONS.get(disk, &current.id()))?;
-    erase_stores(hub, |store| lineage.past().any(|(roster, _)| roster.id() == store))?;
     let approved = hub.archive.approved_term()?;
     let successor = approved.filter(|term| term.roster.predecessor == Some(current.id()));
     let successor =

@@ -13,6 +13,7 @@ use crate::{
     notice::{Ear, News, Notice},
     proposals,
     service::Service,
+    upgrade::Trial,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 use tidewater_base::{Digest, Identity, Party, PartySet};
@@ -30,7 +31,7 @@ const CHECK_FACTOR: usize = 64;
 /// What ends a term.
 enum End {
     Stop,
-    Switch(Term),
+    Switch(Box<Term>),
     /// The roster in service goes on, now with the terms that lead to it.
     Proven(Vec<Term>),
 }
@@ -82,12 +83,13 @@ impl Supervisor {
         hub: &Arc<Hub>,
         config: Config,
         hooks: Hooks,
+        trial: Trial,
         runtime: &Handle,
     ) -> Result<Self, Error> {
-        let (lineage, identity) = lineage::settle(hub)?;
+        let (lineage, identity) = lineage::settle(hub, &trial)?;
         let identity = identity.map_or_else(|| hub.folder.identity(), Ok)?;
         let (host, (ears, news)) =
-            (Host::open(config, hooks, identity.committee().n)?, mpsc::unbounded_channel());
+            (Host::open(config, hooks, trial, identity.committee().n)?, mpsc::unbounded_channel());
         let (hub, runtime, retired) = (hub.clone(), runtime.clone(), BTreeMap::new());
         let mut node = Shared { hub, runtime, host, retired, ears };
         Ok(Self { term: node.serve(lineage, identity)?, node, news })
@@ -111,10 +113,10 @@ impl Supervisor {
             hub.failure().map_or(Ok(()), Err)?;
             match (end?, seat) {
                 (End::Stop, _) | (_, None) => return Ok(Exit::Stopped),
-                (End::Switch(next), Some(seat)) => lineage::switch(&hub, roster, seat, next)?,
+                (End::Switch(next), Some(seat)) => lineage::switch(&hub, roster, seat, *next)?,
                 (End::Proven(terms), Some(_)) => hub.archive.set_terms(&terms)?,
             }
-            let (lineage, Some(identity)) = lineage::settle(&hub)? else {
+            let (lineage, Some(identity)) = lineage::settle(&hub, &node.host.trial)? else {
                 return Ok(Exit::Removed);
             };
             // It is about links that are closed, and holds permits of theirs.
@@ -188,7 +190,7 @@ impl Serving {
                 return Ok(End::Proven(terms));
             }
             if let Some(next) = self.advance(node, &view)? {
-                return Ok(End::Switch(next));
+                return Ok(End::Switch(next.into()));
             }
             let heard = node.runtime.block_on(async {
                 tokio::select! {

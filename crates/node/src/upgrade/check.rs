@@ -1,19 +1,30 @@
 //! What an upgrade would interrupt.
 
-use super::convert::standing;
-use crate::{Error, Folder, hub::unix_ms, means, proposals};
+use super::{convert, first, guard, trial::earlier_release};
+use crate::{
+    Error, Folder,
+    archive::{self, SCHEDULE},
+    hub::unix_ms,
+    means, proposals,
+    standing::Standing,
+};
+use bytes::Bytes;
 use serde::Serialize;
-use tidewater_base::Digest;
-use tidewater_store::released;
-use tidewater_upgrade::{Released, renewed};
+use std::collections::BTreeMap;
+use tidewater_base::{Digest, Disk, DiskError};
+use tidewater_protocol::{inheritance::Estate, this_release};
+use tidewater_store::{StoreDisk, released};
+use tidewater_upgrade::{first::Released, renewed};
 
-/// What the first start of this release would do to a folder of the first release.
+/// What the first start of this release would do to a folder of an earlier one.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct UpgradeCheck {
-    /// Whether the folder holds data of the first release. If not, all else is empty.
+    /// Whether an earlier release owns the folder, and can still use it. If not, all else is empty.
     pub needed: bool,
     /// The sessions that the bank has approved and has no result of. They would be interrupted.
     pub open_sessions: Vec<String>,
+    /// Those of them that filers may hold receipts for. The node would refuse to start.
+    pub held_by_filers: Vec<String>,
     /// The fingerprint of a roster that a change is under way to.
     pub roster_change: Option<Digest>,
     /// Whether the standing order would get the mended text of its program.
@@ -22,28 +33,99 @@ pub struct UpgradeCheck {
     pub order_refused: Option<String>,
 }
 
+/// What the check reads of a folder.
+struct Contents {
+    estate: Estate,
+    order: Option<Result<Standing, String>>,
+    order_renewed: bool,
+}
+
 /// Reads a bank's folder, whose node may be running, and changes nothing.
 pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
     let roster = folder.roster()?;
-    if !released::is_store(&folder.archive_path()) {
+    let Some(from) = earlier_release(folder, this_release()?)? else {
         return Ok(UpgradeCheck::default());
-    }
-    let unreadable = |cause| Error::Start(format!("{cause}. If the node is running, try again"));
-    let mut old = Released::open(&folder.data_path()).map_err(unreadable)?;
+    };
+    let contents = if from == 1 { read_first(folder) } else { read_tables(folder, from) };
+    let Contents { estate, order, order_renewed } = contents
+        .map_err(|cause| Error::Start(format!("{cause}. If the node is running, try again")))?;
     let means = means::measure(folder, &folder.config()?, roster.id());
-    let order = old.standing_order();
-    let refusal = |order| {
-        let standing = standing(order)?;
-        let proposal = standing.proposal(&standing.next(unix_ms() / 1000));
+    let refusal = |order: Result<Standing, String>| {
+        let order = order?;
+        let proposal = order.proposal(&order.next(unix_ms() / 1000));
         proposals::check_means(&proposal, roster.committee().n, &means)
             .map_err(|problem| problem.message)
     };
-    let check = UpgradeCheck {
+    let signed = estate.succession.map(|succession| succession.statement.successor);
+    Ok(UpgradeCheck {
         needed: true,
-        open_sessions: old.unfinished().into_iter().map(|open| open.proposal.name).collect(),
-        roster_change: old.handover(),
-        order_renewed: order.as_ref().is_some_and(|order| renewed(&order.job).is_some()),
+        held_by_filers: guard::unreleased(folder, from, &estate.unfinished)?,
+        open_sessions: estate.unfinished.into_iter().map(|open| open.proposal.name).collect(),
+        roster_change: signed.or(estate.approved),
+        order_renewed,
         order_refused: order.and_then(|order| refusal(order).err()),
+    })
+}
+
+fn read_first(folder: &Folder) -> Result<Contents, Error> {
+    let mut old = Released::open(&folder.data_path())?;
+    let order = old.standing_order();
+    let contents = Contents {
+        estate: old.estate(),
+        order_renewed: order.as_ref().is_some_and(|order| renewed(&order.job).is_some()),
+        order: order.map(first::standing),
     };
-    old.verdict().map(|()| check).map_err(unreadable)
+    old.verdict()?;
+    Ok(contents)
+}
+
+fn read_tables(folder: &Folder, from: u32) -> Result<Contents, Error> {
+    let under = released::read(&folder.archive_path(), &archive::disk_name(from));
+    let mut draft = Draft { under, changes: BTreeMap::new() };
+    let estate = convert::migrate(folder, from, &mut draft)?;
+    let order = SCHEDULE.get(&mut draft, &());
+    draft.commit()?;
+    let order_renewed = order.as_ref().is_some_and(|order| renewed(&order.job).is_some());
+    Ok(Contents { estate, order: order.map(Ok), order_renewed })
+}
+
+/// A disk whose changes stay in memory.
+struct Draft {
+    under: StoreDisk,
+    changes: BTreeMap<String, Option<Bytes>>,
+}
+
+impl Disk for Draft {
+    fn get(&mut self, key: &str) -> Option<Bytes> {
+        self.changes.get(key).cloned().unwrap_or_else(|| self.under.get(key))
+    }
+
+    fn keys(&mut self, prefix: &str) -> Vec<String> {
+        let mut keys = self.under.keys(prefix);
+        keys.extend(self.changes.keys().filter(|key| key.starts_with(prefix)).cloned());
+        keys.retain(|key| self.changes.get(key) != Some(&None));
+        keys.sort();
+        keys.dedup();
+        keys
+    }
+
+    fn put(&mut self, key: &str, value: Bytes) {
+        self.changes.insert(key.to_owned(), Some(value));
+    }
+
+    fn remove(&mut self, key: &str) {
+        self.changes.insert(key.to_owned(), None);
+    }
+
+    fn commit(&mut self) -> Result<(), DiskError> {
+        self.failure().map_or(Ok(()), Err)
+    }
+
+    fn fail(&mut self, error: DiskError) {
+        self.under.fail(error);
+    }
+
+    fn failure(&self) -> Option<DiskError> {
+        self.under.failure()
+    }
 }

@@ -1,105 +1,134 @@
-//! Converts a data folder of the first release.
-//!
-//! Today's tables are written beside the old values. The one commit point is the raising of the
-//! archive's format: before it the first release still reads the folder, and after it only the
-//! erasing of the old stores is left, which every start repeats.
+//! Fills this release's archive from an earlier release's folder, whose files it only reads.
 
-use super::interrupted;
+use super::{first, guard, interrupted, migrations};
 use crate::{
-    Error, Folder, RosterFile,
-    api::{Submission, Term, Timetable},
-    archive::{self, ACCUSATIONS, DELIVERED_AT, SCHEDULE, TERMS},
-    standing::Standing,
+    Error, Folder,
+    api::{Submission, Term, verify_lineage},
+    archive::{self, ACCUSATIONS, APPROVED, TERMS, UNRUN},
 };
-use std::{fs, path::Path, sync::Arc};
-use tidewater_base::{Disk, DiskError};
-use tidewater_program::Job;
-use tidewater_store::released::{self, Conversion};
-use tidewater_tables::plain_lines;
-use tidewater_upgrade::{Released, formats, renewed};
+use tidewater_base::{Disk, DiskError, Roster, Upgrade};
+use tidewater_protocol::{
+    archive::holds,
+    inheritance::{Estate, Unfinished},
+};
+use tidewater_store::released;
+use tidewater_upgrade::second;
 
-/// Makes sure that the data folder is in today's format.
-pub(crate) fn convert(folder: &Folder) -> Result<(), Error> {
-    let path = folder.archive_path();
-    if released::is_store(&path)
-        && let Some(mut conversion) =
-            archive::patiently(|| Conversion::begin(&path, archive::DISK))?
+/// The bytes that are copied between two commits.
+const BATCH_BYTES: usize = 16 << 20;
+
+/// Converts the folder of release `from`, and ends its lineage with the upgrade to release `to`.
+pub(super) fn convert(
+    folder: &Folder,
+    from: u32,
+    to: u32,
+    new: &mut dyn Disk,
+) -> Result<(), Error> {
+    let estate = if from == 1 {
+        first::convert(folder, new)?
+    } else {
+        copy(&mut released::read(&folder.archive_path(), &archive::disk_name(from)), new)?;
+        migrate(folder, from, new)?
+    };
+    guard::check(folder, from, &estate.unfinished)?;
+    bequeath(folder, estate, Upgrade { from, to }, new)?;
+    new.failure().map_or(Ok(()), |cause| Err(cause.into()))
+}
+
+/// A damaged part of a result is left out, and the node then fetches it from its peers.
+fn copy(old: &mut dyn Disk, new: &mut dyn Disk) -> Result<(), DiskError> {
+    let mut uncommitted = 0;
+    for key in old.keys("") {
+        let value = if holds(&key) { old.salvage(&key) } else { old.get(&key) };
+        let Some(value) = value else { continue };
+        uncommitted += value.len();
+        new.put(&key, value);
+        if uncommitted >= BATCH_BYTES {
+            new.commit()?;
+            uncommitted = 0;
+        }
+    }
+    old.failure().map_or(Ok(()), Err)
+}
+
+/// Brings the tables of release `from` on `new` up to date, and reads that release's last engine.
+pub(super) fn migrate(folder: &Folder, from: u32, new: &mut dyn Disk) -> Result<Estate, Error> {
+    migrations::apply(from, new);
+    let roster = last_roster(&lineage(folder, new)?)?;
+    let store = folder.store_path(roster.id());
+    let mut estate = Estate::default();
+    if store.join("engine.made").exists() {
+        let mut engine = released::read(&store, "engine");
+        estate = match from {
+            2 => second::estate(&mut engine, new, &roster),
+            _ => Estate::read(&mut engine, new, &roster),
+        };
+        engine.failure().map_or(Ok(()), Err)?;
+    }
+    // These were approved under the roster before, and were about to be approved again.
+    for proposal in UNRUN.get(new, &()).unwrap_or_default() {
+        if estate.unfinished.iter().all(|open| open.proposal.name != proposal.name) {
+            estate.unfinished.push(Unfinished { proposal, figures: None });
+        }
+    }
+    UNRUN.remove(new, &());
+    Ok(estate)
+}
+
+/// Puts an estate in the archive, and appends the upgrade to the lineage.
+fn bequeath(
+    folder: &Folder,
+    estate: Estate,
+    mut upgrade: Upgrade,
+    new: &mut dyn Disk,
+) -> Result<(), Error> {
+    let mut terms = lineage(folder, new)?;
+    let last = last_roster(&terms)?;
+    for (name, own) in estate.submissions {
+        archive::keep_submissions(new, last.id(), name, own.into_iter().map(Submission::from));
+    }
+    estate.unfinished.into_iter().for_each(|session| interrupted::keep(new, session));
+    let mut accusations = ACCUSATIONS.get(new, &last.id()).unwrap_or_default();
+    accusations.extend(estate.accusations);
+
+    // An upgrade that was never certified never served. The bank takes both steps in one, as do
+    // those that skipped that release.
+    if let [_, .., uncertified] = &terms[..]
+        && uncertified.succession.is_none()
+        && let Some(earlier) = last.upgrade()
     {
-        tracing::info!("converting the data folder of the first release");
-        copy(folder, &mut conversion.disk)?;
-        conversion.finish(archive::owner(), 0)?;
+        upgrade.from = earlier.from;
+        terms.pop();
     }
-    if path.exists() { erase_old_stores(folder) } else { Ok(()) }
-}
-
-fn copy(folder: &Folder, new: &mut dyn Disk) -> Result<(), Error> {
-    let mut old = Released::open(&folder.data_path())?;
-    let mut lineage = old.lineage.clone();
-    if lineage.is_empty() {
-        lineage.push((Arc::new(folder.roster()?), None));
-    }
-    // A key that cannot be read must stop the conversion, not leave private outputs padded.
-    let identities = lineage.iter().map(|(roster, _)| folder.identity_in(roster.clone()));
-    let identities: Vec<_> = identities.filter_map(Result::transpose).collect::<Result<_, _>>()?;
-    let copied = old.copy_results(new, &identities)?;
-    (0..).zip(copied.delivered_at).for_each(|(index, at)| DELIVERED_AT.put(new, &index, &at));
-    for (roster, sessions) in copied.submissions {
-        for (name, own) in sessions {
-            archive::keep_submissions(new, roster, name, own.into_iter().map(Submission::from));
+    // The node had the next roster and a quorum's signatures on it, and had yet to switch.
+    if let Some(Term { roster, succession }) = APPROVED.get(new, &()) {
+        let next = Term { roster, succession: succession.or(estate.succession) };
+        let present = terms.last().expect("there is a term").clone();
+        if verify_lineage(&[present, next.clone()]).is_ok() {
+            terms.push(next);
+            accusations.clear();
         }
     }
-    for mut session in old.unfinished() {
-        session.proposal.job = job_today(&session.proposal.job);
-        interrupted::keep(new, session);
-    }
-    if let Some(order) = old.standing_order() {
-        SCHEDULE.put(new, &(), &standing(order).map_err(DiskError)?);
-    }
+    APPROVED.remove(new, &());
 
-    let (accusations, successor) = (old.accusations(), old.successor());
-    let accusations = if successor.is_some() { Vec::new() } else { accusations };
-    lineage.extend(successor.map(|(roster, signed)| (roster, Some(signed))));
-    let upgraded = lineage.last().expect("there is a term").0.upgraded();
+    let upgraded = last_roster(&terms)?.upgraded(upgrade);
+    ACCUSATIONS.clear(new);
     ACCUSATIONS.put(new, &upgraded.id(), &accusations);
-    lineage.push((Arc::new(upgraded), None));
-    let term =
-        |(roster, succession): (Arc<_>, _)| Term { roster: RosterFile::from(&*roster), succession };
-    TERMS.put(new, &(), &lineage.into_iter().map(term).collect());
-    Ok(old.verdict()?)
-}
-
-/// A job of the first release as today's would have read it, with any leak in our own text mended.
-fn job_today(job: &Job) -> Arc<Job> {
-    renewed(job)
-        .unwrap_or_else(|| Arc::new(Job { source: plain_lines(&job.source), ..job.clone() }))
-}
-
-pub(super) fn standing(order: formats::Standing) -> Result<Standing, String> {
-    let formats::Standing { prefix, cutoff_utc, days, lead_minutes, job, cold, skipped, .. } =
-        order;
-    let timetable = Timetable {
-        prefix,
-        cutoff_utc: Some(cutoff_utc),
-        days,
-        lead_minutes,
-        ..Timetable::default()
-    };
-    Ok(Standing::new(timetable, job_today(&job), cold)?.skipping(skipped))
-}
-
-/// A store's `owner` goes last, so that one whose erasing was cut short is still known for old.
-fn erase_old_stores(folder: &Folder) -> Result<(), Error> {
-    let erase = |path: &Path| match path.exists() {
-        true => fs::remove_dir_all(path).map_err(|cause| Error::file(path, cause)),
-        false => Ok(()),
-    };
-    let data = folder.data_path();
-    erase(&folder.archive_path().join("node"))?;
-    for entry in fs::read_dir(&data).map_err(|cause| Error::file(&data, cause))?.flatten() {
-        let store = entry.path();
-        if released::is_store(&store) {
-            [store.join("engine"), store.join("log"), store].iter().try_for_each(|it| erase(it))?;
-        }
-    }
+    terms.push(Term { roster: (&upgraded).into(), succession: None });
+    TERMS.put(new, &(), &terms);
     Ok(())
+}
+
+/// The rosters in the archive. A node that never got as far as serving has only its roster's file.
+fn lineage(folder: &Folder, archive: &mut dyn Disk) -> Result<Vec<Term>, Error> {
+    let terms = TERMS.get(archive, &()).unwrap_or_default();
+    archive.failure().map_or(Ok(()), Err)?;
+    if terms.is_empty() {
+        return Ok(vec![Term { roster: (&folder.roster()?).into(), succession: None }]);
+    }
+    Ok(terms)
+}
+
+fn last_roster(terms: &[Term]) -> Result<Roster, DiskError> {
+    terms.last().expect("there is a term").roster.roster().map_err(DiskError)
 }

@@ -11,8 +11,7 @@ use crate::{
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Disk, DiskError, Table};
-use tidewater_protocol::{Proposal, name_digest};
-use tidewater_upgrade::Unfinished;
+use tidewater_protocol::{Proposal, inheritance::Unfinished, name_digest};
 
 /// By the digest of the session's name, until its fate is settled.
 const PROPOSALS: Table<Digest, Proposal> = Table::public("interrupted-proposal", 1);

@@ -9,6 +9,7 @@ mod handover;
 mod harness;
 mod night;
 mod page;
+mod releases;
 mod reports;
 mod sessions;
 mod terms;

@@ -4,16 +4,16 @@ use crate::harness::*;
 use serde_json::Value;
 use std::{collections::BTreeMap, fs, process::Command, time::Duration};
 use tempfile::TempDir;
-use tidewater_base::Disk;
+use tidewater_base::{Disk, Upgrade};
 use tidewater_lies::{Liar, Switch};
-use tidewater_node::{ConductFactory, Config, Folder, Hooks, api::*, check_upgrade};
+use tidewater_node::{ConductFactory, Config, Folder, Hooks, RELEASE, api::*, check_upgrade};
 use tidewater_program::Outcome;
 
 const NAMES: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
-const OLD_CATALOGUE: &str = "cell,group,limit\nacme/fx,acme,1000.00\nzen/fx,zen,250.00\n";
+pub const OLD_CATALOGUE: &str = "cell,group,limit\nacme/fx,acme,1000.00\nzen/fx,zen,250.00\n";
 
 /// The recorded folders, on ports that are free now.
-fn unpack(case: &str) -> Consortium {
+pub fn unpack(case: &str) -> Consortium {
     let (root, archive) =
         (TempDir::new().unwrap(), format!("../../tests/golden/folders/{case}.tar.xz"));
     let tar = Command::new("tar").args(["-xf", &archive, "-C"]).arg(root.path()).status();
@@ -30,7 +30,7 @@ fn unpack(case: &str) -> Consortium {
     Consortium { roster: banks[3].folder.roster().unwrap(), banks: banks.into(), root }
 }
 
-fn start(consortium: &mut Consortium, banks: &[usize]) {
+pub fn start(consortium: &mut Consortium, banks: &[usize]) {
     banks.iter().for_each(|bank| consortium.banks[*bank].start());
     for bank in banks.iter().map(|bank| &consortium.banks[*bank]) {
         eventually("the upgrade", || {
@@ -39,7 +39,7 @@ fn start(consortium: &mut Consortium, banks: &[usize]) {
     }
 }
 
-fn get(bank: &Bank, path: &str) -> String {
+pub fn get(bank: &Bank, path: &str) -> String {
     let request = agent().get(format!("http://{}{path}", bank.folder.endpoint().unwrap()));
     let request =
         request.header("authorization", format!("Bearer {}", bank.folder.token().unwrap()));
@@ -47,7 +47,7 @@ fn get(bank: &Bank, path: &str) -> String {
 }
 
 /// What a bank's node answered under the first release, by path.
-fn recorded(bank: &Bank) -> BTreeMap<String, String> {
+pub fn recorded(bank: &Bank) -> BTreeMap<String, String> {
     serde_json::from_slice(&fs::read(bank.folder.path().with_extension("json")).unwrap()).unwrap()
 }
 
@@ -65,7 +65,7 @@ fn covers(new: &Value, old: &Value, lists: bool) -> bool {
     }
 }
 
-fn assert_reads_the_same(bank: &Bank) {
+pub fn assert_reads_the_same(bank: &Bank) {
     for (path, old) in recorded(bank) {
         let new = get(bank, &path);
         let value = |text: &str| serde_json::from_str::<Value>(text).unwrap();
@@ -88,12 +88,12 @@ fn assert_reads_the_same(bank: &Bank) {
     }
 }
 
-fn names(bank: &Bank) -> Vec<String> {
+pub fn names(bank: &Bank) -> Vec<String> {
     let results = bank.client().results(0, Duration::ZERO).unwrap();
     results.into_iter().map(|result| result.name).collect()
 }
 
-fn assert_runs_the_next_night(consortium: &Consortium) {
+pub fn assert_runs_the_next_night(consortium: &Consortium) {
     consortium.night(&clearing("next", OLD_CATALOGUE), "acme/fx,1\n");
     let lineages: Vec<_> = consortium
         .running()
@@ -191,7 +191,7 @@ fn a_member_that_serves_false_results_does_not_keep_a_laggard_from_the_true_ones
 fn unsave(bank: &Bank, disk: &str, key: &str) {
     let (path, scratch) =
         (bank.folder.data_path().join(disk), TempDir::new_in(bank.folder.path()).unwrap());
-    let store = tidewater_store::Store::open(&scratch, Default::default(), 0).unwrap();
+    let store = tidewater_store::Store::open(&scratch, Default::default()).unwrap();
     fs::rename(&path, scratch.path().join("old")).unwrap();
     let mut old = store.disk("old");
     assert!(old.get(key).is_some());
@@ -233,7 +233,10 @@ fn members_that_stopped_at_different_points_of_a_handover_end_on_one_roster() {
     start(&mut consortium, &[3, 2, 1, 0]);
     consortium.running().for_each(assert_reads_the_same);
     assert_runs_the_next_night(&consortium);
-    assert_eq!(consortium.banks[3].folder.roster().unwrap().id(), new.upgraded().id());
+    assert_eq!(
+        consortium.banks[3].folder.roster().unwrap().id(),
+        new.upgraded(Upgrade { from: 1, to: RELEASE }).id()
+    );
     let keys = consortium.banks[1].folder.path().join("keys");
     eventually("the old key's erasure", || fs::read_dir(&keys).unwrap().count() == 1);
 }
@@ -245,7 +248,7 @@ fn a_member_that_had_switched_alone_goes_back_to_the_certified_upgrade() {
     unsave(&consortium.banks[1], &format!("{}/engine", consortium.roster.id()), "succession");
     start(&mut consortium, &[1, 2, 3]);
     consortium.banks[0].start();
-    let upgraded = consortium.roster.upgraded().id();
+    let upgraded = consortium.roster.upgraded(Upgrade { from: 1, to: RELEASE }).id();
     eventually("its return", || {
         let status = consortium.banks[0].client().status();
         status.is_ok_and(|own| own.roster == upgraded && own.readiness == Readiness::CaughtUp)

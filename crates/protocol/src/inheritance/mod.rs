@@ -1,4 +1,4 @@
-//! Inheritance: how the roster that an upgrade derives ends the one that the first release ran.
+//! Inheritance: how the roster that an upgrade derives ends the one that an earlier release ran.
 //!
 //! That release's ledger is not carried over, so its members agree afresh on where its chain of
 //! results ends. Each votes the last certificate that it holds, the highest among the first quorum
@@ -9,10 +9,12 @@
 //!
 //! **Departures.** A certificate beyond the transfer stays with its holders, and is given to nobody.
 
+mod estate;
 mod rules;
 mod task;
 #[cfg(test)]
 mod tests;
 
+pub use estate::{Estate, Unfinished};
 pub use rules::{Heritage, Vote};
 pub(crate) use task::Heir;

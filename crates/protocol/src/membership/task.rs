@@ -7,7 +7,7 @@ use crate::{
     session::results::{Results, Signatures},
 };
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Disk, Party, Table};
+use tidewater_base::{Digest, Disk, Party, Table};
 
 const PHASE: Table<(), Phase> = Table::public("membership", 1);
 
@@ -28,6 +28,21 @@ pub(crate) struct Membership {
 impl Membership {
     pub fn load(disk: &mut dyn Disk) -> Self {
         Self { phase: PHASE.get(disk, &()).unwrap_or_default(), signatures: Signatures::default() }
+    }
+
+    /// The roster that this party has approved, until a quorum has signed for one.
+    pub fn approved(&self) -> Option<Digest> {
+        match &self.phase {
+            Phase::Founding(own) | Phase::Voting(own) => Some(own.successor),
+            Phase::Content | Phase::Certified(_) => None,
+        }
+    }
+
+    pub fn succession(&self) -> Option<&Succession> {
+        match &self.phase {
+            Phase::Certified(succession) => Some(succession),
+            Phase::Content | Phase::Founding(_) | Phase::Voting(_) => None,
+        }
     }
 
     fn enter(&mut self, disk: &mut dyn Disk, phase: Phase) {

@@ -2,10 +2,10 @@ use super::*;
 use crate::Store;
 use rand::{Rng, SeedableRng};
 use std::time::Duration;
-use tidewater_base::{Digest, MemoryDisk};
+use tidewater_base::MemoryDisk;
 
 fn open(folder: &tempfile::TempDir) -> StoreDisk {
-    Store::open(folder, Digest::default(), 0).unwrap().disk("engine")
+    Store::open(folder, Default::default()).unwrap().disk("engine")
 }
 
 /// Holds the disk's thread until the returned sender is dropped.

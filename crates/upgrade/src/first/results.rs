@@ -1,9 +1,9 @@
 //! Copies the first release's results into today's tables, and reads its receipts.
 
-use crate::{
+use super::{
     Released,
     folder::load,
-    formats::{Entry, Record, State, SubmissionState, Summary},
+    formats::{Entry, Record, SubmissionState, Summary},
     unpad,
 };
 use std::collections::BTreeMap;
@@ -129,12 +129,7 @@ fn copy_record(record: Record, new: &mut dyn Disk, place: Place) -> Vec<(u32, Su
 }
 
 fn submissions(old: &mut dyn Disk) -> BTreeMap<Digest, Vec<(u32, Submission)>> {
-    let submission = |entry: Entry| match entry.state {
-        State::Dealing => (entry.number, Submission::Dealing),
-        State::Accepted(receipt) => (entry.number, Submission::Accepted { receipt }),
-        State::Replaced => (entry.number, Submission::Replaced),
-        State::Late => (entry.number, Submission::Late),
-    };
+    let submission = |entry: Entry| (entry.number, entry.state.into());
     let names = digests(old, "filing/");
     let read = |(name, key): (Digest, String)| {
         Some((name, load::<Vec<Entry>>(old, &key)?.into_iter().map(submission).collect()))

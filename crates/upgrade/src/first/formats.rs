@@ -3,30 +3,14 @@
 
 #![allow(missing_docs, reason = "each field means what it does in today's type of the same name")]
 
+use crate::shared::{Accusation, State};
 use serde::Deserialize;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use tidewater_base::{Card, Digest, Party, PartySet, Roster};
-use tidewater_evidence::{Certificate, Cutoff, Job, Outcome, Proposal, Receipt, Succession};
-
-#[derive(Clone, Deserialize)]
-pub struct Term {
-    format: u32,
-    name: String,
-    predecessor: Option<Digest>,
-    members: Vec<Card>,
-    pub succession: Option<Succession>,
-}
-
-impl Term {
-    pub fn roster(&self) -> Option<Roster> {
-        Roster::new(&self.name, self.predecessor, self.members.clone())
-            .ok()
-            .filter(|_| self.format == 1)
-    }
-}
+use tidewater_base::{Digest, PartySet};
+use tidewater_evidence::{Certificate, Cutoff, Job, Outcome, Proposal, Receipt};
 
 #[derive(Deserialize)]
 pub struct Standing {
@@ -98,33 +82,8 @@ pub(crate) struct Entry {
     pub state: State,
 }
 
-#[derive(Deserialize)]
-pub(crate) enum State {
-    Dealing,
-    Accepted(Receipt),
-    Replaced,
-    Late,
-}
-
-#[derive(Deserialize)]
-pub(crate) struct Figures {
-    _seed: [u8; 32],
-    pub values: Vec<i128>,
-}
-
 #[derive(Default, Deserialize)]
 pub(crate) struct Reputation {
-    pub accusations: Vec<(Party, Offence, String)>,
+    pub accusations: Vec<Accusation>,
     _debtors: PartySet,
-}
-
-#[derive(Deserialize)]
-pub(crate) enum Offence {
-    BadDealing,
-    FalseComplaint,
-    WrongShare,
-    BadPreprocessing,
-    WrongOutput,
-    WrongData,
-    OutOfRange,
 }

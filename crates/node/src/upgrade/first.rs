@@ -1,0 +1,62 @@
+//! Writes today's tables from a folder of the first release, which had none.
+
+use super::migrations;
+use crate::{
+    Error, Folder,
+    api::{Submission, Timetable},
+    archive::{self, DELIVERED_AT, SCHEDULE},
+    standing::Standing,
+};
+use std::sync::Arc;
+use tidewater_base::{Disk, DiskError};
+use tidewater_program::Job;
+use tidewater_protocol::inheritance::Estate;
+use tidewater_tables::plain_lines;
+use tidewater_upgrade::{
+    first::{Released, formats},
+    renewed,
+};
+
+/// Fills `new`, and returns what is left of the roster in service.
+pub(super) fn convert(folder: &Folder, new: &mut dyn Disk) -> Result<Estate, Error> {
+    let mut old = Released::open(&folder.data_path())?;
+    // A key that cannot be read must stop the conversion, not leave private outputs padded.
+    let identities = old.rosters.iter().map(|roster| folder.identity_in(roster.clone()));
+    let identities: Vec<_> = identities.filter_map(Result::transpose).collect::<Result<_, _>>()?;
+    let copied = old.copy_results(new, &identities)?;
+    (0..).zip(copied.delivered_at).for_each(|(index, at)| DELIVERED_AT.put(new, &index, &at));
+    for (roster, sessions) in copied.submissions {
+        for (name, own) in sessions {
+            archive::keep_submissions(new, roster, name, own.into_iter().map(Submission::from));
+        }
+    }
+    if let Some(order) = old.standing_order() {
+        SCHEDULE.put(new, &(), &standing(order).map_err(DiskError)?);
+    }
+    migrations::keep_rosters(new, old.terms(), old.approved());
+    let mut estate = old.estate();
+    for session in &mut estate.unfinished {
+        session.proposal.job = job_today(&session.proposal.job);
+    }
+    old.verdict()?;
+    Ok(estate)
+}
+
+/// A job of the first release as today's would have read it, with any leak in our own text mended.
+fn job_today(job: &Job) -> Arc<Job> {
+    renewed(job)
+        .unwrap_or_else(|| Arc::new(Job { source: plain_lines(&job.source), ..job.clone() }))
+}
+
+pub(super) fn standing(order: formats::Standing) -> Result<Standing, String> {
+    let formats::Standing { prefix, cutoff_utc, days, lead_minutes, job, cold, skipped, .. } =
+        order;
+    let timetable = Timetable {
+        prefix,
+        cutoff_utc: Some(cutoff_utc),
+        days,
+        lead_minutes,
+        ..Timetable::default()
+    };
+    Ok(Standing::new(timetable, job_today(&job), cold)?.skipping(skipped))
+}

@@ -1,0 +1,164 @@
+//! Opens the data folder for one release, and keeps an upgrade reversible for as long as that is safe.
+
+use super::convert;
+use crate::{
+    Error, Folder,
+    archive::{self, Archive},
+};
+use std::{fs, path::PathBuf, sync::Mutex};
+use tidewater_base::{Digest, Disk, DiskError, Release, Table};
+use tidewater_store::{
+    Owner, StoreDisk, StoreError,
+    released::{self, Borrowed},
+};
+
+/// The state of the earlier release's disks that this archive was copied from. It is written last.
+const SOURCE: Table<(), Digest> = Table::public("upgrade-source", 1);
+
+/// A node's release, and whether the one before it could still take the folder back.
+pub(crate) struct Trial {
+    pub release: Release,
+    folder: Folder,
+    /// The archive's store, while an earlier release owns it.
+    borrowed: Mutex<Option<Borrowed>>,
+}
+
+impl Trial {
+    /// Opens the archive. If an earlier release owns it, this is a converted copy, and the trial is
+    /// on. A folder of a later release, or of other rules, is refused and left as it is.
+    pub fn open(folder: &Folder, release: Release) -> Result<(Self, Archive), Error> {
+        let path = folder.archive_path();
+        let mut trial = Self { release, folder: folder.clone(), borrowed: Mutex::default() };
+        if earlier_release(folder, release)?.is_some() {
+            let borrowed = archive::patiently(|| Borrowed::lock(&path))?;
+            // The process that held the lock may have ended its own trial.
+            if let Some(from) = earlier_release(folder, release)? {
+                let archive = Archive::on(trial.copy(&borrowed, from)?)?;
+                trial.borrowed = Mutex::new(Some(borrowed));
+                return Ok((trial, archive));
+            }
+        }
+        if !path.exists() {
+            folder.drop_retired_settings()?;
+        }
+        Ok((trial, Archive::open(&path, release)?))
+    }
+
+    /// Whether the earlier release could still use the folder.
+    pub fn is_on(&self) -> bool {
+        self.borrowed.lock().expect("the lock is not poisoned").is_some()
+    }
+
+    /// Shuts the earlier release out. This must come before the node's vote on the inheritance: a
+    /// bank that voted and went back could help the old roster to results that the new one lacks.
+    pub fn end(&self) -> Result<(), DiskError> {
+        let mut borrowed = self.borrowed.lock().expect("the lock is not poisoned");
+        let Some(store) = borrowed.as_ref() else { return Ok(()) };
+        self.folder.drop_retired_settings().map_err(|cause| DiskError(cause.to_string()))?;
+        let taken = store.take_over(archive::owner(self.release));
+        taken.map_err(|cause| DiskError(cause.to_string()))?;
+        *borrowed = None;
+        tracing::info!("a quorum runs this release, so the earlier one now refuses the folder");
+        Ok(())
+    }
+
+    /// Erases all that earlier releases stored, once a quorum has certified the upgrade. Every start
+    /// repeats this, in case the node was killed on the way.
+    pub fn erase_earlier(&self) -> Result<(), Error> {
+        self.end()?;
+        let archive = self.folder.archive_path();
+        let own = archive::disk_name(self.release.number);
+        for disk in folders_in(archive.clone())? {
+            let name = disk.file_name().unwrap_or_default().to_string_lossy();
+            if name != own {
+                released::erase(&archive, &name).map_err(Error::start)?;
+            }
+        }
+        for (store, found) in self.roster_stores()? {
+            if found.number < self.release.number {
+                erase_store(store)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The converted copy of the archive. One from an earlier start is kept, with what the bank has
+    /// saved in it since, unless the earlier release has run again.
+    fn copy(&self, borrowed: &Borrowed, from: u32) -> Result<StoreDisk, Error> {
+        let name = archive::disk_name(self.release.number);
+        let mut states =
+            vec![released::state(&self.folder.archive_path(), &archive::disk_name(from))];
+        for (store, found) in self.roster_stores()? {
+            if found.number <= from {
+                states.push(released::state(&store, "engine"));
+            } else if found != self.release {
+                // Another build's trial founded this, and no vote in it has counted.
+                erase_store(store)?;
+            }
+        }
+        let states: Vec<_> = states.into_iter().collect::<Result<_, _>>().map_err(Error::start)?;
+        let source = Digest::of("tidewater 3 upgrade's source", &(states, self.release));
+
+        let mut disk = borrowed.disk(&name);
+        if SOURCE.get(&mut disk, &()) == Some(source) {
+            return Ok(disk);
+        }
+        drop(disk);
+        tracing::info!(from, to = self.release.number, "copying the archive for the upgrade");
+        released::erase(&self.folder.archive_path(), &name).map_err(Error::start)?;
+        let mut disk = borrowed.disk(&name);
+        if let Err(cause) = convert::convert(&self.folder, from, self.release.number, &mut disk) {
+            drop(disk);
+            released::erase(&self.folder.archive_path(), &name).map_err(Error::start)?;
+            return Err(cause);
+        }
+        SOURCE.put(&mut disk, &(), &source);
+        disk.commit()?;
+        Ok(disk)
+    }
+
+    /// Each roster's store, with the release that wrote it.
+    fn roster_stores(&self) -> Result<Vec<(PathBuf, Release)>, Error> {
+        let mut stores = Vec::new();
+        for store in folders_in(self.folder.data_path())? {
+            // A damaged store is reported if it is ever opened.
+            if store != self.folder.archive_path()
+                && let Ok(Some(owner)) = Owner::of(&store)
+            {
+                stores.push((store, owner.release));
+            }
+        }
+        Ok(stores)
+    }
+}
+
+/// The number of the release that owns the data folder, if it is an earlier one. This only reads.
+pub(super) fn earlier_release(folder: &Folder, own: Release) -> Result<Option<u32>, Error> {
+    let path = folder.archive_path();
+    // As a fault of the folder, so that a service manager does not start the node again and again.
+    let refusal = |cause: StoreError| Error::file(folder.path(), cause);
+    match Owner::of(&path).map_err(refusal)? {
+        Some(found) if found.release.number < own.number => Ok(Some(found.release.number)),
+        Some(found) => found.admit(&path, archive::owner(own)).map(|()| None).map_err(refusal),
+        None => Ok(None),
+    }
+}
+
+/// A store's `owner` goes last, so that one whose erasing was cut short is still known for old.
+fn erase_store(store: PathBuf) -> Result<(), Error> {
+    for folder in folders_in(store.clone())?.into_iter().chain([store]) {
+        fs::remove_dir_all(&folder).map_err(|cause| Error::file(&folder, cause))?;
+    }
+    Ok(())
+}
+
+fn folders_in(parent: PathBuf) -> Result<Vec<PathBuf>, Error> {
+    let entries = fs::read_dir(&parent).map_err(|cause| Error::file(&parent, cause))?;
+    let paths = entries.flatten().map(|entry| entry.path());
+    let mut folders: Vec<_> = paths.filter(|path| path.is_dir()).collect();
+    folders.sort();
+    Ok(folders)
+}
+
+#[cfg(test)]
+tidewater_golden::pin!(table(SOURCE));

@@ -1,0 +1,247 @@
+//! Folders of the second release, and the way from this release to the next.
+//! `tests/golden/folders/record.py` tells each folder's story.
+
+use crate::{harness::*, upgrade::*};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
+use tidewater_base::{Digest, Release, Upgrade};
+use tidewater_node::{Client, Hooks, Node, RELEASE, api::*, check_upgrade};
+use tidewater_protocol::this_release;
+
+/// Every file under a folder.
+fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let read = |path: PathBuf| match path.is_dir() {
+        true => files(&path),
+        false => [(path.clone(), fs::read(path).unwrap_or_default())].into(),
+    };
+    paths.flat_map(read).collect()
+}
+
+/// The steps between releases in a bank's lineage.
+fn steps(bank: &Bank) -> Vec<(u32, u32)> {
+    let terms = bank.client().rosters().unwrap();
+    let steps = terms.iter().filter_map(|term| term.roster.step());
+    steps.map(|Upgrade { from, to }| (from, to)).collect()
+}
+
+fn as_release(number: u32, rulebook: Digest) -> Hooks {
+    Hooks { release: Some(Release { number, rulebook }), ..Hooks::default() }
+}
+
+fn next_release() -> Hooks {
+    as_release(RELEASE + 1, Digest::of("test", &"another rule"))
+}
+
+fn is_caught_up(bank: &Bank) -> bool {
+    bank.client().status().is_ok_and(|own| own.readiness == Readiness::CaughtUp)
+}
+
+#[test]
+fn a_settled_consortium_of_the_second_release_reads_the_same_and_runs_on() {
+    let mut consortium = unpack("second-settled");
+    let check = check_upgrade(&consortium.banks[0].folder).unwrap();
+    assert!(check.needed && check.roster_change.is_some());
+    assert_eq!((check.open_sessions.len(), check.order_refused), (0, None));
+
+    // Dogwood is among the t that stay away, and then fetches and unpads what it missed.
+    start(&mut consortium, &[0, 1, 2]);
+    assert_runs_the_next_night(&consortium);
+    start(&mut consortium, &[3]);
+    consortium.running().for_each(assert_reads_the_same);
+    let away = &consortium.banks[3];
+    assert_eq!(names(away), names(&consortium.banks[0]));
+    assert!(away.table("missed", "own").ends_with("dogwood,-1799999999992.4700\n"));
+    assert!(away.table("missed-too", "own").ends_with("dogwood,1905.23,1999.98\n"));
+    // 4000 − 4321, modulo 2^61−1.
+    assert!(away.table("missed-last", "own").ends_with("dogwood,2305843009213693630\n"));
+    assert_eq!(away.client().status().unwrap().interrupted, [""; 0]);
+    assert_eq!(steps(away), [(2, RELEASE)]);
+
+    let alder = &consortium.banks[0];
+    let token = fs::read_to_string(consortium.root.path().join("ledger.token")).unwrap();
+    let ledger: Client = alder.client().with_token(token.trim());
+    assert!(ledger.table_csv("monday", "groups").is_ok());
+    assert_eq!(code(ledger.approve(&clearing("other", CATALOGUE))), Code::Forbidden);
+    let is_old = |(path, bytes): (&PathBuf, &Vec<u8>)| {
+        path.iter().any(|part| part == "tables") || bytes.starts_with(b"format 3")
+    };
+    assert!(!files(&alder.folder.data_path()).iter().any(is_old), "the old stores are erased");
+}
+
+#[test]
+fn nights_that_the_second_release_left_open_are_interrupted_and_run_again_when_told() {
+    let mut consortium = unpack("second-midnight");
+    let check = check_upgrade(&consortium.banks[0].folder).unwrap();
+    assert_eq!(check.open_sessions, ["lonely", "open", "sealed"]);
+    start(&mut consortium, &[0, 1, 2, 3]);
+    consortium.running().for_each(assert_reads_the_same);
+    assert_eq!(consortium.banks[0].client().status().unwrap().interrupted, check.open_sessions);
+
+    let program = Program::Interrupted("open".into());
+    consortium.approve(&SessionRequest { program, ..clearing("again", "") });
+    for bank in consortium.running() {
+        let filed = bank.client().wait_submission("again", 1, WAIT).unwrap();
+        assert_eq!(filed.state, SubmissionState::Accepted);
+    }
+    consortium.finish("again");
+    assert!(consortium.banks[2].table("again", "groups").contains("acme,0,1,1093.80,"));
+    assert_runs_the_next_night(&consortium);
+}
+
+/// The others cannot go on without dogwood, whose folder ends before they changed roster.
+#[test]
+fn a_bank_that_missed_a_handover_or_skipped_a_release_completes_the_quorum() {
+    let cases = [
+        ("second-handover", "after", vec![(2, RELEASE)]),
+        ("second-skipped", "second", vec![(1, 2), (2, RELEASE)]),
+    ];
+    for (case, missed, expected) in cases {
+        let mut consortium = unpack(case);
+        start(&mut consortium, &[0, 1, 3]);
+        assert_runs_the_next_night(&consortium);
+        consortium.running().for_each(assert_reads_the_same);
+        let away = &consortium.banks[3];
+        assert_eq!(names(away), names(&consortium.banks[0]));
+        assert!(names(away).contains(&missed.into()));
+        assert_eq!(steps(away), expected);
+        if case == "second-skipped" {
+            assert!(away.table("missed-too", "own").ends_with("dogwood,1905.23,1999.98\n"));
+        }
+    }
+}
+
+#[test]
+fn a_bank_that_alone_had_taken_the_second_release_upgrades_with_the_others() {
+    let mut consortium = unpack("second-alone");
+    start(&mut consortium, &[0, 1, 3]);
+    assert_runs_the_next_night(&consortium);
+    consortium.running().for_each(assert_reads_the_same);
+    assert!(consortium.running().all(|bank| steps(bank) == [(1, RELEASE)]));
+}
+
+/// Only the lineage can tell it which release padded them.
+#[test]
+fn a_bank_that_loses_its_disk_afterwards_unpads_each_releases_results() {
+    for case in ["settled", "second-settled"] {
+        let mut consortium = unpack(case);
+        start(&mut consortium, &[0, 1, 2]);
+        fs::remove_dir_all(consortium.banks[3].folder.data_path()).unwrap();
+        start(&mut consortium, &[3]);
+        let away = &consortium.banks[3];
+        eventually("its results", || away.client().table_csv("missed-too", "own").is_ok());
+        assert!(away.table("missed-too", "own").ends_with("dogwood,1905.23,1999.98\n"));
+    }
+}
+
+#[test]
+fn without_a_quorum_no_file_of_an_earlier_release_changes() {
+    for case in ["settled", "second-settled"] {
+        let mut consortium = unpack(case);
+        let path = consortium.banks[0].folder.path().to_owned();
+        fs::remove_file(path.join("endpoint")).unwrap();
+        let before = files(&path);
+        consortium.banks[..2].iter_mut().for_each(Bank::start);
+        let alder = &mut consortium.banks[0];
+        eventually("a link", || alder.client().status().unwrap().margin == -1);
+        assert!(names(alder).contains(&"missed-too".into()));
+        alder.stop();
+        let after = files(&path);
+        let kept = before.iter().filter(|(path, _)| !path.ends_with("api.sock"));
+        for (path, bytes) in kept {
+            assert!(after.get(path) == Some(bytes), "{} changed", path.display());
+        }
+        assert!(check_upgrade(&alder.folder).unwrap().needed);
+    }
+}
+
+#[test]
+fn a_bank_that_tries_the_next_release_alone_goes_back_and_later_upgrades_with_the_rest() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("monday", CATALOGUE), "acme-fx,1\n");
+    let first = &mut consortium.banks[0];
+    first.stop();
+    first.start_with(next_release());
+    assert_eq!(names(first), ["monday"]);
+    assert_eq!(steps(first), [(RELEASE, RELEASE + 1)]);
+    first.stop();
+
+    // It is needed for the quorum, so it must serve the old roster again.
+    first.start();
+    consortium.banks[3].stop();
+    consortium.banks[0].ready();
+    consortium.night(&clearing("tuesday", CATALOGUE), "acme-fx,2\n");
+    consortium.approve(&clearing("open", CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.file("open", "acme-fx,3\n")));
+
+    consortium.banks[..3].iter_mut().for_each(Bank::stop);
+    consortium.banks.iter_mut().for_each(|bank| bank.start_with(next_release()));
+    eventually("the upgrade", || consortium.running().all(is_caught_up));
+    let program = Program::Interrupted("open".into());
+    for bank in &consortium.banks[..3] {
+        assert_eq!(bank.client().status().unwrap().interrupted, ["open"]);
+        assert!(bank.client().submissions("tuesday").unwrap()[0].receipt.is_some());
+        let again = SessionRequest { program: program.clone(), ..clearing("again", "") };
+        bank.client().approve(&again).unwrap();
+    }
+    for bank in &consortium.banks[..3] {
+        bank.client().wait_submission("again", 1, WAIT).unwrap();
+    }
+    consortium.banks[3].client().approve(&clearing("again", CATALOGUE)).unwrap();
+    consortium.finish("again");
+    for bank in consortium.running() {
+        assert_eq!(names(bank), ["monday", "tuesday", "again"]);
+        assert!(bank.table("again", "cells").contains("acme-fx,0,9.00,"));
+    }
+
+    // Now there is no way back.
+    let first = &mut consortium.banks[0];
+    first.stop();
+    let before = files(first.folder.path());
+    let refusal = Node::start(&first.folder, Hooks::default()).err().unwrap().to_string();
+    assert!(refusal.contains(&format!("written by release {}", RELEASE + 1)), "{refusal}");
+    assert!(files(first.folder.path()) == before);
+}
+
+#[test]
+fn the_same_release_with_another_rulebook_is_refused_and_changes_nothing() {
+    let mut consortium = Consortium::create(4);
+    let bank = &mut consortium.banks[0];
+    bank.start();
+    bank.stop();
+    let before = files(bank.folder.path());
+    let refusal = Node::start(&bank.folder, as_release(RELEASE, Digest::default())).err().unwrap();
+    assert!(refusal.to_string().contains("another rulebook"), "{refusal}");
+    assert!(files(bank.folder.path()) == before);
+    bank.start();
+}
+
+/// The rehearsal's two runs agree, but on a wrong answer.
+#[test]
+fn a_processor_that_gets_the_rulebook_wrong_takes_no_part_in_an_upgrade() {
+    let mut consortium = unpack("second-midnight");
+    let wrong = Digest::of("test", &this_release().unwrap());
+    consortium.banks[0].start_with(as_release(RELEASE, wrong));
+    start(&mut consortium, &[1, 2, 3]);
+    assert!(check_upgrade(&consortium.banks[0].folder).unwrap().needed);
+    consortium.banks[0].stop();
+    start(&mut consortium, &[0]);
+    assert_reads_the_same(&consortium.banks[0]);
+}
+
+#[test]
+fn the_upgrade_drops_a_setting_that_only_the_first_release_had() {
+    let mut consortium = unpack("founding");
+    let path = consortium.banks[0].folder.path().join("node.toml");
+    let today = fs::read_to_string(&path).unwrap();
+    let old = format!("# Ours.\nhandover_grace_s = 2\n{today}");
+    fs::write(&path, &old).unwrap();
+    start(&mut consortium, &[0, 1, 2]);
+    assert_eq!(fs::read_to_string(&path).unwrap(), format!("# Ours.\n{today}"));
+    fs::write(&path, &old).unwrap();
+    let refusal = consortium.banks[0].folder.config().unwrap_err().to_string();
+    assert!(refusal.contains("handover_grace_s"), "{refusal}");
+}

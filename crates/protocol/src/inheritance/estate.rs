@@ -1,0 +1,82 @@
+//! What a bank keeps of an engine's disk when a later release takes over from it.
+
+use crate::{
+    Accusation, Proposal, Submission, Succession,
+    membership::Membership,
+    runtime::reputation::Reputation,
+    session::{
+        archive::{CERTIFICATES, PROPOSALS, Place},
+        desk::Desk,
+        filing::Filings,
+    },
+};
+use std::collections::BTreeSet;
+use tidewater_base::{Digest, Disk, Roster};
+
+/// All that outlives the last roster of a release, beside what the archive has.
+#[derive(Default)]
+pub struct Estate {
+    /// The bank's submissions, by the digest of each session's name.
+    pub submissions: Vec<(Digest, Vec<(u32, Submission)>)>,
+    /// The sessions that the bank had approved, and had no result of.
+    pub unfinished: Vec<Unfinished>,
+    /// The lies that the node had proven of the roster's members.
+    pub accusations: Vec<Accusation>,
+    /// The fingerprint of a next roster that the bank had approved.
+    pub approved: Option<Digest>,
+    /// A quorum's signatures on a next roster.
+    pub succession: Option<Succession>,
+}
+
+/// A session that the bank had approved, and had no result of.
+pub struct Unfinished {
+    /// Its terms.
+    pub proposal: Proposal,
+    /// The bank's newest figures for it.
+    pub figures: Option<Vec<i128>>,
+}
+
+impl Estate {
+    /// Reads an engine's disk that has today's tables. It replays no vote, so the rules under which
+    /// the disk was written do not matter.
+    pub fn read(engine: &mut dyn Disk, archive: &mut dyn Disk, roster: &Roster) -> Self {
+        let approvals = Desk::load(engine).orders.approvals;
+        let proposals = approvals.into_iter().map(|(name, terms)| (name, terms.proposal));
+        let figures = |name: &str| {
+            let saved = Filings::load(engine, name).figures(engine)?;
+            Some(saved.values.to_vec())
+        };
+        let unfinished = Unfinished::among(archive, roster, proposals, figures);
+        let membership = Membership::load(engine);
+        Self {
+            submissions: Filings::report_all(engine),
+            unfinished,
+            accusations: Reputation::load(engine, roster.committee().n).accusations().to_vec(),
+            approved: membership.approved(),
+            succession: membership.succession().cloned(),
+        }
+    }
+}
+
+impl Unfinished {
+    /// Those of a roster's approved sessions that have no result in the archive. Each is given by
+    /// its name and the digest of its proposal.
+    pub fn among(
+        archive: &mut dyn Disk,
+        roster: &Roster,
+        approvals: impl IntoIterator<Item = (String, Digest)>,
+        mut figures: impl FnMut(&str) -> Option<Vec<i128>>,
+    ) -> Vec<Self> {
+        let delivered: BTreeSet<String> = (0..)
+            .map(|sequence| Place { roster: roster.id(), sequence })
+            .map_while(|place| CERTIFICATES.get(archive, &place))
+            .map(|certificate| certificate.statement.session)
+            .collect();
+        let open = approvals.into_iter().filter(|(name, _)| !delivered.contains(name));
+        let read = |(name, digest): (String, Digest)| {
+            let proposal = PROPOSALS.get(archive, &digest)?;
+            Some(Self { proposal, figures: figures(&name) })
+        };
+        open.filter_map(read).collect()
+    }
+}

@@ -1,0 +1,42 @@
+//! The pads on private outputs since the second release: uniform modulo 65521^j, with a j for each
+//! output, or modulo 2^61−1 in a program with `field` inputs.
+
+use tidewater_algebra::ring::{Column, Modulus, Stream};
+use tidewater_base::{Digest, Party};
+use tidewater_evidence::{Job, Outcome, Output, OwnRows};
+use tidewater_program::declarations;
+
+/// Takes a bank's pads, which have this seed, off its rows of a certified outcome.
+pub fn unpad(job: &Job, outcome: &Outcome, bank: Party, seed: [u8; 32]) -> Option<OwnRows> {
+    let declared = declarations(&job.source).ok()?;
+    let field = Modulus::F61.prime() as i128;
+    let is_field = declared.inputs.iter().any(|input| (input.min, input.max) == (0, field - 1));
+    let private = outcome.outputs.iter().enumerate().filter(|(_, output)| output.private);
+    let mut rows = OwnRows::new();
+    for ((number, output), row) in private.zip(outcome.own_rows(bank)) {
+        let Some(padded) = row.iter().copied().collect::<Option<Vec<i128>>>() else {
+            rows.push(vec![None; row.len()]);
+            continue;
+        };
+        let modulus = if is_field { Modulus::F61 } else { least_modulus(output)? };
+        let key = Digest::of("tidewater 2 output pad", &(seed, number));
+        let mut values = Column::from_i128s(modulus, &padded);
+        values.sub(&Stream::new(key.0).column(modulus, padded.len()));
+        let wraps = declared.outputs.get(number)?.wrapping;
+        let plain = |value: i128| Some(if wraps { value.rem_euclid(field) } else { value });
+        rows.push(values.to_i128s()?.into_iter().map(plain).collect());
+    }
+    Some(rows)
+}
+
+/// The least power of the prime that holds every padded value of an output.
+///
+/// Each is uniform, so it fits a lower power than its own once in 65,521 times. There is one for
+/// each counted bank, and at least two banks count. So this errs at most once in 2^32 times.
+fn least_modulus(output: &Output) -> Option<Modulus> {
+    let largest = output.values.iter().flatten().map(|value| value.unsigned_abs()).max()?;
+    let prime = Modulus::ring(1).prime();
+    // Values are centred on 0, so those modulo m reach m/2.
+    let holds = |digits: &u32| prime.checked_pow(*digits).is_none_or(|m| largest <= m / 2);
+    (1..).find(holds).map(|digits| Modulus::ring(digits as usize))
+}
