@@ -93,6 +93,17 @@ pub struct InputDeclaration {
     pub max: i128,
     /// The bound on the sum of the entries' absolute values, if there is one.
     pub gross: Option<i128>,
+    /// What the rows of a bank's file must meet.
+    pub rows: RowRules,
+}
+
+/// How rows make an input's entries. By default they add up, and an entry without one is zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RowRules {
+    /// No entry has two rows.
+    pub unique: bool,
+    /// Every entry has a row.
+    pub required: bool,
 }
 
 /// An array that the program reveals.

@@ -33,6 +33,7 @@ pub mod limits;
 mod local;
 mod lower;
 mod machine;
+mod netting;
 mod origin;
 mod outcome;
 mod outline;
@@ -47,12 +48,13 @@ mod wire;
 pub use bundles::Allowance;
 pub use declarations::{
     ArrayDeclaration, AxisDeclaration, Declarations, InputDeclaration, MapDeclaration,
-    OutputDeclaration, declarations,
+    OutputDeclaration, RowRules, declarations,
 };
 pub use error::Error;
 pub use footprint::Footprint;
 pub use job::{Cost, by_kind};
 pub use machine::{Machine, Step};
+pub use netting::nets_plain_amounts;
 pub use plan::{Plan, compile, compile_over, compile_within};
 pub use proof::Prover;
 pub use tidewater_algebra::ring::{Demand, Item, Stock};

@@ -8,10 +8,11 @@ use std::{fmt, str::FromStr};
 pub const GROSS_BOUND: i128 = 9_000_000_000_000_000;
 
 /// The example programs, by name.
-pub const EXAMPLES: [(&str, &str); 8] = [
+pub const EXAMPLES: [(&str, &str); 9] = [
     ("auction", include_str!("../programs/auction.tw")),
     ("salaries", include_str!("../programs/salaries.tw")),
     ("netting", include_str!("../programs/netting.tw")),
+    ("settle", include_str!("../programs/settle.tw")),
     ("herfindahl", include_str!("../programs/herfindahl.tw")),
     ("top-share", include_str!("../programs/top-share.tw")),
     ("median", include_str!("../programs/median.tw")),

@@ -49,7 +49,13 @@ impl Plan {
             input.gross.map(|gross| format!(", with a gross of at most {}", decimal(gross)));
         let (array, min, max) =
             (self.describe(&input.array), decimal(input.min), decimal(input.max));
-        format!("  {array}: from {min} to {max}{}", gross.unwrap_or_default())
+        let rows = match (input.rows.unique, input.rows.required) {
+            (true, true) => "; exactly one row for each entry",
+            (true, false) => "; at most one row for each entry",
+            (false, true) => "; at least one row for each entry",
+            (false, false) => "",
+        };
+        format!("  {array}: from {min} to {max}{}{rows}", gross.unwrap_or_default())
     }
 }
 

@@ -66,12 +66,15 @@ impl Lowering<'_> {
         if k.as_ref().is_some_and(|k| !self.build.is_static(k.node) || k.axes.contains(&BANK)) {
             value = self.stacked(value)?;
         }
+        if let Some(k) = &k {
+            value = self.repeated_for(value, k)?;
+        }
         let (mut value, along, among) = self.along(value, axis)?;
         let k = if let Some(k) = k {
             value.origin = value.origin.plus(k.origin);
             let others: Vec<Axis> = value.axes.iter().copied().filter(|&own| own != axis).collect();
             if !k.axes.iter().all(|axis| others.contains(axis)) {
-                return self.refuse("k has an axis that the result lacks");
+                return self.refuse("k cannot vary along the axis that is being ordered");
             }
             if k.axes.is_empty() { k.node } else { self.arrange(&k, &others)? }
         } else {
@@ -79,6 +82,14 @@ impl Lowering<'_> {
             self.build.divide([among.count, two], 0, Rounding::Ceiling)?
         };
         Ok(Self::reduced(value, axis, choice(&mut self.build, along, among, k)?))
+    }
+
+    /// The value once for each of several ranks: along the axes that only `k` has.
+    fn repeated_for(&mut self, value: Value, k: &Value) -> Result<Value, Error> {
+        let added = k.axes.iter().filter(|axis| !value.axes.contains(axis));
+        let axes: Vec<Axis> = value.axes.iter().chain(added).copied().collect();
+        let node = self.arrange(&value, &axes)?;
+        Ok(Value { node, axes, ..value })
     }
 
     fn place(&mut self, expression: &Expression) -> Result<Value, Error> {

@@ -2,6 +2,7 @@
 
 use super::lexer::{Placed, Token, tokens};
 use super::{Decimal, Function, Input, Output, Statement, StatementKind};
+use crate::RowRules;
 use crate::error::Span;
 use crate::limits::{MAX_NESTING, MAX_SCALE};
 use crate::{ArrayDeclaration, AxisDeclaration, Error, InputDeclaration, MapDeclaration};
@@ -257,7 +258,8 @@ impl<'a> Parser<'a> {
         let (array, wrapping) = self.array(name)?;
         if wrapping {
             let max = Modulus::F61.prime() as i128 - 1;
-            let declaration = InputDeclaration { array, min: 0, max, gross: None };
+            let rows = self.row_rules();
+            let declaration = InputDeclaration { array, min: 0, max, gross: None, rows };
             return Ok(Input { declaration, wrapping, each_bounded: false });
         }
         let each = if self.eat("in") { Some(self.interval(array.scale)?) } else { None };
@@ -268,8 +270,17 @@ impl<'a> Parser<'a> {
         if min >= max || gross.is_some_and(|gross| gross <= 0 || gross < min.max(-max)) {
             return Err(self.refuse("these bounds leave a bank no choice of figure"));
         }
-        let declaration = InputDeclaration { array, min, max, gross };
+        let rows = self.row_rules();
+        let declaration = InputDeclaration { array, min, max, gross, rows };
         Ok(Input { declaration, wrapping, each_bounded: each.is_some() })
+    }
+
+    /// `unique` and `required`, in either order.
+    fn row_rules(&mut self) -> RowRules {
+        let required_first = self.eat("required");
+        let unique = self.eat("unique");
+        let required_last = self.eat("required");
+        RowRules { unique, required: required_first || required_last }
     }
 
     fn interval(&mut self, scale: u32) -> Result<(i128, i128), Error> {

@@ -238,3 +238,29 @@ fn the_yardstick_multiplies_distinct_non_zero_secrets_with_banks_absent() {
         assert_eq!(values(&run(&plan, &books, &setup).outcome, "digest"), digest);
     }
 }
+
+#[test]
+fn only_payments_that_both_sides_give_alike_settle() {
+    let mut job = example("settle");
+    job.axes.insert("currency".into(), vec!["EUR".into()]);
+    // What each bank pays the four, and then what it expects from them. Bank 3 is absent.
+    let books: Books = vec![
+        Some(vec![0, 100, 30, 9, 0, 40, 0, 0]),
+        Some(vec![40, 0, 7, 0, 100, 0, 0, 0]),
+        Some(vec![0, 0, 0, 0, 31, 7, 0, 5]),
+        None,
+    ];
+    let plan = plan(job, 4);
+    let shared = run(&plan, &books, &Setup::default()).outcome;
+    let nets = [-60, 53, 7];
+    let unpaid = [[0, 0, 1, 1], [0; 4], [0; 4]];
+    let unmet = [[0; 4], [0; 4], [1, 0, 0, 1]];
+    for bank in 0..3 {
+        let mut own = shared.clone();
+        plan.unpad(&mut own, bank, pad_seed(bank));
+        let row = 4 * bank..4 * bank + 4;
+        assert_eq!(values(&own, "settlement.net")[bank], Some(nets[bank]));
+        assert_eq!(values(&own, "breaks.pays")[row.clone()], shown(unpaid[bank]));
+        assert_eq!(values(&own, "breaks.expects")[row], shown(unmet[bank]));
+    }
+}

@@ -124,3 +124,17 @@ fn a_rank_counts_the_smaller_and_no_tie_or_absent_bank() {
     assert_eq!(values(&outcome, "own"), shown([1, 1, 0, 0, 0, 0, 1, 2, 0, 0, 2, 1]));
     assert_eq!(values(&outcome, "totals"), shown([1_000_000, 2_000_000, 0]));
 }
+
+#[test]
+fn several_ranks_are_taken_at_once() {
+    let source = "axis k = 2  axis place = 3  input x[k]: integer in -99 .. 99
+        output sorted[k, place]: integer = nth(x, bank, 2 * index(place) + 1)
+        output tops[k, place]: integer = top(x, bank, index(place) + 1)
+        output own[place]: integer = sum(nth(x, k, index(place) + 1), bank)";
+    let books = [Some([5, -1]), Some([-7, 8]), None, Some([9, 8]), Some([0, 3])];
+    let books: Books = books.iter().map(|book| book.map(Vec::from)).collect();
+    let outcome = both_ways(&plan(job(source), 5), &books);
+    assert_eq!(values(&outcome, "sorted"), shown([-7, 5, 0, -1, 8, 0]));
+    assert_eq!(values(&outcome, "tops"), shown([9, 14, 14, 8, 16, 19]));
+    assert_eq!(values(&outcome, "own"), shown([0, 25, 0]));
+}

@@ -31,7 +31,7 @@ fn mistakes_name_their_line_and_cause() {
         ("let y = x / 2", "write divide"),
         ("let y = nth(x, k, sum(x > 0))", "k must be a whole number, and public"),
         ("let y = top(x, bank, 1.5)", "k must be a whole number"),
-        ("let y = nth(x, k, index(k))", "axis that the result lacks"),
+        ("let y = nth(x, k, index(k))", "axis that is being ordered"),
         ("let y = divide(x, 2, 2, nearest)", "the rounding must be"),
         ("let y = select(x, 1, 2)", "must be 0 or 1"),
         ("let y = 0 < x < 1", "do not chain"),

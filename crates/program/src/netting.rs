@@ -1,0 +1,114 @@
+//! Whether an adapted clearing job still nets the amounts as they are filed.
+//!
+//! A bank's report sets its own amounts beside the limits and the nets. That is false for a program
+//! that converts or weights them first, so this errs towards a no.
+
+use crate::syntax::{Expression, ExpressionKind, Operator, Statement, StatementKind, parse};
+use std::collections::HashMap;
+
+/// What the input `amount` has been summed over.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Summed {
+    banks: bool,
+    groups: bool,
+}
+
+/// What an expression is known to be.
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    Sum(Summed),
+    /// The absolute value of a sum.
+    Size(Summed),
+    /// Whether that is above something.
+    Alert(Summed),
+}
+
+/// Whether the alerts and nets of cells and groups are those of the plain sums of `amount`.
+pub fn nets_plain_amounts(source: &str) -> bool {
+    const CELLS: Summed = Summed { banks: true, groups: false };
+    const GROUPS: Summed = Summed { banks: true, groups: true };
+    let Ok(statements) = parse(source) else { return false };
+    let mut known = HashMap::from([("amount", Form::Sum(Summed::default()))]);
+    for statement in &statements {
+        if let StatementKind::Let(name, value) = &statement.kind {
+            let found = form(value, &known);
+            known.extend(found.map(|form| (name.as_str(), form)));
+        } else if let StatementKind::Output(output) = &statement.kind {
+            let expected = match output.array.name.as_str() {
+                "cells.alert" => Form::Alert(CELLS),
+                "cells.net" => Form::Sum(CELLS),
+                "groups.alert" => Form::Alert(GROUPS),
+                "groups.net" => Form::Sum(GROUPS),
+                _ => continue,
+            };
+            if form(&output.value, &known) != Some(expected) {
+                return false;
+            }
+        } else {
+            forget_assigned(statement, &mut known);
+        }
+    }
+    true
+}
+
+fn forget_assigned(statement: &Statement, known: &mut HashMap<&str, Form>) {
+    if let StatementKind::Assign(name, _) = &statement.kind {
+        known.remove(name.as_str());
+    } else if let StatementKind::Repeat(_, body) = &statement.kind {
+        body.iter().for_each(|inner| forget_assigned(inner, known));
+    }
+}
+
+fn form(expression: &Expression, known: &HashMap<&str, Form>) -> Option<Form> {
+    match &expression.kind {
+        ExpressionKind::Name(name) => known.get(name.as_str()).copied(),
+        ExpressionKind::Call(function, arguments) => {
+            let (value, over) = arguments.split_first()?;
+            let Form::Sum(summed) = form(value, known)? else { return None };
+            match function.as_str() {
+                "abs" => Some(Form::Size(summed)),
+                "sum" if !over.is_empty() => over.iter().try_fold(summed, sum_over).map(Form::Sum),
+                _ => None,
+            }
+        }
+        ExpressionKind::Binary(Operator::Greater | Operator::AtLeast, sides) => {
+            let Form::Size(summed) = form(&sides[0], known)? else { return None };
+            Some(Form::Alert(summed))
+        }
+        _ => None,
+    }
+}
+
+fn sum_over(summed: Summed, over: &Expression) -> Option<Summed> {
+    match over.name()? {
+        "bank" => Some(Summed { banks: true, ..summed }),
+        "group_of" => Some(Summed { groups: true, ..summed }),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::library::{Disclosure, clearing_source};
+
+    #[test]
+    fn every_level_of_the_clearing_job_is_plain() {
+        for level in Disclosure::ALL {
+            assert!(nets_plain_amounts(&clearing_source(level, false)));
+            assert!(nets_plain_amounts(&clearing_source(level, true)));
+        }
+    }
+
+    #[test]
+    fn a_changed_threshold_is_plain_and_a_converted_amount_is_not() {
+        let adapted = |lines: &str| {
+            let alert = "output groups.alert[group]: integer = abs(net) > 2 * sum(limit, group_of)";
+            nets_plain_amounts(&format!("{lines}\n{alert}"))
+        };
+        assert!(adapted("let net = sum(amount, group_of, bank)"));
+        assert!(!adapted("let net = sum(amount * rate, group_of, bank)"));
+        assert!(!adapted("let net = sum(abs(amount), group_of, bank)"));
+        assert!(!adapted("let net = sum(amount, group_of, bank)\nrepeat 2 { net = 2 * net }"));
+    }
+}
