@@ -3,21 +3,55 @@
 use crate::{
     context::{Context, Patience, write_file, write_json},
     failure::Kind,
-    job::{Format, JobArgs, Members},
+    job::{BookFormat, Format, JobArgs, Members, READING},
 };
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
 use std::path::{Path, PathBuf};
-use tidewater_node::api::{Book, Submission, SubmissionState, Submitted, TextFile};
+use tidewater_node::api::{Book, BookCheck, Submission, SubmissionState, Submitted, TextFile};
 use tidewater_tables::{Readers, Source, Totals, read_book};
+
+/// A book's files, and how to read them.
+#[derive(Args)]
+struct BookArgs {
+    /// The book. The rows of several files add up, and each input is found by its columns
+    #[arg(required = true, value_name = "BOOK")]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    format: BookFormat,
+    /// Save the rows that are set aside in this CSV file
+    #[arg(long, value_name = "FILE", requires = "unknown", help_heading = READING)]
+    rejects: Option<PathBuf>,
+}
+
+impl BookArgs {
+    fn open(&self) -> Result<Vec<Source>> {
+        let mut files = self.format.open_all(&self.files)?;
+        if let Some(rejects) = self.rejects.as_ref().and_then(|path| path.canonicalize().ok())
+            && self.files.iter().any(|file| file.canonicalize().is_ok_and(|own| own == rejects))
+        {
+            return Err(Kind::Invalid.because("--rejects would overwrite a file of the book"));
+        }
+        for file in &mut files {
+            file.reading.rejects = self.rejects.is_some();
+        }
+        Ok(files)
+    }
+
+    fn save_rejects(&self, book: &BookCheck) -> Result<()> {
+        match self.rejects.as_ref().zip(book.rejects.as_ref()) {
+            Some((path, rows)) => write_file(path, rows.as_bytes(), Readers::Owner),
+            None => Ok(()),
+        }
+    }
+}
 
 /// The arguments of `check`.
 #[derive(Args)]
 pub struct Check {
-    /// The book. A program with inputs over different axes takes one file for each
-    #[arg(required = true, value_name = "BOOK")]
-    files: Vec<PathBuf>,
+    #[command(flatten)]
+    book: BookArgs,
     /// Check against a session that the node has approved
     #[arg(long, group = "job", conflicts_with_all = ["disclose", "tables", "banks"])]
     session: Option<String>,
@@ -25,26 +59,26 @@ pub struct Check {
     job: JobArgs,
     #[command(flatten)]
     members: Members,
-    #[command(flatten)]
-    format: Format,
 }
 
 impl Check {
     /// Reads the book, here or on the bank's own node.
     pub fn run(self, context: &Context) -> Result<()> {
-        let files = self.format.open_all(&self.files)?;
-        let totals = match (&self.session, &files[..]) {
-            (Some(name), [file]) => context.ask(|node| node.check_csv(name, file))?.totals,
+        let files = self.book.open()?;
+        let book = match (&self.session, &files[..]) {
+            (Some(name), [file]) => context.ask(|node| node.check_csv(name, file))?,
             (Some(name), _) => {
                 let book = as_book(&files);
-                context.ask(|node| node.check(name, &book))?.totals
+                context.ask(|node| node.check(name, &book))?
             }
             (None, _) => {
                 let banks = self.members.names(context)?;
-                read_book(&self.job.plan(&banks, &Format::default())?, &banks, &files)?.totals
+                let plan = self.job.plan(&banks, &Format::default())?;
+                BookCheck::of(&read_book(&plan, &banks, &files)?)
             }
         };
-        context.print(&json!({ "totals": totals }), describe(&totals))
+        self.book.save_rejects(&book)?;
+        context.print(&json!({ "totals": book.totals }), describe(&book.totals))
     }
 }
 
@@ -61,11 +95,8 @@ fn describe(totals: &[Totals]) -> String {
 pub struct Submit {
     /// The session's name
     session: String,
-    /// The book. A program with inputs over different axes takes one file for each
-    #[arg(required = true, value_name = "BOOK")]
-    files: Vec<PathBuf>,
     #[command(flatten)]
-    format: Format,
+    book: BookArgs,
     /// A name for this submission. Repeating it never undoes a later correction
     #[arg(long)]
     key: Option<String>,
@@ -83,13 +114,14 @@ impl Submit {
     /// Hands the book to the node, and waits for its receipt.
     pub fn run(self, context: &Context) -> Result<()> {
         let (name, key) = (&self.session, self.key.as_deref());
-        let Submitted { version, book } = match &self.format.open_all(&self.files)?[..] {
+        let Submitted { version, book } = match &self.book.open()?[..] {
             [file] => context.ask(|node| node.submit_csv(name, file, key))?,
             files => {
                 let book = as_book(files);
                 context.ask(|node| node.submit(name, &book, key))?
             }
         };
+        self.book.save_rejects(&book)?;
         let submission = match self.no_wait {
             true => Submission { version, state: SubmissionState::Dealing, receipt: None },
             false => context.wait(&self.patience, "the receipt", |node, wait| {

@@ -11,7 +11,7 @@ use tidewater_base::{MAX_PARTIES, MIN_PARTIES};
 use tidewater_node::api::{Program, TextFile};
 use tidewater_program::{Plan, compile, library::Disclosure};
 use tidewater_tables::{
-    DecimalMark, Reading, Rounding, Source, lookalikes, plan_program, read_catalogue,
+    DecimalMark, Reading, Rounding, Source, Unknown, lookalikes, plan_program, read_catalogue,
 };
 
 /// The clearing job over a catalogue, or any program with its tables.
@@ -75,7 +75,8 @@ pub fn warn_of_lookalikes(plan: &Plan) {
     }
 }
 
-const READING: &str = "Reading a file";
+/// The heading of those options in a command's help.
+pub const READING: &str = "Reading a file";
 
 /// How a command reads its files.
 #[derive(Args, Default)]
@@ -86,7 +87,7 @@ pub struct Format {
     /// Keep only the rows with this value, as in as_of=2030-01-31
     #[arg(long, value_name = "COLUMN=VALUE", help_heading = READING)]
     r#where: Vec<String>,
-    /// Add rows up although this column of currencies or dates differs
+    /// Add rows up although this column of currencies, dates or sides differs
     #[arg(long, value_name = "COLUMN", help_heading = READING)]
     ignore: Vec<String>,
     /// Allow exponents and extra places, and round each entry: half_even, half_up, floor or ceiling
@@ -125,6 +126,41 @@ impl Format {
     /// Loads files.
     pub fn open_all(&self, paths: &[PathBuf]) -> Result<Vec<Source>> {
         paths.iter().map(|path| self.open(path)).collect()
+    }
+}
+
+/// How a command reads a book.
+#[derive(Args)]
+pub struct BookFormat {
+    #[command(flatten)]
+    format: Format,
+    /// Reverse the sign of the rows with this value, as in side=Short
+    #[arg(long, value_name = "COLUMN=VALUE", help_heading = READING)]
+    negate: Option<String>,
+    /// What becomes of a row whose cell the catalogue lacks: refuse or set-aside [default: refuse]
+    #[arg(long, value_name = "WAY", help_heading = READING)]
+    unknown: Option<Unknown>,
+    /// Refuse the book unless it has this many rows
+    #[arg(long, value_name = "N", help_heading = READING)]
+    expect_rows: Option<u64>,
+    /// Refuse the book unless its amounts add up to this
+    #[arg(long, value_name = "X", allow_negative_numbers = true, help_heading = READING)]
+    expect_net: Option<String>,
+}
+
+impl BookFormat {
+    /// Loads a book's files.
+    pub fn open_all(&self, paths: &[PathBuf]) -> Result<Vec<Source>> {
+        let mut files = self.format.open_all(paths)?;
+        for Source { reading, .. } in &mut files {
+            if let Some(side) = &self.negate {
+                reading.set("negate", side).map_err(|cause| Kind::Invalid.because(cause))?;
+            }
+            reading.unknown = self.unknown;
+            reading.expect_rows = self.expect_rows;
+            reading.expect_net = self.expect_net.clone();
+        }
+        Ok(files)
     }
 }
 

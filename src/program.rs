@@ -2,12 +2,14 @@
 
 use crate::{
     context::{Context, aligned, write_out},
+    failure::Kind,
     job::{Format, Members, warn_of_lookalikes},
 };
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand, builder::PossibleValuesParser};
 use serde_json::json;
 use std::path::PathBuf;
+use tidewater_base::Committee;
 use tidewater_program::{
     Plan,
     library::{Disclosure, EXAMPLES, clearing_source},
@@ -66,6 +68,9 @@ pub struct DryRun {
     program: PathBuf,
     /// A folder with the public tables (*.csv) and each bank's input (bank-NNN.csv or bank-NNN/*.csv)
     dir: PathBuf,
+    /// Leave this bank out, as in bank-002; may be repeated. One without an input is left out too
+    #[arg(long, value_name = "BANK", value_delimiter = ',')]
+    absent: Vec<String>,
     /// Also write every table as CSV into this folder
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -118,9 +123,21 @@ impl DryRun {
     fn run(self, context: &Context) -> Result<()> {
         let folder = InputFolder::open(&self.dir)?;
         let (plan, banks) = (folder.plan(&self.program)?, bank_names(folder.banks));
-        let books = folder.figures(&plan)?;
+        if let Some(name) = self.absent.iter().find(|name| !banks.contains(name)) {
+            let cause = format!("--absent names {name:?}, which is no bank of this folder");
+            return Err(Kind::Invalid.because(cause));
+        }
+        let mut books = Vec::new();
+        for (bank, name) in banks.iter().enumerate() {
+            let is_absent = self.absent.contains(name);
+            books.push(if is_absent { None } else { folder.figures(&plan, bank)? });
+        }
+        let quorum = Committee { n: banks.len() }.quorum();
+        if books.iter().flatten().count() < quorum {
+            eprintln!("warning: a real night would not run with fewer than {quorum} books");
+        }
         warn_of_lookalikes(&plan);
-        let outcome = plan.evaluate(&books.into_iter().map(Some).collect::<Vec<_>>());
+        let outcome = plan.evaluate(&books);
         let tables = tabulate(plan.job(), &outcome, &banks);
         if let Some(out) = &self.out {
             write_tables(out, &tables)

@@ -3,7 +3,7 @@
 use crate::{
     context::{Context, listed, names, parse_json},
     failure::Kind,
-    job::Format,
+    job::BookFormat,
     roster::{read_history, read_or_own},
 };
 use anyhow::{Context as _, Result};
@@ -48,7 +48,7 @@ pub struct Verify {
     #[arg(long, value_name = "FILE")]
     book: Vec<PathBuf>,
     #[command(flatten)]
-    format: Format,
+    format: BookFormat,
 }
 
 /// Enough of a file to tell which kind it is.

@@ -11,11 +11,13 @@ import pytest
 from conftest import tidewater
 
 from tidewater import (
+    BookReading,
     CatalogueWarning,
     Client,
     InvalidError,
     Reading,
     RefusedError,
+    SetAside,
     UnavailableError,
 )
 
@@ -158,3 +160,19 @@ def test_whoever_has_a_stopped_nodes_port_is_sent_nothing(tmp_path: Path) -> Non
             Client.from_folder(tmp_path / "elm").status()
         with pytest.raises(BlockingIOError):
             other.accept()
+
+
+def test_a_book_of_several_tables_sets_unknown_rows_aside(node: Client, tmp_path: Path) -> None:
+    desk = pandas.DataFrame(
+        {"cell": ["b", "b", "new"], "side": ["Long", "Short", "Short"], "amount": [9, 2, 7]}
+    )
+    options: BookReading = {"negate": {"side": "Short"}, "unknown": "set-aside", "expect_net": 0}
+    rejects = tmp_path / "rejects.csv"
+    for tables in [(desk,), (desk[:1], desk[1:])]:
+        (totals,) = node.check("draft", *tables, rejects=rejects, **options)
+        assert (totals.net, totals.set_aside) == (7, SetAside(1, Decimal(-7), Decimal(7)))
+        assert rejects.read_text().startswith("cell,amount,file,line\nnew,-7.00,the frame,")
+    with pytest.raises(InvalidError, match="net differs"):
+        node.check("draft", desk[1:], **options)
+    with pytest.raises(InvalidError, match="rows differs"):
+        node.submit("draft", book(1), expect_rows=0)

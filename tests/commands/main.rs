@@ -241,8 +241,14 @@ fn a_program_is_checked_explained_and_tried() {
         desk.write(&format!("bids/bank-00{bank}.csv"), &format!("bid\n{bid}\n"));
     }
     assert_eq!(desk.json("program dry-run auction.tw bids")["price"]["rows"][0]["price"], "300.10");
+    let without = desk.json("program dry-run auction.tw bids --absent bank-001");
+    assert_eq!(without["contributors"]["rows"][1]["status"], "absent");
+    desk.fails("program dry-run auction.tw bids --absent alder", 2, "no bank of this folder");
     desk.ok("program run auction.tw bids --out real");
     assert_eq!(desk.read("real/bank-002/price.csv"), "price\n300.10\n");
+
+    fs::remove_file(desk.path("bids/bank-001.csv")).unwrap();
+    assert_eq!(desk.json("program dry-run auction.tw bids"), without);
 
     desk.write("clearing.tw", &desk.ok("program example clearing --disclose alerts"));
     assert!(desk.ok("check book.csv --program clearing.tw --table catalogue.csv").contains("1.75"));
@@ -252,6 +258,21 @@ fn a_program_is_checked_explained_and_tried() {
     desk.write("huge.tw", huge);
     desk.fails("program check huge.tw", 2, "huge.tw, line 3");
     desk.fails("program dry-run huge.tw bids", 2, "huge.tw, line 3");
+}
+
+#[test]
+fn a_book_of_several_files_sets_rows_aside_and_meets_its_control_totals() {
+    let desk = Desk::new();
+    desk.write("catalogue.csv", "cell,group,limit\nx,g,1\n");
+    desk.write("a.csv", "cell,side,amount\nx,Long,1\nnew,Long,4\n");
+    desk.write("b.csv", "cell,side,amount\nx,Short,8\n");
+    let check =
+        "check a.csv b.csv --catalogue catalogue.csv --negate side=Short --unknown set-aside";
+    let totals = desk.json(&format!("{check} --rejects r.csv --expect-rows 3 --expect-net -3"));
+    assert_eq!(totals["totals"][0]["net"], "-7.00");
+    assert_eq!(desk.read("r.csv"), "cell,amount,file,line\nnew,4.00,a.csv,3\n");
+    desk.fails(&format!("{check} --expect-net 3"), 2, "its net differs");
+    desk.fails(&format!("{check} --rejects ./b.csv"), 2, "would overwrite");
 }
 
 #[test]

@@ -2,13 +2,14 @@
 
 use crate::{
     DecimalMark, Error, Labels, MAX_ENTRIES,
+    cells::Kind,
     decimal::{self, Flaw},
     lookalikes::look,
     rounding::{EXTRA_PLACES, Unrounded},
     rows::Rows,
     sheet::Sheet,
 };
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use std::cell::{Cell, OnceCell};
 
 /// The longest identifier, in bytes.
@@ -20,24 +21,42 @@ pub(crate) struct Numbers<'a> {
     column: usize,
     name: &'a str,
     scale: u32,
-    /// The mark that was given, or that a row shows.
-    mark: Option<DecimalMark>,
-    /// The offset of that row.
-    witness: Option<usize>,
+    /// Looked for only once a number is text.
+    evidence: OnceCell<Evidence>,
     /// Whether a number that shows its mark has three places or more.
     long_places: OnceCell<bool>,
 }
 
+/// What is known of a column's decimal mark.
+#[derive(Clone, Copy)]
+struct Evidence {
+    /// The mark that was given, or that a row shows.
+    mark: Option<DecimalMark>,
+    /// The offset of that row.
+    witness: Option<usize>,
+}
+
 impl<'a> Numbers<'a> {
     pub fn new(sheet: &'a Sheet, column: usize, name: &'a str, scale: u32) -> Self {
-        let (mut mark, mut witness) = (sheet.reading().decimal, None);
-        let mut rows = sheet.rows();
-        // A malformed row ends the search; the caller's own pass reports it.
-        while mark.is_none() && rows.advance().unwrap_or(false) {
-            mark = DecimalMark::shown_by(rows.field(column));
-            witness = mark.map(|_| rows.offset);
-        }
-        Self { sheet, column, name, scale, mark, witness, long_places: OnceCell::new() }
+        Self { sheet, column, name, scale, evidence: OnceCell::new(), long_places: OnceCell::new() }
+    }
+
+    fn evidence(&self) -> Evidence {
+        *self.evidence.get_or_init(|| {
+            let (mut mark, mut witness) = (self.sheet.reading().decimal, None);
+            let mut rows = self.sheet.rows();
+            // A malformed row ends the search; the caller's own pass reports it.
+            while mark.is_none() && rows.advance().unwrap_or(false) {
+                mark = DecimalMark::shown_by(self.text(&rows));
+                witness = mark.map(|_| rows.offset);
+            }
+            Evidence { mark, witness }
+        })
+    }
+
+    /// The current row's field if it is text. A stored number says nothing of the decimal mark.
+    fn text<'r>(&self, rows: &'r Rows) -> &'r str {
+        if rows.kind(self.column) == Kind::Text { rows.field(self.column) } else { "" }
     }
 
     /// The current row's number, rounded if the file's options say so.
@@ -48,19 +67,48 @@ impl<'a> Numbers<'a> {
     }
 
     pub fn read_unrounded(&self, rows: &Rows) -> Result<Unrounded, Error> {
-        let (text, mark) = (rows.field(self.column), self.mark.unwrap_or(DecimalMark::Point));
-        let value = match self.sheet.reading().round {
+        let text = rows.field(self.column);
+        let value = match rows.kind(self.column) {
+            Kind::Text => self.read_text(text),
+            Kind::Number => self.read_stored(text).map_err(|flaw| self.explain(flaw, text)),
+            Kind::Percent => Err("is formatted as a percentage, so it is stored as a hundredth of \
+                                  what is shown; write the number that is meant, without that format"
+                .into()),
+            Kind::Merged => Err("is merged with the row above; give each row its own".into()),
+            Kind::Uncalculated => Err("is a formula that was never calculated".into()),
+        };
+        value.map_err(|cause| rows.error(format!("the {} {cause}", self.name)))
+    }
+
+    fn parse(&self, text: &str, mark: DecimalMark) -> Result<Unrounded, Flaw> {
+        match self.sheet.reading().round {
             Some(_) => decimal::parse_unrounded(text, mark, self.scale),
             None => decimal::parse(text, mark, self.scale).map(Unrounded::from),
-        };
-        if self.is_ambiguous(text, value.is_ok()) {
-            return Err(rows.error(format!(
-                "the {} is ambiguous: its point or comma may mark decimals or thousands, and no \
-                 other row shows which; give the decimal mark (--decimal point or comma)",
-                self.name
-            )));
         }
-        value.map_err(|flaw| rows.error(format!("the {} {}", self.name, self.explain(flaw, text))))
+    }
+
+    fn read_text(&self, text: &str) -> Result<Unrounded, String> {
+        let value = self.parse(text, self.evidence().mark.unwrap_or(DecimalMark::Point));
+        if self.is_ambiguous(text, value.is_ok()) {
+            return Err("is ambiguous: its point or comma may mark decimals or thousands, and no \
+                        other row shows which; give the decimal mark (--decimal point or comma)"
+                .into());
+        }
+        value.map_err(|flaw| self.explain(flaw, text))
+    }
+
+    /// A spreadsheet's arithmetic leaves dust, as in `1000000.1 - 1000000`, which it does not show.
+    fn read_stored(&self, text: &str) -> Result<Unrounded, Flaw> {
+        let value = self.parse(text, DecimalMark::Point);
+        if value != Err(Flaw::TooPrecise) {
+            return value;
+        }
+        let Ok(number) = text.parse::<f64>() else { return value };
+        let shown = format!("{number:.*}", self.scale as usize);
+        // A millionth, or less where that would be over a ten-thousandth of the last place.
+        let dust = 10f64.powi(-(self.scale.max(2) as i32) - 4);
+        let is_dust = shown.parse().is_ok_and(|shown: f64| (shown - number).abs() < dust);
+        if is_dust { self.parse(&shown, DecimalMark::Point) } else { value }
     }
 
     /// Whether a number such as `1.500` or `1,500` may be meant in two ways.
@@ -76,7 +124,7 @@ impl<'a> Numbers<'a> {
             return false;
         }
         let three_places = self.scale >= 3 || reading.round.is_some();
-        match self.mark {
+        match self.evidence().mark {
             // Among amounts with cents, three places are as likely a slip for thousands.
             Some(mark) => {
                 readable
@@ -84,7 +132,7 @@ impl<'a> Numbers<'a> {
                     && decimal::places(text, mark) == 3
                     && !self.has_long(mark)
             }
-            None if self.sheet.separator != b',' => true,
+            None if self.sheet.separator != b',' || self.sheet.text.sheet.is_some() => true,
             // Where decimals take a comma, spreadsheets separate fields with something else.
             None if sign == Some(b'.') => readable && self.scale < 3,
             None => three_places,
@@ -95,7 +143,7 @@ impl<'a> Numbers<'a> {
         *self.long_places.get_or_init(|| {
             let mut rows = self.sheet.rows();
             while rows.advance().unwrap_or(false) {
-                let text = rows.field(self.column);
+                let text = self.text(&rows);
                 if decimal::places(text, mark) >= 3 && DecimalMark::shown_by(text).is_some() {
                     return true;
                 }
@@ -108,7 +156,7 @@ impl<'a> Numbers<'a> {
         const ROUND: &str = "give --round half_even";
         match (flaw, DecimalMark::shown_by(text)) {
             (Flaw::Malformed, Some(mark)) => {
-                let rival = match self.witness {
+                let rival = match self.evidence().witness {
                     Some(offset) => format!("line {} has", self.sheet.text.line(offset)),
                     None => "the file was said to have".into(),
                 };
@@ -173,6 +221,7 @@ struct Index<'a> {
     places: OnceCell<HashMap<&'a str, u32>>,
     /// The labels by how they look, for hints.
     looks: OnceCell<HashMap<String, &'a str>>,
+    unpadded: OnceCell<HashSet<&'a str>>,
 }
 
 impl Index<'_> {
@@ -184,6 +233,16 @@ impl Index<'_> {
         }
         self.expected.set(place + 1);
         Some(place)
+    }
+
+    /// Whether this is one of the labels without its leading zeros.
+    fn has_padded(&self, label: &str) -> bool {
+        let build = || {
+            let padded = self.labels.iter().filter(|own| own.starts_with('0'));
+            padded.map(|own| own.trim_start_matches('0')).collect()
+        };
+        label.bytes().all(|byte| byte.is_ascii_digit())
+            && self.unpadded.get_or_init(build).contains(label)
     }
 
     fn lookalike(&self, label: &str) -> Option<&str> {
@@ -223,7 +282,18 @@ impl Axis<'_> {
             && (label.chars().all(|c| c.is_alphanumeric() || "-_/:".contains(c))
                 || !label.contains(char::is_numeric));
         let quoted = if plain { format!(" {label:?}") } else { String::new() };
-        format!("unknown {name}{quoted}; spell it as the catalogue does, or remove the row")
+        if let Positions::Labelled(index) = &self.positions
+            && index.has_padded(label)
+        {
+            return format!(
+                "unknown {name}; the catalogue has it with zeros in front, which a spreadsheet \
+                 drops from a number; store the column as text"
+            );
+        }
+        format!(
+            "unknown {name}{quoted}; spell it as the catalogue does, remove the row, or for a book \
+             give --unknown set-aside"
+        )
     }
 }
 
@@ -258,18 +328,51 @@ impl<'a> Keys<'a> {
     }
 
     /// The current row's position, with the last axis running fastest.
-    pub fn read(&self, rows: &Rows) -> Result<usize, Error> {
-        let mut axes = self.axes.iter().zip(self.first_column..);
+    pub fn find(&self, rows: &Rows) -> Option<usize> {
+        let mut position = 0;
         // An axis may have a blank label, but a row with nothing else is one of totals.
-        if let Some((axis, column)) = axes.clone().next()
-            && axes.clone().all(|(_, column)| rows.field(column).is_empty())
-        {
-            new_label(rows, column, axis.name)?;
+        let mut is_named = self.axes.is_empty();
+        for (axis, column) in self.axes.iter().zip(self.first_column..) {
+            let label = rows.field(column);
+            is_named |= !label.is_empty();
+            position = position * axis.len() + axis.find(label)?;
         }
-        axes.try_fold(0, |position, (axis, column)| match axis.find(rows.field(column)) {
-            Some(place) => Ok(position * axis.len() + place),
-            None => Err(rows.error(axis.unknown(new_label(rows, column, axis.name)?))),
+        is_named.then_some(position)
+    }
+
+    /// As [`Keys::find`], with the reason if there is none.
+    pub fn read(&self, rows: &Rows) -> Result<usize, Error> {
+        if let Some(position) = self.find(rows) {
+            return Ok(position);
+        }
+        let (axis, column) =
+            self.unknown(rows).next().unwrap_or((&self.axes[0], self.first_column));
+        Err(rows.error(axis.unknown(new_label(rows, column, axis.name)?)))
+    }
+
+    /// The axes that lack the current row's label, each with its column.
+    fn unknown(&self, rows: &Rows) -> impl Iterator<Item = (&Axis<'a>, usize)> {
+        let axes = self.axes.iter().zip(self.first_column..);
+        axes.filter(|(axis, column)| axis.find(rows.field(*column)).is_none())
+    }
+
+    /// Whether the current row names something that the job lacks, rather than a slip for a label.
+    pub fn is_new(&self, rows: &Rows) -> bool {
+        self.unknown(rows).any(|(axis, column)| {
+            let label = rows.field(column);
+            let is_slip = match &axis.positions {
+                Positions::Numbered(_) => false,
+                Positions::Labelled(index) => {
+                    index.lookalike(label).is_some() || index.has_padded(label)
+                }
+            };
+            !is_slip && new_label(rows, column, axis.name).is_ok()
         })
+    }
+
+    /// Whether any axis has this label.
+    pub fn has_label(&self, label: &str) -> bool {
+        self.axes.iter().any(|axis| axis.find(label).is_some())
     }
 
     /// Whether a row has one of the job's own labels in a key's column, or else in any.

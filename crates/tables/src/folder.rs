@@ -52,12 +52,12 @@ impl InputFolder {
         }
     }
 
-    /// Every bank's figures.
-    pub fn figures(&self, plan: &Plan) -> Result<Vec<Vec<i128>>, Error> {
-        let banks = bank_names(self.banks);
-        (0..self.banks)
-            .map(|bank| Ok(read_book(plan, &banks, &self.book(bank)?)?.figures))
-            .collect()
+    /// One bank's figures, unless the folder has nothing for it.
+    pub fn figures(&self, plan: &Plan, bank: Party) -> Result<Option<Vec<i128>>, Error> {
+        if !list(&self.path)?.iter().any(|path| owner(path) == Some(bank)) {
+            return Ok(None);
+        }
+        Ok(Some(read_book(plan, &bank_names(self.banks), &self.book(bank)?)?.figures))
     }
 }
 

@@ -1,13 +1,11 @@
 //! Writes rows of typed fields as CSV or as a workbook.
 
-use crate::decimal::write_decimal;
+use crate::{cells::SHEET_DIGITS, decimal::write_decimal};
 use rust_xlsxwriter::{Format, Workbook, Worksheet, XlsxError};
 use std::{borrow::Cow, io, path::Path};
 
 /// A sheet's rows below its header.
 const SHEET_ROWS: u32 = (1 << 20) - 1;
-/// The digits that a spreadsheet keeps.
-const SHEET_DIGITS: usize = 15;
 
 /// One value of a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

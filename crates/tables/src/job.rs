@@ -3,6 +3,7 @@
 use crate::{
     Error, Labels, Source,
     breaches::by_group,
+    cells,
     column::{Keys, Numbers, new_label},
     decimal::is_number,
     mixture::check_above,
@@ -35,7 +36,7 @@ pub fn read_catalogue(catalogue: &Source, disclosure: Disclosure) -> Result<Job,
     let sheet = find(&texts, &COLUMNS[..3])?;
     let renamed = catalogue.reading.columns.keys().any(|name| fold(name) == GROUP_LIMIT);
     let program = library::clearing_source(disclosure, renamed || sheet.has(GROUP_LIMIT));
-    check_filters(&[sheet])?;
+    check_filters(&[&sheet])?;
     read(program, &[], &texts, Kind::Catalogue)
 }
 
@@ -51,7 +52,8 @@ pub fn read_job(program: &str, banks: &[String], tables: &[Source]) -> Result<Jo
     let texts = decode(tables, &axes.chain(headers.concat()).collect::<Vec<_>>())?;
     let lists = declared.axes.iter().map(|axis| vec![axis.name.as_str()]);
     let sheets = headers.iter().cloned().chain(lists).flat_map(|header| find(&texts, &header));
-    check_filters(&sheets.collect::<Vec<_>>())?;
+    let sheets: Vec<_> = sheets.collect();
+    check_filters(&sheets.iter().collect::<Vec<_>>())?;
     read(plain_lines(program), banks, &texts, Kind::Tables)
 }
 
@@ -84,6 +86,10 @@ fn declare(source: &str) -> Result<Declarations, Error> {
 }
 
 fn read(source: String, banks: &[String], texts: &[Text], kind: Kind) -> Result<Job, Error> {
+    if let Some(text) = texts.iter().find(|text| text.source.reading.is_for_a_book()) {
+        let cause = "is public data, and only a book takes negate, unknown or control totals";
+        return Err(text.source.error(cause));
+    }
     let declared = declare(&source)?;
     let mut job = Job { source, ..Job::default() };
     // Each array is a pass over its file, and the passes run side by side.
@@ -222,7 +228,7 @@ fn read_param(
     };
     let repeats = labels.declared.maps.iter().any(is_finer);
     let mut found = read_values(&sheet, &keys, name, repeats, |rows| {
-        if repeats && rows.field(column).is_empty() {
+        if repeats && (rows.field(column).is_empty() || rows.kind(column) == cells::Kind::Merged) {
             return Ok(None);
         }
         match numbers.read(rows)? {

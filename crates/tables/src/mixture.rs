@@ -4,7 +4,7 @@ use crate::{
     Error,
     decimal::is_number,
     rows::Rows,
-    sheet::{SEPARATORS, Sheet, fold},
+    sheet::{SEPARATORS, Sheet},
 };
 
 /// The codes of the currencies that are much traded. A column of them is known under any name.
@@ -54,6 +54,40 @@ impl Rows<'_> {
     }
 }
 
+/// What an input's files say of all its amounts.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Traits {
+    /// Their currency, in capitals.
+    pub currency: Option<String>,
+    /// The value in each known column of reporting dates.
+    pub dates: Vec<String>,
+}
+
+impl Traits {
+    /// Takes in those of a further file, unless its amounts cannot be added to the earlier ones.
+    pub(crate) fn join(&mut self, other: Self) -> Result<(), String> {
+        let refusal = |what: &str| {
+            format!(
+                "has another {what} than an earlier file of the book; leave one out, or name that \
+                 column with --ignore if they do add up"
+            )
+        };
+        if self.currency.as_ref().zip(other.currency.as_ref()).is_some_and(|(a, b)| a != b) {
+            return Err(refusal("currency"));
+        }
+        let [fewer, more] = match self.dates.len() <= other.dates.len() {
+            true => [&self.dates, &other.dates],
+            false => [&other.dates, &self.dates],
+        };
+        if !fewer.iter().all(|date| more.contains(date)) {
+            return Err(refusal("date"));
+        }
+        self.dates = more.clone();
+        self.currency = self.currency.take().or(other.currency);
+        Ok(())
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Date,
@@ -82,12 +116,10 @@ impl<'a> Mixture<'a> {
     pub fn new(sheet: &'a Sheet) -> Self {
         let amounts = sheet.places.last().into_iter().flatten();
         let converted = amounts.map(|place| &sheet.fields[*place]).any(|name| names_a_unit(name));
-        let ignored: Vec<_> = sheet.reading().ignore.iter().map(|name| fold(name)).collect();
-        let columns = sheet.fields.iter().enumerate().filter_map(|(place, name)| {
-            let read = sheet.places.iter().flatten().any(|wanted| *wanted == place);
+        let columns = sheet.unread().filter_map(|(place, name)| {
             let kind = kind(name);
-            (!read && !ignored.contains(&fold(name)) && (kind == Kind::Date || !converted))
-                .then_some(Watched { place, kind, first: None, other: None })
+            let watched = Watched { place, kind, first: None, other: None };
+            (kind == Kind::Date || !converted).then_some(watched)
         });
         Self { sheet, columns: columns.collect() }
     }
@@ -110,7 +142,7 @@ impl<'a> Mixture<'a> {
     }
 
     /// The values are not quoted: with columns out of place, they could be amounts.
-    pub fn check(self, amount: &str) -> Result<(), Error> {
+    pub fn check(self, amount: &str) -> Result<Traits, Error> {
         let text = self.sheet.text;
         let faults = self.columns.iter().filter_map(|column| {
             let (other, first) = (column.other?, text.line(column.first.as_ref()?.1));
@@ -128,7 +160,23 @@ impl<'a> Mixture<'a> {
             );
             Some(text.error(other, cause))
         });
-        Error::any(faults.collect())
+        Error::any(faults.collect())?;
+        Ok(self.traits())
+    }
+
+    fn traits(&self) -> Traits {
+        let values = |is_date: bool| {
+            let columns =
+                self.columns.iter().filter(move |own| (own.kind == Kind::Date) == is_date);
+            columns.filter_map(|column| Some(column.first.as_ref()?.0.to_uppercase()))
+        };
+        let amounts = self.sheet.places.last().into_iter().flatten();
+        let mut named = amounts.flat_map(|place| words(&self.sheet.fields[*place]));
+        let unit = named.find_map(|word| {
+            let ending = word.strip_prefix("amount").unwrap_or(&word);
+            is_currency(ending).then(|| ending.to_uppercase())
+        });
+        Traits { currency: unit.or(values(false).next()), dates: values(true).collect() }
     }
 }
 
@@ -172,7 +220,7 @@ fn words(name: &str) -> Vec<String> {
 }
 
 /// An export that runs for a while stamps its rows with several times of one day.
-fn without_time(moment: &str) -> &str {
+pub(crate) fn without_time(moment: &str) -> &str {
     let Some((before, _)) = moment.split_once(':') else { return moment };
     before.rsplit_once([' ', 'T']).map_or(moment, |(day, _)| day)
 }

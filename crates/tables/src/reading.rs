@@ -2,7 +2,7 @@
 
 use crate::{DecimalMark, Rounding};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt, str::FromStr};
 use utoipa::ToSchema;
 
 /// The options for reading a file. By default nothing is renamed, left out, rounded or guessed.
@@ -17,7 +17,7 @@ pub struct Reading {
     /// Keeps only the rows that have these values in these columns.
     #[serde(default, rename = "where", skip_serializing_if = "BTreeMap::is_empty")]
     pub filters: BTreeMap<String, String>,
-    /// Columns that look like a currency or a reporting date, and may differ all the same.
+    /// Columns that look like a currency, a reporting date or a side, and may differ all the same.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignore: Vec<String>,
     /// Allows exponents and extra places. Each entry is rounded once, after its rows are added.
@@ -29,6 +29,46 @@ pub struct Reading {
     /// The sheet of a workbook, if several have the columns.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sheet: Option<String>,
+    /// For a book, reverses the sign of the rows with this value, as in `{"side": "Short"}`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub negate: BTreeMap<String, String>,
+    /// For a book, what becomes of a row whose cell the catalogue lacks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unknown: Option<Unknown>,
+    /// Whether to give back the rows that are set aside.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rejects: bool,
+    /// How many rows the whole book must have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expect_rows: Option<u64>,
+    /// What the whole book's net must be, with a decimal point.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expect_net: Option<String>,
+}
+
+/// What becomes of a book's row whose cell the catalogue lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Unknown {
+    /// The book is refused.
+    Refuse,
+    /// The row is left out, and the totals say so.
+    SetAside,
+}
+
+impl fmt::Display for Unknown {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(if *self == Self::Refuse { "refuse" } else { "set-aside" })
+    }
+}
+
+impl FromStr for Unknown {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut ways = [Self::Refuse, Self::SetAside].into_iter();
+        ways.find(|way| way.to_string() == text).ok_or("`unknown` is refuse or set-aside")
+    }
 }
 
 impl Reading {
@@ -50,6 +90,13 @@ impl Reading {
             "round" => self.round = Some(value.parse()?),
             "encoding" => self.encoding = Some(value.to_owned()),
             "sheet" => self.sheet = Some(value.to_owned()),
+            "negate" => pair(&mut self.negate, "side=Short")?,
+            "unknown" => self.unknown = Some(value.parse()?),
+            "rejects" => self.rejects = value.parse().map_err(|_| "`rejects` is true or false")?,
+            "expect_rows" | "expect-rows" => {
+                self.expect_rows = Some(value.parse().map_err(|_| "`expect_rows` is a count")?);
+            }
+            "expect_net" | "expect-net" => self.expect_net = Some(value.to_owned()),
             _ => return Err(format!("there is no option {option:?}")),
         }
         Ok(())
@@ -65,6 +112,23 @@ impl Reading {
             .chain(self.round.iter().map(|rounding| ("round", rounding.to_string())))
             .chain(self.encoding.iter().map(|name| ("encoding", name.clone())))
             .chain(self.sheet.iter().map(|name| ("sheet", name.clone())))
+            .chain(self.negate.iter().map(|side| ("negate", pair(side))))
+            .chain(self.unknown.iter().map(|way| ("unknown", way.to_string())))
+            .chain(self.rejects.then(|| ("rejects", "true".into())))
+            .chain(self.expect_rows.iter().map(|rows| ("expect_rows", rows.to_string())))
+            .chain(self.expect_net.iter().map(|net| ("expect_net", net.clone())))
             .collect()
+    }
+
+    /// The columns that a table must have for these options to do anything, each with its option.
+    pub(crate) fn named_columns(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        let filters = self.filters.keys().map(|name| ("where", name.as_str()));
+        filters.chain(self.negate.keys().map(|name| ("negate", name.as_str())))
+    }
+
+    /// Whether it has an option that means nothing for public data.
+    pub(crate) fn is_for_a_book(&self) -> bool {
+        let has_totals = self.expect_rows.is_some() || self.expect_net.is_some();
+        has_totals || !self.negate.is_empty() || self.unknown.is_some() || self.rejects
     }
 }

@@ -1,7 +1,7 @@
 //! Sums that keep their extra places until they are rounded.
 
 use serde::{Deserialize, Serialize};
-use std::{fmt, str::FromStr};
+use std::{cmp::Ordering, fmt, str::FromStr};
 use utoipa::ToSchema;
 
 /// How many places beyond the declared ones a number may have. A float's dust has fewer.
@@ -58,7 +58,11 @@ impl From<i128> for Unrounded {
 }
 
 impl Unrounded {
-    /// The negative of a value that is not negative.
+    /// How it compares with zero.
+    pub fn sign(self) -> Ordering {
+        (self.units, self.rest).cmp(&(0, 0))
+    }
+
     pub fn negated(self) -> Self {
         match self.rest {
             0 => (-self.units).into(),

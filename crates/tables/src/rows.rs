@@ -1,6 +1,9 @@
 //! Walks a table's rows, and refuses those whose fields cannot be trusted to be in place.
 
-use crate::{Error, MAX_ERRORS, decimal::is_number, sheet::Sheet};
+use crate::{
+    Error, MAX_ERRORS, cells::Kind, decimal::is_number, filter::Filter, sheet::Sheet,
+    source::line_ends,
+};
 use csv::{ReaderBuilder, StringRecord};
 use std::{
     io::{Read, Take},
@@ -9,6 +12,10 @@ use std::{
 
 /// The longest row. The CSV reader takes eight bytes of memory for each field.
 pub const MAX_ROW_BYTES: usize = 1 << 20;
+/// The most notices below a table.
+const MAX_FOOTER_LINES: usize = 50;
+/// Text of this many words is taken for a sentence, and not for an identifier.
+const NOTICE_WORDS: usize = 5;
 
 pub(crate) fn reader<R: Read>(text: R, separator: u8) -> csv::Reader<R> {
     ReaderBuilder::new().has_headers(false).flexible(true).delimiter(separator).from_reader(text)
@@ -32,7 +39,11 @@ pub(crate) struct Rows<'a> {
     reader: csv::Reader<Take<&'a [u8]>>,
     /// Where the reader's text starts.
     start: usize,
+    /// In a workbook, the row at which the reader's text starts.
+    first_row: usize,
     record: StringRecord,
+    /// The types of the current row's fields, if it is in a workbook.
+    kinds: &'a [Kind],
     /// The wanted columns that have several parts, joined.
     joined: Vec<String>,
     /// Where the current row starts.
@@ -46,9 +57,12 @@ pub(crate) struct Rows<'a> {
 
 impl<'a> Rows<'a> {
     pub fn new(sheet: &'a Sheet<'a>, span: Range<usize>, separator: u8) -> Self {
+        let above = sheet.text.sheet.as_ref().map(|_| &sheet.text.content[..span.start]);
         Self {
             sheet,
             start: span.start,
+            first_row: above.map_or(0, line_ends),
+            kinds: &[],
             reader: reader(sheet.text.content[span].as_bytes().take(0), separator),
             record: StringRecord::new(),
             joined: vec![String::new(); sheet.places.len()],
@@ -60,17 +74,41 @@ impl<'a> Rows<'a> {
     }
 
     /// Visits each row that the filters keep, and lists the faults of up to [`MAX_ERRORS`].
-    pub fn each(&mut self, mut visit: impl FnMut(&Self) -> Result<(), Error>) -> Result<(), Error> {
+    pub fn each(&mut self, visit: impl FnMut(&Self) -> Result<(), Error>) -> Result<(), Error> {
+        self.walk(None, visit)
+    }
+
+    /// As [`Rows::each`], in a table whose labels are known beforehand.
+    pub fn each_among(
+        &mut self,
+        is_label: &dyn Fn(&str) -> bool,
+        visit: impl FnMut(&Self) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.walk(Some(is_label), visit)
+    }
+
+    fn walk(
+        &mut self,
+        is_label: Option<&dyn Fn(&str) -> bool>,
+        mut visit: impl FnMut(&Self) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         let (mut faults, mut kept) = (Vec::new(), false);
         while faults.len() < MAX_ERRORS {
-            match self.advance() {
+            let outcome = match self.next_record() {
                 Ok(false) => break,
-                Ok(true) => faults.extend(visit(self).err()),
-                Err(fault) => faults.push(fault),
+                Ok(true) if self.starts_the_footer(is_label) => break,
+                Ok(true) => self.check_row(),
+                Err(fault) => Err(fault),
+            };
+            if outcome.is_ok() && !self.is_kept() {
+                faults.extend(self.check_left_out(is_label).err());
+                self.left_out += 1;
+                continue;
             }
+            faults.extend(outcome.and_then(|()| visit(self)).err());
             kept = true;
         }
-        if !kept && self.left_out > 0 {
+        if !kept && faults.is_empty() && self.left_out > 0 {
             return Err(self.sheet.text.refusal(format!(
                 "--where leaves out all {} rows; spell its value as the file does",
                 self.left_out
@@ -82,14 +120,95 @@ impl<'a> Rows<'a> {
     /// Moves to the next row that the filters keep, and says whether there is one.
     pub fn advance(&mut self) -> Result<bool, Error> {
         while self.next_record()? {
-            self.check_quotes().inspect_err(|_| self.lost = true)?;
-            self.check_width()?;
-            if self.sheet.filters.iter().all(|(place, value)| self.at(*place) == *value) {
+            self.check_row()?;
+            if self.is_kept() {
                 return Ok(true);
             }
-            self.left_out += 1;
         }
         Ok(false)
+    }
+
+    fn is_kept(&self) -> bool {
+        self.sheet.filters.iter().all(|filter| filter.keeps(self.at(filter.place)))
+    }
+
+    fn check_row(&mut self) -> Result<(), Error> {
+        if self.sheet.text.sheet.is_none() {
+            self.check_quotes().inspect_err(|_| self.lost = true)?;
+            return self.check_width();
+        }
+        // A workbook's fields cannot shift, and a formula does not matter in a row that is left out.
+        let is_known = |filter: &&Filter| self.kind_at(filter.place) != Kind::Uncalculated;
+        let mut known = self.sheet.filters.iter().filter(is_known);
+        match self.uncalculated() {
+            Some(place) if known.all(|filter| filter.keeps(self.at(filter.place))) => Err(self
+                .error(format!(
+                    "the column {:?} has a formula that was never calculated; open and save the \
+                     workbook in a spreadsheet, or write values",
+                    self.sheet.fields[place]
+                ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// The first column that is used, and has a formula without a result.
+    fn uncalculated(&self) -> Option<usize> {
+        self.sheet.used_places().find(|place| self.kind_at(*place) == Kind::Uncalculated)
+    }
+
+    /// Exports often give a date or a desk only on its first row. The others must not be dropped.
+    fn check_left_out(&self, is_label: Option<&dyn Fn(&str) -> bool>) -> Result<(), Error> {
+        let is_blank = |filter: &Filter| !filter.drops_blanks && self.at(filter.place).is_empty();
+        let mut unmet = self.sheet.filters.iter().filter(|own| !own.keeps(self.at(own.place)));
+        let Some(first) = unmet.next().filter(|first| is_blank(first)) else { return Ok(()) };
+        let mut fields = (0..self.sheet.places.len()).map(|column| self.field(column));
+        let has_value = fields.next_back().is_some_and(|value| !value.is_empty());
+        let has_labels = fields.all(|field| is_label.map_or(!field.is_empty(), |is| is(field)));
+        if !(unmet.all(is_blank) && has_value && has_labels) {
+            return Ok(());
+        }
+        let name = &self.sheet.fields[first.place];
+        Err(self.error(format!(
+            "the column {name:?} is blank, so --where cannot tell whether this row belongs; fill \
+             it in, or give --ignore '{name}' to leave such rows out"
+        )))
+    }
+
+    /// Whether only notices follow from here on, set apart by a blank line.
+    fn starts_the_footer(&self, is_label: Option<&dyn Fn(&str) -> bool>) -> bool {
+        if !self.is_notice(is_label) {
+            return false;
+        }
+        let content = &self.sheet.text.content;
+        let is_filler = |c: char| c.is_whitespace() || c == char::from(self.sheet.separator);
+        let gap_start = content[..self.offset].trim_end_matches(is_filler).len();
+        let gap_end = content.len() - content[self.offset..].trim_start_matches(is_filler).len();
+        if line_ends(&content[gap_start..gap_end]) < 2 {
+            return false;
+        }
+        let mut below = Rows::new(self.sheet, self.offset..content.len(), self.sheet.separator);
+        for _ in 0..MAX_FOOTER_LINES {
+            match below.next_record() {
+                Ok(true) if below.is_notice(is_label) && below.check_quotes().is_ok() => {}
+                other => return other == Ok(false),
+            }
+        }
+        false
+    }
+
+    /// Whether the row is a single field of words. One that starts with a label or ends with a
+    /// number could be a row of data that has lost its separator.
+    fn is_notice(&self, is_label: Option<&dyn Fn(&str) -> bool>) -> bool {
+        let mut filled = self.record.iter().filter(|field| !field.is_empty());
+        let (Some(text), None) = (filled.next(), filled.next()) else { return false };
+        let text = unquote(text);
+        let words: Vec<_> = text.split([' ', ',', ';', '\t', '|']).collect();
+        let is_prose = match is_label {
+            Some(is_label) => words.len() > 1 && !is_label(text) && !is_label(words[0]),
+            None => words.len() >= NOTICE_WORDS,
+        };
+        let ends_in_amount = words.len() < NOTICE_WORDS && is_number(words[words.len() - 1]);
+        self.sheet.places.len() > 1 && is_prose && !ends_in_amount && !is_number(text)
     }
 
     /// Moves to the next row, whatever its shape.
@@ -108,7 +227,13 @@ impl<'a> Rows<'a> {
             if !read.unwrap_or_default() {
                 break;
             }
-            if self.record.iter().any(|field| !unquote(field).is_empty()) {
+            if self.sheet.text.sheet.is_some() {
+                // The reader is now on the next line, and counts from 1.
+                let row = self.first_row + self.reader.position().line() as usize - 2;
+                self.kinds = self.sheet.text.kinds.of_row(row);
+            }
+            let is_filled = self.record.iter().any(|field| !unquote(field).is_empty());
+            if is_filled || self.uncalculated().is_some() {
                 self.join();
                 return Ok(true);
             }
@@ -139,6 +264,18 @@ impl<'a> Rows<'a> {
     /// The current row's field in any column of the file.
     pub fn at(&self, place: usize) -> &str {
         unquote(self.record.get(place).unwrap_or(""))
+    }
+
+    /// The type of the current row's field in a wanted column.
+    pub fn kind(&self, column: usize) -> Kind {
+        match self.sheet.places[column][..] {
+            [place] => self.kind_at(place),
+            _ => Kind::Text,
+        }
+    }
+
+    fn kind_at(&self, place: usize) -> Kind {
+        self.kinds.get(place).copied().unwrap_or_default()
     }
 
     /// How many fields the current row has.

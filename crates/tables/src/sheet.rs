@@ -2,9 +2,11 @@
 
 use crate::{
     Error, Reading, Source,
+    cells::{Kinds, LINE_BREAK},
+    filter::Filter,
     rows::{Rows, reader, unquote},
     source::line_at,
-    workbook,
+    workbook::{self, Worksheet},
 };
 use std::{borrow::Cow, ops::Range};
 
@@ -19,8 +21,9 @@ pub(crate) const SEPARATORS: [u8; 4] = *b",;\t|";
 /// A decoded file, or one sheet of a workbook.
 pub(crate) struct Text<'a> {
     pub source: &'a Source,
-    sheet: Option<String>,
+    pub sheet: Option<String>,
     pub content: Cow<'a, str>,
+    pub kinds: Kinds,
 }
 
 /// A line that may be a header, split at one separator.
@@ -41,15 +44,17 @@ pub(crate) fn decode<'a>(files: &'a [Source], columns: &[&str]) -> Result<Vec<Te
             let known = columns.join(",");
             return Err(source.error(format!("--column names {name:?}, which is not in `{known}`")));
         }
-        if workbook::is_workbook(source) {
-            let text = |(name, text): (_, String)| Text {
+        if workbook::is_workbook(&source.bytes) {
+            let text = |Worksheet { name, text, kinds }| Text {
                 source,
                 sheet: Some(name),
                 content: text.into(),
+                kinds,
             };
             texts.extend(workbook::sheets(source)?.into_iter().map(text));
         } else {
-            texts.push(Text { source, sheet: None, content: source.text()? });
+            let content = source.text()?;
+            texts.push(Text { source, sheet: None, content, kinds: Kinds::default() });
         }
     }
     Ok(texts)
@@ -71,7 +76,7 @@ impl Text<'_> {
         lines().chain(hashed).flat_map(|(span, line)| {
             SEPARATORS.map(|separator| {
                 let record = reader(line.as_bytes(), separator).into_records().flatten().next();
-                let fields: Vec<_> = record.iter().flatten().map(|f| unquote(f).into()).collect();
+                let fields: Vec<_> = record.iter().flatten().map(unwrapped).collect();
                 let names = fields.iter().map(|field: &String| fold(field)).collect();
                 Header { line: span.clone(), separator, fields, names }
             })
@@ -91,14 +96,28 @@ impl Text<'_> {
             found.next().map_or(Ok(first), |_| Err(self.error(header.line.start, cause())))
         };
         let parts = |parts: &Vec<&str>| parts.iter().filter_map(|p| place(p).transpose()).collect();
-        let places = wanted.iter().map(parts).collect::<Result<_, _>>()?;
+        let places: Vec<Vec<usize>> = wanted.iter().map(parts).collect::<Result<_, _>>()?;
+        let reading = &self.source.reading;
         let mut filters = Vec::new();
-        for (name, value) in &self.source.reading.filters {
-            filters.extend(place(name)?.map(|place| (place, value.trim())));
+        for (name, value) in &reading.filters {
+            filters.extend(place(name)?.map(|place| Filter {
+                place,
+                value: value.trim(),
+                is_exact: places.iter().flatten().any(|read| *read == place),
+                drops_blanks: ignores(reading, name),
+            }));
+        }
+        if reading.negate.len() > 1 {
+            return Err(self.refusal("--negate takes one column"));
+        }
+        let mut negated = None;
+        if let Some((name, value)) = reading.negate.first_key_value() {
+            negated = place(name)?.map(|place| (place, value.trim()));
         }
         let Header { line, separator, fields, names } = header;
         let named = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
-        Ok(Some(Sheet { text: self, separator, header: line, fields, places, filters, named }))
+        let header = line;
+        Ok(Some(Sheet { text: self, separator, header, fields, places, filters, negated, named }))
     }
 
     pub fn line(&self, offset: usize) -> u64 {
@@ -118,6 +137,16 @@ impl Text<'_> {
     }
 }
 
+/// A header's field on one line, however a spreadsheet wraps it.
+fn unwrapped(field: &str) -> String {
+    let lines = unquote(field).split(LINE_BREAK).map(str::trim).filter(|line| !line.is_empty());
+    lines.collect::<Vec<_>>().join(" ")
+}
+
+fn ignores(reading: &Reading, column: &str) -> bool {
+    reading.ignore.iter().any(|name| fold(name) == fold(column))
+}
+
 impl Header {
     fn count(&self, wanted: &[Vec<&str>]) -> usize {
         wanted.iter().flatten().filter(|name| self.names.contains(&fold(name))).count()
@@ -135,19 +164,33 @@ fn wanted<'a>(reading: &'a Reading, columns: &[&'a str]) -> Vec<Vec<&'a str>> {
 
 /// The table with all of `columns`, in the first file that has one.
 pub(crate) fn find<'a>(texts: &'a [Text], columns: &[&str]) -> Result<Sheet<'a>, Error> {
-    let mut found = texts.iter().filter_map(|text| text.find(columns).transpose());
-    let sheet = found.next().unwrap_or_else(|| Err(no_header(texts, columns)))?;
-    let source = sheet.text.source;
-    if sheet.text.sheet.is_some()
-        && let Some(Ok(other)) = found.next()
-        && std::ptr::eq(other.text.source, source)
-    {
-        let [first, second] = [&sheet, &other].map(|one| one.text.sheet.as_deref().unwrap_or(""));
-        return Err(source.error(format!(
-            "the sheets {first:?} and {second:?} both have the columns; choose one with --sheet"
-        )));
-    }
-    Ok(sheet)
+    tables(texts, columns).next().unwrap_or_else(|| Err(no_header(texts, columns)))
+}
+
+/// The table with all of `columns` in each file that has one, and at least one.
+pub(crate) fn find_all<'a>(texts: &'a [Text], columns: &[&str]) -> Result<Vec<Sheet<'a>>, Error> {
+    let sheets: Vec<_> = tables(texts, columns).collect::<Result<_, _>>()?;
+    if sheets.is_empty() { Err(no_header(texts, columns)) } else { Ok(sheets) }
+}
+
+fn tables<'a>(
+    texts: &'a [Text],
+    columns: &[&str],
+) -> impl Iterator<Item = Result<Sheet<'a>, Error>> {
+    let files = texts.chunk_by(|a, b| std::ptr::eq(a.source, b.source));
+    files.filter_map(|file| {
+        let mut found = file.iter().filter_map(|text| text.find(columns).transpose());
+        Some(match (found.next()?, found.next()) {
+            (Ok(one), Some(Ok(other))) => {
+                let [first, second] = [one, other].map(|s| s.text.sheet.as_deref().unwrap_or(""));
+                Err(file[0].source.error(format!(
+                    "the sheets {first:?} and {second:?} both have the columns; \
+                     choose one with --sheet"
+                )))
+            }
+            (first, _) => first,
+        })
+    })
 }
 
 /// Lists the columns of the line that comes nearest. Without a header that line could be a secret
@@ -181,13 +224,13 @@ fn no_header(texts: &[Text], columns: &[&str]) -> Error {
     Error::in_all(texts, cause)
 }
 
-/// Refuses a filter that applies to none of the tables read, since it would keep every row.
-pub(crate) fn check_filters(sheets: &[Sheet]) -> Result<(), Error> {
+/// Refuses a filter or a side that applies to none of the tables read, since it would do nothing.
+pub(crate) fn check_filters(sheets: &[&Sheet]) -> Result<(), Error> {
     for sheet in sheets {
-        let mut names = sheet.text.source.reading.filters.keys();
-        if let Some(name) = names.find(|name| !sheets.iter().any(|sheet| sheet.has(name))) {
-            let cause = format!("--where names {name:?}, and there is no such column");
-            return Err(sheet.text.error(sheet.header.start, cause));
+        let is_nowhere = |name: &str| !sheets.iter().any(|sheet| sheet.has(name));
+        let mut named = sheet.reading().named_columns();
+        if let Some((option, name)) = named.find(|(_, name)| is_nowhere(name)) {
+            return Err(sheet.lacks(option, name));
         }
     }
     Ok(())
@@ -219,7 +262,9 @@ pub(crate) struct Sheet<'a> {
     /// Where the parts of each wanted column are.
     pub places: Vec<Vec<usize>>,
     /// The values that a row must have to be kept.
-    pub filters: Vec<(usize, &'a str)>,
+    pub filters: Vec<Filter<'a>>,
+    /// The column and value of the rows whose sign is reversed.
+    pub negated: Option<(usize, &'a str)>,
     /// How many fields the header has, up to its last named one.
     pub named: usize,
 }
@@ -232,6 +277,44 @@ impl Sheet<'_> {
 
     pub fn has(&self, column: &str) -> bool {
         self.fields.iter().any(|field| fold(field) == fold(column))
+    }
+
+    /// The refusal of an option that names a column which the table lacks.
+    pub fn lacks(&self, option: &str, column: &str) -> Error {
+        let cause = format!("--{option} names {column:?}, and there is no such column");
+        self.text.error(self.header.start, cause)
+    }
+
+    pub fn ignores(&self, column: &str) -> bool {
+        ignores(self.reading(), column)
+    }
+
+    /// The place and name of each column that is neither read nor to be ignored.
+    pub fn unread(&self) -> impl Iterator<Item = (usize, &str)> {
+        let is_read = |place: usize| self.places.iter().flatten().any(|read| *read == place);
+        let columns = self.fields.iter().map(String::as_str).enumerate();
+        columns.filter(move |(place, name)| !is_read(*place) && !self.ignores(name))
+    }
+
+    /// The places of every column that decides what is read.
+    pub fn used_places(&self) -> impl Iterator<Item = usize> {
+        let filters = self.filters.iter().map(|filter| filter.place);
+        let negated = self.negated.map(|(place, _)| place);
+        self.places.iter().flatten().copied().chain(filters).chain(negated)
+    }
+
+    /// The same columns in another sheet, which has no header.
+    pub fn continued_in<'b>(&self, text: &'b Text<'b>) -> Sheet<'b> {
+        Sheet {
+            text,
+            separator: self.separator,
+            header: 0..0,
+            fields: self.fields.clone(),
+            places: self.places.clone(),
+            filters: Vec::new(),
+            negated: None,
+            named: self.named,
+        }
     }
 
     pub fn reading(&self) -> &Reading {

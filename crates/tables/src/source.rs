@@ -1,8 +1,8 @@
 //! A file to read, and why one is refused.
 
-use crate::Reading;
+use crate::{Reading, workbook::is_workbook};
 use encoding_rs::{Encoding, UTF_8};
-use flate2::read::MultiGzDecoder;
+use flate2::bufread::GzDecoder;
 use serde::Serialize;
 use std::{borrow::Cow, fmt, fs::File, io::Read, path::Path};
 
@@ -10,6 +10,10 @@ use std::{borrow::Cow, fmt, fs::File, io::Read, path::Path};
 pub const MAX_FILE_BYTES: usize = 256 << 20;
 /// The most faults that one refusal lists.
 pub const MAX_ERRORS: usize = 20;
+
+const GZIP: &[u8] = &[0x1f, 0x8b];
+/// How the container of Microsoft Office's older and encrypted files begins.
+const COMPOUND_FILE: &[u8] = &[0xd0, 0xcf, 0x11, 0xe0];
 
 /// A file's name and content.
 #[derive(Clone)]
@@ -30,23 +34,44 @@ impl Source {
 
     /// Loads a file of at most [`MAX_FILE_BYTES`].
     pub fn open(path: &Path) -> Result<Self, Error> {
-        let mut source = Self::new(path.display().to_string(), []);
+        let source = Self::new(path.display().to_string(), []);
         let file = File::open(path).map_err(|error| source.unreadable(error))?;
-        source.bytes = source.load(file)?;
-        Ok(source)
+        let mut bytes = Vec::new();
+        source.load(file, &mut bytes)?;
+        Ok(Self { bytes, ..source })
     }
 
     /// The content as text, without any byte-order mark.
     pub fn text(&self) -> Result<Cow<'_, str>, Error> {
         self.check_size(self.bytes.len())?;
-        if self.bytes.starts_with(&[0x1f, 0x8b]) {
-            let unpacked = self.load(MultiGzDecoder::new(&self.bytes[..]))?;
-            return Ok(self.decode(&unpacked)?.into_owned().into());
+        if self.bytes.starts_with(GZIP) {
+            return Ok(self.decode(&self.gunzip()?)?.into_owned().into());
         }
         self.decode(&self.bytes)
     }
 
+    /// A gzip file may have several members, and tape or block storage pads it with zeros.
+    fn gunzip(&self) -> Result<Vec<u8>, Error> {
+        let mut rest = &self.bytes[..];
+        let mut unpacked = Vec::new();
+        while rest.iter().any(|byte| *byte != 0) {
+            self.load(GzDecoder::new(&mut rest), &mut unpacked)?;
+        }
+        Ok(unpacked)
+    }
+
     fn decode<'a>(&self, bytes: &'a [u8]) -> Result<Cow<'a, str>, Error> {
+        if is_workbook(bytes) {
+            return Err(
+                self.error("holds a workbook or zip file where text is expected; unpack it")
+            );
+        }
+        if bytes.starts_with(COMPOUND_FILE) {
+            return Err(self.error(
+                "is a workbook with a password, or in the old xls format; \
+                 save it as xlsx without a password, or as CSV",
+            ));
+        }
         let encoding = self.reading.encoding.as_ref().map_or(Ok(UTF_8), |name| {
             Encoding::for_label_no_replacement(name.as_bytes()).ok_or_else(|| {
                 self.error(format!("{name:?} is no known encoding; try one like windows-1252"))
@@ -66,11 +91,10 @@ impl Source {
     }
 
     /// Neither a pipe nor a gzip stream has a length to ask for, so the read itself is bounded.
-    fn load(&self, from: impl Read) -> Result<Vec<u8>, Error> {
-        let mut bytes = Vec::new();
-        let read = from.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes);
-        self.check_size(read.map_err(|error| self.unreadable(error))?)?;
-        Ok(bytes)
+    fn load(&self, from: impl Read, bytes: &mut Vec<u8>) -> Result<(), Error> {
+        let room = MAX_FILE_BYTES + 1 - bytes.len();
+        from.take(room as u64).read_to_end(bytes).map_err(|error| self.unreadable(error))?;
+        self.check_size(bytes.len())
     }
 
     pub(crate) fn check_size(&self, len: usize) -> Result<(), Error> {
@@ -91,11 +115,36 @@ impl Source {
 
 /// The line that holds the first text at or after a byte offset. Only errors pay for counting.
 pub(crate) fn line_at(text: &str, offset: usize) -> u64 {
-    let rest = text[offset..].trim_start_matches(['\n', '\r']);
-    let before = &text.as_bytes()[..text.len() - rest.len()];
-    let count = |byte| before.iter().filter(|own| **own == byte).count();
-    let pairs = before.iter().zip(before.iter().skip(1)).filter(|pair| *pair == (&b'\r', &b'\n'));
-    (count(b'\n') + count(b'\r') - pairs.count()) as u64 + 1
+    LineCounter::new(text).line_at(offset)
+}
+
+/// Gives the lines of rising offsets in one pass.
+pub(crate) struct LineCounter<'a> {
+    text: &'a str,
+    counted: usize,
+    line: u64,
+}
+
+impl<'a> LineCounter<'a> {
+    pub fn new(text: &'a str) -> Self {
+        Self { text, counted: 0, line: 1 }
+    }
+
+    pub fn line_at(&mut self, offset: usize) -> u64 {
+        let rest = self.text[offset..].trim_start_matches(['\n', '\r']);
+        let start = self.text.len() - rest.len();
+        self.line += line_ends(&self.text[self.counted..start]) as u64;
+        self.counted = start;
+        self.line
+    }
+}
+
+/// How many lines end in a text, whichever way they do.
+pub(crate) fn line_ends(text: &str) -> usize {
+    let bytes = text.as_bytes();
+    let count = |byte| bytes.iter().filter(|own| **own == byte).count();
+    let pairs = bytes.iter().zip(bytes.iter().skip(1)).filter(|pair| *pair == (&b'\r', &b'\n'));
+    count(b'\n') + count(b'\r') - pairs.count()
 }
 
 /// Why a file was refused. It never quotes an amount.

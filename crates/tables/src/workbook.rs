@@ -1,39 +1,63 @@
-//! Turns the sheets of an xlsx workbook into CSV, so that one reader has all the rules.
+//! Reads the sheets of an xlsx workbook.
 
-use crate::{Error, MAX_FILE_BYTES, Source};
-use calamine::{DataRef, Reader, Xlsx};
-use std::io::{self, Cursor, Read};
+use crate::{
+    Error, Source,
+    cells::{Cells, Kinds, NumberFormat, Position},
+    package::Survey,
+};
+use calamine::{DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx, XlsxError};
+use std::{io::Cursor, thread};
 
-/// From here on neighbouring floats are more than a cent apart.
-const COARSE: f64 = (1u64 << 46) as f64;
-/// From here on not even every whole number is a float.
-const SPARSE: f64 = (1u64 << 53) as f64;
+type Workbook<'a> = Xlsx<Cursor<&'a [u8]>>;
 
-pub(crate) fn is_workbook(source: &Source) -> bool {
-    source.bytes.starts_with(b"PK\x03\x04")
+/// A sheet as CSV, so that one reader has all the rules, beside the type of each field.
+pub(crate) struct Worksheet {
+    pub name: String,
+    /// A row's line is its number in the sheet.
+    pub text: String,
+    pub kinds: Kinds,
 }
 
-/// Each sheet's name and text. A row's line is its number in the sheet.
-pub(crate) fn sheets(source: &Source) -> Result<Vec<(String, String)>, Error> {
-    source.check_size(unpacked_len(&source.bytes).map_err(|_| damaged(source))?)?;
-    let mut workbook = Xlsx::new(Cursor::new(&source.bytes)).map_err(|_| damaged(source))?;
-    let mut names: Vec<_> = (workbook.sheets_metadata().iter())
-        .filter(|sheet| sheet.typ == calamine::SheetType::WorkSheet)
-        .map(|sheet| sheet.name.clone())
-        .collect();
-    if let Some(wanted) = &source.reading.sheet {
-        if !names.contains(wanted) {
-            return Err(source.error(format!("has no sheet {wanted:?}, only {names:?}")));
-        }
-        names = vec![wanted.clone()];
-    }
-    let (mut sheets, mut used) = (Vec::new(), 0);
-    for name in names {
-        let text = sheet(source, &mut workbook, &name, used)?;
-        used += text.len();
-        sheets.push((name, text));
+/// What a sheet's values do not show.
+#[derive(Default)]
+struct Structure {
+    uncalculated: Vec<Position>,
+    merges: Vec<Dimensions>,
+}
+
+pub(crate) fn is_workbook(bytes: &[u8]) -> bool {
+    bytes.starts_with(b"PK\x03\x04")
+}
+
+/// The sheet that the options name, or else those that are not hidden.
+pub(crate) fn sheets(source: &Source) -> Result<Vec<Worksheet>, Error> {
+    let survey = Survey::of(&source.bytes).map_err(|_| damaged(source))?;
+    source.check_size(survey.unpacked_len)?;
+    let mut workbook = open(source).map_err(|_| damaged(source))?;
+    let names = chosen(source, &workbook)?;
+    // The library gives a cell's format or its formula, but not both in one pass.
+    let (values, structures) = thread::scope(|scope| {
+        let structures = scope.spawn(|| structures(source, &survey, &names));
+        let values: Result<Vec<_>, _> =
+            names.iter().map(|name| values(source, &mut workbook, name)).collect();
+        (values, structures.join().expect("reading a workbook does not panic"))
+    });
+    let structures = structures.map_err(|_| damaged(source))?;
+    let mut sheets = Vec::new();
+    let mut used = 0;
+    for ((name, mut cells), structure) in names.into_iter().zip(values?).zip(structures) {
+        cells.mark_uncalculated(&structure.uncalculated);
+        cells.fill_merges(&structure.merges, |len| source.check_size(len))?;
+        used += cells.csv_len();
+        source.check_size(used)?;
+        let (text, kinds) = cells.into_csv();
+        sheets.push(Worksheet { name, text, kinds });
     }
     Ok(sheets)
+}
+
+fn open(source: &Source) -> Result<Workbook<'_>, XlsxError> {
+    Xlsx::new(Cursor::new(&source.bytes))
 }
 
 /// The library's own messages may quote a cell.
@@ -41,84 +65,78 @@ fn damaged(source: &Source) -> Error {
     source.error("is a zip file, but no sound xlsx workbook; save it as xlsx or CSV")
 }
 
-/// Counts by unpacking, up to just past the limit, since an archive may misstate its sizes.
-fn unpacked_len(bytes: &[u8]) -> io::Result<usize> {
-    let (mut archive, mut len) = (zip::ZipArchive::new(Cursor::new(bytes))?, 0);
-    for index in 0..archive.len() {
-        let room = MAX_FILE_BYTES as u64 + 1 - len;
-        len += io::copy(&mut archive.by_index(index)?.take(room), &mut io::sink())?;
+fn chosen(source: &Source, workbook: &Workbook) -> Result<Vec<String>, Error> {
+    let all = workbook.sheets_metadata().iter().filter(|sheet| sheet.typ == SheetType::WorkSheet);
+    let is_chosen = |sheet: &&calamine::Sheet| match &source.reading.sheet {
+        Some(wanted) => sheet.name == *wanted,
+        None => sheet.visible == SheetVisible::Visible,
+    };
+    let names: Vec<_> = all.clone().filter(is_chosen).map(|sheet| sheet.name.clone()).collect();
+    if !names.is_empty() {
+        return Ok(names);
     }
-    Ok(len as usize)
+    let all: Vec<_> = all.map(|sheet| &sheet.name).collect();
+    Err(source.error(match &source.reading.sheet {
+        Some(wanted) => format!("has no sheet {wanted:?}, only {all:?}"),
+        None => format!("has only the hidden sheets {all:?}; choose one with --sheet"),
+    }))
 }
 
-fn sheet(
-    source: &Source,
-    workbook: &mut Xlsx<Cursor<&Vec<u8>>>,
-    name: &str,
-    used: usize,
-) -> Result<String, Error> {
-    let mut cells = workbook.worksheet_cells_reader(name).map_err(|_| damaged(source))?;
-    // Where each row ends in `fields`, and in which column. Rows are padded to one width later.
-    let (mut fields, mut ends) = (String::new(), Vec::new());
-    let (mut column, mut width) = (0, 0);
-    while let Some(cell) = cells.next_cell().map_err(|_| damaged(source))? {
-        let Some(value) = spell(cell.get_value()) else { continue };
-        let (row, place) = (cell.get_position().0 as usize, cell.get_position().1 as usize);
-        width = width.max(place);
-        source.check_size(used + fields.len() + (row + 1).saturating_mul(width + 1))?;
-        while ends.len() < row {
-            ends.push((fields.len(), std::mem::take(&mut column)));
-        }
-        if ends.len() > row || place < column {
+fn values(source: &Source, workbook: &mut Workbook, name: &str) -> Result<Cells, Error> {
+    let mut reader = workbook.worksheet_cells_reader(name).map_err(|_| damaged(source))?;
+    let formats: Vec<_> = reader.styles().iter().map(NumberFormat::of).collect();
+    let mut cells = Cells::default();
+    while let Some((cell, style)) = reader.next_cell_with_style_id().map_err(|_| damaged(source))? {
+        let format = formats.get(style).copied().unwrap_or_default();
+        let in_order = cells.push(cell.get_position(), cell.get_value(), format);
+        if !in_order {
             return Err(damaged(source));
         }
-        fields.extend(std::iter::repeat_n(',', place - column));
-        fields += &value;
-        column = place;
+        source.check_size(cells.csv_len())?;
     }
-    ends.push((fields.len(), column));
-    let (mut text, mut start) = (String::new(), 0);
-    for (end, column) in ends {
-        if end > start {
-            text += &fields[start..end];
-            text.extend(std::iter::repeat_n(',', width - column));
-        }
-        text.push('\n');
-        start = end;
-    }
-    Ok(text)
+    Ok(cells)
 }
 
-/// A cell as a CSV field, unless it is empty.
-fn spell(value: &DataRef) -> Option<String> {
-    // A line break becomes another control character: harmless in a note, and refused in a label.
-    let quoted =
-        |text: &str| format!("\"{}\"", text.replace('"', "\"\"").replace(['\n', '\r'], "\u{b}"));
-    Some(match value {
-        DataRef::Empty => return None,
-        DataRef::Int(number) => number.to_string(),
-        DataRef::Float(number) => spell_float(*number),
-        DataRef::Bool(flag) => flag.to_string().to_uppercase(),
-        DataRef::SharedString(text) => quoted(text),
-        DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => {
-            quoted(text)
+fn structures(
+    source: &Source,
+    survey: &Survey,
+    names: &[String],
+) -> Result<Vec<Structure>, XlsxError> {
+    let mut structures: Vec<_> = names.iter().map(|_| Structure::default()).collect();
+    if !survey.has_formulas && !survey.has_merges {
+        return Ok(structures);
+    }
+    let mut workbook = open(source)?;
+    for (name, structure) in names.iter().zip(&mut structures) {
+        if survey.has_formulas {
+            structure.uncalculated = uncalculated(&mut workbook, name, survey.is_stale)?;
         }
-        DataRef::DateTime(moment) => match moment.to_ymd_hms_milli() {
-            (year, month, day, 0, 0, 0, _) => format!("{year:04}-{month:02}-{day:02}"),
-            (year, month, day, hour, minute, second, _) => {
-                format!("{year:04}-{month:02}-{day:02} {hour:02}:{minute:02}:{second:02}")
-            }
-        },
-        DataRef::Error(error) => quoted(&error.to_string()),
-    })
+        if survey.has_merges {
+            structure.merges = workbook.merge_cells_by_sheet_name(name)?;
+        }
+    }
+    Ok(structures)
 }
 
-/// A number as a spreadsheet shows it, to 15 digits, but never without its cents. One whose cents
-/// a float cannot hold gets an exponent, which the reader refuses unless it may round.
-fn spell_float(number: f64) -> String {
-    match number.abs() {
-        ..1e13 => format!("{number:.14e}").parse().unwrap_or(number).to_string(),
-        size if size < COARSE || (size < SPARSE && size.fract() == 0.0) => number.to_string(),
-        _ => format!("{number:e}"),
+/// A library that writes a formula saves no value for it, or else a zero or an empty text.
+fn uncalculated(
+    workbook: &mut Workbook,
+    name: &str,
+    is_stale: bool,
+) -> Result<Vec<Position>, XlsxError> {
+    let mut reader = workbook.worksheet_cells_reader(name)?;
+    let mut found = Vec::new();
+    while let Some(cell) = reader.next_cell_with_formula_metadata()? {
+        let is_placeholder = match &cell.value {
+            DataRef::Float(number) => *number == 0.0,
+            DataRef::DateTime(moment) => moment.as_f64() == 0.0,
+            DataRef::String(text) => text.is_empty(),
+            _ => false,
+        };
+        if cell.formula.is_some() && (cell.value == DataRef::Empty || (is_stale && is_placeholder))
+        {
+            found.push(cell.pos);
+        }
     }
+    Ok(found)
 }

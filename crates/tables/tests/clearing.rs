@@ -113,7 +113,8 @@ fn the_gross_bound_applies_to_netted_cells() {
 
 #[test]
 fn a_second_book_is_not_silently_left_out() {
-    let files = ["a.csv", "b.csv"].map(|name| Source::new(name, "cell,amount\n007,1\n"));
+    let files = [("a.csv", "cell,amount\n007,1\n"), ("b.csv", "cell,amt\n007,1\n")];
+    let files = files.map(|(name, text)| Source::new(name, text));
     assert_eq!(read_book(&plan(), &[], &files).err().unwrap().file, "b.csv");
 }
 

@@ -13,13 +13,14 @@ from ._errors import (
     UnavailableError,
     UnsoundError,
 )
-from ._files import Reading
+from ._files import BookReading, Reading
 from ._jobs import Job
 from ._saving import verify
 from ._tables import Table
-from ._values import Report, Result, Submission, Totals
+from ._values import Report, Result, SetAside, Submission, Totals
 
 __all__ = [
+    "BookReading",
     "CatalogueWarning",
     "Client",
     "InvalidError",
@@ -28,6 +29,7 @@ __all__ = [
     "RefusedError",
     "Report",
     "Result",
+    "SetAside",
     "Submission",
     "Table",
     "TidewaterError",

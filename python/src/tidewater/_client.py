@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import ssl
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
@@ -11,7 +12,7 @@ from typing import Any, Literal, Self, TypeAlias, Unpack
 from urllib.parse import quote, urlencode, urlsplit
 
 from ._errors import CatalogueWarning, InvalidError, RefusedError
-from ._files import Data, Reading, load
+from ._files import BookReading, Data, load
 from ._http import Line, persist
 from ._jobs import Job, describe_job
 from ._saving import StrPath, save
@@ -151,11 +152,16 @@ class Client:
         self._line.ask("DELETE", "/v1/schedule")
 
     def check(
-        self, session: str, book: Data, *more: Data, **reading: Unpack[Reading]
+        self,
+        session: str,
+        book: Data,
+        *more: Data,
+        rejects: StrPath | None = None,
+        **reading: Unpack[BookReading],
     ) -> tuple[Totals, ...]:
         """Checks a book for an approved session, and returns its totals. Nothing is shared."""
         return read_totals(
-            self._send_book(f"{_session(session)}/check", (book, *more), reading, {})
+            self._send_book(f"{_session(session)}/check", (book, *more), reading, rejects, {})
         )
 
     def submit(
@@ -165,16 +171,18 @@ class Client:
         *more: Data,
         key: str | None = None,
         timeout: float | None = None,
-        **reading: Unpack[Reading],
+        rejects: StrPath | None = None,
+        **reading: Unpack[BookReading],
     ) -> Submission:
         """Submits or corrects a book, and waits for its receipt.
 
-        A program with inputs over different axes takes one table for each. A repeated `key` names
-        the earlier submission, so a retried job never undoes a later correction.
+        The rows of several tables add up, and each input is found by its columns. A repeated `key`
+        names the earlier submission, so a retried job never undoes a later correction. `rejects` is
+        a file for the rows that `unknown="set-aside"` leaves out.
         """
         path = f"{_session(session)}/submissions"
         headers = {} if key is None else {"Idempotency-Key": key}
-        saved = self._send_book(path, (book, *more), reading, headers)
+        saved = self._send_book(path, (book, *more), reading, rejects, headers)
         version = saved["version"]
         answer = self._line.poll(f"{path}/{version}?", lambda a: a["state"] != "dealing", timeout)
         if (state := answer["state"]) != "accepted":
@@ -294,15 +302,25 @@ class Client:
         return persist(lambda _: dict(self._line.ask("GET", path)), timeout)
 
     def _send_book(
-        self, path: str, tables: tuple[Data, ...], reading: Reading, headers: Mapping[str, str]
+        self,
+        path: str,
+        tables: tuple[Data, ...],
+        reading: BookReading,
+        rejects: StrPath | None,
+        headers: Mapping[str, str],
     ) -> Json:
-        files = [load(table, reading) for table in tables]
+        files = [load(table, reading, rejects=rejects is not None) for table in tables]
+        paths = [Path(t).resolve() for t in tables if isinstance(t, str | os.PathLike)]
+        if rejects is not None and Path(rejects).resolve() in paths:
+            raise InvalidError("rejects would overwrite a file of the book")
         if len(files) > 1:
-            return dict(
-                self._line.ask("POST", path, {"files": [f.as_json() for f in files]}, headers)
-            )
-        query = urlencode(files[0].as_query())
-        return dict(self._line.ask("POST", f"{path}?{query}", files[0].content, headers))
+            answer = self._line.ask("POST", path, {"files": [f.as_json() for f in files]}, headers)
+        else:
+            query = urlencode(files[0].as_query())
+            answer = self._line.ask("POST", f"{path}?{query}", files[0].content, headers)
+        if rejects is not None:
+            save(rejects, answer.get("book", answer)["rejects"].encode(), private=True)
+        return dict(answer)
 
 
 def _session(name: str) -> str:

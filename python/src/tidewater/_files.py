@@ -5,6 +5,7 @@ from __future__ import annotations
 import base64
 import csv
 import io
+import operator
 import os
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -33,12 +34,25 @@ class Reading(TypedDict, total=False):
     where: Mapping[str, str] | None
     """Keeps only the rows that have these values."""
     ignore: Sequence[str] | None
-    """Columns that look like a currency or a reporting date, and may differ all the same."""
+    """Columns that look like a currency, a reporting date or a side, and may differ all the same."""
     round: Literal["half_even", "half_up", "floor", "ceiling"] | None
     """Allows floats, exponents and extra places, and rounds each entry once."""
     decimal: Literal["point", "comma"] | None
     encoding: str | None
     sheet: str | None
+
+
+class BookReading(Reading, total=False):
+    """Those options, and the ones that only a book has."""
+
+    negate: Mapping[str, str] | None
+    """Reverses the sign of the rows that have this value, as in `{"side": "Short"}`."""
+    unknown: Literal["refuse", "set-aside"] | None
+    """What becomes of a row whose cell the catalogue lacks."""
+    expect_rows: int | None
+    """Refuses the book unless it has this many rows."""
+    expect_net: Decimal | int | str | None
+    """Refuses the book unless its amounts add up to this."""
 
 
 @dataclass(frozen=True)
@@ -62,16 +76,28 @@ class File:
             ("file", self.name),
             *(("column", f"{name}={other}") for name, other in options.pop("columns", {}).items()),
             *(("where", f"{name}={value}") for name, value in options.pop("where", {}).items()),
+            *(("negate", f"{name}={side}") for name, side in options.pop("negate", {}).items()),
             *(("ignore", name) for name in options.pop("ignore", [])),
-            *options.items(),
+            *((name, "true" if value is True else value) for name, value in options.items()),
         ]
 
 
-def load(data: Data, reading: Reading) -> File:
-    if unknown := reading.keys() - Reading.__annotations__.keys():
+def load(data: Data, reading: Reading, *, rejects: bool = False) -> File:
+    if unknown := reading.keys() - BookReading.__annotations__.keys():
         raise TypeError(f"unexpected keyword argument {unknown.pop()!r}")
-    options: dict[str, Any] = {name: value for name, value in reading.items() if value}
-    for name in options.keys() & {"columns", "where"}:
+    # A control total of zero is still a control total.
+    options: dict[str, Any] = {
+        name: value
+        for name, value in {**reading, "rejects": rejects}.items()
+        if value or (name.startswith("expect_") and value is not None)
+    }
+    if "expect_rows" in options:
+        options["expect_rows"] = operator.index(options["expect_rows"])
+    if isinstance(options.get("expect_net"), float):
+        raise InvalidError("expect_net is a float; give it as a str, int or Decimal")
+    if "expect_net" in options:
+        options["expect_net"] = _spell(options["expect_net"], "expect_net", floats=False)
+    for name in options.keys() & {"columns", "where", "negate"}:
         options[name] = {column: str(value) for column, value in options[name].items()}
     if isinstance(options.get("ignore"), str):
         options["ignore"] = [options["ignore"]]

@@ -26,6 +26,15 @@ _REPORT_COLUMNS = {
 
 
 @dataclass(frozen=True)
+class SetAside:
+    """The totals of the rows whose cells the catalogue lacks."""
+
+    rows: int = field(repr=False)
+    net: Decimal = field(repr=False)
+    gross: Decimal = field(repr=False)
+
+
+@dataclass(frozen=True)
 class Totals:
     """One input's control totals. They are secret, so `repr` leaves them out of logs."""
 
@@ -37,6 +46,12 @@ class Totals:
     gross: Decimal = field(repr=False)
     left_out: int = field(default=0, repr=False)
     """The other rows, which `where` left out."""
+    set_aside: SetAside | None = field(default=None, repr=False)
+    """Present with `unknown="set-aside"`."""
+    sheets: tuple[str, ...] = field(default=(), repr=False)
+    """The sheets that were read, of any workbooks."""
+    unread_sheets: tuple[str, ...] = field(default=(), repr=False)
+    """Their other sheets that have rows and are not hidden."""
 
 
 @dataclass(frozen=True)
@@ -85,9 +100,16 @@ def read_totals(check: dict[str, Any]) -> tuple[Totals, ...]:
             Decimal(t["net"]),
             Decimal(t["gross"]),
             t["left_out"],
+            _read_set_aside(t["set_aside"]) if "set_aside" in t else None,
+            tuple(t.get("sheets", ())),
+            tuple(t.get("unread_sheets", ())),
         )
         for t in check["totals"]
     )
+
+
+def _read_set_aside(aside: dict[str, Any]) -> SetAside:
+    return SetAside(aside["rows"], Decimal(aside["net"]), Decimal(aside["gross"]))
 
 
 def read_table(columns: list[dict[str, Any]]) -> Table:

@@ -3,14 +3,14 @@
 use super::TextFile;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::Receipt;
-use tidewater_tables::Totals;
+use tidewater_tables::{Rejects, Totals};
 use utoipa::ToSchema;
 
 /// A bank's input as JSON. A single file can also be sent as it is, as `text/csv`.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Book {
-    /// CSV files that together hold the program's inputs.
+    /// Files that together hold the program's inputs. Their rows add up.
     Files(Vec<TextFile>),
     /// Every figure as a scaled integer, with the inputs in the order of their declarations.
     Figures(Vec<i128>),
@@ -21,6 +21,16 @@ pub enum Book {
 pub struct BookCheck {
     /// One for each input. Empty for bare figures.
     pub totals: Vec<Totals>,
+    /// The rows that were set aside, as CSV, if `rejects` asked for them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rejects: Option<String>,
+}
+
+impl BookCheck {
+    /// What the bank is told of a book.
+    pub fn of(book: &tidewater_tables::Book) -> Self {
+        Self { totals: book.totals.clone(), rejects: book.rejects.as_ref().map(Rejects::to_csv) }
+    }
 }
 
 /// A book that the node has saved and will deal.

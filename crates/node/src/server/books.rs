@@ -25,7 +25,7 @@ use tidewater_protocol::{
     Refusal,
     archive::{OPENINGS, Opening},
 };
-use tidewater_tables::{self as tables, DecimalMark, Rounding, Source, read_book};
+use tidewater_tables::{self as tables, DecimalMark, Rounding, Source, Unknown, read_book};
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
@@ -44,7 +44,7 @@ struct Upload {
     column: Option<Vec<String>>,
     /// Keeps only some rows, as in `as_of=2030-01-31`.
     r#where: Option<Vec<String>>,
-    /// A column that looks like a currency or a reporting date, and may differ all the same.
+    /// A column that looks like a currency, a reporting date or a side, and may differ all the same.
     ignore: Option<Vec<String>>,
     /// Allows exponents and extra places, and rounds each entry once.
     round: Option<Rounding>,
@@ -52,6 +52,16 @@ struct Upload {
     encoding: Option<String>,
     /// The sheet of a workbook.
     sheet: Option<String>,
+    /// Reverses the sign of some rows, as in `side=Short`.
+    negate: Option<String>,
+    /// What becomes of a row whose cell the catalogue lacks.
+    unknown: Option<Unknown>,
+    /// Whether to give back the rows that are set aside.
+    rejects: Option<bool>,
+    /// How many rows the book must have.
+    expect_rows: Option<u64>,
+    /// What its net must be.
+    expect_net: Option<String>,
 }
 
 type Pairs = Vec<(String, String)>;
@@ -79,7 +89,7 @@ pub(super) async fn check(
     body: Bytes,
 ) -> Result<Json<BookCheck>, Problem> {
     let book = read(&hub, &name, options, &headers, body).await?;
-    Ok(Json(BookCheck { totals: book.totals }))
+    Ok(Json(BookCheck::of(&book)))
 }
 
 /// Submit or correct this bank's book. A bad one is refused before anything is shared.
@@ -96,12 +106,10 @@ pub(super) async fn submit(
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Submitted>), Problem> {
     let key = idempotency_key(&headers)?;
-    let tables::Book { figures, totals } = read(&hub, &session, options, &headers, body).await?;
-    let version = own_books::submit(&hub, session, key, figures).await?;
-    Ok((
-        detail(format_args!("version {version}")),
-        Json(Submitted { version, book: BookCheck { totals } }),
-    ))
+    let book = read(&hub, &session, options, &headers, body).await?;
+    let found = BookCheck::of(&book);
+    let version = own_books::submit(&hub, session, key, book.figures).await?;
+    Ok((detail(format_args!("version {version}")), Json(Submitted { version, book: found })))
 }
 
 /// List this bank's submissions to a session, oldest first.
@@ -215,7 +223,7 @@ async fn read(
                 Book::Figures(figures) => {
                     let refuse = |cause| Problem::invalid(format_args!("the program, {cause}"));
                     plan.check_figures(&figures).map_err(refuse)?;
-                    return Ok(tables::Book { figures, totals: Vec::new() });
+                    return Ok(tables::Book { figures, ..tables::Book::default() });
                 }
             }
         } else {

@@ -1,45 +1,14 @@
 //! Files as ledgers export them: each gives its right value, or a refusal with the way out.
 
+mod books;
+mod support;
+mod workbooks;
+
 use flate2::{Compression, write::GzEncoder};
 use rust_xlsxwriter::{ExcelDateTime, Format, Workbook};
 use std::io::Write;
-use tidewater_program::{Plan, compile, library::Disclosure};
+use support::*;
 use tidewater_tables::*;
-
-const CATALOGUE: &str = "cell,group,limit\nacme/fx,acme,5\nacme/rates,acme,5\nzenith/fx,zenith,5\n\
-    Soci\u{e9}t\u{e9}/fx,sg,1\nfx//,none,1\n";
-
-fn catalogue(text: &str) -> Result<Plan, Error> {
-    let job = read_catalogue(&Source::new("catalogue.csv", text), Disclosure::Cells)?;
-    Ok(compile(job.into(), 4).unwrap())
-}
-
-fn program(source: &str, tables: &[&str]) -> Result<Plan, Error> {
-    let tables: Vec<_> = tables.iter().map(|text| Source::new("table.csv", *text)).collect();
-    plan_program(&Source::new("program.tw", source), &["a", "b", "c", "d"].map(Into::into), &tables)
-}
-
-/// `options` are as on the command line, without their dashes.
-fn totals(plan: &Plan, bytes: impl Into<Vec<u8>>, options: &str) -> Result<Totals, Error> {
-    let mut file = Source::new("book", bytes);
-    for option in options.split_terminator(", ") {
-        let (option, value) = option.split_once(' ').unwrap();
-        file.reading.set(option, value).unwrap();
-    }
-    Ok(read_book(plan, &[], &[file])?.totals.remove(0))
-}
-
-#[track_caller]
-fn gives(bytes: impl Into<Vec<u8>>, options: &str, net: &str) {
-    let net = Ok(net.to_owned());
-    assert_eq!(totals(&catalogue(CATALOGUE).unwrap(), bytes, options).map(|t| t.net), net);
-}
-
-#[track_caller]
-fn refused(bytes: impl Into<Vec<u8>>, options: &str, words: &[&str]) {
-    let error = totals(&catalogue(CATALOGUE).unwrap(), bytes, options).unwrap_err().to_string();
-    assert!(words.iter().all(|words| error.contains(words)) && !error.contains("900"), "{error}");
-}
 
 #[test]
 fn rows_above_the_header_are_not_dropped() {
@@ -185,6 +154,9 @@ fn gzip_and_other_encodings_are_read() {
     refused(*latin, "encoding ansi", &["no known encoding"]);
     gives(gzip(latin), "encoding windows-1252", "900.00");
     let packed = gzip(b"cell,amount\nacme/fx,1\nacme/fx,2\n");
+    gives([&packed[..], &gzip(b"acme/fx,4\n"), &[0; 512]].concat(), "", "7.00");
+    refused(gzip(b"PK\x03\x04"), "", &["workbook or zip file", "unpack"]);
+    refused(*b"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1", "", &["password"]);
     refused(&packed[..packed.len() - 9], "", &["cannot be read"]);
     refused(gzip(&vec![b'\n'; 1 << 20]).repeat(257), "", &["over the limit of 256 MiB"]);
 }

@@ -1,0 +1,266 @@
+//! Adds up the rows of one input, from all the files that have it.
+
+use crate::{
+    Error, MAX_ERRORS, Rejects, Rounding, SetAside, Totals, Unknown,
+    column::{Keys, Numbers},
+    format_decimal,
+    mixture::{Mixture, Traits},
+    rejects::Reject,
+    rounding::Unrounded,
+    rows::Rows,
+    sheet::Sheet,
+    sides::Sides,
+    source::LineCounter,
+    totals::spell,
+};
+use ethnum::I256;
+use tidewater_program::InputDeclaration;
+
+/// Where a row is. The default is no row, since a header comes first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Origin {
+    /// Which of the input's tables.
+    part: u32,
+    offset: u32,
+}
+
+/// The rows that were set aside.
+#[derive(Default)]
+struct Aside {
+    rows: u64,
+    net: I256,
+    gross: I256,
+}
+
+/// An input while its rows are read.
+///
+/// A later row may offset an earlier one, so bounds apply only at the end. The blame goes to an
+/// entry's last row, and to the row since which the gross has stayed over its bound.
+pub(crate) struct Entries<'a> {
+    input: &'a InputDeclaration,
+    keys: &'a Keys<'a>,
+    sheets: &'a [Sheet<'a>],
+    units: &'a mut [i128],
+    /// Each entry's extra places, if it is to be rounded.
+    rests: Vec<i128>,
+    round: Option<Rounding>,
+    last_rows: Vec<Origin>,
+    gross: I256,
+    over_since: Option<Origin>,
+    rows: u64,
+    left_out: u64,
+    aside: Aside,
+    traits: Traits,
+}
+
+impl<'a> Entries<'a> {
+    /// `units` has a zero for each entry.
+    pub fn new(
+        input: &'a InputDeclaration,
+        keys: &'a Keys<'a>,
+        sheets: &'a [Sheet<'a>],
+        units: &'a mut [i128],
+    ) -> Self {
+        let round = sheets.iter().find_map(|sheet| sheet.reading().round);
+        Self {
+            rests: vec![0; round.map_or(0, |_| units.len())],
+            last_rows: vec![Origin::default(); units.len()],
+            input,
+            keys,
+            sheets,
+            units,
+            round,
+            gross: I256::ZERO,
+            over_since: None,
+            rows: 0,
+            left_out: 0,
+            aside: Aside::default(),
+            traits: Traits::default(),
+        }
+    }
+
+    /// Reads one of the input's tables.
+    pub fn add(&mut self, part: usize, rejects: &mut Option<Rejects>) -> Result<(), Error> {
+        let (sheet, keys, array) = (&self.sheets[part], self.keys, &self.input.array);
+        if sheet.reading().round.is_some_and(|way| Some(way) != self.round) {
+            return Err(sheet.text.refusal("is rounded in another way than an earlier file"));
+        }
+        let numbers = Numbers::new(sheet, array.axes.len(), &array.name, array.scale);
+        let sets_aside = sheet.reading().unknown == Some(Unknown::SetAside);
+        let mut mixture = Mixture::new(sheet);
+        let mut sides = Sides::new(sheet);
+        let mut lines = LineCounter::new(&sheet.text.content);
+        let mut rows = sheet.rows();
+        rows.each_among(&|label| keys.has_label(label), |rows| {
+            let position = match keys.find(rows) {
+                None if sets_aside && keys.is_new(rows) => None,
+                None => Some(keys.read(rows)?),
+                found => found,
+            };
+            let amount = sides.signed(rows, numbers.read_unrounded(rows)?)?;
+            mixture.note(rows);
+            let origin = Origin { part: part as u32, offset: rows.offset as u32 };
+            match position {
+                Some(position) => self.add_row(position, amount, origin),
+                None => self.set_aside(rows, amount, lines.line_at(rows.offset), rejects),
+            }
+        })?;
+        self.left_out += rows.left_out;
+        sides.check()?;
+        let traits = mixture.check(&array.name)?;
+        self.traits.join(traits).map_err(|cause| sheet.text.refusal(cause))
+    }
+
+    pub fn traits(&self) -> &Traits {
+        &self.traits
+    }
+
+    fn add_row(&mut self, position: usize, amount: Unrounded, origin: Origin) -> Result<(), Error> {
+        let name = &self.input.array.name;
+        if self.last_rows[position] != Origin::default() {
+            if self.input.array.axes.is_empty() {
+                let cause = format!("the {name} is a single number; keep one row");
+                return Err(self.error(origin, cause));
+            }
+            if self.input.rows.unique {
+                return Err(self.repeated(position, origin));
+            }
+        }
+        let rest = self.rests.get(position).copied().unwrap_or(0);
+        let old = Unrounded { units: self.units[position], rest };
+        let new = old.checked_add(amount).ok_or_else(|| self.too_large(origin))?;
+        self.gross += size(new.units) - size(old.units);
+        self.units[position] = new.units;
+        self.last_rows[position] = origin;
+        if let Some(rest) = self.rests.get_mut(position) {
+            *rest = new.rest;
+        }
+        self.over_since = self.is_over().then_some(self.over_since.unwrap_or(origin));
+        self.rows += 1;
+        Ok(())
+    }
+
+    fn set_aside(
+        &mut self,
+        rows: &Rows,
+        amount: Unrounded,
+        line: u64,
+        rejects: &mut Option<Rejects>,
+    ) -> Result<(), Error> {
+        let array = &self.input.array;
+        let amount = self.round.map_or(Some(amount.units), |way| amount.round(way));
+        let amount =
+            amount.ok_or_else(|| rows.error(format!("the {} is too large", array.name)))?;
+        self.aside.rows += 1;
+        self.aside.net += I256::from(amount);
+        self.aside.gross += size(amount);
+        if let Some(rejects) = rejects {
+            let label =
+                |(at, axis): (usize, &String)| (rejects.column(axis), rows.field(at).into());
+            let labels = array.axes.iter().enumerate().map(label).collect();
+            let file = rows.sheet.text.source.name.clone();
+            let column = rejects.column(&array.name);
+            rejects.push(Reject { file, line, labels, column, amount, scale: array.scale });
+        }
+        Ok(())
+    }
+
+    /// Rounds the entries, and checks them against their bounds.
+    pub fn finish(mut self) -> Result<Totals, Error> {
+        if self.rows == 0 && self.aside.rows > 0 {
+            let cause = "every row is unknown, so nothing would be filed; check the columns";
+            return Err(self.error(Origin::default(), cause.into()));
+        }
+        if let Some(way) = self.round {
+            for position in 0..self.units.len() {
+                let entry = Unrounded { units: self.units[position], rest: self.rests[position] };
+                let origin = self.last_rows[position];
+                self.units[position] = entry.round(way).ok_or_else(|| self.too_large(origin))?;
+            }
+            self.gross = self.units.iter().copied().map(size).sum();
+        }
+        self.check_gross()?;
+        let faults = (0..self.units.len()).filter_map(|position| self.fault(position));
+        Error::any(faults.take(MAX_ERRORS).collect())?;
+        let scale = self.input.array.scale;
+        let sets_aside = |sheet: &Sheet| sheet.reading().unknown == Some(Unknown::SetAside);
+        let set_aside = self.sheets.iter().any(sets_aside).then(|| SetAside {
+            rows: self.aside.rows,
+            net: spell(self.aside.net, scale),
+            gross: spell(self.aside.gross, scale),
+        });
+        Ok(Totals {
+            input: self.input.array.name.clone(),
+            rows: self.rows,
+            left_out: self.left_out,
+            entries: self.units.iter().filter(|entry| **entry != 0).count() as u64,
+            net: spell(self.units.iter().copied().map(I256::from).sum(), scale),
+            gross: spell(self.gross, scale),
+            set_aside,
+            sheets: self.sheets.iter().filter_map(|sheet| sheet.text.sheet.clone()).collect(),
+            unread_sheets: Vec::new(),
+        })
+    }
+
+    fn is_over(&self) -> bool {
+        self.input.gross.is_some_and(|bound| self.gross > bound)
+    }
+
+    fn check_gross(&self) -> Result<(), Error> {
+        let Some(bound) = self.input.gross.filter(|_| self.is_over()) else { return Ok(()) };
+        let cause = format!(
+            "from this row on the gross {} is over the bound of {}; check the file's units",
+            self.input.array.name,
+            format_decimal(bound, self.input.array.scale)
+        );
+        let last = self.last_rows.iter().copied().max();
+        Err(self.error(self.over_since.or(last).unwrap_or_default(), cause))
+    }
+
+    /// What is wrong with a finished entry.
+    fn fault(&self, position: usize) -> Option<Error> {
+        let InputDeclaration { array, min, max, rows, .. } = self.input;
+        let origin = self.last_rows[position];
+        let has_row = origin != Origin::default();
+        if (*min..=*max).contains(&self.units[position]) && (has_row || !rows.required) {
+            return None;
+        }
+        let [min, max] = [min, max].map(|bound| format_decimal(*bound, array.scale));
+        let (name, entry) = (&array.name, self.keys.describe(position));
+        let cause = if has_row {
+            format!("the {name} must be from {min} to {max}")
+        } else if rows.required {
+            format!("no row gives the {name}{entry}, which the program requires")
+        } else {
+            format!("no row gives the {name}{entry}, which must be from {min} to {max}")
+        };
+        Some(self.error(origin, cause))
+    }
+
+    fn repeated(&self, position: usize, origin: Origin) -> Error {
+        let earlier = self.last_rows[position];
+        let text = self.sheets[earlier.part as usize].text;
+        let mut place = format!("line {}", text.line(earlier.offset as usize));
+        if earlier.part != origin.part {
+            place += &format!(" of {}", text.source.name);
+        }
+        let (name, entry) = (&self.input.array.name, self.keys.describe(position));
+        self.error(origin, format!("{place} already gives the {name}{entry}; keep one row"))
+    }
+
+    fn too_large(&self, origin: Origin) -> Error {
+        self.error(origin, format!("the {} is too large", self.input.array.name))
+    }
+
+    fn error(&self, origin: Origin, cause: String) -> Error {
+        let text = self.sheets[origin.part as usize].text;
+        match origin.offset {
+            0 => text.refusal(cause),
+            offset => text.error(offset as usize, cause),
+        }
+    }
+}
+
+fn size(units: i128) -> I256 {
+    units.unsigned_abs().into()
+}

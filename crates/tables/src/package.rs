@@ -1,0 +1,51 @@
+//! A first look through the zip archive that a workbook is.
+
+use crate::MAX_FILE_BYTES;
+use memchr::memmem;
+use std::io::{self, Cursor, Read, Write};
+
+/// No marker below is longer.
+const MARKER_BYTES: usize = 32;
+
+/// What a workbook may hold. Formulas and merged cells each take a pass of their own over a sheet,
+/// which is spared where the archive has no trace of them.
+#[derive(Default)]
+pub(crate) struct Survey {
+    /// Counted by unpacking, up to just past the limit, since an archive may misstate its sizes.
+    pub unpacked_len: usize,
+    pub has_formulas: bool,
+    pub has_merges: bool,
+    /// Its writer asks for every formula to be calculated, as libraries that calculate none do.
+    pub is_stale: bool,
+    /// The last bytes, since a marker may lie across two writes.
+    window: Vec<u8>,
+}
+
+impl Survey {
+    pub fn of(bytes: &[u8]) -> io::Result<Self> {
+        let mut archive = zip::ZipArchive::new(Cursor::new(bytes))?;
+        let mut survey = Self::default();
+        for index in 0..archive.len() {
+            let room = MAX_FILE_BYTES + 1 - survey.unpacked_len;
+            io::copy(&mut archive.by_index(index)?.take(room as u64), &mut survey)?;
+        }
+        Ok(survey)
+    }
+}
+
+impl Write for Survey {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.unpacked_len += bytes.len();
+        self.window.extend_from_slice(bytes);
+        let has = |marker: &str| memmem::find(&self.window, marker.as_bytes()).is_some();
+        self.has_formulas = self.has_formulas || has("/f>") || has(":f>");
+        self.has_merges = self.has_merges || has("mergeCell");
+        self.is_stale = self.is_stale || has("fullCalcOnLoad=\"1") || has("fullCalcOnLoad=\"t");
+        self.window.drain(..self.window.len().saturating_sub(MARKER_BYTES));
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,212 @@
+//! Amounts whose sign stands in another column, such as `Long` or `Short`.
+
+use crate::{
+    Error,
+    filter::is_same_word,
+    rounding::Unrounded,
+    rows::Rows,
+    sheet::{Sheet, fold},
+};
+use std::cmp::Ordering;
+
+/// What ledgers call a side and its opposite.
+const PAIRS: [[&str; 2]; 19] = [
+    ["long", "short"],
+    ["buy", "sell"],
+    ["bought", "sold"],
+    ["receive", "pay"],
+    ["receiver", "payer"],
+    ["receivable", "payable"],
+    ["rec", "pay"],
+    ["asset", "liability"],
+    ["debit", "credit"],
+    ["dbit", "crdt"],
+    ["dr", "cr"],
+    ["db", "cr"],
+    ["soll", "haben"],
+    ["l", "s"],
+    ["b", "s"],
+    ["r", "p"],
+    ["d", "c"],
+    ["h", "s"],
+    ["+", "-"],
+];
+/// Sides that are negative in every ledger, so that they need no opposite to be known.
+const NEGATIVE: [&str; 3] = ["short", "sell", "sold"];
+/// A column of this name holds sides even if some of its values are other words.
+const NAMES: [&str; 7] =
+    ["side", "direction", "sign", "position", "buy_sell", "long_short", "dr_cr"];
+
+/// The word in [`PAIRS`] that a field is.
+fn side(field: &str) -> Option<&'static str> {
+    PAIRS.as_flattened().iter().copied().find(|word| word.eq_ignore_ascii_case(field))
+}
+
+fn are_opposite(a: &str, b: &str) -> bool {
+    PAIRS.contains(&[a, b]) || PAIRS.contains(&[b, a])
+}
+
+/// Whether two words name one side, as `short` and `s` do, or `short` and `sell`.
+fn are_alike(a: &str, b: &str) -> bool {
+    let is_initial = |letter: &str, word: &str| letter.len() == 1 && word.starts_with(letter);
+    let are_seconds =
+        [a, b].iter().all(|word| word.len() > 1 && PAIRS.iter().any(|p| p[1] == *word));
+    let are_firsts =
+        [a, b].iter().all(|word| word.len() > 1 && PAIRS.iter().any(|p| p[0] == *word));
+    is_initial(a, b) || is_initial(b, a) || are_seconds || are_firsts
+}
+
+/// A column that is not read, and has held only sides so far.
+struct Suspect {
+    place: usize,
+    is_named: bool,
+    seen: Vec<&'static str>,
+    /// The row at which the latest of those first appeared.
+    offset: usize,
+}
+
+/// Applies the option `negate`. Without it, watches for sides that would be ignored.
+pub(crate) struct Sides<'a> {
+    sheet: &'a Sheet<'a>,
+    suspects: Vec<Suspect>,
+    negation: Option<Negation<'a>>,
+}
+
+struct Negation<'a> {
+    place: usize,
+    value: &'a str,
+    /// Where the first row is that has the value.
+    matched: Option<usize>,
+    /// Where the first row is that has nothing in the column.
+    blank: Option<usize>,
+    /// The column's first other value, and where its row is.
+    other: Option<(String, usize)>,
+    has_several_others: bool,
+    /// Whether the rows with the value are all negative, and no others are.
+    looks_signed: bool,
+}
+
+impl<'a> Sides<'a> {
+    pub fn new(sheet: &'a Sheet) -> Self {
+        let negation = sheet.negated.map(|(place, value)| Negation {
+            place,
+            value,
+            matched: None,
+            blank: None,
+            other: None,
+            has_several_others: false,
+            looks_signed: true,
+        });
+        let suspect = |(place, name): (usize, &str)| {
+            let is_named = NAMES.contains(&&*fold(name));
+            Suspect { place, is_named, seen: Vec::new(), offset: 0 }
+        };
+        let suspects = sheet.unread().filter(|_| negation.is_none()).map(suspect).collect();
+        Self { sheet, suspects, negation }
+    }
+
+    /// The current row's amount with its true sign.
+    pub fn signed(&mut self, rows: &Rows, amount: Unrounded) -> Result<Unrounded, Error> {
+        match (amount.sign(), &mut self.negation) {
+            (Ordering::Equal, _) => {}
+            (_, Some(negation)) => return negation.apply(rows, amount),
+            // The amounts carry their own signs.
+            (Ordering::Less, None) => self.suspects.clear(),
+            (Ordering::Greater, None) => self.suspects.retain_mut(|suspect| suspect.note(rows)),
+        }
+        Ok(amount)
+    }
+
+    pub fn check(self) -> Result<(), Error> {
+        if let Some(negation) = &self.negation {
+            return negation.check(self.sheet);
+        }
+        let faults = self.suspects.iter().filter_map(|suspect| {
+            let (name, side) = (&self.sheet.fields[suspect.place], suspect.second_side()?);
+            let cause = format!(
+                "the column {name:?} gives sides and no amount is negative, so opposite positions \
+                 would be added; name the negative side, as in --negate '{name}={side}', or give \
+                 --ignore '{name}' if they do add up"
+            );
+            Some(self.sheet.text.error(suspect.offset, cause))
+        });
+        Error::any(faults.collect())
+    }
+}
+
+impl Suspect {
+    /// Says whether the column may still be one of sides.
+    fn note(&mut self, rows: &Rows) -> bool {
+        let field = rows.at(self.place);
+        let Some(word) = side(field) else { return field.is_empty() || self.is_named };
+        if !self.seen.contains(&word) {
+            self.seen.push(word);
+            self.offset = rows.offset;
+        }
+        true
+    }
+
+    /// A side in the column that may have to be negated.
+    fn second_side(&self) -> Option<&'static str> {
+        let has = |word: &&str| self.seen.contains(word);
+        let pair = PAIRS.iter().find(|pair| pair.iter().all(has));
+        pair.map(|pair| pair[1]).or(NEGATIVE.into_iter().find(has))
+    }
+}
+
+impl Negation<'_> {
+    fn apply(&mut self, rows: &Rows, amount: Unrounded) -> Result<Unrounded, Error> {
+        let field = rows.at(self.place);
+        let matches = is_same_word(field, self.value);
+        self.looks_signed &= matches == (amount.sign() == Ordering::Less);
+        if matches {
+            self.matched.get_or_insert(rows.offset);
+            return Ok(amount.negated());
+        }
+        if field.is_empty() {
+            self.blank.get_or_insert(rows.offset);
+            return Ok(amount);
+        }
+        let (first, _) = self.other.get_or_insert_with(|| (field.to_owned(), rows.offset));
+        self.has_several_others |= !is_same_word(first, field);
+        match side(field).zip(side(self.value)) {
+            Some((own, named)) if are_alike(own, named) && !are_opposite(own, named) => Err(rows
+                .error(format!(
+                    "this row's side is {field:?}, and --negate names only {:?}; spell them alike",
+                    self.value
+                ))),
+            _ => Ok(amount),
+        }
+    }
+
+    fn check(&self, sheet: &Sheet) -> Result<(), Error> {
+        let (name, value) = (&sheet.fields[self.place], self.value);
+        let may_ignore = sheet.ignores(name);
+        let fault = match (self.matched, &self.other, self.blank) {
+            (Some(offset), ..) if self.looks_signed => Some((
+                offset,
+                format!("every {value:?} row is negative already; leave out --negate"),
+            )),
+            (Some(_), Some(_), Some(offset)) => Some((
+                offset,
+                format!("the column {name:?} is blank, so the sign is unknown; fill it in"),
+            )),
+            // A book may have one side only, but then that is the opposite of the one named.
+            (None, Some((other, offset)), _) => {
+                let is_misspelled = side(other).is_some() && side(value).is_none();
+                let cause = format!(
+                    "--negate matches no row of the column {name:?}; spell its value as the file does"
+                );
+                (self.has_several_others || is_misspelled).then_some((*offset, cause))
+            }
+            _ => None,
+        };
+        match fault {
+            Some((offset, cause)) if !may_ignore => {
+                let cause = format!("{cause}, or give --ignore '{name}' if this is meant");
+                Err(sheet.text.error(offset, cause))
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! A book's control totals.
+
+use crate::{
+    DecimalMark, Reading,
+    decimal::{self, with_point},
+};
+use ethnum::I256;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use utoipa::ToSchema;
+
+/// What a bank compares with its own ledger to see that a file was read as meant. They are secret.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Totals {
+    /// The input's name.
+    pub input: String,
+    /// The rows that make up the entries.
+    pub rows: u64,
+    /// The other rows, which `where` left out.
+    #[serde(default)]
+    pub left_out: u64,
+    /// The entries that are not zero, once rows have been added up.
+    pub entries: u64,
+    /// The sum of the entries, as an exact decimal.
+    pub net: String,
+    /// The sum of their absolute values, as an exact decimal.
+    pub gross: String,
+    /// The rows with unknown cells, if they were to be set aside.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub set_aside: Option<SetAside>,
+    /// The sheets that were read, of any workbooks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sheets: Vec<String>,
+    /// Their other sheets that have rows and are not hidden.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unread_sheets: Vec<String>,
+}
+
+/// The totals of the rows whose cells the catalogue lacks.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SetAside {
+    /// How many they are.
+    pub rows: u64,
+    /// The sum of their amounts, as an exact decimal.
+    pub net: String,
+    /// The sum of those amounts' absolute values, as an exact decimal.
+    pub gross: String,
+}
+
+/// A sum of units as an exact decimal.
+pub(crate) fn spell(sum: I256, scale: u32) -> String {
+    with_point(&sum.to_string(), scale, &mut String::new()).into()
+}
+
+impl Totals {
+    /// Compares them with the totals that the options expect. A ledger counts the rows that are
+    /// set aside and `check` lists them apart, so both ways to count them are accepted.
+    pub(crate) fn meet(&self, expected: &Reading, scale: u32) -> Result<(), String> {
+        let units = |text: &str| decimal::parse(text.trim(), DecimalMark::Point, scale).ok();
+        let expected_net = match &expected.expect_net {
+            None => None,
+            Some(text) => Some(units(text).ok_or_else(|| {
+                format!("--expect-net takes a number with a decimal point and up to {scale} places")
+            })?),
+        };
+        let differences = |rows: u64, net: Option<i128>| {
+            let rows_differ = expected.expect_rows.is_some_and(|wanted| wanted != rows);
+            let net_differs = expected_net.is_some() && expected_net != net;
+            match (rows_differ, net_differs) {
+                (false, false) => None,
+                (true, false) => Some("its number of rows differs from --expect-rows"),
+                (false, true) => Some("its net differs from --expect-net"),
+                (true, true) => Some("its rows and net differ from --expect-rows and --expect-net"),
+            }
+        };
+        let mut found = differences(self.rows, units(&self.net));
+        if let Some(aside) = self.set_aside.as_ref().filter(|_| found.is_some()) {
+            let net = units(&self.net).zip(units(&aside.net)).and_then(|(a, b)| a.checked_add(b));
+            found = differences(self.rows + aside.rows, net);
+        }
+        found.map_or(Ok(()), |fault| {
+            Err(format!("{fault}; the export may be cut short, and `check` shows its totals"))
+        })
+    }
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { input, rows, left_out, entries, net, gross, .. } = self;
+        write!(f, "{input}: {rows} rows, {entries} non-zero entries, net {net}, gross {gross}")?;
+        if *left_out > 0 {
+            write!(f, "; {left_out} other rows were left out")?;
+        }
+        if let Some(SetAside { rows, net, gross }) = &self.set_aside {
+            write!(f, "; {rows} unknown rows were set aside, with net {net} and gross {gross}")?;
+        }
+        let quoted = |names: &[String]| {
+            names.iter().map(|name| format!("{name:?}")).collect::<Vec<_>>().join(", ")
+        };
+        if !self.sheets.is_empty() {
+            write!(f, "; from the sheet {}", quoted(&self.sheets))?;
+        }
+        if !self.unread_sheets.is_empty() {
+            write!(f, "; not read: {}", quoted(&self.unread_sheets))?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Debug for Totals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Totals").field("input", &self.input).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,142 @@
+//! A workbook's cells keep their types.
+
+use crate::support::*;
+use rust_xlsxwriter::{Format, Formula, Workbook, Worksheet, XlsxError};
+use tidewater_program::library::Disclosure;
+use tidewater_tables::{Source, read_catalogue};
+
+type Written = Result<(), XlsxError>;
+
+/// A sheet with this header and the cells `acme/fx` and `acme/rates`, which `fill` completes.
+fn sheet(header: &[&str], fill: impl Fn(&mut Worksheet) -> Written) -> Worksheet {
+    let mut sheet = Worksheet::new();
+    sheet.write_row(0, 0, header.iter().copied()).unwrap();
+    sheet.write_column(1, 0, ["acme/fx", "acme/rates"]).unwrap();
+    fill(&mut sheet).unwrap();
+    sheet
+}
+
+fn saved<const N: usize>(sheets: [Worksheet; N]) -> Vec<u8> {
+    let mut workbook = Workbook::new();
+    sheets.into_iter().for_each(|sheet| workbook.push_worksheet(sheet));
+    workbook.save_to_buffer().unwrap()
+}
+
+fn book(fill: impl Fn(&mut Worksheet) -> Written) -> Vec<u8> {
+    saved([sheet(&["cell", "amount", "as_of"], fill)])
+}
+
+fn amounts(amounts: [f64; 2]) -> impl Fn(&mut Worksheet) -> Written {
+    move |sheet| sheet.write_column(1, 1, amounts).map(drop)
+}
+
+#[test]
+fn a_formula_that_was_never_calculated_is_no_zero() {
+    let never = ["line 3", "\"amount\" has a formula that was never calculated"];
+    let with = |formula: Formula, column| {
+        book(|sheet| {
+            amounts([5.0, 0.0])(sheet)?;
+            sheet.write(2, column, formula.clone()).map(drop)
+        })
+    };
+    refused(with(Formula::new("=2*3"), 1), "", &never);
+    gives(with(Formula::new("=2*3").set_result("6"), 1), "", "11.00");
+    gives(with(Formula::new("=2*3"), 4), "", "5.00");
+    refused(with(Formula::new("=TODAY()"), 2), "where as_of=2030-01-31", &["\"as_of\" has a"]);
+
+    let mut links = Worksheet::new();
+    links.set_formula_result_default("").write_row(0, 0, ["cell", "amount"]).unwrap();
+    links.write_row(2, 0, ["=Data!A1", "=Data!B1"].map(Formula::new)).unwrap();
+    refused(saved([links]), "", &["line 3", "never calculated"]);
+}
+
+#[test]
+fn a_stored_number_has_no_decimal_mark() {
+    for options in ["round half_even", "round half_even, decimal comma"] {
+        gives(book(amounts([250.125, 3.0])), options, "253.12");
+    }
+    let beside = |number: f64, text: &'static str| {
+        book(move |sheet| sheet.write(1, 1, number)?.write(2, 1, text).map(drop))
+    };
+    refused(beside(250.125, "12,50"), "", &["line 2", "more than 2 decimal places"]);
+    gives(beside(250.5, "12,50"), "", "263.00");
+    refused(beside(250.5, "1,500"), "", &["line 3", "ambiguous"]);
+}
+
+#[test]
+fn the_dust_of_arithmetic_is_dropped() {
+    gives(book(amounts([1000000.1 - 1000000.0, 0.1 + 0.2 - 0.3])), "", "0.10");
+    gives(book(amounts([-1e-60, 2.0])), "", "2.00");
+    refused(book(amounts([0.10001, 2.0])), "", &["more than 2 decimal places"]);
+}
+
+#[test]
+fn a_format_that_changes_the_meaning_is_heeded() {
+    let formatted = |code: &'static str| {
+        book(move |sheet| {
+            amounts([0.0, 1.0])(sheet)?;
+            sheet.write_with_format(1, 1, 0.25, &Format::new().set_num_format(code)).map(drop)
+        })
+    };
+    refused(formatted("0.00%"), "", &["line 2", "percentage"]);
+    gives(formatted("0.00\"%\""), "", "1.25");
+
+    let plan = catalogue("cell,group,limit\n007,g,1\n").unwrap();
+    let numbered = |code| {
+        let mut sheet = Worksheet::new();
+        sheet.write_row(0, 0, ["cell", "amount"]).unwrap().write(1, 1, 5).unwrap();
+        sheet.write_with_format(1, 0, 7, &Format::new().set_num_format(code)).unwrap();
+        totals(&plan, saved([sheet]), "unknown set-aside")
+    };
+    assert_eq!(numbered("000").unwrap().net, "5.00");
+    assert!(numbered("0").unwrap_err().cause.contains("zeros in front"));
+}
+
+#[test]
+fn a_merged_label_holds_for_all_its_rows_and_a_merged_amount_is_refused() {
+    let plain = Format::new();
+    let dated = book(|sheet| {
+        amounts([900.0, 50.0])(sheet)?;
+        sheet.merge_range(1, 2, 5, 2, "2030-01-31", &plain).map(drop)
+    });
+    gives(dated, "where as_of=2030-01-31", "950.00");
+    let shared = book(|sheet| sheet.merge_range(1, 1, 2, 1, "900", &plain).map(drop));
+    refused(shared, "", &["line 3", "merged"]);
+
+    let grouped = sheet(&["cell", "limit", "group", "group_limit"], |sheet| {
+        amounts([1.0, 2.0])(sheet)?;
+        sheet.merge_range(1, 2, 2, 2, "acme", &plain)?;
+        sheet.merge_range(1, 3, 2, 3, "7", &plain).map(drop)
+    });
+    let job = read_catalogue(&Source::new("c", saved([grouped])), Disclosure::Cells).unwrap();
+    assert_eq!((&job.maps["group_of"], &job.params["group_limit"]), (&vec![0, 0], &vec![700]));
+}
+
+#[test]
+fn hidden_sheets_are_skipped_and_unread_ones_are_named() {
+    let visible = || sheet(&["cell", "Amount \nEUR"], amounts([900.0, 50.0]));
+    let mut template = sheet(&["cell", "amount"], amounts([1.0, 0.0]));
+    template.set_very_hidden(true);
+    let workbook = saved([visible(), template]);
+    refused(&*workbook, "", &["found `cell,Amount EUR`"]);
+    gives(&*workbook, "column amount=Amount EUR", "950.00");
+    gives(&*workbook, "sheet Sheet2", "1.00");
+
+    let mut more = Worksheet::new();
+    more.write(0, 0, "zenith/fx").unwrap().write(0, 1, 900).unwrap();
+    let continued = saved([sheet(&["cell", "amount"], amounts([1.0, 2.0])), more]);
+    refused(&*continued, "", &["[Sheet2], line 1", "no header"]);
+    gives(continued, "sheet Sheet1", "3.00");
+
+    let noted = saved([book_with_a_note(), visible()]);
+    let totals = totals(&catalogue(CATALOGUE).unwrap(), noted, "").unwrap().to_string();
+    assert!(totals.ends_with("3.00; from the sheet \"Sheet1\"; not read: \"Sheet2\""), "{totals}");
+}
+
+/// The note is to the right of the table.
+fn book_with_a_note() -> Worksheet {
+    sheet(&["cell", "amount"], |sheet| {
+        amounts([1.0, 2.0])(sheet)?;
+        sheet.write(2, 5, "checked").map(drop)
+    })
+}
