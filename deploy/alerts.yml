@@ -17,8 +17,18 @@ groups:
         annotations: {summary: "The last result does not count this bank. Run tidewater report."}
       - alert: TidewaterScheduleRefused
         expr: tidewater_schedule_refused == 1
+        for: 2m
         labels: {severity: critical}
         annotations: {summary: "Tonight's session lacks this bank's approval. Run tidewater status."}
+      - alert: TidewaterNightMissing
+        expr: tidewater_order_overdue_seconds > 1800
+        labels: {severity: critical}
+        annotations: {summary: "A cut-off of {{ $labels.prefix }} has had no result for half an hour. Run tidewater status."}
+      - alert: TidewaterOrderGone
+        expr: max_over_time(tidewater_order_overdue_seconds[1d]) unless tidewater_order_overdue_seconds
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The standing order for {{ $labels.prefix }} has gone. After a restore, set it again."}
       - alert: TidewaterStalled
         expr: tidewater_log_stall_seconds > 120 or tidewater_session_stall_seconds > 120
         labels: {severity: critical}

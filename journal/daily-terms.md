@@ -12,8 +12,43 @@ its standing order fired. Proposals were already served by digest; a bank can no
 | Approve what t+1 have approved | It needs t+1 banks with the file, which is the problem. |
 | **One member's tables, the same program, a bounded change** | Chosen. Halfway to the cut-off the bank falls back on last night's tables, so the member cannot stop a night. |
 
-An unopened approval is never replaced by itself, since that withdraws the filed book. So a member that proposes just at
-the halfway mark can split the approvals, and an operator must then choose.
+### One member's word is not enough for a catalogue
+
+The bound counted changes, and a cell's new group counted like a new limit. With seven unmodified nodes, the followed bank
+moved two cells and read two banks' figures to the cent.
+
+| Option | Why it lost or won |
+| --- | --- |
+| List the dangerous changes | The first list let new groups through, and one of those can put a lone cell beside matched trades. The next table would be missed as well. |
+| t+1 members for every change | Limits change daily, and a member that can probe with them can also probe with its own book. |
+| **List the harmless changes, make them to last night's job, and compare the result with the offer** | Chosen. An axis or a table that is added later differs, and so waits, with no new code. |
+
+A follower's own file counts as its word only if it was set since the last night's approval. Otherwise the followed member
+could bring a first catalogue back, months later, on the strength of every follower's old file.
+
+### Meeting again after halfway
+
+An unopened approval used never to be replaced, since that withdraws the filed book. But with t members down, a session
+needs every other one, so a single late follower stalled the night. The book is lost either way if the night opens on other terms.
+
+| Rule from halfway on | What goes wrong |
+| --- | --- |
+| Every order without t+1 approvals falls back | Banks that all set a new catalogue late in the day, one after another, each give it up before the next comes. |
+| Move to the followed member's terms whenever they are acceptable | A lying member leads the followers in circles, and each move costs their books. |
+| Move to the terms with the most approvals | An order that follows nobody cannot take those. Only last night's suit everybody. |
+| **Last night's if t+1 have them, else the most approved that t+1 have; fall back only when t+1 are elsewhere** | Chosen. With t down and at most t on one's own terms, t+1 are always elsewhere, and t liars alone move nobody. |
+
+That still leaves a split between backed terms and members who cannot take them, which liars can arrange. So in the last
+quarter a quorum that is split goes to last night's. A test starts seven banks from all 16,384 states of their approvals,
+for three casts of proposers, and each opens.
+
+Last night's job was the last result *since the order was set*, so setting a follower's order again brought back its first
+file. It is now the prefix's newest night by name, and a copy is kept in case `keep_results` discards that.
+
+### Time
+
+A session's approval waits for the cut-off before it. With several cut-offs a day they would otherwise all be approved at
+once, each compared with yesterday's catalogue rather than the morning's.
 
 Time zones come from a database built into the release. Hosts' databases differ, and a cut-off that differs by a second is
 another proposal.

@@ -1,9 +1,9 @@
 //! Looks for what would keep a bank from finishing a night.
 
 use crate::{
-    context::{Context, aligned, listed},
+    context::{Context, aligned, listed, printable},
     failure::Kind,
-    progress::describe_stall,
+    progress::{describe_missing, describe_stall},
 };
 use anyhow::Result;
 use serde::Serialize;
@@ -12,11 +12,13 @@ use std::{fs, os::unix::fs::PermissionsExt};
 use tidewater_net::SocketBuffers;
 use tidewater_node::{
     Folder,
-    api::{Contribution, HandoverStage, Peer, Readiness, Status, word},
+    api::{Contribution, HandoverStage, MissingNight, Peer, Readiness, Status, word},
 };
 
-/// Clocks decide only when cut-offs come, so this much skew does no harm.
+/// Nothing is timed so finely that this much skew does harm.
 const TOLERATED_SKEW_MS: u64 = 2000;
+/// A night that has no result this long after its cut-off is missing.
+const TOLERATED_DELAY_S: u64 = 1800;
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -119,8 +121,21 @@ impl Findings {
         {
             self.add(Level::Warning, &last.name, format!("did not count this bank: {}", word(own)));
         }
-        if let Some(error) = status.scheduled.as_ref().and_then(|next| next.error.as_ref()) {
-            self.add(Level::Problem, "schedule", error);
+        for order in &status.orders {
+            if let Some(error) = &order.error {
+                self.add(
+                    Level::Problem,
+                    "schedule",
+                    printable(&format!("{}: {error}", order.name)),
+                );
+            }
+            let is_overdue = |night: &&MissingNight| {
+                night.cutoff_unix_s + TOLERATED_DELAY_S < status.now_unix_ms / 1000
+            };
+            if let Some(night) = order.missing.as_ref().filter(is_overdue) {
+                let advice = format!("there is no result for {}", describe_missing(night));
+                self.add(Level::Warning, "schedule", advice);
+            }
         }
         if status.handover.as_ref().is_some_and(|next| next.stage == HandoverStage::NeedsRoster) {
             let advice = "has been replaced; get the new one and run `tidewater roster approve`";

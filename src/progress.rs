@@ -1,10 +1,10 @@
 //! Seeing how the node and its sessions are doing.
 
-use crate::context::{Context, Patience, aligned, listed, utc, word_parser};
+use crate::context::{Context, Patience, aligned, listed, printable, utc, word_parser};
 use anyhow::Result;
 use clap::Args;
 use tidewater_node::api::{
-    Milestone, Peer, Phase, Progress, Readiness, Session, Stall, Status, word,
+    Milestone, MissingNight, Peer, Phase, Progress, Readiness, Session, Stall, Status, word,
 };
 
 /// The arguments of `status`.
@@ -57,10 +57,15 @@ fn describe_status(status: &Status) -> String {
             format!("{} by {}: {}", terms.name, listed(&terms.approved_by), terms.proposal),
         )
     }));
-    facts.extend(status.scheduled.iter().map(|next| {
-        let error = next.error.as_ref().map(|error| format!("; {error}")).unwrap_or_default();
-        ("Scheduled", format!("{}, cut-off {}{error}", next.name, utc(next.cutoff_unix_s)))
-    }));
+    for next in &status.orders {
+        let remarks = next.error.iter().chain(&next.note).map(|remark| format!("; {remark}"));
+        let remarks = printable(&remarks.collect::<String>());
+        facts.push((
+            "Scheduled",
+            format!("{}, cut-off {}{remarks}", next.name, utc(next.cutoff_unix_s)),
+        ));
+        facts.extend(next.missing.iter().map(|night| ("No result", describe_missing(night))));
+    }
     facts.extend(status.last_result.iter().map(|last| {
         let own = status.last_contribution.map(|own| format!("; this bank: {}", word(own)));
         ("Last result", format!("{}{}", last.name, own.unwrap_or_default()))
@@ -161,6 +166,11 @@ impl Watch {
             Ok(progress.has_reached(self.until).then_some(()))
         })
     }
+}
+
+/// A night of a standing order that has no result.
+pub fn describe_missing(night: &MissingNight) -> String {
+    format!("{}, whose cut-off was {}", night.name, utc(night.cutoff_unix_s))
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! The standing order, which approves one session each night.
+//! Standing orders, which approve a session for each cut-off.
 
 use crate::{
     approve::{Terms, describe, warn},
@@ -10,26 +10,36 @@ use std::path::PathBuf;
 use tidewater_node::api::{
     self, DEFAULT_MAX_CHANGE_PERCENT, ScheduleRequest, SessionRequest, Timetable,
 };
-use tidewater_tables::Source;
+use tidewater_tables::{Error, Source};
 
 /// The `schedule` commands.
 #[derive(Subcommand)]
 pub enum Schedule {
-    /// Show what the sessions reveal and cost, and set the standing order
+    /// Show what the sessions reveal and cost, and set the standing order of a prefix
     Set(Box<Order>),
-    /// Show the standing order and its next session
-    Show,
-    /// End the standing order. Sessions that it has approved go on
-    Clear,
+    /// List the standing orders, each with its next session
+    List,
+    /// Show a standing order, and what its next session reveals and costs
+    Show(Which),
+    /// End a standing order. Sessions that it has approved go on
+    Clear(Which),
+}
+
+/// One of the standing orders.
+#[derive(Args)]
+pub struct Which {
+    /// Its prefix, which a bank with one order may leave out
+    prefix: Option<String>,
 }
 
 /// The arguments of `schedule set`.
 #[derive(Args)]
 #[command(group = clap::ArgGroup::new("time").required(true))]
 pub struct Order {
-    /// Sessions are named PREFIX-YYYY-MM-DD, by the date of their cut-off in its time zone
+    /// Sessions are named PREFIX-YYYY-MM-DD, by the date of their cut-off in its time zone. With
+    /// several cut-offs a day, -HHMM follows
     prefix: String,
-    /// The cut-off with its time zone, such as '17:00 America/New_York'
+    /// The cut-off with its time zone, such as '17:00 America/New_York' or '10:00,14:00 Europe/London'
     #[arg(long, value_name = "TIME ZONE", group = "time")]
     cutoff: Option<String>,
     /// The cut-off, in UTC
@@ -50,7 +60,8 @@ pub struct Order {
     /// Take each night's catalogue or tables from the terms that this member approves
     #[arg(long, value_name = "BANK")]
     follow: Option<String>,
-    /// How much those may differ from last night's, in per cent of their rows [default: 10]
+    /// How many limits that member alone may change, or cells remove, in per cent of the rows
+    /// [default: 10]
     #[arg(long, value_name = "PERCENT", requires = "follow")]
     max_change_percent: Option<u32>,
     #[command(flatten)]
@@ -63,9 +74,7 @@ impl Order {
         let (terms, follow, max_change_percent) =
             (self.terms, self.follow, self.max_change_percent);
         if let Some(path) = &self.holidays_file {
-            let file = Source::open(path)?;
-            let dates = file.text()?.lines().filter_map(first_word).collect::<Vec<_>>();
-            holidays.extend(dates);
+            holidays.extend(read_holidays(&Source::open(path)?)?);
         }
         let (name, program, cold) = (prefix.clone(), terms.program()?, terms.cold);
         let timetable = Timetable {
@@ -88,19 +97,50 @@ impl Order {
     }
 }
 
-/// A holiday's date, without its name. Comments and a header have none.
-fn first_word(line: &str) -> Option<String> {
-    let word = line.trim().split([',', ';', '\t', ' ']).next()?.trim_matches('"');
-    (!word.starts_with('#') && line.contains(char::is_numeric)).then(|| word.into())
+/// The date at the start of each line, without the holiday's name. Comments and a header have none.
+fn read_holidays(file: &Source) -> Result<Vec<String>, Error> {
+    let mut dates = Vec::new();
+    for (number, line) in (1..).zip(file.text()?.lines()) {
+        let line = line.split('#').next().unwrap_or_default();
+        let words = line.split([',', ';', '\t', ' ', '"']).filter(|word| !word.is_empty());
+        let words: Vec<_> = words.collect();
+        let Some((date, rest)) = words.split_first().filter(|_| line.contains(char::is_numeric))
+        else {
+            continue;
+        };
+        if has_further_date(rest) {
+            let cause = "it has more than one date, or a range; give each date a line of its own";
+            return Err(Error::new(&file.name, Some(number), cause));
+        }
+        dates.push(date.to_string());
+    }
+    if dates.is_empty() {
+        return Err(Error::new(&file.name, None, "it has no dates; leave out --holidays-file"));
+    }
+    Ok(dates)
 }
 
-fn takes_effect(api::Schedule { next, unchanged, .. }: &api::Schedule) -> String {
-    let (name, cutoff) = (&next.name, next.cutoff_unix_s.map(utc).unwrap_or_default());
-    let next = format!("It takes effect with {name}, whose cut-off is {cutoff}.");
-    match unchanged {
-        Some(earlier) => format!("{next}\n{earlier} keeps the terms that it already has."),
-        None => next,
+/// Whether the words after a date hold another, or the end of a range such as `to 28`.
+fn has_further_date(words: &[&str]) -> bool {
+    let numbers =
+        |word: &str| word.split(['-', '/', '.']).filter(|it| it.parse::<u16>().is_ok()).count();
+    let is_link =
+        |word: &str| ["-", "–", "..", "to", "through", "until", "and", "&"].contains(&word);
+    let is_range = matches!(words, [link, end, ..] if is_link(link) && numbers(end) > 0);
+    is_range || words.iter().any(|word| numbers(word.trim_matches(['(', ')'])) >= 3)
+}
+
+fn takes_effect(order: &api::Schedule) -> String {
+    let cutoff = order.next.cutoff_unix_s.map(utc).unwrap_or_default();
+    let mut text = format!("It takes effect with {}, whose cut-off is {cutoff}.", order.next.name);
+    for name in &order.all_unchanged {
+        text += &format!("\n{name} keeps the terms that it already has.");
     }
+    text
+}
+
+fn summary(order: &api::Schedule) -> String {
+    format!("{}\n{}", when(&order.timetable), takes_effect(order))
 }
 
 impl Schedule {
@@ -108,21 +148,26 @@ impl Schedule {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Set(order) => order.set(context),
-            Self::Show => {
-                let schedule = context.ask(|node| node.schedule())?;
-                let text = |own: &api::Schedule| {
-                    format!(
-                        "{}\n{}\n\n{}",
-                        when(&own.timetable),
-                        takes_effect(own),
-                        describe(&own.next)
-                    )
-                };
-                context.print(&schedule, schedule.as_ref().map_or(NO_ORDER.into(), text))
+            Self::List => {
+                let orders = context.ask(|node| node.schedules())?;
+                let texts: Vec<_> = orders.iter().map(summary).collect();
+                let text = if texts.is_empty() { NO_ORDER.into() } else { texts.join("\n\n") };
+                context.print(&orders, text)
             }
-            Self::Clear => {
-                context.ask(|node| node.clear_schedule())?;
-                context.print(&(), NO_ORDER)
+            Self::Show(Which { prefix }) => {
+                let order = context.ask(|node| match &prefix {
+                    Some(prefix) => node.schedule_of(prefix),
+                    None => node.schedule(),
+                })?;
+                let text = |own| format!("{}\n\n{}", summary(own), describe(&own.next));
+                context.print(&order, order.as_ref().map_or(no_order(prefix), text))
+            }
+            Self::Clear(Which { prefix }) => {
+                context.ask(|node| match &prefix {
+                    Some(prefix) => node.clear_schedule_of(prefix),
+                    None => node.clear_schedule(),
+                })?;
+                context.print(&(), no_order(prefix))
             }
         }
     }
@@ -130,22 +175,51 @@ impl Schedule {
 
 const NO_ORDER: &str = "There is no standing order.";
 
+fn no_order(prefix: Option<String>) -> String {
+    prefix.map_or(NO_ORDER.into(), |prefix| format!("There is no standing order for {prefix}."))
+}
+
 fn when(timetable: &Timetable) -> String {
     let Timetable { prefix, cutoff, cutoff_utc, days, holidays, follow, .. } = timetable;
     let days = if days.is_empty() { "day".into() } else { days.join(", ") };
     let cutoff = cutoff.clone().or(cutoff_utc.as_ref().map(|time| format!("{time} UTC")));
     let cutoff = cutoff.unwrap_or_default();
+    let time = if cutoff.contains(',') { "-HHMM" } else { "" };
     let mut text =
-        format!("A session {prefix}-YYYY-MM-DD with its cut-off at {cutoff}, every {days}.");
+        format!("A session {prefix}-YYYY-MM-DD{time} with its cut-off at {cutoff}, every {days}.");
     if !holidays.is_empty() {
         text += &format!("\nThere is none on {}.", holidays.join(", "));
     }
     if let Some(member) = follow {
         text += &format!(
-            "\nThis bank approves the tables that {member} proposes, unread, if the program is the \
-             same and at most {}% of the rows change.",
+            "\nThis bank approves the tables that {member} proposes, unread, if they only change \
+             limits or remove whole groups, in at most {}% of the rows. Any other change waits until \
+             more members than can be faulty have approved it.",
             timetable.max_change_percent.unwrap_or(DEFAULT_MAX_CHANGE_PERCENT)
         );
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(text: &str) -> Result<Vec<String>, String> {
+        read_holidays(&Source::new("holidays.csv", text.to_owned())).map_err(|it| it.to_string())
+    }
+
+    #[test]
+    fn a_holidays_file_has_one_date_on_a_line() {
+        let text = "# 2027\ndate,name\n\"2027-01-01\",New Year 2027\n2027-07-05 - 4th of July # or 2027-07-04\n";
+        assert_eq!(read(text).unwrap(), ["2027-01-01", "2027-07-05"]);
+        for rest in [",2027-01-08", " - 2027-01-08", " to 08", ";Feast;2027-01-08", " ..2027-01-08"]
+        {
+            let cause = read(&format!("2027-01-01\n2027-01-07{rest}\n")).unwrap_err();
+            assert!(cause.contains("2: it has more than one date"), "{cause}");
+        }
+        for empty in ["", "date,name\n", "# none\n"] {
+            assert!(read(empty).unwrap_err().contains("no dates"));
+        }
+    }
 }

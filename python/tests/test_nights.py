@@ -83,6 +83,11 @@ def test_a_schedule_and_a_cancellation(folders: list[Path]) -> None:
     order = node.set_schedule("n", CATALOGUE, cutoff=time, holidays=holidays, lead_minutes=1)
     assert order["timetable"]["holidays"] == ["2030-12-25"]
     assert json.loads(tidewater(folders[1], "schedule", "show", "--json")) == node.schedule()
+    other = node.set_schedule("m", CATALOGUE, cutoff="10:00,14:00 UTC", lead_minutes=1)
+    assert other["next"]["name"][-5:] in ("-1000", "-1400")
+    assert node.schedules() == [node.schedule("m"), node.schedule("n")]
+    assert json.loads(tidewater(folders[1], "schedule", "list", "--json")) == node.schedules()
+    node.clear_schedule("m")
     node.clear_schedule()
     assert node.schedule() is None
     node.approve("slip", CATALOGUE)

@@ -1,9 +1,8 @@
-//! What a node keeps across rosters: their lineage, their results and the standing schedule.
+//! What a node keeps across rosters: their lineage, their results and the standing orders.
 
 use crate::{
     Error,
     api::{ResultSummary, Submission, SubmissionState, Term},
-    standing::Standing,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -26,7 +25,6 @@ pub(crate) const APPROVED: Table<(), Term> = Table::public("approved", 2);
 const LINK_KEYS: Table<Digest, (Party, [u8; 32])> = Table::secret("link-key", 1);
 /// The sessions that this bank had approved when a roster ended, until it has approved them again.
 pub(crate) const UNRUN: Table<(), Vec<Proposal>> = Table::public("unrun", 1);
-pub(crate) const SCHEDULE: Table<(), Standing> = Table::public("schedule", 1);
 /// When each listed result became durable here, in milliseconds since the Unix epoch.
 pub(crate) const DELIVERED_AT: Table<u64, u64> = Table::public("delivered-at", 1);
 /// This bank's submissions under earlier rosters, by the digest of the session's name and the
@@ -107,14 +105,6 @@ impl Archive {
 
     pub fn set_unrun(&self, proposals: Vec<Proposal>) -> Result<()> {
         self.set(UNRUN, (), Some(&proposals))
-    }
-
-    pub fn schedule(&self) -> Result<Option<Standing>> {
-        self.get(SCHEDULE, ())
-    }
-
-    pub fn set_schedule(&self, schedule: Option<&Standing>) -> Result<()> {
-        self.set(SCHEDULE, (), schedule)
     }
 
     /// Every result's summary, in order. One whose time was never noted gets `now_unix_ms`.
@@ -263,7 +253,6 @@ tidewater_golden::pin!(
     table(APPROVED),
     table(LINK_KEYS),
     table(UNRUN),
-    table(SCHEDULE),
     table(DELIVERED_AT),
     table(SUBMISSIONS),
     table(ACCUSATIONS)

@@ -217,19 +217,34 @@ impl Client {
         self.act(if withdraw { Method::DELETE } else { Method::POST }, &session(name, "/abandon"))
     }
 
-    /// The standing schedule, if there is one.
+    /// The standing orders, by their prefixes.
+    pub fn schedules(&self) -> Result<Vec<Schedule>> {
+        self.get("/v1/schedules")
+    }
+
+    /// The bank's one standing order, if it has any. It is refused if there are several.
     pub fn schedule(&self) -> Result<Option<Schedule>> {
         self.get("/v1/schedule")
     }
 
-    /// Sets the standing schedule.
+    /// The standing order of a prefix, if there is one.
+    pub fn schedule_of(&self, prefix: &str) -> Result<Option<Schedule>> {
+        self.get(&format!("/v1/schedule?prefix={}", escape(prefix)))
+    }
+
+    /// Sets the standing order of a prefix.
     pub fn set_schedule(&self, request: &ScheduleRequest) -> Result<Schedule> {
         self.send_json(self.request(Method::PUT, "/v1/schedule"), request)
     }
 
-    /// Ends the standing schedule. Sessions that it has approved go on.
+    /// Ends the bank's one standing order. It is refused if there are several.
     pub fn clear_schedule(&self) -> Result<()> {
         self.act(Method::DELETE, "/v1/schedule")
+    }
+
+    /// Ends the standing order of a prefix. Sessions that it has approved go on.
+    pub fn clear_schedule_of(&self, prefix: &str) -> Result<()> {
+        self.act(Method::DELETE, &format!("/v1/schedule?prefix={}", escape(prefix)))
     }
 
     /// The results in delivery order from index `from` on, once there is one.

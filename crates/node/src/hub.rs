@@ -9,7 +9,7 @@ use crate::{
     loaded::{Brief, Recent},
     means,
     service::{CandidateView, Service},
-    standing::Standing,
+    standing::{OrdersView, store},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -38,9 +38,7 @@ pub(crate) struct View {
     pub rosters: Arc<Vec<Digest>>,
     /// A result in brief, with its index.
     pub last_brief: Option<(u64, Arc<Brief>)>,
-    pub schedule: Option<Arc<Standing>>,
-    /// The session that the schedule last failed to approve, and why.
-    pub schedule_refusal: Option<(String, String)>,
+    pub orders: OrdersView,
     /// The successor of the roster in service that this bank last approved.
     pub successor: Option<Arc<Approved>>,
     /// Its founding, while this node takes part in that.
@@ -141,14 +139,8 @@ impl View {
         if !self.engine.active || (self.opened.contains(name) && self.session(name).is_none()) {
             return Refusal::CatchingUp.into();
         }
-        let next = self.schedule.as_ref().map(|order| order.upcoming(self, unix_ms() / 1000));
-        let due = next.filter(|night| night.name == name).map(|night| night.approval_unix_s);
-        let Some(due) = due.and_then(|due| jiff::Timestamp::from_second(due as i64).ok()) else {
+        let Some(when) = self.awaited_approval(name) else {
             return Refusal::Unknown(name.to_owned()).into();
-        };
-        let when = match self.schedule_refusal.as_ref().filter(|(night, _)| night == name) {
-            Some((_, cause)) => format!("cannot approve it: {cause}"),
-            None => format!("approves it at {due} at the earliest, so try again then"),
         };
         let message = format!("this bank has approved no session named {name:?} yet");
         Problem::new(Code::NotFound, format_args!("{message}; its standing order {when}"))
@@ -172,7 +164,10 @@ impl Hub {
     pub fn new(folder: Folder, archive: Archive) -> Result<Self, Error> {
         let view = View {
             results: archive.summaries(unix_ms())?.into(),
-            schedule: archive.schedule()?.map(Arc::new),
+            orders: OrdersView {
+                all: archive.transact(store::all)?.into(),
+                ..OrdersView::default()
+            },
             fates: archive.transact(fates)?.into(),
             ..View::default()
         };

@@ -33,12 +33,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         evidence: lie.evidence.clone(),
     };
     let now_unix_ms = unix_ms();
-    let scheduled = view.schedule.as_ref().map(|standing| {
-        let mut night = standing.upcoming(view, now_unix_ms / 1000);
-        let refusal = view.schedule_refusal.clone().filter(|(name, _)| *name == night.name);
-        night.error = refusal.map(|(_, cause)| cause).filter(|_| !view.has_approved(&night.name));
-        night
-    });
+    let orders = view.scheduled(now_unix_ms / 1000);
     Ok(Status {
         release: RELEASE.to_owned(),
         now_unix_ms,
@@ -64,7 +59,8 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         interrupted: view.interrupted_sessions().cloned().collect(),
         damaged: view.engine.damaged.clone(),
         last_contribution: view.last_brief().map(|brief| brief.own),
-        scheduled,
+        scheduled: orders.first().cloned(),
+        orders,
         handover: handover::status(view),
     })
 }

@@ -1,7 +1,9 @@
-//! The first release's programs that gave inputs away.
+//! Programs that earlier releases shipped, and that a stored job must not keep.
 //!
-//! Each published an exact sum and an exact sum of squares, which three holders' figures can be
-//! factored from. Today's texts round the latter.
+//! The first release's published an exact sum and an exact sum of squares, which three holders'
+//! figures can be factored from. The second's default level gave a dominant holder away, and its
+//! `cover-two` one bank's loss. Besides, a session opens only on identical texts, so a stored order
+//! must have the text that the same command gives today.
 
 use std::sync::Arc;
 use tidewater_evidence::Job;
@@ -9,30 +11,77 @@ use tidewater_program::library::{Disclosure, EXAMPLES, clearing_source};
 
 /// The job with today's text, if it has that of one of those programs. Line ends do not matter.
 pub fn renewed(job: &Job) -> Option<Arc<Job>> {
-    let is = |released: &str| job.source.trim_end().lines().eq(released.lines());
-    let source = if is(include_str!("../programs/groups.tw")) {
-        clearing_source(Disclosure::Groups, false)
-    } else if is(include_str!("../programs/salaries.tw")) {
-        EXAMPLES.iter().find(|(name, _)| *name == "salaries")?.1.to_owned()
-    } else {
-        return None;
-    };
+    let is = |text: &str| job.source.trim_end().lines().eq(text.trim_end().lines());
+    let (_, source) = replacements().into_iter().find(|(old, new)| is(old) && !is(new))?;
     Some(Arc::new(Job { source, ..job.clone() }))
+}
+
+/// Each released text, and today's.
+fn replacements() -> Vec<(String, String)> {
+    let example = |wanted: &str| {
+        let found = EXAMPLES.iter().find(|(name, _)| *name == wanted);
+        found.expect("the example is still shipped").1.to_owned()
+    };
+    let mut all = vec![
+        (include_str!("../programs/groups.tw").into(), clearing_source(Disclosure::Groups, false)),
+        (include_str!("../programs/salaries.tw").into(), example("salaries")),
+        (include_str!("../programs/second/cover-two.tw").into(), example("cover-two")),
+    ];
+    for level in Disclosure::ALL {
+        for has_group_limit in [false, true] {
+            let today = clearing_source(level, has_group_limit);
+            all.push((second_clearing_source(level, has_group_limit), today));
+        }
+    }
+    all
+}
+
+/// The clearing job's text, as the second release put it together.
+fn second_clearing_source(level: Disclosure, has_group_limit: bool) -> String {
+    let outputs = match level {
+        Disclosure::Alerts => include_str!("../programs/second/clearing-alerts.tw"),
+        Disclosure::Groups => include_str!("../programs/second/clearing-groups.tw"),
+        Disclosure::Cells => include_str!("../programs/second/clearing-cells.tw"),
+    };
+    let mut shared = include_str!("../programs/second/clearing.tw").to_owned();
+    if has_group_limit {
+        let declared = "decimal(2)\nparam group_limit[group]: decimal(2)\n\ninput";
+        shared = shared.replace("decimal(2)\n\ninput", declared);
+        shared = shared.replace("sum(limit, group_of)", "group_limit");
+    }
+    format!("{shared}\n{outputs}")
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn renew(source: &str) -> Option<Arc<Job>> {
+        renewed(&Job { source: source.into(), ..Job::default() })
+    }
+
     #[test]
     fn only_the_leaking_texts_are_replaced() {
-        let renew = |source: &str| renewed(&Job { source: source.into(), ..Job::default() });
         for released in
             [include_str!("../programs/groups.tw"), include_str!("../programs/salaries.tw")]
         {
             let job = renew(&released.replace('\n', "\r\n")).unwrap();
             assert!(job.source.contains("significant(") && renewed(&job).is_none());
             assert!(renew(&released.replace("t + 3", "t + 5")).is_none());
+        }
+        let cover = renew(include_str!("../programs/second/cover-two.tw")).unwrap();
+        assert!(cover.source.contains("significant("));
+    }
+
+    #[test]
+    fn the_second_releases_default_level_gets_the_rule_for_dominant_holders() {
+        for has_group_limit in [false, true] {
+            let old = second_clearing_source(Disclosure::Groups, has_group_limit);
+            let limits = "limit[cell]: decimal(2)\nparam group_limit[group]: decimal(2)\n\ninput";
+            assert_eq!(old.contains(limits), has_group_limit);
+            let job = renew(&old).unwrap();
+            assert_eq!(job.source, clearing_source(Disclosure::Groups, has_group_limit));
+            assert!(renewed(&job).is_none());
         }
     }
 }

@@ -126,7 +126,10 @@ class Client:
         cold: bool = False,
         **job: Unpack[Job],
     ) -> Json:
-        """Sets the standing order. `cutoff` is like `"17:00 America/New_York"`."""
+        """Sets the standing order of a prefix.
+
+        `cutoff` is like `"17:00 America/New_York"`, or `"10:00,14:00 Europe/London"` for several.
+        """
         timetable = {
             "prefix": prefix,
             "cutoff": cutoff,
@@ -142,14 +145,18 @@ class Client:
             warnings.warn(warning, CatalogueWarning, stacklevel=2)
         return answer
 
-    def schedule(self) -> Json | None:
-        """The standing order and its next session, if there is one."""
-        answer = self._line.ask("GET", "/v1/schedule")
+    def schedules(self) -> list[Json]:
+        """The standing orders, each with its next session."""
+        return list(self._line.ask("GET", "/v1/schedules"))
+
+    def schedule(self, prefix: str | None = None) -> Json | None:
+        """The standing order of a prefix, if any. A bank with one order need not name it."""
+        answer = self._line.ask("GET", _schedule(prefix))
         return None if answer is None else dict(answer)
 
-    def clear_schedule(self) -> None:
-        """Ends the standing order. Sessions that it has approved go on."""
-        self._line.ask("DELETE", "/v1/schedule")
+    def clear_schedule(self, prefix: str | None = None) -> None:
+        """Ends a standing order. Sessions that it has approved go on."""
+        self._line.ask("DELETE", _schedule(prefix))
 
     def check(
         self,
@@ -346,3 +353,7 @@ def _has_reached(progress: Json, until: str) -> bool:
         return bool(session["phase"] != "approving")
     stocked = all(session["stock"].get(kind, 0) >= n for kind, n in session["demand"].items())
     return until == "open" or (until == "stocked" and stocked)
+
+
+def _schedule(prefix: str | None) -> str:
+    return "/v1/schedule" if prefix is None else f"/v1/schedule?prefix={quote(prefix, safe='')}"

@@ -4,7 +4,7 @@ use super::{Preview, Program};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// A standing order to approve one session each night.
+/// A standing order to approve a session for each cut-off. A bank has one for each prefix.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ScheduleRequest {
@@ -22,8 +22,10 @@ pub struct ScheduleRequest {
 #[serde(deny_unknown_fields)]
 pub struct Timetable {
     /// Sessions are named `<prefix>-<YYYY-MM-DD>`, by the date of their cut-off in its time zone.
+    /// With several cut-offs a day, `-<HHMM>` follows.
     pub prefix: String,
-    /// The cut-off with its time zone, as in `17:00 America/New_York`.
+    /// The cut-off with its time zone, as in `17:00 America/New_York`, or several, as in
+    /// `10:00,14:00 Europe/London`.
     pub cutoff: Option<String>,
     /// Or the cut-off in UTC, as `HH:MM` or `HH:MM:SS`.
     pub cutoff_utc: Option<String>,
@@ -37,11 +39,12 @@ pub struct Timetable {
     pub lead_minutes: Option<u32>,
     /// Take each night's tables from the terms that this member approves, if the program is the same.
     pub follow: Option<String>,
-    /// How much those may differ from last night's, in per cent of their rows: 10 by default.
+    /// How many limits that member alone may change, or cells remove, in per cent of last night's
+    /// rows: 10 by default. Any other change needs the approval of t+1 members.
     pub max_change_percent: Option<u32>,
 }
 
-/// The standing schedule.
+/// A standing order.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Schedule {
     /// When its sessions are.
@@ -50,4 +53,6 @@ pub struct Schedule {
     pub next: Preview,
     /// A session before that, which keeps the other terms that it already has.
     pub unchanged: Option<String>,
+    /// Every coming session that keeps other terms, before `next` or after it.
+    pub all_unchanged: Vec<String>,
 }

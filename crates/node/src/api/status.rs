@@ -59,8 +59,10 @@ pub struct Status {
     pub last_contribution: Option<super::Contribution>,
     /// The sessions that an upgrade interrupted, until this bank runs them again or cancels them.
     pub interrupted: Vec<String>,
-    /// The next scheduled session, if there is a schedule.
+    /// The first of `orders`.
     pub scheduled: Option<Scheduled>,
+    /// The next session of each standing order, the earliest first.
+    pub orders: Vec<Scheduled>,
     /// A change of roster, if one is under way.
     pub handover: Option<HandoverStatus>,
 }
@@ -127,15 +129,30 @@ pub struct Liar {
     pub evidence: String,
 }
 
-/// The next session of the standing schedule.
+/// The next session of a standing order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Scheduled {
+    /// The order's prefix.
+    pub prefix: String,
     /// Its name.
     pub name: String,
     /// When this node approves it, in seconds since the Unix epoch.
     pub approval_unix_s: u64,
     /// When its inputs close, in seconds since the Unix epoch.
     pub cutoff_unix_s: u64,
-    /// Why the node could not approve it.
+    /// What the order waits for.
+    pub note: Option<String>,
+    /// Why the node cannot approve it, or what else somebody must look into.
     pub error: Option<String>,
+    /// The order's first session since its last result, if that one's cut-off has passed.
+    pub missing: Option<MissingNight>,
+}
+
+/// A session of a standing order whose cut-off has passed, and that has no result yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MissingNight {
+    /// Its name.
+    pub name: String,
+    /// Its cut-off, in seconds since the Unix epoch.
+    pub cutoff_unix_s: u64,
 }

@@ -1,135 +1,159 @@
-//! The standing schedule, which approves each night's session.
+//! What approves each session of the standing orders.
+//!
+//! `night` attends to one session. It has `scales` weigh the members' offers against the `baseline`,
+//! by the rule in `changes`, and takes the one that `choice` picks.
 
-mod follow;
+mod baseline;
+mod changes;
+mod choice;
+mod night;
+mod scales;
+mod status;
 
 use crate::{
-    api::{AuditEntry, Code, Problem, Scheduled},
-    hub::{Hub, View, unix_ms},
-    proposals,
-    standing::Standing,
+    api::{Problem, Scheduled},
+    hub::{Hub, View, blocking, unix_ms},
+    standing::{Remark, Standing, store},
+    terms,
 };
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use tidewater_base::Digest;
-use tidewater_protocol::{Cutoff, Phase, Proposal};
+use night::Night;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tidewater_protocol::Phase;
 
-const DAY_S: u64 = 86_400;
 /// How long after its cut-off a bank that was away still joins a night by itself.
-const LATEST_JOIN_S: u64 = 7 * DAY_S;
+const LATEST_JOIN_S: u64 = 7 * 86_400;
+const PAUSE: Duration = Duration::from_secs(1);
 
-impl Standing {
-    /// [`Standing::next`], but for sessions that a quorum has cancelled, whose names are used up.
-    pub fn upcoming(&self, view: &View, unix_s: u64) -> Scheduled {
-        self.first(unix_s, |name| !view.is_cancelled(name))
-    }
-}
-
-/// Replaces the schedule, durably, if `change` gives a replacement for the present one.
+/// Durably replaces or ends the order of a prefix, as `change` says. It sees all the present orders.
 pub(crate) async fn change(
     hub: &Arc<Hub>,
-    change: impl FnOnce(Option<&Standing>) -> Option<Option<Standing>> + Send + 'static,
+    prefix: String,
+    change: impl FnOnce(&View) -> Result<Option<Arc<Standing>>, Problem> + Send + 'static,
 ) -> Result<(), Problem> {
-    hub.with_archive(move |hub| {
+    let hub = hub.clone();
+    blocking(move || {
         let _writing = hub.writing();
-        if let Some(new) = change(hub.view().schedule.as_deref()) {
-            hub.archive.set_schedule(new.as_ref())?;
-            hub.update(|view| (view.schedule, view.schedule_refusal) = (new.map(Arc::new), None));
-        }
+        let new = change(&hub.view())?;
+        hub.transact(|disk| match &new {
+            Some(order) => store::put(disk, order),
+            None => store::remove(disk, &prefix),
+        })?;
+        hub.update(|view| {
+            let all = Arc::make_mut(&mut view.orders.all);
+            all.remove(&prefix);
+            all.extend(new.map(|order| (prefix, order)));
+        });
         Ok(())
     })
     .await
 }
 
-/// Makes the schedule pass over its next session, if that has this name.
+/// Makes the order that stands for the session of this name pass over it.
 pub(crate) async fn skip(hub: &Arc<Hub>, name: String) -> Result<(), Problem> {
-    change(hub, |standing| {
-        let standing = standing.filter(|own| own.next(unix_ms() / 1000).name == name)?;
-        Some(Some(standing.clone().skipping(Some(name))))
+    let orders = hub.view().orders.all;
+    let Some(order) = orders.values().find(|order| order.named(&name).is_some()) else {
+        return Ok(());
+    };
+    let prefix = order.timetable.prefix.clone();
+    change(hub, prefix.clone(), move |view| {
+        let order = view.orders.all.get(&prefix);
+        Ok(order.map(|order| Arc::new(Standing::clone(order).skipping(Some(name)))))
     })
     .await
 }
 
-/// Approves each session when it is due. It keeps no record of its own: the engine's status says
-/// whether a session is approved, also after a restart, a lost disk or a change of roster.
+/// Approves each session when it is due, for as long as the node runs.
 pub(crate) async fn keep(hub: Arc<Hub>) {
-    let mut weighed = BTreeSet::new();
+    let mut nights = BTreeMap::<String, Night>::new();
+    let mut last_saved = BTreeMap::new();
     loop {
-        join_waiting(&hub, &mut weighed).await;
-        let pause_s = if attend(&hub).await { 1 } else { 15 };
-        tokio::time::sleep(Duration::from_secs(pause_s)).await;
+        let view = hub.view();
+        let now_s = unix_ms() / 1000;
+        let mut earlier = std::mem::take(&mut nights);
+        let mut remarks = BTreeMap::new();
+        for order in view.orders.all.values() {
+            save_last_night(&hub, order, now_s, &mut last_saved).await;
+            for due in due_sessions(&view, order, now_s) {
+                let name = due.name.clone();
+                let known = earlier.remove(&name).filter(|night| night.is_of(order));
+                let mut night = known.unwrap_or_else(|| Night::new(order.clone(), due));
+                remarks.insert(name.clone(), night.attend(&hub, now_s).await);
+                nights.insert(name, night);
+            }
+        }
+        publish(&hub, &view, remarks);
+        hub.view_when(PAUSE, |new| !Arc::ptr_eq(&new.orders.all, &view.orders.all)).await;
     }
 }
 
-/// Approves the nights of this schedule whose cut-offs passed while the bank was away, and that
-/// others are still waiting with. `weighed` holds the proposals that need no second look.
-async fn join_waiting(hub: &Arc<Hub>, weighed: &mut BTreeSet<Digest>) {
-    let (view, now) = (hub.view(), unix_ms() / 1000);
-    let Some(standing) = &view.schedule else { return };
+/// Saves an order's baseline as soon as it has a new one, which `keep_results` could otherwise take.
+async fn save_last_night(
+    hub: &Arc<Hub>,
+    order: &Arc<Standing>,
+    now_s: u64,
+    last_saved: &mut BTreeMap<String, u64>,
+) {
+    let view = hub.view();
+    let next = order.upcoming(&view, now_s).name;
+    let Some(last) = order.night_before(&view, &next) else { return };
+    let prefix = order.timetable.prefix.clone();
+    if last_saved.get(&prefix) != Some(&last.index) {
+        let (hub, order) = (hub.clone(), order.clone());
+        if blocking(move || baseline::before(&hub, &order, &next)).await.is_ok() {
+            last_saved.insert(prefix, last.index);
+        }
+    }
+}
+
+/// An order's sessions that may need this bank's word: the next one once it is due, and those whose
+/// cut-offs have passed and that others still wait with.
+fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
     let unopened = view.engine.approvals.iter().filter(|other| !other.declined);
     let open = view.engine.sessions.iter().filter(|session| session.phase == Phase::Open);
-    let waiting: Vec<_> = (unopened.map(|other| (&other.name, other.cutoff, other.proposal)))
-        .chain(open.map(|session| (&session.name, session.cutoff, session.proposal)))
-        .collect();
-    weighed.retain(|digest| waiting.iter().any(|(.., proposal)| proposal == digest));
-    for (name, cutoff, digest) in waiting {
-        let Cutoff::At(at) = cutoff else { continue };
-        let is_approved = view.session(name).is_some_and(|session| session.approved);
-        if is_approved || !(now - LATEST_JOIN_S..=now).contains(&at) || !weighed.insert(digest) {
-            continue;
-        }
-        let night = standing.next(at - 1);
-        if night.name != *name {
-            continue;
-        }
-        let joined = match terms(hub, standing, &night).await {
-            Ok(own) if own.digest() == digest => approve(hub, own).await,
-            other => other.map(drop),
-        };
-        if joined.is_err_and(|problem| problem.code == Code::Unavailable) {
-            weighed.remove(&digest);
-        }
-    }
+    let mut waiting: Vec<_> =
+        unopened.map(|other| &other.name).chain(open.map(|session| &session.name)).collect();
+    waiting.sort();
+    waiting.dedup();
+    let recent = now_s.saturating_sub(LATEST_JOIN_S)..=now_s;
+    let past = waiting.into_iter().filter_map(|name| order.named(name));
+    let past = past.filter(|night| recent.contains(&night.cutoff_unix_s));
+    let next = Some(order.upcoming(view, now_s)).filter(|night| is_due(view, night, now_s));
+    let is_settled = |name: &str| {
+        let is_joined = view.has_approved(name) && terms::opened(view, name).is_some();
+        is_joined || view.result(name).is_some()
+    };
+    past.chain(next).filter(|night| !is_settled(&night.name)).collect()
 }
 
-async fn terms(
-    hub: &Arc<Hub>,
-    standing: &Arc<Standing>,
-    night: &Scheduled,
-) -> Result<Proposal, Problem> {
-    match standing.timetable.follow {
-        Some(_) => follow::terms(hub, standing, night).await,
-        None => Ok(standing.proposal(night)),
-    }
+/// A clock that is wrong from the start would fix a later day's terms. So a session is not due while
+/// most of the linked peers, and more than t, say that it is not.
+fn is_due(view: &View, night: &Scheduled, now_s: u64) -> bool {
+    let Some(service) = view.service.as_ref().filter(|_| now_s >= night.approval_unix_s) else {
+        return false;
+    };
+    let peers = service.network.peers();
+    let skews: Vec<_> = peers.iter().filter_map(|peer| peer.clock_skew_ms).collect();
+    let is_before =
+        |skew_ms: &&i64| now_s.saturating_add_signed(**skew_ms / 1000) < night.approval_unix_s;
+    let doubters = skews.iter().filter(is_before).count();
+    doubters <= service.identity.committee().t().max(skews.len() / 2)
 }
 
-async fn approve(hub: &Hub, proposal: Proposal) -> Result<(), Problem> {
-    let name = proposal.name.clone();
-    proposals::approve(hub, proposal).await?;
-    let session = name.clone();
-    let digest = hub.view().service()?.query(move |engine, _| engine.approved(&session)).await?;
-    let detail = digest.map(|digest| format!("{name} on the terms {digest}"));
-    let (who, request) = (Some("schedule".into()), "POST /v1/sessions".into());
-    hub.audit.note(AuditEntry { who, request, status: 200, detail, ..AuditEntry::default() }).await;
-    Ok(())
-}
-
-/// Approves the next session if it is due. Returns false after a refusal that is likely to last.
-pub(crate) async fn attend(hub: &Arc<Hub>) -> bool {
-    let (view, now) = (hub.view(), unix_ms() / 1000);
-    let Some(standing) = &view.schedule else { return true };
-    let night = standing.upcoming(&view, now);
-    let approved = view.session(&night.name).is_some_and(|session| session.approved);
-    if now < night.approval_unix_s || approved {
-        return true;
-    }
-    match async { approve(hub, terms(hub, standing, &night).await?).await }.await {
-        Err(problem) if problem.code != Code::Unavailable => {
-            let refusal = Some((night.name, problem.message));
-            if refusal != view.schedule_refusal {
-                tracing::warn!(?refusal, "the schedule cannot approve its session");
-                hub.update(|view| view.schedule_refusal = refusal);
-            }
-            false
+/// Shows the remarks on the orders of `seen`, and logs each new error.
+fn publish(hub: &Hub, seen: &View, mut remarks: BTreeMap<String, Remark>) {
+    remarks.retain(|_, remark| *remark != Remark::default());
+    let old = &seen.orders;
+    for (session, remark) in &remarks {
+        if let Some(cause) =
+            remark.error.as_ref().filter(|_| old.remarks.get(session) != Some(remark))
+        {
+            tracing::warn!(session, cause, "the standing order cannot approve its session");
         }
-        _ => true,
+    }
+    if remarks != *old.remarks || !Arc::ptr_eq(&old.attended, &old.all) {
+        hub.update(|view| {
+            view.orders.attended = old.all.clone();
+            view.orders.remarks = Arc::new(remarks);
+        });
     }
 }

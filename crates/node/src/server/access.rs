@@ -77,6 +77,9 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     let holder = identify(&hub, &request);
     // A stranger's path could be anything, even its token.
     let path = if holder.is_ok() && !route.is_empty() { request.uri().path() } else { &route };
+    // Clients escape more or less of a name, and a search for it must find them all.
+    let path = percent_encoding::percent_decode_str(path).decode_utf8_lossy();
+    let path = path.replace(char::is_control, "\u{fffd}");
     let mut entry = AuditEntry {
         who: holder.as_ref().ok().map(|holder| match holder {
             Holder::Owner => OWNER.into(),

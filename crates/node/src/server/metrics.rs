@@ -59,8 +59,14 @@ fn node(page: &mut Page, status: &Status) {
     one("last_result_timestamp_seconds", "When the newest was delivered.", last_ms as f64 / 1000.0);
     let interrupted = status.interrupted.len() as f64;
     one("interrupted_sessions", "Sessions that an upgrade interrupted.", interrupted);
-    let refused = status.scheduled.as_ref().is_some_and(|night| night.error.is_some());
-    one("schedule_refused", "1 if the schedule cannot approve its session.", refused.into());
+    let refused = status.orders.iter().any(|night| night.error.is_some());
+    one("schedule_refused", "1 if a standing order cannot approve its session.", refused.into());
+    let overdue = status.orders.iter().map(|order| {
+        let since_s = order.missing.as_ref().map_or(u64::MAX, |night| night.cutoff_unix_s);
+        let overdue_s = (status.now_unix_ms / 1000).saturating_sub(since_s);
+        (vec![("prefix", order.prefix.clone())], overdue_s as f64)
+    });
+    page.family("order_overdue_seconds", "How long a cut-off has been without a result.", overdue);
 }
 
 fn access(page: &mut Page, hub: &Hub) {

@@ -57,6 +57,7 @@ fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
         .routes(routes!(sessions::cancel))
         .routes(routes!(sessions::abandon, sessions::resume))
         .routes(routes!(schedule::schedule, schedule::set_schedule, schedule::clear_schedule))
+        .routes(routes!(schedule::schedules))
         .routes(routes!(books::check))
         .routes(routes!(books::submit, books::submissions))
         .routes(routes!(books::submission))

@@ -8,73 +8,186 @@ use crate::{
     api::*,
     hub::{Hub, View, blocking, parsing, unix_ms},
     proposals,
-    schedule::{attend, change},
+    schedule::change,
     standing::Standing,
+    terms,
 };
-use axum::{Extension, Json, extract::State, http::StatusCode};
+use axum::{
+    Extension, Json,
+    extract::{Query, State},
+    http::StatusCode,
+};
 use bytes::Bytes;
-use std::sync::Arc;
+use serde::Deserialize;
+use std::{sync::Arc, time::Duration};
+use utoipa::IntoParams;
 
-/// Show the standing schedule and its next session.
-#[utoipa::path(get, path = "/v1/schedule",
-    responses((status = OK, body = Option<Schedule>, description = "The schedule, or null.")))]
-pub(super) async fn schedule(
-    State(hub): State<Arc<Hub>>,
-) -> Result<Json<Option<Schedule>>, Problem> {
-    let view = hub.view();
-    blocking(move || view.schedule.as_ref().map(|own| describe(own, &view)).transpose().map(Json))
-        .await
+/// Each order may have a session open, and only this many have stock at a time.
+const MAX_ORDERS: usize = 8;
+/// How long setting an order waits for it to approve a session that is due.
+const ATTENDANCE: Duration = Duration::from_secs(20);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Which {
+    /// The order's prefix. A bank with one order may leave it out.
+    prefix: Option<String>,
 }
 
-/// Set the standing schedule. It applies to sessions that this bank has not yet approved.
+impl Which {
+    fn find(&self, view: &View) -> Result<Option<Arc<Standing>>, Problem> {
+        let all = &view.orders.all;
+        match &self.prefix {
+            Some(prefix) => Ok(all.get(prefix).cloned()),
+            None if all.len() <= 1 => Ok(all.values().next().cloned()),
+            None => Err(Problem::invalid(format_args!("name a prefix; {}", prefixes(view)))),
+        }
+    }
+}
+
+fn prefixes(view: &View) -> String {
+    let all: Vec<_> = view.orders.all.keys().map(String::as_str).collect();
+    if all.is_empty() {
+        return "this bank has no standing order".into();
+    }
+    format!("this bank has standing orders for {}", all.join(", "))
+}
+
+/// List the standing orders, each with its next session.
+#[utoipa::path(get, path = "/v1/schedules",
+    responses((status = OK, body = Vec<Schedule>, description = "In the order of their prefixes.")))]
+pub(super) async fn schedules(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Schedule>>, Problem> {
+    let view = hub.view();
+    let all = blocking(move || view.orders.all.values().map(|own| describe(own, &view)).collect());
+    all.await.map(Json)
+}
+
+/// Show a standing order and its next session.
+#[utoipa::path(get, path = "/v1/schedule", params(Which),
+    responses((status = OK, body = Option<Schedule>, description = "The order, or null.")))]
+pub(super) async fn schedule(
+    State(hub): State<Arc<Hub>>,
+    Query(which): Query<Which>,
+) -> Result<Json<Option<Schedule>>, Problem> {
+    let view = hub.view();
+    let order = which.find(&view)?;
+    blocking(move || order.map(|own| describe(&own, &view)).transpose()).await.map(Json)
+}
+
+/// Set the standing order of a prefix. It applies to sessions that this bank has not yet approved.
 #[utoipa::path(put, path = "/v1/schedule", request_body = ScheduleRequest,
-    responses((status = OK, body = Schedule, description = "The schedule is on disk.")))]
+    responses((status = OK, body = Schedule, description = "The order is on disk.")))]
 pub(super) async fn set_schedule(
     State(hub): State<Arc<Hub>>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Schedule>), Problem> {
-    let view = hub.view();
-    let means = hub.means(view.service()?.identity.roster.id());
-    let (standing, schedule) = parsing(move || {
-        let ScheduleRequest { timetable, program, cold } = parse(&body)?;
-        let (banks, own, blame) =
-            (view.service()?.banks(), view.service()?.bank(), proposals::blame(&program));
-        if timetable.follow.as_ref().is_some_and(|other| other == own || !banks.contains(other)) {
-            return Err(Problem::invalid("`follow` must name another member"));
+    let own = hub.clone();
+    let order = Arc::new(parsing(move || read_order(&own, &body)).await?);
+    let prefix = order.timetable.prefix.clone();
+    let earlier = hub.view().orders.all.get(&prefix).cloned();
+    let new = order.clone();
+    change(&hub, prefix.clone(), move |view| {
+        let others = view.orders.all.keys().filter(|other| **other != new.timetable.prefix);
+        if others.count() >= MAX_ORDERS {
+            let cause = format!("a bank has at most {MAX_ORDERS} standing orders; clear one");
+            return Err(Problem::new(Code::Conflict, cause));
         }
-        let job = proposals::job(program, &banks).map_err(&blame)?;
-        let standing =
-            Standing::new(timetable, job, cold).map_err(Problem::invalid)?.set_at(unix_ms());
-        let night = standing.proposal(&standing.next(unix_ms() / 1000));
-        proposals::check_means(&night, banks.len(), &means).map_err(&blame)?;
-        describe(&standing, &view).map(|schedule| (standing, schedule)).map_err(blame)
+        Ok(Some(new))
     })
     .await?;
-    change(&hub, |_| Some(Some(standing))).await?;
+    if let Some(earlier) = earlier {
+        replace_early_approvals(&hub, earlier, order.clone()).await?;
+    }
+    let (view, new) = (hub.view(), order.clone());
+    let schedule = blocking(move || describe(&new, &view)).await?;
     // If a session is already due, the client may file to it straight after this answer.
-    attend(&hub).await;
+    let is_attended = |view: &View| Arc::ptr_eq(&view.orders.attended, &view.orders.all);
+    hub.view_when(ATTENDANCE, is_attended).await;
     let Preview { name, proposal, .. } = &schedule.next;
     Ok((detail(format_args!("from {name}, on the terms {proposal}")), Json(schedule)))
 }
 
-/// End the standing schedule. Sessions that it has approved go on.
-#[utoipa::path(delete, path = "/v1/schedule",
-    responses((status = NO_CONTENT, description = "There is no schedule now.")))]
-pub(super) async fn clear_schedule(State(hub): State<Arc<Hub>>) -> Result<StatusCode, Problem> {
-    change(&hub, |_| Some(None)).await?;
-    Ok(StatusCode::NO_CONTENT)
+fn read_order(hub: &Hub, body: &Bytes) -> Result<Standing, Problem> {
+    let ScheduleRequest { timetable, program, cold } = parse(body)?;
+    let view = hub.view();
+    let service = view.service()?;
+    let banks = service.banks();
+    let is_stranger = |other: &String| other == service.bank() || !banks.contains(other);
+    if timetable.follow.as_ref().is_some_and(is_stranger) {
+        return Err(Problem::invalid("`follow` must name another member"));
+    }
+    let earlier = view.orders.all.get(&timetable.prefix).map(Arc::as_ref);
+    let blame = proposals::blame(&program);
+    let job = proposals::job(program, &banks).map_err(&blame)?;
+    let order = Standing::new(timetable, job, cold).map_err(Problem::invalid)?;
+    let night = order.proposal(&order.next(unix_ms() / 1000));
+    let means = hub.means(service.identity.roster.id());
+    proposals::check_means(&night, banks.len(), &means).map_err(blame)?;
+    Ok(order.set_at(unix_ms(), earlier))
 }
 
-fn describe(standing: &Standing, view: &View) -> Result<Schedule, Problem> {
-    let mut night = standing.upcoming(view, unix_ms() / 1000);
-    let has_other_terms = view.session(&night.name).is_some_and(|session| {
-        let is_followed = standing.timetable.follow.is_some() && !session.approved;
-        !is_followed && session.proposal != standing.proposal(&night).digest()
+/// Gives the new terms to unopened sessions that the earlier order approved, and that are not due.
+/// A clock that was wrong for a while leaves such approvals.
+async fn replace_early_approvals(
+    hub: &Arc<Hub>,
+    earlier: Arc<Standing>,
+    order: Arc<Standing>,
+) -> Result<(), Problem> {
+    let view = hub.view();
+    let now_s = unix_ms() / 1000;
+    let replacements = blocking(move || {
+        let replacement = |session: &tidewater_protocol::SessionStatus| {
+            let then = earlier.named(&session.name).filter(|it| now_s < it.approval_unix_s)?;
+            let night = order.named(&session.name).filter(|_| order.timetable.follow.is_none())?;
+            let is_unopened = terms::opened(&view, &session.name).is_none();
+            let is_by_order = session.proposal == earlier.proposal(&then).digest();
+            (is_unopened && is_by_order).then(|| order.proposal(&night))
+        };
+        Ok(view.engine.sessions.iter().filter_map(replacement).collect::<Vec<_>>())
     });
-    let unchanged = has_other_terms.then(|| night.name.clone());
-    if has_other_terms {
-        night = standing.upcoming(view, night.cutoff_unix_s);
+    for proposal in replacements.await? {
+        // If the session has opened meanwhile, the answer names it as unchanged.
+        drop(proposals::approve(hub, proposal).await);
     }
-    let next = proposals::preview(&standing.proposal(&night), view.service()?.banks().len())?;
-    Ok(Schedule { timetable: standing.timetable.clone(), next, unchanged })
+    Ok(())
+}
+
+/// End a standing order. Sessions that it has approved go on.
+#[utoipa::path(delete, path = "/v1/schedule", params(Which),
+    responses((status = NO_CONTENT, description = "There is no such order now.")))]
+pub(super) async fn clear_schedule(
+    State(hub): State<Arc<Hub>>,
+    Query(which): Query<Which>,
+) -> Result<(Extension<Detail>, StatusCode), Problem> {
+    let view = hub.view();
+    let Some(order) = which.find(&view)? else {
+        // A mistyped prefix must not pass for an order that has ended.
+        return match which.prefix {
+            Some(prefix) if !view.orders.all.is_empty() => {
+                let cause = format!("there is no order for {prefix:?}; {}", prefixes(&view));
+                Err(Problem::new(Code::NotFound, cause))
+            }
+            _ => Ok((detail("there was no order"), StatusCode::NO_CONTENT)),
+        };
+    };
+    let prefix = order.timetable.prefix.clone();
+    change(&hub, prefix.clone(), |_| Ok(None)).await?;
+    Ok((detail(format_args!("the order for {prefix}")), StatusCode::NO_CONTENT))
+}
+
+fn describe(order: &Standing, view: &View) -> Result<Schedule, Problem> {
+    let now_s = unix_ms() / 1000;
+    let mut fixed = Vec::new();
+    for session in &view.engine.sessions {
+        let night = order.named(&session.name).filter(|night| night.cutoff_unix_s > now_s);
+        let is_followed = order.timetable.follow.is_some() && !session.approved;
+        let is_other = |night: &Scheduled| session.proposal != order.proposal(night).digest();
+        fixed.extend(night.filter(|night| !is_followed && is_other(night)).map(|night| night.name));
+    }
+    fixed.sort();
+    let is_open_to_change = |name: &str| !fixed.iter().any(|other| other == name);
+    let night = order.first(now_s, |name| is_open_to_change(name) && !view.is_cancelled(name));
+    let next = proposals::preview(&order.proposal(&night), view.service()?.banks().len())?;
+    let unchanged = fixed.first().filter(|first| **first < night.name).cloned();
+    Ok(Schedule { timetable: order.timetable.clone(), next, unchanged, all_unchanged: fixed })
 }

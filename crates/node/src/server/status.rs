@@ -1,6 +1,9 @@
 //! Endpoints about the node and its rosters.
 
-use super::wire::{Wait, parse};
+use super::{
+    access::{Detail, detail},
+    wire::{Wait, parse},
+};
 use crate::{
     api::*,
     handover,
@@ -8,7 +11,7 @@ use crate::{
     report,
 };
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Query, State},
     http::StatusCode,
 };
@@ -51,8 +54,9 @@ pub(super) async fn rosters(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Term
 pub(super) async fn hand_over(
     State(hub): State<Arc<Hub>>,
     body: Bytes,
-) -> Result<Json<RosterChange>, Problem> {
-    handover::approve(&hub, blocking(move || parse(&body)).await?).await.map(Json)
+) -> Result<(Extension<Detail>, Json<RosterChange>), Problem> {
+    let change = handover::approve(&hub, blocking(move || parse(&body)).await?).await?;
+    Ok((detail(format_args!("the roster {}", change.successor)), Json(change)))
 }
 
 /// Withdraw this bank's approval of the next roster. It stands until `handover` leaves the status.

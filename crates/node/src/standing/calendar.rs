@@ -9,31 +9,32 @@ use jiff::{
     civil::{Date, Time},
     tz::{TimeZone, TimeZoneDatabase},
 };
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 const DAYS: [&str; 7] = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
 const DEFAULT_LEAD_MINUTES: u32 = 720;
+const MAX_CUTOFFS: usize = 24;
+const DAY_S: u64 = 86_400;
 const MAX_HOLIDAYS: usize = 1000;
 
 /// A valid timetable.
 pub(super) struct Calendar<'a> {
     timetable: &'a Timetable,
-    time: Time,
+    /// Each time of day, with what follows the date in its sessions' names.
+    times: Vec<(Time, String)>,
     zone: TimeZone,
     holidays: BTreeSet<Date>,
 }
 
 impl<'a> Calendar<'a> {
     pub fn new(timetable: &'a Timetable) -> Result<Self, String> {
-        check_name(&format!("{}-2000-01-01", timetable.prefix))?;
-        let (time, zone) = match (&timetable.cutoff, &timetable.cutoff_utc) {
-            (Some(cutoff), None) => cutoff.trim().split_once(' ').unwrap_or((cutoff, "")),
-            (None, Some(time)) => (&**time, "UTC"),
+        let (times, zone) = match (&timetable.cutoff, &timetable.cutoff_utc) {
+            (Some(cutoff), None) => cutoff.trim().rsplit_once(' ').unwrap_or((cutoff, "")),
+            (None, Some(times)) => (&**times, "UTC"),
             _ => return Err("give either cutoff or cutoff_utc".into()),
         };
-        let time = (["%H:%M", "%H:%M:%S"].into_iter())
-            .find_map(|format| Time::strptime(format, time).ok())
-            .ok_or("the cut-off must be a time of day, such as 18:00")?;
+        let times = times_of_day(times)?;
+        check_name(&format!("{}-2000-01-01{}", timetable.prefix, times[0].1))?;
         // Every bank must derive the same second, and their hosts' databases may differ. `EST` and
         // the like are refused, since they ignore summer time.
         let known = TimeZoneDatabase::bundled().get(zone.trim()).ok();
@@ -54,33 +55,101 @@ impl<'a> Calendar<'a> {
             date.ok_or(format!("the holiday {text:?} is no date like 2030-12-25"))
         };
         let holidays = timetable.holidays.iter().map(date).collect::<Result<_, _>>()?;
-        Ok(Self { timetable, time, zone, holidays })
+        Ok(Self { timetable, times, zone, holidays })
     }
 
-    /// The sessions whose cut-offs are after `unix_s`. A time that the clocks skip comes an hour
-    /// later, and one that they repeat comes the first time.
+    /// Refuses a zone that is two hours or more from what most people mean by it. An order that was
+    /// stored with one goes on.
+    pub fn check_zone(&self) -> Result<(), String> {
+        let name = self.zone.iana_name().unwrap_or_default();
+        if name.starts_with("Etc/GMT+") || name.starts_with("Etc/GMT-") {
+            return Err(format!(
+                "the sign in {name} is the reverse of the usual one; name a place, as in \
+                 `17:00 Europe/Paris`, or give the time in UTC"
+            ));
+        }
+        Ok(())
+    }
+
+    /// The sessions whose cut-offs are after `unix_s`. Each is approved after the cut-off before it.
     pub fn after(&self, unix_s: u64) -> impl Iterator<Item = Scheduled> {
-        let Timetable { prefix, days, lead_minutes, .. } = self.timetable;
-        let today =
-            self.zone.to_datetime(Timestamp::from_second(unix_s as i64).unwrap_or_default());
-        let is_listed = move |date: &Date| {
-            let day = DAYS[date.weekday().to_monday_zero_offset() as usize];
-            !self.holidays.contains(date) && (days.is_empty() || days.iter().any(|own| own == day))
-        };
-        let lead_s = 60 * u64::from(lead_minutes.unwrap_or(DEFAULT_LEAD_MINUTES));
-        let nights = today.date().series(1.day()).filter(is_listed).filter_map(move |date| {
-            let cutoff = self.zone.to_timestamp(date.to_datetime(self.time)).ok()?;
-            let cutoff_unix_s = u64::try_from(cutoff.as_second()).ok()?;
-            let approval_unix_s = cutoff_unix_s.saturating_sub(lead_s);
+        // From yesterday, whose last cut-off may bound the approval of today's first.
+        let yesterday = Timestamp::from_second(unix_s as i64 - DAY_S as i64).unwrap_or_default();
+        let dates = self.zone.to_datetime(yesterday).date().series(1.day());
+        let cutoffs = dates.filter(|date| self.is_listed(*date)).flat_map(|date| self.on(date));
+        let nights = cutoffs.scan(0, |previous_s, (cutoff_unix_s, name)| {
+            let earliest_s = std::mem::replace(previous_s, cutoff_unix_s);
+            let usual_s = cutoff_unix_s.saturating_sub(lead_s(self.timetable));
             Some(Scheduled {
-                name: format!("{prefix}-{date}"),
-                approval_unix_s,
+                prefix: self.timetable.prefix.clone(),
+                name,
+                approval_unix_s: usual_s.max(earliest_s),
                 cutoff_unix_s,
+                note: None,
                 error: None,
+                missing: None,
             })
         });
         nights.filter(move |night| night.cutoff_unix_s > unix_s)
     }
+
+    /// The session with this name, which has this date in it.
+    pub fn named(&self, name: &str, date: Date) -> Option<Scheduled> {
+        let (cutoff_s, _) = self.on(date).into_iter().find(|(_, own)| own == name)?;
+        let first = self.after(cutoff_s.checked_sub(1)?).next();
+        first.filter(|night| night.name == name)
+    }
+
+    fn is_listed(&self, date: Date) -> bool {
+        let days = &self.timetable.days;
+        let day = DAYS[date.weekday().to_monday_zero_offset() as usize];
+        !self.holidays.contains(&date) && (days.is_empty() || days.iter().any(|own| own == day))
+    }
+
+    /// A day's cut-offs and their sessions' names, in order. A time that the clocks skip comes an hour
+    /// later, unless another is there, and one that they repeat comes the first time.
+    fn on(&self, date: Date) -> BTreeMap<u64, String> {
+        let session = |(time, suffix): &(Time, String)| {
+            let cutoff = self.zone.to_timestamp(date.to_datetime(*time)).ok()?;
+            let name = format!("{}-{date}{suffix}", self.timetable.prefix);
+            Some((u64::try_from(cutoff.as_second()).ok()?, name))
+        };
+        self.times.iter().filter_map(session).collect()
+    }
+}
+
+/// Reads a list such as `10:00,14:00`. Only with several does the time go into the names.
+fn times_of_day(list: &str) -> Result<Vec<(Time, String)>, String> {
+    let mut times = BTreeSet::new();
+    for text in list.split(',').map(str::trim) {
+        let time = (["%H:%M", "%H:%M:%S"].into_iter())
+            .find_map(|format| Time::strptime(format, text).ok())
+            .ok_or(
+                "a cut-off must be a time of day, such as 18:00, and several are as in 10:00,14:00",
+            )?;
+        if !times.insert(time) {
+            return Err(format!("the cut-off {text} is given twice"));
+        }
+    }
+    if times.len() > MAX_CUTOFFS {
+        return Err(format!("an order has at most {MAX_CUTOFFS} cut-offs a day"));
+    }
+    let suffix = |time: &Time| match (times.len(), time.second()) {
+        (1, _) => String::new(),
+        (_, 0) => time.strftime("-%H%M").to_string(),
+        _ => time.strftime("-%H%M%S").to_string(),
+    };
+    Ok(times.iter().map(|time| (*time, suffix(time))).collect())
+}
+
+pub(super) fn lead_s(timetable: &Timetable) -> u64 {
+    60 * u64::from(timetable.lead_minutes.unwrap_or(DEFAULT_LEAD_MINUTES))
+}
+
+/// The date that follows the prefix in a session's name.
+pub(super) fn date_in(name: &str, prefix: &str) -> Option<Date> {
+    let rest = name.strip_prefix(prefix)?.strip_prefix('-')?;
+    Date::strptime("%Y-%m-%d", rest.get(.."YYYY-MM-DD".len())?).ok()
 }
 
 #[cfg(test)]
@@ -119,6 +188,36 @@ mod tests {
         assert!(nights(&weekdays, "2027-03-13T02:00:00Z")[0].starts_with("n-2027-03-16"));
         let skipped = nights(&timetable("02:30 Europe/Berlin"), "2027-03-28T00:00Z");
         assert_eq!(skipped[0], "n-2027-03-28 2027-03-28T01:30:00Z");
+    }
+
+    #[test]
+    fn several_cut_offs_a_day_have_their_times_in_their_names() {
+        let twice = timetable("14:00, 10:00 Europe/Berlin");
+        assert_eq!(
+            nights(&twice, "2027-03-27T09:00Z"),
+            [
+                "n-2027-03-27-1400 2027-03-27T13:00:00Z",
+                "n-2027-03-28-1000 2027-03-28T08:00:00Z",
+                "n-2027-03-28-1400 2027-03-28T12:00:00Z"
+            ]
+        );
+        let calendar = Calendar::new(&twice).unwrap();
+        let named = |name| calendar.named(name, date_in(name, "n")?);
+        let [first, second] =
+            ["n-2027-03-28-1000", "n-2027-03-28-1400"].map(|it| named(it).unwrap());
+        assert_eq!(first.approval_unix_s, first.cutoff_unix_s - 12 * 3600);
+        assert_eq!(second.approval_unix_s, first.cutoff_unix_s);
+        for other in
+            ["n-2027-03-28", "n-2027-03-28-1100", "n-9999-12-31-1400x", "n-0001-01-01-1400"]
+        {
+            assert_eq!(named(other), None);
+        }
+        let merged = nights(&timetable("02:30,03:30 Europe/Berlin"), "2027-03-28T00:00Z");
+        assert_eq!(merged[0], "n-2027-03-28-0330 2027-03-28T01:30:00Z");
+        assert!(merged[1].starts_with("n-2027-03-29-0230"));
+        for bad in ["10:00,10:00 UTC", "10:00, UTC", "10:00 14:00 UTC"] {
+            assert!(Calendar::new(&timetable(bad)).is_err(), "{bad}");
+        }
     }
 
     #[test]

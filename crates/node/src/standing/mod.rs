@@ -1,42 +1,81 @@
 //! A standing order, and the sessions that it stands for.
 
 mod calendar;
+pub(crate) mod store;
 
 use crate::api::{Scheduled, Timetable};
 use calendar::Calendar;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 use tidewater_program::Job;
 use tidewater_protocol::{Cutoff, Proposal};
+
+/// How many cancelled sessions an order remembers. That covers a week of hourly cut-offs.
+const MAX_SKIPPED: usize = 256;
+
+/// A bank's standing orders, by their prefixes.
+pub(crate) type Orders = BTreeMap<String, Arc<Standing>>;
+
+/// The orders, and how they are getting on.
+#[derive(Clone, Default)]
+pub(crate) struct OrdersView {
+    pub all: Arc<Orders>,
+    /// The orders as they were when their sessions were last attended to.
+    pub attended: Arc<Orders>,
+    /// By the name of the session.
+    pub remarks: Arc<BTreeMap<String, Remark>>,
+}
+
+/// What the status says of a session that is due.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Remark {
+    /// What the order waits for, or has done instead.
+    pub note: Option<String>,
+    /// What somebody must look into.
+    pub error: Option<String>,
+}
 
 /// A schedule whose timetable is valid.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub timetable: Timetable,
     pub set_unix_ms: u64,
+    /// Since when the prefix has had these cut-offs. A night is missing only after that.
+    pub since_unix_ms: u64,
     pub job: Arc<Job>,
     pub cold: bool,
-    /// A session that this bank cancelled, which the schedule must not approve again.
-    pub skipped: Option<String>,
+    /// The sessions that this bank cancelled, which the order must not approve again.
+    pub skipped: Vec<String>,
 }
 
 impl Standing {
     pub fn new(timetable: Timetable, job: Arc<Job>, cold: bool) -> Result<Self, String> {
-        Calendar::new(&timetable)?;
+        Calendar::new(&timetable)?.check_zone()?;
         if timetable.max_change_percent.is_some() && timetable.follow.is_none() {
             return Err("max_change_percent needs a member to follow".into());
         }
-        Ok(Self { timetable, set_unix_ms: 0, job, cold, skipped: None })
+        Ok(Self { timetable, set_unix_ms: 0, since_unix_ms: 0, job, cold, skipped: Vec::new() })
     }
 
-    /// The same order, as set at this time.
-    pub fn set_at(self, set_unix_ms: u64) -> Self {
-        Self { set_unix_ms, ..self }
+    /// The same order, as set at this time in place of any earlier one of its prefix.
+    pub fn set_at(self, set_unix_ms: u64, earlier: Option<&Self>) -> Self {
+        let earlier = earlier.filter(|earlier| {
+            let (old, new) = (&earlier.timetable, &self.timetable);
+            old.cutoff == new.cutoff && old.cutoff_utc == new.cutoff_utc && old.days == new.days
+        });
+        let since_unix_ms = earlier.map_or(set_unix_ms, |it| it.since_unix_ms.min(set_unix_ms));
+        Self { set_unix_ms, since_unix_ms, ..self }
     }
 
-    /// The same order, passing over the session of this name.
-    pub fn skipping(self, skipped: Option<String>) -> Self {
-        Self { skipped, ..self }
+    /// The same order, also passing over the session of this name.
+    pub fn skipping(mut self, name: Option<String>) -> Self {
+        self.skipped.extend(name);
+        self.skipped.drain(..self.skipped.len().saturating_sub(MAX_SKIPPED));
+        self
+    }
+
+    fn calendar(&self) -> Calendar<'_> {
+        Calendar::new(&self.timetable).expect("the timetable was valid when it was set")
     }
 
     /// The session with the first cut-off after `unix_s`.
@@ -46,11 +85,25 @@ impl Standing {
 
     /// The same, among those that are wanted.
     pub fn first(&self, unix_s: u64, is_wanted: impl Fn(&str) -> bool) -> Scheduled {
-        let calendar =
-            Calendar::new(&self.timetable).expect("the timetable was valid when it was set");
-        let mut nights =
-            calendar.after(unix_s).filter(|night| self.skipped.as_ref() != Some(&night.name));
+        let calendar = self.calendar();
+        let mut nights = calendar.after(unix_s).filter(|night| !self.skipped.contains(&night.name));
         nights.find(|night| is_wanted(&night.name)).expect("its holidays come to an end")
+    }
+
+    /// The session of this name, if the order stands for it.
+    pub fn named(&self, name: &str) -> Option<Scheduled> {
+        let date = calendar::date_in(name, &self.timetable.prefix)?;
+        let night = self.calendar().named(name, date);
+        night.filter(|night| !self.skipped.contains(&night.name))
+    }
+
+    /// Whether a name is the prefix and a date, and perhaps more, as that of a rerun is.
+    pub fn is_of_series(&self, name: &str) -> bool {
+        calendar::date_in(name, &self.timetable.prefix).is_some()
+    }
+
+    pub fn lead_s(&self) -> u64 {
+        calendar::lead_s(&self.timetable)
     }
 
     pub fn proposal(&self, night: &Scheduled) -> Proposal {
@@ -67,15 +120,31 @@ impl Standing {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_night_that_the_bank_has_cancelled_is_passed_over() {
-        let cutoff = Some("18:00 UTC".into());
+    fn order(cutoff: &str) -> Result<Standing, String> {
+        let cutoff = Some(cutoff.into());
         let timetable = Timetable { prefix: "night".into(), cutoff, ..Timetable::default() };
-        let daily = Standing::new(timetable, Arc::default(), false).unwrap();
+        Standing::new(timetable, Arc::default(), false)
+    }
+
+    #[test]
+    fn nights_that_the_bank_has_cancelled_are_passed_over() {
+        let daily = order("18:00 UTC").unwrap();
         let first = daily.next(0);
         assert_eq!([first.approval_unix_s, first.cutoff_unix_s], [6 * 3600, 18 * 3600]);
         let second = daily.next(first.cutoff_unix_s);
-        assert_ne!(first, second);
-        assert_eq!(daily.skipping(Some(first.name)).next(0), second);
+        let third = daily.next(second.cutoff_unix_s);
+        assert_eq!(daily.named(&second.name), Some(second.clone()));
+        let daily = daily.skipping(Some(first.name));
+        assert_eq!(daily.next(0), second);
+        let daily = daily.skipping(Some(second.name.clone()));
+        assert_eq!((daily.next(0), daily.named(&second.name)), (third, None));
+    }
+
+    #[test]
+    fn a_zone_whose_sign_is_backwards_is_refused() {
+        for zone in ["Etc/GMT+1", "etc/gmt-5"] {
+            assert!(order(&format!("17:00 {zone}")).err().unwrap().contains("sign"));
+        }
+        assert!(order("17:00 Etc/UTC").is_ok());
     }
 }

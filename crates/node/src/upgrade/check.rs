@@ -2,11 +2,10 @@
 
 use super::{convert, first, guard, trial::earlier_release};
 use crate::{
-    Error, Folder,
-    archive::{self, SCHEDULE},
+    Error, Folder, archive,
     hub::unix_ms,
     means, proposals,
-    standing::Standing,
+    standing::{Standing, store},
 };
 use bytes::Bytes;
 use serde::Serialize;
@@ -36,7 +35,7 @@ pub struct UpgradeCheck {
 /// What the check reads of a folder.
 struct Contents {
     estate: Estate,
-    order: Option<Result<Standing, String>>,
+    orders: Vec<Result<Standing, String>>,
     order_renewed: bool,
 }
 
@@ -47,7 +46,7 @@ pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
         return Ok(UpgradeCheck::default());
     };
     let contents = if from == 1 { read_first(folder) } else { read_tables(folder, from) };
-    let Contents { estate, order, order_renewed } = contents
+    let Contents { estate, orders, order_renewed } = contents
         .map_err(|cause| Error::Start(format!("{cause}. If the node is running, try again")))?;
     let means = means::measure(folder, &folder.config()?, roster.id());
     let refusal = |order: Result<Standing, String>| {
@@ -63,7 +62,7 @@ pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
         open_sessions: estate.unfinished.into_iter().map(|open| open.proposal.name).collect(),
         roster_change: signed.or(estate.approved),
         order_renewed,
-        order_refused: order.and_then(|order| refusal(order).err()),
+        order_refused: orders.into_iter().find_map(|order| refusal(order).err()),
     })
 }
 
@@ -73,7 +72,7 @@ fn read_first(folder: &Folder) -> Result<Contents, Error> {
     let contents = Contents {
         estate: old.estate(),
         order_renewed: order.as_ref().is_some_and(|order| renewed(&order.job).is_some()),
-        order: order.map(first::standing),
+        orders: order.map(first::standing).into_iter().collect(),
     };
     old.verdict()?;
     Ok(contents)
@@ -83,10 +82,11 @@ fn read_tables(folder: &Folder, from: u32) -> Result<Contents, Error> {
     let under = released::read(&folder.archive_path(), &archive::disk_name(from));
     let mut draft = Draft { under, changes: BTreeMap::new() };
     let estate = convert::migrate(folder, from, &mut draft)?;
-    let order = SCHEDULE.get(&mut draft, &());
+    let orders = store::as_stored(&mut draft);
     draft.commit()?;
-    let order_renewed = order.as_ref().is_some_and(|order| renewed(&order.job).is_some());
-    Ok(Contents { estate, order: order.map(Ok), order_renewed })
+    let order_renewed = orders.iter().any(|order| renewed(&order.job).is_some());
+    let orders = orders.into_iter().map(store::with_todays_text).map(Ok).collect();
+    Ok(Contents { estate, orders, order_renewed })
 }
 
 /// A disk whose changes stay in memory.

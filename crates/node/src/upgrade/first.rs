@@ -4,8 +4,8 @@ use super::migrations;
 use crate::{
     Error, Folder,
     api::{Submission, Timetable},
-    archive::{self, DELIVERED_AT, SCHEDULE},
-    standing::Standing,
+    archive::{self, DELIVERED_AT},
+    standing::{Standing, store},
 };
 use std::sync::Arc;
 use tidewater_base::{Disk, DiskError};
@@ -31,7 +31,7 @@ pub(super) fn convert(folder: &Folder, new: &mut dyn Disk) -> Result<Estate, Err
         }
     }
     if let Some(order) = old.standing_order() {
-        SCHEDULE.put(new, &(), &standing(order).map_err(DiskError)?);
+        store::put(new, &standing(order).map_err(DiskError)?);
     }
     migrations::keep_rosters(new, old.terms(), old.approved());
     let mut estate = old.estate();

@@ -43,7 +43,9 @@ pub(crate) fn terms(hub: &Hub, old: &str, new: &str) -> Result<Proposal, Problem
         Fate::Settled => false,
     };
     let proposal = hub.transact(|disk| PROPOSALS.get(disk, &name_digest(old)))?;
-    proposal.filter(|_| is_free && refusal.code == Code::Closed).ok_or(refusal)
+    let proposal = proposal.filter(|_| is_free && refusal.code == Code::Closed).ok_or(refusal)?;
+    let job = tidewater_upgrade::renewed(&proposal.job).unwrap_or(proposal.job);
+    Ok(Proposal { job, ..proposal })
 }
 
 /// Files the saved figures of `old` to its rerun, which this bank has just approved.

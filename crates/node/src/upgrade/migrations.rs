@@ -13,6 +13,7 @@ use tidewater_base::{Disk, DiskError, Table};
 pub(super) fn apply(from: u32, disk: &mut dyn Disk) {
     if from <= 2 {
         name_the_releases_of_upgrades(disk);
+        crate::standing::store::migrate(disk);
     }
 }
 

@@ -8,6 +8,7 @@ mod guards;
 mod handover;
 mod harness;
 mod night;
+mod orders;
 mod page;
 mod releases;
 mod reports;

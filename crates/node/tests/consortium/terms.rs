@@ -1,6 +1,6 @@
 //! Terms that one member proposes, and results that are kept only for a time.
 
-use crate::harness::*;
+use crate::{harness::*, orders::order};
 use std::fs;
 use tidewater_node::{Config, api::*};
 
@@ -50,17 +50,6 @@ fn a_member_fetches_anothers_terms_sees_the_difference_and_approves_them() {
     assert!(consortium.banks[3].table("day-2", "cells").contains("c2,1,4.00"));
 }
 
-fn order(cutoff: u64, catalogue: &str, follow: bool) -> ScheduleRequest {
-    let timetable = Timetable {
-        prefix: "night".into(),
-        cutoff: Some(format!("{} UTC", time_of_day(cutoff))),
-        follow: follow.then(|| "bank-000".into()),
-        lead_minutes: Some(10),
-        ..Timetable::default()
-    };
-    ScheduleRequest { timetable, program: clearing("", catalogue).program, cold: false }
-}
-
 fn now() -> u64 {
     tidewater_clock::unix().as_secs()
 }
@@ -69,24 +58,28 @@ fn now() -> u64 {
 fn a_standing_order_follows_a_members_catalogue_only_so_far() {
     let (consortium, cutoff) = (Consortium::found(4), now() + 590);
     let [a, b, c, d] = [0, 1, 2, 3].map(|bank| consortium.banks[bank].client());
-    let night = a.set_schedule(&order(cutoff, &cells(22), false)).unwrap().next;
-    for (node, known) in [(&b, 20), (&c, 21), (&d, 19)] {
-        node.set_schedule(&order(cutoff, &cells(known), true)).unwrap();
-    }
-    consortium.banks[1].reach(&night.name, Milestone::Open);
-    consortium.banks[2].file(&night.name, "c21,1\n");
+    let raised = |count| cells(20).replacen(",1\n", ",2\n", count);
+    let night = a.set_schedule(&order(cutoff, &raised(3), None)).unwrap().next;
+    d.set_schedule(&order(cutoff, &raised(0), Some("bank-000"))).unwrap();
     let error = || d.status().unwrap().scheduled.unwrap().error.unwrap_or_default();
-    eventually("the refusal", || error().contains("3 changes to 19 rows, over 10%"));
+    eventually("the refusal", || error().contains("3 changes to 20 rows, over 10%"));
+    b.set_schedule(&order(cutoff, &raised(1), Some("bank-000"))).unwrap();
+    // With that second member's word, the third needs no nearer file.
+    eventually("the opening", || {
+        b.session(&night.name).is_ok_and(|night| night.has_reached(Milestone::Open))
+    });
+    c.set_schedule(&order(cutoff, &raised(0), Some("bank-000"))).unwrap();
+    eventually("the approval", || c.submit_csv(&night.name, &book("c19,1\n"), None).is_ok());
     assert!(b.audit(9).unwrap().iter().any(|entry| entry.who.as_deref() == Some("schedule")));
 
-    let changed = a.set_schedule(&order(cutoff, &cells(23), false)).unwrap();
+    let changed = a.set_schedule(&order(cutoff, &cells(23), None)).unwrap();
     assert_eq!(changed.unchanged.as_ref(), Some(&night.name));
     assert_eq!(changed.next.cutoff_unix_s, Some(cutoff + 86_400));
     [&a, &b, &c].iter().for_each(|node| node.cancel(&night.name).unwrap());
     eventually("the cancellation", || {
         a.session(&night.name).is_err_and(|it| it.code() == Some(Code::Closed))
     });
-    let again = a.set_schedule(&order(cutoff, &cells(23), false)).unwrap();
+    let again = a.set_schedule(&order(cutoff, &cells(23), None)).unwrap();
     assert_eq!((again.unchanged, again.next.name), (None, changed.next.name));
 }
 
@@ -94,7 +87,9 @@ fn a_standing_order_follows_a_members_catalogue_only_so_far() {
 fn a_night_runs_although_the_member_that_is_followed_is_away() {
     let (mut consortium, cutoff) = (Consortium::found(4), now() + 303);
     consortium.banks[0].stop();
-    let set = |bank: &Bank| bank.client().set_schedule(&order(cutoff, &cells(2), true)).unwrap();
+    let set = |bank: &Bank| {
+        bank.client().set_schedule(&order(cutoff, &cells(2), Some("bank-000"))).unwrap()
+    };
     let name = consortium.running().map(set).collect::<Vec<_>>().remove(0).next.name;
     consortium.banks[1].reach(&name, Milestone::Open);
 }

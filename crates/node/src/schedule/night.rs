@@ -1,0 +1,282 @@
+//! Attends to one session of an order: reads the offers, approves one, and says what is lacking.
+
+use super::{
+    choice::{Kind, Offer, Role, Situation, Stage},
+    scales::{Scales, Weighed},
+};
+use crate::{
+    api::{AuditEntry, Code, Problem, Scheduled},
+    hub::{Hub, View, blocking},
+    proposals,
+    service::{Service, names},
+    standing::{Remark, Standing},
+    terms,
+};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tidewater_base::{Digest, PartySet};
+
+/// How long a bank that comes late waits for the offers to arrive, before it falls back.
+const FETCH_PATIENCE: Duration = Duration::from_secs(20);
+/// The pause after a refusal, which is likely to last.
+const RETRY: Duration = Duration::from_secs(15);
+
+/// A session that is due. It keeps nothing that a restart would miss: the engine's status says what
+/// is approved, also after a lost disk or a change of roster.
+pub(super) struct Night {
+    order: Arc<Standing>,
+    night: Scheduled,
+    began: Instant,
+    /// With the name of the night before and the roster, which they were made for.
+    scales: Option<(Option<String>, Digest, Arc<Scales>)>,
+    weighed: BTreeMap<Digest, Weighed>,
+    refusal: Option<(Instant, String)>,
+}
+
+impl Night {
+    pub fn new(order: Arc<Standing>, night: Scheduled) -> Self {
+        let began = Instant::now();
+        Self { order, night, began, scales: None, weighed: BTreeMap::new(), refusal: None }
+    }
+
+    pub fn is_of(&self, order: &Arc<Standing>) -> bool {
+        Arc::ptr_eq(&self.order, order)
+    }
+
+    pub async fn attend(&mut self, hub: &Arc<Hub>, now_s: u64) -> Remark {
+        let is_paused = self.refusal.as_ref().is_some_and(|(at, _)| at.elapsed() < RETRY);
+        if !is_paused {
+            match self.advance(hub, now_s).await {
+                Err(problem) if problem.code != Code::Unavailable => {
+                    self.refusal = Some((Instant::now(), problem.message));
+                }
+                remark => {
+                    self.refusal = None;
+                    return remark.unwrap_or_default();
+                }
+            }
+        }
+        Remark { note: None, error: self.refusal.as_ref().map(|(_, cause)| cause.clone()) }
+    }
+
+    async fn advance(&mut self, hub: &Arc<Hub>, now_s: u64) -> Result<Remark, Problem> {
+        let scales = self.scales(hub).await?;
+        let view = hub.view();
+        if let Some(digest) = terms::opened(&view, &self.night.name) {
+            return self.join(hub, &scales, digest).await;
+        }
+        let service = view.service()?;
+        let committee = service.identity.committee();
+        let stage = self.stage(now_s);
+        let leader = service.banks().iter().position(|bank| Some(bank) == self.followed());
+        let is_followed = |by: PartySet| leader.is_some_and(|leader| by.contains(leader));
+        let is_own = |by: PartySet| by.contains(service.identity.me);
+
+        let approvals = self.approvals(&view, service);
+        self.weighed.retain(|digest, _| approvals.contains_key(digest));
+        let mut offers = Vec::new();
+        let mut is_fetching = false;
+        for (digest, by) in approvals {
+            let may_rally = stage >= Stage::Halfway && by.len() > committee.t();
+            if may_rally || is_followed(by) || is_own(by) {
+                is_fetching |= self.read(hub, &scales, digest).await.is_err();
+            }
+            let kind = self.known(&scales, digest).map_or(Kind::Foreign, |terms| terms.kind);
+            offers.push(Offer { digest, by, kind });
+        }
+
+        let is_patient = is_fetching && self.began.elapsed() < FETCH_PATIENCE;
+        let is_sure = scales.is_sure && view.engine.caught_up && !is_patient;
+        let situation = Situation {
+            committee,
+            role: match self.followed() {
+                Some(_) => Role::Follower(offers.iter().copied().find(|it| is_followed(it.by))),
+                None => Role::Proposer(scales.own.digest),
+            },
+            stage,
+            offers: &offers,
+            approved: offers.iter().copied().find(|offer| is_own(offer.by)),
+            fallback: is_sure.then_some(scales.fallback.digest),
+        };
+        let approved = situation.approved.map(|offer| offer.digest);
+        // After the cut-off a bank only joins others, or one liar could bring a missed night back.
+        let may_approve = |digest: &Digest| {
+            let is_offered = offers.iter().any(|offer| offer.digest == *digest);
+            now_s < self.night.cutoff_unix_s || approved.is_some() || is_offered
+        };
+        let choice = situation.choose().filter(|digest| Some(*digest) != approved);
+        match choice.filter(may_approve).and_then(|digest| self.known(&scales, digest)) {
+            Some(terms) => {
+                let is_fallback = stage >= Stage::Halfway && terms.kind == Kind::Fallback;
+                let is_usual = self.followed().is_none() && terms.digest == scales.own.digest;
+                self.approve(hub, terms, is_fallback && !is_usual).await?;
+                Ok(Remark::default())
+            }
+            None => Ok(self.remark(service, &scales, &situation)),
+        }
+    }
+
+    /// Approves the terms that a quorum has opened the session on, if the order allows them.
+    async fn join(
+        &mut self,
+        hub: &Arc<Hub>,
+        scales: &Arc<Scales>,
+        digest: Digest,
+    ) -> Result<Remark, Problem> {
+        self.read(hub, scales, digest).await?;
+        let terms = self.known(scales, digest).expect("they have just been read");
+        if terms.kind.is_taken_if_backed(self.followed().is_some()) {
+            return self.approve(hub, terms, false).await.map(|()| Remark::default());
+        }
+        let name = &self.night.name;
+        let error = format!(
+            "a quorum has opened {name:?} on other terms, with digest {digest}; see `tidewater terms \
+             {name}`, and approve them by hand"
+        );
+        Ok(Remark { note: None, error: Some(error) })
+    }
+
+    fn followed(&self) -> Option<&String> {
+        self.order.timetable.follow.as_ref()
+    }
+
+    fn halfway_s(&self) -> u64 {
+        self.night.approval_unix_s.midpoint(self.night.cutoff_unix_s)
+    }
+
+    fn stage(&self, now_s: u64) -> Stage {
+        if now_s < self.halfway_s() {
+            Stage::Early
+        } else if now_s < self.halfway_s().midpoint(self.night.cutoff_unix_s) {
+            Stage::Halfway
+        } else {
+            Stage::LastQuarter
+        }
+    }
+
+    /// Who has approved which terms. This bank counts where it stands now, though the log may lag.
+    fn approvals(&self, view: &View, service: &Service) -> BTreeMap<Digest, PartySet> {
+        let me = service.identity.me;
+        let mut approvals = BTreeMap::<Digest, PartySet>::new();
+        for terms in view.engine.approvals.iter().filter(|terms| terms.name == self.night.name) {
+            for party in terms.by.iter().filter(|party| **party != me) {
+                approvals.entry(terms.proposal).or_default().insert(*party);
+            }
+        }
+        if let Some(own) = view.session(&self.night.name) {
+            approvals.entry(own.proposal).or_default().insert(me);
+        }
+        approvals
+    }
+
+    async fn scales(&mut self, hub: &Arc<Hub>) -> Result<Arc<Scales>, Problem> {
+        let view = hub.view();
+        let roster = view.service()?.identity.roster.id();
+        let last = self.order.night_before(&view, &self.night.name).map(|last| last.name.clone());
+        if let Some((then, under, scales)) = &self.scales
+            && (then, *under) == (&last, roster)
+            && scales.is_sure
+        {
+            return Ok(scales.clone());
+        }
+        let (hub, order, night) = (hub.clone(), self.order.clone(), self.night.clone());
+        let scales = Arc::new(blocking(move || Scales::new(&hub, &order, &night)).await?);
+        self.scales = Some((last, roster, scales.clone()));
+        self.weighed.clear();
+        Ok(scales)
+    }
+
+    fn known<'a>(&'a self, scales: &'a Scales, digest: Digest) -> Option<&'a Weighed> {
+        let usual = [&scales.fallback, &scales.own].into_iter().find(|it| it.digest == digest);
+        usual.or(self.weighed.get(&digest))
+    }
+
+    /// Weighs the terms with this digest. It fails until they have arrived.
+    async fn read(
+        &mut self,
+        hub: &Arc<Hub>,
+        scales: &Arc<Scales>,
+        digest: Digest,
+    ) -> Result<(), Problem> {
+        if self.known(scales, digest).is_none() {
+            let proposal = terms::fetch(hub, &self.night.name, digest, Duration::ZERO).await?;
+            let scales = scales.clone();
+            self.weighed.insert(digest, blocking(move || Ok(scales.weigh(proposal))).await?);
+        }
+        Ok(())
+    }
+
+    async fn approve(&self, hub: &Hub, terms: &Weighed, is_fallback: bool) -> Result<(), Problem> {
+        let view = hub.view();
+        // The bank may have changed the order, or cancelled this session, while terms were weighed.
+        let present = view.orders.all.get(&self.order.timetable.prefix);
+        if !present.is_some_and(|order| self.is_of(order)) {
+            return Ok(());
+        }
+        let session = &self.night.name;
+        let earlier = view.session(session).filter(|own| own.approved).map(|own| own.proposal);
+        proposals::approve(hub, terms.proposal.clone()).await?;
+        let mut detail = format!("{session} on the terms {}", terms.digest);
+        if is_fallback {
+            tracing::warn!(session, "the standing order fell back on last night's tables");
+            detail += ", falling back on last night's tables";
+        }
+        if let Some(earlier) = earlier {
+            tracing::warn!(session, "its terms have changed, so any book must be filed again");
+            detail += &format!(", in place of {earlier}");
+        }
+        let entry = AuditEntry {
+            who: Some("schedule".into()),
+            request: "POST /v1/sessions".into(),
+            status: 200,
+            detail: Some(detail),
+            ..AuditEntry::default()
+        };
+        hub.audit.note(entry).await;
+        Ok(())
+    }
+
+    /// What the session lacks, when there is nothing for this order to do.
+    fn remark(&self, service: &Service, scales: &Scales, situation: &Situation) -> Remark {
+        let name = &self.night.name;
+        let halfway = jiff::Timestamp::from_second(self.halfway_s() as i64).unwrap_or_default();
+        let or_else = format!("from {halfway} this bank falls back on last night's tables");
+        let needed = situation.committee.t() + 1;
+        let objection = |offer: &Offer| self.known(scales, offer.digest)?.objection.as_ref();
+        let plea = |offer: &Offer, objection: &String| {
+            let by = names(service, offer.by.iter()).join(", ");
+            format!(
+                "the terms approved by {by} {objection}. Followers wait for {needed} members: see \
+                 `tidewater terms {name}`, and run `tidewater approve {name} --proposal {}`; \
+                 otherwise, {or_else}",
+                offer.digest
+            )
+        };
+        let (note, error) = match (situation.approved, situation.role) {
+            (Some(own), _) => {
+                let objection = objection(&own).filter(|_| own.kind != Kind::Foreign);
+                (objection.filter(|_| own.by.len() < needed).map(|why| plea(&own, why)), None)
+            }
+            (None, Role::Proposer(_)) => (None, None),
+            (None, Role::Follower(None)) => {
+                let leader = self.followed().expect("a follower follows a member");
+                (Some(format!("it waits for {leader} to propose terms; {or_else}")), None)
+            }
+            (None, Role::Follower(Some(offer))) => match (offer.kind, objection(&offer)) {
+                (Kind::Major, Some(why)) => (None, Some(plea(&offer, why))),
+                (Kind::Foreign, Some(why)) => {
+                    let advice = format!("see `tidewater terms {name}`, and approve them by hand");
+                    (
+                        None,
+                        Some(format!("the proposed terms {why}; {advice}; otherwise, {or_else}")),
+                    )
+                }
+                _ => (Some(format!("it is fetching the proposed terms; {or_else}")), None),
+            },
+        };
+        Remark { note, error }
+    }
+}

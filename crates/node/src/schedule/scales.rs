@@ -1,0 +1,99 @@
+//! Weighs the terms that members have approved for one session of an order.
+
+use super::{baseline, changes, choice::Kind};
+use crate::{
+    api::{DEFAULT_MAX_CHANGE_PERCENT, Problem, Scheduled},
+    hub::Hub,
+    proposals,
+    standing::Standing,
+};
+use std::sync::Arc;
+use tidewater_base::Digest;
+use tidewater_program::Job;
+use tidewater_protocol::Proposal;
+
+/// What an order holds other terms against.
+pub(super) struct Scales {
+    pub own: Weighed,
+    pub fallback: Weighed,
+    /// Whether the fallback is the right one. It is not while last night's result is being mended.
+    pub is_sure: bool,
+    /// The jobs that this bank has vouched for itself.
+    vouched: Vec<Arc<Job>>,
+    banks: Vec<String>,
+    percent: u32,
+}
+
+/// Terms, and what they are to an order.
+#[derive(Clone)]
+pub(super) struct Weighed {
+    pub proposal: Proposal,
+    pub digest: Digest,
+    pub kind: Kind,
+    /// Why one member's word is not enough for them, to follow "the terms".
+    pub objection: Option<String>,
+}
+
+impl Scales {
+    pub fn new(hub: &Hub, order: &Standing, night: &Scheduled) -> Result<Self, Problem> {
+        let banks = hub.view().service()?.banks();
+        let own = order.proposal(night);
+        let with_job = |job: &Arc<Job>| Proposal { job: job.clone(), ..own.clone() };
+        let last = baseline::before(hub, order, &night.name);
+        let is_sure = last.is_ok();
+        // Tables over the members do not fit a roster of another size.
+        let fits = |job: &Arc<Job>| proposals::preview(&with_job(job), banks.len()).is_ok();
+        let last = last.unwrap_or_default().filter(|last| fits(&last.job));
+
+        let follows = order.timetable.follow.is_some();
+        // A follower's own file is no copy of the day's once a night has been approved since.
+        let is_outdated = last.as_ref().is_some_and(|last| {
+            order.set_unix_ms / 1000 < last.cutoff_unix_s.saturating_sub(order.lead_s())
+        });
+        let mut vouched = Vec::new();
+        if !(follows && is_outdated) {
+            vouched.push(order.job.clone());
+        }
+        // On an order's first night, followers fall back on their own files. Those may well be what
+        // the consortium last ran under another name.
+        if !follows && last.is_none() {
+            let latest = baseline::latest(hub, order).unwrap_or_default();
+            vouched.extend(latest.map(|latest| latest.job));
+        }
+
+        let fallback = with_job(last.as_ref().map_or(&order.job, |last| &last.job));
+        let digest = fallback.digest();
+        let fallback =
+            Weighed { proposal: fallback, digest, kind: Kind::Fallback, objection: None };
+        let percent = order.timetable.max_change_percent.unwrap_or(DEFAULT_MAX_CHANGE_PERCENT);
+        let mut scales = Self { own: fallback.clone(), fallback, is_sure, vouched, banks, percent };
+        scales.own = scales.weigh(own);
+        Ok(scales)
+    }
+
+    pub fn weigh(&self, proposal: Proposal) -> Weighed {
+        let (kind, objection) = self.judge(&proposal);
+        Weighed { digest: proposal.digest(), proposal, kind, objection }
+    }
+
+    fn judge(&self, offer: &Proposal) -> (Kind, Option<String>) {
+        let last = &self.fallback.proposal;
+        let is_usual = offer.cutoff == last.cutoff && offer.cold == last.cold;
+        if !is_usual || !changes::is_same_program(&last.job, &offer.job) {
+            return (Kind::Foreign, Some("have another program or cut-off".into()));
+        }
+        if offer.job == last.job {
+            return (Kind::Fallback, None);
+        }
+        if let Err(problem) = proposals::preview(offer, self.banks.len()) {
+            return (Kind::Foreign, Some(format!("do not compile: {}", problem.message)));
+        }
+        let objection = changes::need_backing(&last.job, &offer.job, &self.banks, self.percent);
+        let kind = match objection {
+            _ if self.vouched.contains(&offer.job) => Kind::Own,
+            Some(_) => Kind::Major,
+            None => Kind::Minor,
+        };
+        (kind, objection)
+    }
+}

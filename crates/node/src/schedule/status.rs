@@ -1,0 +1,73 @@
+//! What the status says of the standing orders.
+
+use crate::{
+    api::{MissingNight, Scheduled},
+    hub::{View, unix_ms},
+    standing::Standing,
+};
+
+/// How far back a night can be missing.
+const LOOK_BACK_S: u64 = 31 * 86_400;
+
+impl Standing {
+    /// [`Standing::next`], but for sessions that a quorum has cancelled, whose names are used up.
+    pub fn upcoming(&self, view: &View, unix_s: u64) -> Scheduled {
+        self.first(unix_s, |name| !view.is_cancelled(name))
+    }
+
+    /// The first night after this order's last result, if its cut-off has passed.
+    fn missing(&self, view: &View, next: &Scheduled, now_s: u64) -> Option<MissingNight> {
+        let last = self.results_before(view, &next.name).map(|result| &*result.name).max();
+        let since_s = (self.since_unix_ms / 1000).max(now_s.saturating_sub(LOOK_BACK_S));
+        let night = self.first(since_s, |name| Some(name) > last && !view.is_cancelled(name));
+        let Scheduled { name, cutoff_unix_s, .. } = night;
+        (cutoff_unix_s <= now_s).then_some(MissingNight { name, cutoff_unix_s })
+    }
+
+    fn absent_leader(&self, view: &View) -> Option<String> {
+        let leader = self.timetable.follow.as_ref()?;
+        let is_member = view.service.as_ref()?.banks().contains(leader);
+        (!is_member).then(|| {
+            format!(
+                "it follows {leader}, which is no longer a member; set the order again with another \
+                 `--follow`"
+            )
+        })
+    }
+}
+
+impl View {
+    /// Each order's next session, the earliest first.
+    pub fn scheduled(&self, now_s: u64) -> Vec<Scheduled> {
+        let describe = |order: &Standing| {
+            let night = order.upcoming(self, now_s);
+            let remark = self.orders.remarks.get(&night.name).cloned().unwrap_or_default();
+            Scheduled {
+                note: remark.note,
+                error: remark.error.or_else(|| order.absent_leader(self)),
+                missing: order.missing(self, &night, now_s),
+                ..night
+            }
+        };
+        let mut all: Vec<_> = self.orders.all.values().map(|order| describe(order)).collect();
+        all.sort_by_key(|night| night.cutoff_unix_s);
+        all
+    }
+
+    /// When a standing order will approve the session of this name, to follow "its standing order".
+    pub fn awaited_approval(&self, name: &str) -> Option<String> {
+        let now_s = unix_ms() / 1000;
+        let night = self.orders.all.values().find_map(|order| order.named(name))?;
+        let due = jiff::Timestamp::from_second(night.approval_unix_s as i64).ok()?;
+        let remark = self.orders.remarks.get(name).cloned().unwrap_or_default();
+        match (remark.error, remark.note) {
+            (Some(error), _) => Some(format!("cannot approve it: {error}")),
+            (None, Some(note)) => Some(format!("has not yet: {note}")),
+            _ if now_s < night.approval_unix_s => {
+                Some(format!("approves it at {due} at the earliest, so try again then"))
+            }
+            _ if now_s < night.cutoff_unix_s => Some("is about to, so try again shortly".into()),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Standing orders: what a follower takes, what all fall back on, and several orders side by side.
+
+use crate::harness::*;
+use tidewater_node::{Config, api::*};
+
+/// Only one bank would hold `loan`. Forty rows leave room for four changes.
+fn catalogue() -> String {
+    let head = "cell,group,limit\nswap,house,900\nloan,zenith,900\nfx,zenith,900\n";
+    (3..40).fold(head.into(), |text, row| format!("{text}c{row},g{row},1\n"))
+}
+
+fn regrouped() -> String {
+    catalogue().replace("loan,zenith", "loan,house")
+}
+
+fn now() -> u64 {
+    tidewater_clock::unix().as_secs()
+}
+
+/// A cut-off whose session is due, and is halfway there in this many seconds.
+fn halfway_in(seconds: u64) -> u64 {
+    now() + 300 + seconds
+}
+
+pub fn order(cutoff: u64, catalogue: &str, follow: Option<&str>) -> ScheduleRequest {
+    let timetable = Timetable {
+        prefix: "night".into(),
+        cutoff: Some(format!("{} UTC", time_of_day(cutoff))),
+        follow: follow.map(Into::into),
+        lead_minutes: Some(10),
+        ..Timetable::default()
+    };
+    ScheduleRequest { timetable, program: clearing("", catalogue).program, cold: false }
+}
+
+/// Sets a bank's order, and gives the name of its next session.
+fn set(bank: &Bank, cutoff: u64, catalogue: &str, follow: Option<&str>) -> String {
+    bank.client().set_schedule(&order(cutoff, catalogue, follow)).unwrap();
+    scheduled(bank).name
+}
+
+fn scheduled(bank: &Bank) -> Scheduled {
+    bank.client().status().unwrap().scheduled.unwrap()
+}
+
+/// The catalogue that a session opens on, once every running bank has joined it.
+fn opened_on(consortium: &Consortium, name: &str) -> String {
+    for bank in consortium.running() {
+        eventually("the bank joins the night", || match bank.client().session(name) {
+            Ok(Progress::Running(session)) => session.approved && session.phase == Phase::Open,
+            _ => false,
+        });
+    }
+    let request = TermsRequest { files: true, ..TermsRequest::default() };
+    let terms = consortium.running().next().unwrap().client().terms(name, &request).unwrap();
+    terms.files["catalogue.csv"].replace(".00\n", "\n")
+}
+
+const LEADER: Option<&str> = Some("bank-000");
+
+#[test]
+fn a_regrouped_cell_waits_for_more_members_than_can_be_faulty() {
+    let consortium = Consortium::found(7);
+    consortium.night(&clearing("night-2020-01-01", &catalogue()), "");
+    let (banks, cutoff) = (&consortium.banks, halfway_in(290));
+    let name = set(&banks[0], cutoff, &regrouped(), None);
+    // A follower with its own copy of the day's catalogue counts.
+    set(&banks[1], cutoff, &regrouped(), LEADER);
+    banks[2..].iter().for_each(|bank| drop(set(bank, cutoff, &catalogue(), LEADER)));
+    let names_the_cell = |remark: Option<String>| {
+        remark.is_some_and(|it| {
+            it.contains("bank-001 differ") && it.contains("loan: zenith to house")
+        })
+    };
+    for bank in &banks[2..] {
+        eventually("the plea", || names_the_cell(scheduled(bank).error));
+        let refused = refusal(bank.client().submit_csv(&name, &book(""), None));
+        assert!(names_the_cell(Some(refused.message)));
+    }
+    eventually("the proposer's plea", || names_the_cell(scheduled(&banks[0]).note));
+
+    set(&banks[2], cutoff, &regrouped(), None);
+    assert_eq!(opened_on(&consortium, &name), regrouped());
+}
+
+#[test]
+fn with_t_members_down_every_order_falls_back_on_last_nights_catalogue() {
+    let mut consortium = Consortium::found(7);
+    let last = catalogue().replace("house,900", "house,100");
+    consortium.night(&clearing("night-2020-01-01", &last), "");
+    consortium.banks[5..].iter_mut().for_each(Bank::stop);
+    let (banks, cutoff) = (&consortium.banks, halfway_in(4));
+    let name = set(&banks[0], cutoff, &regrouped(), None);
+    banks[1]
+        .client()
+        .approve(&SessionRequest { cutoff_unix_s: Some(cutoff), ..clearing(&name, &regrouped()) })
+        .unwrap();
+    // These orders are set after the last night, and still with the first catalogue.
+    banks[1..5].iter().for_each(|bank| drop(set(bank, cutoff, &catalogue(), LEADER)));
+    assert_eq!(opened_on(&consortium, &name), last);
+    let lines = banks[0].client().audit(99).unwrap();
+    assert!(lines.iter().flat_map(|line| &line.detail).any(|it| it.contains("falling back")));
+    consortium.running().for_each(|bank| drop(bank.file(&name, "loan,1\n")));
+}
+
+#[test]
+fn a_follower_that_returns_after_halfway_takes_the_terms_that_the_others_have() {
+    let mut consortium = Consortium::found(4);
+    let (today, cutoff) = (catalogue().replace("house,900", "house,901"), halfway_in(4));
+    consortium.banks[1..3].iter().for_each(|bank| drop(set(bank, cutoff, &catalogue(), LEADER)));
+    let waiting = refusal(consortium.banks[1].client().submit_csv(
+        &scheduled(&consortium.banks[1]).name,
+        &book(""),
+        None,
+    ));
+    assert!(waiting.message.contains("waits for bank-000 to propose"), "{}", waiting.message);
+    consortium.banks[2].stop();
+    let name = set(&consortium.banks[0], cutoff, &today, None);
+    eventually("halfway", || now() > cutoff - 300);
+    consortium.banks[3].stop();
+    consortium.banks[2].start();
+    assert_eq!(opened_on(&consortium, &name), today);
+}
+
+#[test]
+fn last_nights_catalogue_outlasts_its_result_and_a_restart() {
+    let mut consortium = Consortium::found(4);
+    let far = now() + 7200;
+    consortium.banks[1..].iter().for_each(|bank| drop(set(bank, far, &catalogue(), LEADER)));
+    consortium.night(&clearing("night-2020-01-01-rerun", &regrouped()), "");
+    consortium.night(&clearing("other", CATALOGUE), "");
+    for bank in &mut consortium.banks[1..] {
+        bank.stop();
+        let config = Config { keep_results: Some("1s".into()), ..bank.folder.config().unwrap() };
+        bank.folder.set_config(&config).unwrap();
+        bank.start();
+        eventually("the discard", || bank.client().overview("other").is_err());
+        bank.ready();
+    }
+    consortium.banks[0].stop();
+    let cutoff = halfway_in(0);
+    let names: Vec<_> =
+        consortium.running().map(|bank| set(bank, cutoff, &catalogue(), LEADER)).collect();
+    assert_eq!(opened_on(&consortium, &names[0]), regrouped());
+}
+
+#[test]
+fn each_prefix_has_its_own_order_and_an_order_may_have_several_cut_offs() {
+    let mut consortium = Consortium::found(4);
+    let first = now() + 6;
+    let mut twice = order(first, CATALOGUE, None);
+    twice.timetable.prefix = "intraday".into();
+    twice.timetable.cutoff =
+        Some(format!("{},{} UTC", time_of_day(first), time_of_day(first + 200)));
+    for bank in &consortium.banks {
+        bank.client().set_schedule(&twice).unwrap();
+        bank.client().set_schedule(&order(now() + 7200, CATALOGUE, None)).unwrap();
+    }
+    let name = scheduled(&consortium.banks[0]).name;
+    assert!(name.contains(&time_of_day(first).replace(':', "")[..4]), "{name}");
+    consortium.banks[3].stop();
+    consortium.banks[3].start();
+    let client = consortium.banks[3].client();
+    let prefixes = || -> Vec<_> {
+        client.schedules().unwrap().into_iter().map(|order| order.timetable.prefix).collect()
+    };
+    assert_eq!(prefixes(), ["intraday", "night"]);
+    assert!(refusal(client.clear_schedule()).message.contains("intraday, night"));
+    assert_eq!(code(client.clear_schedule_of("nigth")), Code::NotFound);
+    client.clear_schedule_of("night").unwrap();
+    assert_eq!(prefixes(), ["intraday"]);
+
+    let missing = || scheduled(&consortium.banks[0]).missing.map(|night| night.name);
+    eventually("the night is missing", || missing().as_ref() == Some(&name));
+    let second = scheduled(&consortium.banks[0]);
+    assert_eq!(second.cutoff_unix_s, first + 200);
+    opened_on(&consortium, &second.name);
+    consortium.banks.iter().for_each(|bank| drop(bank.client().submit_csv(&name, &book(""), None)));
+    consortium.banks[0].reach(&name, Milestone::Delivered);
+    assert_eq!(missing(), None);
+}
