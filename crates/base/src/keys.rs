@@ -18,6 +18,29 @@ pub fn fresh_entropy() -> [u8; 32] {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PublicKey(#[serde(with = "codec::hex_array")] pub [u8; 32]);
 
+impl PublicKey {
+    /// Whether this Ed25519 key made `signature` with [`Secrets::sign`].
+    pub fn has_signed(&self, digest: Digest, signature: &Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
+        let key = ed25519_dalek::VerifyingKey::from_bytes(&self.0);
+        key.is_ok_and(|key| key.verify_strict(&digest.0, &signature).is_ok())
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl std::str::FromStr for PublicKey {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self)
+    }
+}
+
 /// An Ed25519 signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature(#[serde(with = "codec::hex_array")] pub [u8; 64]);
@@ -63,12 +86,23 @@ impl Secrets {
         SigningKey::from_bytes(&self.derive("tidewater 1 signing key", &()))
     }
 
+    /// The public half of the key that signs.
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(self.signing_key().verifying_key().to_bytes())
+    }
+
+    /// Signs outside any roster, as a filer does. A member's signatures cover twice as many bytes,
+    /// so neither kind can stand in for the other.
+    pub fn sign(&self, digest: Digest) -> Signature {
+        Signature(ed25519_dalek::Signer::sign(&self.signing_key(), &digest.0).to_bytes())
+    }
+
     /// The public card of these secrets.
     pub fn card(&self, name: &str, address: &str) -> Card {
         Card {
             name: name.to_owned(),
             address: address.to_owned(),
-            signing_key: PublicKey(self.signing_key().verifying_key().to_bytes()),
+            signing_key: self.public_key(),
             link_key: PublicKey(self.link_key().verifying_key().to_bytes()),
             exchange_key: PublicKey(RistrettoPoint::mul_base(&self.exchange_secret()).compress().0),
         }

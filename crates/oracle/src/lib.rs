@@ -44,27 +44,40 @@ pub struct Column {
     pub values: Vec<Option<i128>>,
 }
 
-/// What the counted banks' figures in one cell or group add up to, in cents.
+/// What the counted figures in one cell or group add up to, in cents.
 #[derive(Clone, Default)]
 struct Totals {
     limit: i128,
     net: i128,
     squares: i128,
     gross: i128,
+    /// What the banks alone come to, without the filers.
     holders: usize,
+    banks_squares: i128,
+    banks_gross: i128,
 }
 
 impl Totals {
-    fn add(&mut self, figure: i128) {
+    fn add(&mut self, figure: i128, is_bank: bool) {
         self.net += figure;
         self.squares += figure * figure;
         self.gross += figure.abs();
-        self.holders += usize::from(figure != 0);
+        if is_bank {
+            self.holders += usize::from(figure != 0);
+            self.banks_squares += figure * figure;
+            self.banks_gross += figure.abs();
+        }
     }
 
     /// Whether the Herfindahl index is above one in `parts`.
     fn index_exceeds_one_in(&self, parts: i128) -> bool {
         parts * self.squares > self.gross * self.gross
+    }
+
+    /// The same among everyone, or among the banks alone.
+    fn either_index_exceeds_one_in(&self, parts: i128) -> bool {
+        self.index_exceeds_one_in(parts)
+            || parts * self.banks_squares > self.banks_gross * self.banks_gross
     }
 }
 
@@ -95,13 +108,25 @@ impl Clearing {
 
     /// Counts a bank's figure for each cell.
     pub fn count(&mut self, book: &[i128]) {
+        self.add(book, true);
+    }
+
+    /// Counts a filer's.
+    pub fn count_filer(&mut self, book: &[i128]) {
+        self.add(book, false);
+    }
+
+    fn add(&mut self, book: &[i128], is_bank: bool) {
         assert_eq!(book.len(), self.cells.len(), "a book has a figure for each cell");
         let mut positions = vec![0; self.groups.len()];
         for ((totals, group), figure) in self.cells.iter_mut().zip(&self.group_of).zip(book) {
-            totals.add(*figure);
+            totals.add(*figure, is_bank);
             positions[*group] += figure;
         }
-        self.groups.iter_mut().zip(positions).for_each(|(totals, position)| totals.add(position));
+        self.groups
+            .iter_mut()
+            .zip(positions)
+            .for_each(|(totals, position)| totals.add(position, is_bank));
     }
 
     /// The columns of `cells` and then of `groups`, where `t` banks may collude.
@@ -119,8 +144,8 @@ impl Clearing {
         }
         columns.push(column("groups", "alert", 0, &alert));
         columns.push(column("groups", "concentrated", 0, &concentrated));
-        let shows_net = |row: &Totals| row.holders >= t + 3 && !row.index_exceeds_one_in(2);
-        let shows_squares = |row: &Totals| shows_net(row) && !row.index_exceeds_one_in(4);
+        let shows_net = |row: &Totals| row.holders >= t + 3 && !row.either_index_exceeds_one_in(2);
+        let shows_squares = |row: &Totals| shows_net(row) && !row.either_index_exceeds_one_in(4);
         match level {
             Level::Alerts => {}
             Level::Groups => columns.extend([

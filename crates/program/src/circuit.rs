@@ -26,6 +26,13 @@ pub(crate) enum Class {
     Shared,
 }
 
+/// Whose figures a local array comes from. No array mixes the two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Author {
+    Bank,
+    Filer,
+}
+
 /// An operation. Where it has two operands, either may be a single number that meets every entry.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
 pub(crate) enum Op {
@@ -120,6 +127,10 @@ pub(crate) enum Op {
         from: usize,
         inner: usize,
     },
+    /// A filer's figures, from this offset.
+    Filed(usize),
+    /// The sum of every counted filer's copy of a local array.
+    Pool(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -151,12 +162,12 @@ impl Op {
     pub fn operands(&self) -> impl Iterator<Item = NodeId> + use<> {
         use Op::*;
         let pair = match *self {
-            Constant(_) | Param(_) | Index | Counted | Input(_) | Pad(_) => [None, None],
+            Constant(_) | Param(_) | Index | Counted | Input(_) | Filed(_) | Pad(_) => [None, None],
             Add(a, b) | Subtract(a, b) | Multiply(a, b) | Quotient(a, b) => [Some(a), Some(b)],
             Reaches(a, b) | Equals(a, b) | Matrices(a, b, _) => [Some(a), Some(b)],
             Widen(a) | Pack(a) | Unpack(a) => [Some(a), None],
             Leading { source, .. } | Spell { rows: source, .. } => [Some(source), None],
-            Stack(a) | Total(a) | Open(a) | Hint(_, a) => [Some(a), None],
+            Stack(a) | Total(a) | Pool(a) | Open(a) | Hint(_, a) => [Some(a), None],
             View { source, .. } | Scatter { source, .. } | LookUp { source, .. } => {
                 [Some(source), None]
             }
@@ -168,12 +179,18 @@ impl Op {
         pair.into_iter().flatten().chain(third)
     }
 
-    /// The per-bank array that this collects from all banks, if it does.
+    /// The local array that this collects from all banks or all filers, if it does.
     pub fn gathered(&self) -> Option<NodeId> {
         match *self {
-            Self::Stack(source) | Self::Total(source) => Some(source),
+            Self::Stack(source) | Self::Total(source) | Self::Pool(source) => Some(source),
             _ => None,
         }
+    }
+
+    /// Whom it collects from, if it does.
+    pub fn gathers_from(&self) -> Option<Author> {
+        let author = if matches!(self, Self::Pool(_)) { Author::Filer } else { Author::Bank };
+        self.gathered().map(|_| author)
     }
 }
 
@@ -222,12 +239,22 @@ pub(crate) struct Circuit {
     /// Each claim, after the node whose use makes it necessary.
     pub claims: Vec<(NodeId, Claim)>,
     pub inputs: Vec<NodeId>,
+    pub filer_inputs: Vec<NodeId>,
+    /// It is empty unless filers have an input.
+    pub register: Vec<crate::Filer>,
     pub outputs: Vec<Reveal>,
     /// Whose inputs each output depends on.
     pub origins: Vec<crate::origin::Shown>,
 }
 
 impl Circuit {
+    pub fn inputs_of(&self, author: Author) -> &[NodeId] {
+        match author {
+            Author::Bank => &self.inputs,
+            Author::Filer => &self.filer_inputs,
+        }
+    }
+
     /// The nodes that the outputs read.
     pub fn revealed(&self) -> impl Iterator<Item = NodeId> {
         self.outputs.iter().flat_map(|output| output.shown.into_iter().chain([output.value]))

@@ -1,6 +1,7 @@
 //! The names and shapes that a program declares: what a file reader needs to know.
 
 use crate::Error;
+use crate::circuit::Author;
 use crate::syntax::{Statement, StatementKind, parse};
 
 /// Reads a program's declarations, without needing its public data. Only the syntax is checked.
@@ -19,6 +20,8 @@ pub struct Declarations {
     pub params: Vec<ArrayDeclaration>,
     /// What each bank submits. Its figures are these arrays, flat and in this order.
     pub inputs: Vec<InputDeclaration>,
+    /// What each filer submits, likewise. It is empty unless the job has a register.
+    pub filer_inputs: Vec<InputDeclaration>,
     /// What the program reveals.
     pub outputs: Vec<OutputDeclaration>,
 }
@@ -35,7 +38,10 @@ impl Declarations {
                 }
                 StatementKind::Map(map) => all.maps.push(map.clone()),
                 StatementKind::Param(param) => all.params.push(param.clone()),
-                StatementKind::Input(input) => all.inputs.push(input.declaration.clone()),
+                StatementKind::Input(input) => match input.author {
+                    Author::Bank => all.inputs.push(input.declaration.clone()),
+                    Author::Filer => all.filer_inputs.push(input.declaration.clone()),
+                },
                 StatementKind::Output(output) => all.outputs.push(OutputDeclaration {
                     array: output.array.clone(),
                     private: output.private,

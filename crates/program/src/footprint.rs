@@ -97,7 +97,7 @@ impl Plan {
                 .fold(layers[id], |layer, operand| layer.max(layers[operand]));
         }
         order.sort_by_key(|&id| layers[id]);
-        let mut now: u64 = self.layout().gathers.iter().map(|&id| held(&nodes[id])).sum();
+        let mut now: u64 = self.starting_nodes().map(|id| held(&nodes[id])).sum();
         let (mut most, mut readers) = (now, readers(self));
         for id in order {
             now += held(&nodes[id]);

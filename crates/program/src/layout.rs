@@ -1,14 +1,15 @@
 //! Drops what no output needs, and sorts the rest by who computes it.
 
 use crate::Error;
-use crate::circuit::{Circuit, Class, Node, NodeId};
+use crate::circuit::{Author, Circuit, Class, Node, NodeId};
 use crate::claim::{self, Claim};
 use crate::packing::Packing;
 use serde::Serialize;
 use std::collections::BTreeSet;
 use tidewater_algebra::ring::Extent;
 
-/// Lists of nodes, each in the circuit's order.
+/// Lists of nodes, each in the circuit's order. The filers have a layout of their own, in which what
+/// is said of a bank holds of a filer.
 #[derive(Debug, Serialize)]
 pub(crate) struct Layout {
     /// Every node in use.
@@ -33,13 +34,14 @@ pub(crate) struct Layout {
 
 impl Layout {
     /// This also settles the precision of each bank's nodes, once the joint nodes have theirs.
-    pub fn of(circuit: &mut Circuit) -> Result<Self, Error> {
+    pub fn of(circuit: &mut Circuit, author: Author) -> Result<Self, Error> {
         let nodes = &circuit.nodes;
         let joint = reach(nodes, circuit.revealed(), |node| node.op.gathered().is_some());
         debug_assert!(joint.iter().all(|&id| nodes[id].class != Class::Local));
-        let gathers = filter(&joint, |id| nodes[id].op.gathered().is_some());
+        let gathers = filter(&joint, |id| nodes[id].op.gathers_from() == Some(author));
         let rows: Vec<_> = gathers.iter().filter_map(|&id| nodes[id].op.gathered()).collect();
-        let (used, mut claims) = claimed(circuit, rows.iter().chain(&circuit.inputs).copied());
+        let (used, mut claims) =
+            claimed(circuit, rows.iter().chain(circuit.inputs_of(author)).copied());
         claim::assign(&mut circuit.nodes, &used, &mut claims)?;
 
         let nodes = &circuit.nodes;

@@ -1,11 +1,14 @@
 //! The programs that ship with Tidewater.
 
-use crate::Job;
+use crate::{FILER_AXIS, Filer, Job};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
 /// The bound on a book's gross in the clearing job, in cents.
 pub const GROSS_BOUND: i128 = 9_000_000_000_000_000;
+
+/// The same for a filer's book.
+pub const FILER_GROSS_BOUND: i128 = 90_000_000_000_000;
 
 /// The example programs, by name.
 pub const EXAMPLES: [(&str, &str); 9] = [
@@ -60,12 +63,26 @@ impl FromStr for Disclosure {
 /// The clearing job's text. A group's limit is the parameter `group_limit` if there is one, and
 /// otherwise the sum of its cells' limits.
 pub fn clearing_source(disclosure: Disclosure, has_group_limit: bool) -> String {
+    clearing_text(disclosure, has_group_limit, false)
+}
+
+/// The same for a job with a register.
+pub fn clearing_source_with_filers(disclosure: Disclosure, has_group_limit: bool) -> String {
+    clearing_text(disclosure, has_group_limit, true)
+}
+
+fn clearing_text(disclosure: Disclosure, has_group_limit: bool, has_filers: bool) -> String {
+    let totals = match has_filers {
+        true => include_str!("../programs/clearing-filers.tw"),
+        false => include_str!("../programs/clearing.tw"),
+    };
     let outputs = match disclosure {
+        Disclosure::Groups if has_filers => include_str!("../programs/clearing-filers-groups.tw"),
         Disclosure::Alerts => include_str!("../programs/clearing-alerts.tw"),
         Disclosure::Groups => include_str!("../programs/clearing-groups.tw"),
         Disclosure::Cells => include_str!("../programs/clearing-cells.tw"),
     };
-    let source = format!("{}\n{outputs}", include_str!("../programs/clearing.tw"));
+    let source = format!("{totals}\n{outputs}");
     if !has_group_limit {
         return source;
     }
@@ -99,6 +116,13 @@ pub fn clearing(
         maps: [("group_of".into(), group_of)].into(),
         params: [("limit".into(), limits)].into(),
     }
+}
+
+/// The clearing job `job`, which [`clearing`] made at this level, with a register.
+pub fn with_filers(mut job: Job, disclosure: Disclosure, register: &[Filer]) -> Job {
+    job.source = clearing_source_with_filers(disclosure, job.params.contains_key("group_limit"));
+    job.axes.insert(FILER_AXIS.into(), register.iter().map(Filer::to_string).collect());
+    job
 }
 
 /// The yardstick circuit: `multiplications`, rounded up to a multiple of `layers`, in 2^61−1.

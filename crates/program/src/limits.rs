@@ -16,3 +16,5 @@ pub const MAX_DEALT_LEN: usize = 1 << 24;
 pub const MAX_OPERATIONS: usize = 1 << 16;
 /// The most axes on one array.
 pub const MAX_AXES: usize = 8;
+/// The most filers in a register.
+pub const MAX_SEATS: usize = 1 << 15;

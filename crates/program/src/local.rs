@@ -36,13 +36,13 @@ pub(crate) fn derive(
     for id in nodes {
         let node = &plan.nodes()[id];
         wires[id] = match (&node.op, book) {
-            (&Op::Input(offset), Book { figures: Some(figures), .. }) => {
+            (&(Op::Input(offset) | Op::Filed(offset)), Book { figures: Some(figures), .. }) => {
                 Wire::Clear(figures[offset..][..node.len].to_vec())
             }
             (&Op::Pad(output), Book { pad_seed: Some(seed), .. }) => {
                 Wire::Column(pad(seed, output, node.modulus, node.len))
             }
-            (Op::Input(_) | Op::Pad(_), _) => Wire::Clear(vec![0; node.len]),
+            (Op::Input(_) | Op::Filed(_) | Op::Pad(_), _) => Wire::Clear(vec![0; node.len]),
             (&Op::Hint(Hint::Combine { signed }, source), _) => {
                 combine(&wires[source], node.modulus, signed, challenge, id)
             }

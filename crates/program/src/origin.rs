@@ -16,6 +16,8 @@ pub(crate) struct Origin {
     pub singles_out: bool,
     /// Whether a combined value was then compared with something.
     pub compared: bool,
+    /// Whether filers' inputs matter to it. How many of them are counted is not known ahead.
+    pub filers: bool,
 }
 
 /// How a value varies along an axis that has a position for each bank.
@@ -73,6 +75,7 @@ impl Origin {
             pooled: self.pooled | other.pooled,
             singles_out: self.singles_out || other.singles_out,
             compared: self.compared || other.compared,
+            filers: self.filers || other.filers,
         }
     }
 

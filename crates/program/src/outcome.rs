@@ -73,8 +73,17 @@ impl Plan {
     /// Runs the program in the clear, with one book for each bank and private outputs unpadded.
     /// A missing book is absent, and one that fails [`Plan::check_figures`] is out of range.
     pub fn evaluate(&self, books: &[Option<Vec<i128>>]) -> Outcome {
-        let (gathers, mut statuses) = (&self.layout().gathers, Vec::new());
-        let mut sums: Vec<_> = gathers.iter().map(|&id| vec![0; self.nodes()[id].len]).collect();
+        self.evaluate_with_filers(books, &[])
+    }
+
+    /// The same with these filers' books, of which those within their bounds count.
+    pub fn evaluate_with_filers(
+        &self,
+        books: &[Option<Vec<i128>>],
+        filed: &[Vec<i128>],
+    ) -> Outcome {
+        let mut statuses = Vec::new();
+        let mut sums = self.no_sums();
         for bank in 0..self.banks() {
             let book = books.get(bank).and_then(Option::as_deref);
             let counted = book.filter(|figures| self.check_figures(figures).is_ok());
@@ -83,21 +92,33 @@ impl Plan {
                 (_, None) => Status::OutOfRange,
                 _ => Status::Counted,
             });
-            let rows = rows_in_clear(self, counted);
-            for ((row, place), sums) in places(self, bank).zip(&mut sums) {
-                sums[place]
-                    .iter_mut()
-                    .zip(rows[row].clear())
-                    .for_each(|(sum, value)| *sum += value);
+            self.add_rows(bank, counted, &mut sums);
+        }
+        if let Some(filers) = self.for_filers() {
+            let mut pools = filers.no_sums();
+            for figures in filed.iter().filter(|figures| filers.check_figures(figures).is_ok()) {
+                filers.add_rows(0, Some(figures), &mut pools);
             }
+            sums.extend(pools);
         }
         let (mut wires, mut readers) = (vec![Wire::Empty; self.nodes().len()], readers(self));
-        gathers.iter().zip(sums).for_each(|(&id, sums)| wires[id] = Wire::Clear(sums));
+        self.starting_nodes().zip(sums).for_each(|(id, sums)| wires[id] = Wire::Clear(sums));
         for id in computed(self) {
             wires[id] = compute_joint(self, id, &wires, &statuses);
             release(&self.nodes()[id].op, &mut wires, &mut readers);
         }
         read_outcome(self, &wires, &statuses)
+    }
+
+    fn no_sums(&self) -> Vec<Vec<i128>> {
+        self.totals().iter().map(|extent| vec![0; extent.len]).collect()
+    }
+
+    fn add_rows(&self, bank: usize, figures: Option<&[i128]>, sums: &mut [Vec<i128>]) {
+        let rows = rows_in_clear(self, figures);
+        for ((row, place), sums) in places(self, bank).zip(sums) {
+            sums[place].iter_mut().zip(rows[row].clear()).for_each(|(sum, value)| *sum += value);
+        }
     }
 
     /// Takes this bank's pads off its own private outputs, and blanks those of the other banks.

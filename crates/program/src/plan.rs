@@ -1,14 +1,14 @@
 //! A compiled program.
 
 use crate::bundles::Bundles;
-use crate::circuit::{Circuit, Node, NodeId};
+use crate::circuit::{Author, Circuit, Node, NodeId};
 use crate::gates::{Gate, gates};
 use crate::layout::Layout;
 use crate::limits::MAX_DEALT_LEN;
 use crate::machine::Wiring;
 use crate::proof::Grid;
 use crate::syntax::{Decimal, StatementKind, parse};
-use crate::{Allowance, Cost, Declarations, Error, Job};
+use crate::{Allowance, Cost, Declarations, Error, Filer, InputDeclaration, Job};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_algebra::ring::{self, Modulus};
@@ -18,8 +18,17 @@ use tidewater_base::{Digest, MAX_PARTIES};
 const REVISION: u32 = 3;
 
 /// A job compiled for a number of banks. It is cheap to clone.
+///
+/// Where it speaks of figures, sections, proofs and totals, they are a bank's. In the plan that
+/// [`Plan::for_filers`] gives, they are a filer's.
 #[derive(Clone)]
-pub struct Plan(Arc<Compiled>);
+pub struct Plan(Arc<Compiled>, Author);
+
+/// What the banks, or the filers, deal and prove.
+struct Side {
+    layout: Layout,
+    grid: Grid,
+}
 
 struct Compiled {
     job: Arc<Job>,
@@ -27,8 +36,8 @@ struct Compiled {
     axes: BTreeMap<String, usize>,
     base: Modulus,
     circuit: Circuit,
-    layout: Layout,
-    grid: Grid,
+    banks: Side,
+    filers: Option<Side>,
     gates: Vec<Gate>,
     bundles: Bundles,
     wiring: Wiring,
@@ -68,34 +77,63 @@ fn build(job: Arc<Job>, banks: usize, allowance: Allowance, base: Modulus) -> Re
     let base = if wrapping { Modulus::F61 } else { base };
     let (mut circuit, axes) = crate::lower::lower(&statements, &job, banks, base)?;
     crate::precision::assign(&mut circuit)?;
-    let layout = Layout::of(&mut circuit)?;
-    check_dealt(&circuit.nodes, layout.dealt.iter().flatten())?;
-    check_dealt(
-        &circuit.nodes,
-        layout.claims.iter().flat_map(|claim| &claim.products).map(|[a, _]| a),
-    )?;
-    let grid = Grid::new(&circuit.nodes, &layout.claims, base);
+    let banks = Side::of(&mut circuit, Author::Bank, base)?;
+    let filers = filers_side(&mut circuit, base)?;
+    let layout = &banks.layout;
     let (gates, depth) = gates(&circuit.nodes, &layout.joint);
     let bundles = Bundles::choose(&circuit.nodes, &gates, allowance);
     let gates = bundles.rewrite(gates);
     let wiring = Wiring::new(&circuit.nodes, &layout.joint, &gates, &bundles);
     let declarations = Declarations::of(&statements);
-    let compiled = (REVISION, &circuit.nodes, &circuit.outputs, &layout, &gates, &bundles);
-    let fingerprint = Digest::of("tidewater 1 plan", &compiled);
-    Ok(Plan(Arc::new(Compiled {
-        job,
-        declarations,
-        axes,
-        base,
-        circuit,
-        layout,
-        grid,
-        gates,
-        bundles,
-        wiring,
-        depth,
-        fingerprint,
-    })))
+    let compiled = (REVISION, &circuit.nodes, &circuit.outputs, layout, &gates, &bundles);
+    let mut fingerprint = Digest::of("tidewater 1 plan", &compiled);
+    if let Some(filers) = &filers {
+        fingerprint = Digest::of("tidewater 1 plan with filers", &(fingerprint, &filers.layout));
+    }
+    Ok(Plan(
+        Arc::new(Compiled {
+            job,
+            declarations,
+            axes,
+            base,
+            circuit,
+            banks,
+            filers,
+            gates,
+            bundles,
+            wiring,
+            depth,
+            fingerprint,
+        }),
+        Author::Bank,
+    ))
+}
+
+impl Side {
+    fn of(circuit: &mut Circuit, author: Author, base: Modulus) -> Result<Self, Error> {
+        let layout = Layout::of(circuit, author)?;
+        let factors = layout.claims.iter().flat_map(|claim| &claim.products).map(|[a, _]| a);
+        check_dealt(&circuit.nodes, layout.dealt.iter().flatten())?;
+        check_dealt(&circuit.nodes, factors)?;
+        let grid = Grid::new(&circuit.nodes, &layout.claims, base);
+        Ok(Self { layout, grid })
+    }
+}
+
+fn filers_side(circuit: &mut Circuit, base: Modulus) -> Result<Option<Side>, Error> {
+    let Some(&first) = circuit.filer_inputs.first() else { return Ok(None) };
+    let refusal = |circuit: &Circuit, cause| Err(Error::new(circuit.nodes[first].line, cause));
+    if circuit.inputs.is_empty() {
+        return refusal(
+            circuit,
+            "a session needs a quorum of banks' books: give them an input too",
+        );
+    }
+    let side = Side::of(circuit, Author::Filer, base)?;
+    if side.layout.gathers.is_empty() {
+        return refusal(circuit, "no output depends on the filers: use sum(value, filer)");
+    }
+    Ok(Some(side))
 }
 
 fn check_dealt<'a>(nodes: &[Node], ids: impl Iterator<Item = &'a NodeId>) -> Result<(), Error> {
@@ -135,6 +173,24 @@ impl Plan {
     /// The program's declarations.
     pub fn declarations(&self) -> &Declarations {
         &self.0.declarations
+    }
+
+    /// The same plan as it concerns a filer, if the job has any.
+    pub fn for_filers(&self) -> Option<Self> {
+        self.0.filers.as_ref().map(|_| Self(self.0.clone(), Author::Filer))
+    }
+
+    /// The filers, by seat. There may be none.
+    pub fn register(&self) -> &[Filer] {
+        &self.circuit().register
+    }
+
+    /// The arrays that make up the figures.
+    pub fn inputs(&self) -> &[InputDeclaration] {
+        match self.1 {
+            Author::Bank => &self.declarations().inputs,
+            Author::Filer => &self.declarations().filer_inputs,
+        }
     }
 
     /// The length of a declared or built-in axis.
@@ -184,7 +240,7 @@ impl Plan {
 
     /// The number of figures that each bank submits: its inputs, flat, in the order declared.
     pub fn input_len(&self) -> usize {
-        self.total_len(&self.circuit().inputs)
+        self.total_len(self.circuit().inputs_of(self.1))
     }
 
     /// Checks a bank's figures against the declared bounds. Figures that pass are always counted.
@@ -193,7 +249,7 @@ impl Plan {
             let (wanted, given) = (self.input_len(), figures.len());
             return Err(Error::new(1, format!("the inputs take {wanted} figures, not {given}")));
         }
-        for (&id, input) in self.circuit().inputs.iter().zip(&self.declarations().inputs) {
+        for (&id, input) in self.circuit().inputs_of(self.1).iter().zip(self.inputs()) {
             let (node, name) = (&self.nodes()[id], &input.array.name);
             let own = figures.split_off(..node.len).expect("the length was checked");
             let decimal = |units| Decimal { units, scale: input.array.scale };
@@ -229,12 +285,29 @@ impl Plan {
         &self.0.circuit.nodes
     }
 
+    fn side(&self) -> &Side {
+        match (self.1, &self.0.filers) {
+            (Author::Filer, Some(filers)) => filers,
+            _ => &self.0.banks,
+        }
+    }
+
     pub(crate) fn layout(&self) -> &Layout {
-        &self.0.layout
+        &self.side().layout
+    }
+
+    /// The joint nodes that sum a row of each counted filer's.
+    pub(crate) fn pools(&self) -> &[NodeId] {
+        self.0.filers.as_ref().map_or(&[], |filers| &filers.layout.gathers)
+    }
+
+    /// The joint nodes that an evaluation starts from.
+    pub(crate) fn starting_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.0.banks.layout.gathers.iter().chain(self.pools()).copied()
     }
 
     pub(crate) fn grid(&self) -> &Grid {
-        &self.0.grid
+        &self.side().grid
     }
 
     pub(crate) fn bundles(&self) -> &Bundles {

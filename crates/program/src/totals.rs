@@ -5,7 +5,7 @@ use crate::local::{rows_in_clear, rows_on_shares};
 use crate::wire::{Wire, Wires};
 use crate::{Plan, Status};
 use std::ops::Range;
-use tidewater_algebra::ring::{Column, View, ViewMut};
+use tidewater_algebra::ring::{self, Column, Extent, View, ViewMut};
 
 /// One party's shares of all that a [`Machine`](crate::Machine) needs of the inputs. An input can
 /// go in as soon as its proof has passed, and come out again if it is replaced.
@@ -14,17 +14,37 @@ pub struct Totals {
     plan: Plan,
     /// One for each of the plan's gathers.
     gathers: Vec<Column>,
+    /// The totals of the filers, once they are given.
+    pools: Vec<Column>,
+}
+
+impl Plan {
+    /// The columns of the [`Totals`].
+    pub fn totals(&self) -> Vec<Extent> {
+        let nodes = self.layout().gathers.iter().map(|&id| &self.nodes()[id]);
+        nodes.map(|node| Extent { modulus: node.modulus, len: node.len }).collect()
+    }
 }
 
 impl Totals {
     /// With no input yet.
     pub fn new(plan: &Plan) -> Self {
-        let nodes = plan.layout().gathers.iter().map(|&id| &plan.nodes()[id]);
-        let gathers = nodes.map(|node| Column::zeros(node.modulus, node.len)).collect();
-        Self { plan: plan.clone(), gathers }
+        let gathers = plan.totals().iter().map(|extent| extent.zeros()).collect();
+        Self { plan: plan.clone(), gathers, pools: Vec::new() }
+    }
+
+    /// The shares, in the columns of [`Plan::totals`].
+    pub fn into_columns(self) -> Vec<Column> {
+        self.gathers
+    }
+
+    /// Gives the banks' totals the shares of the filers'. A plan with filers needs them to run.
+    pub fn with_filers(self, pools: Vec<Column>) -> Self {
+        Self { pools, ..self }
     }
 
     /// Puts a bank's input in. `dealt` is this party's shares of all its sections' columns.
+    /// Filers' rows are only summed, so for one of theirs `bank` is ignored.
     pub fn add(&mut self, bank: usize, dealt: &[Column]) {
         self.gather(bank, &rows_on_shares(&self.plan, dealt), |to, row| to.add(row));
     }
@@ -50,7 +70,9 @@ impl Totals {
             self.gather(bank, zeros, |to, row| to.add(row));
         }
         let mut wires = vec![Wire::Empty; plan.nodes().len()];
-        for (&id, gather) in plan.layout().gathers.iter().zip(self.gathers) {
+        let expected = plan.for_filers().map(|filers| filers.totals()).unwrap_or_default();
+        assert_eq!(ring::extents(&self.pools), expected, "not the totals of this plan's filers");
+        for (id, gather) in plan.starting_nodes().zip(self.gathers.into_iter().chain(self.pools)) {
             wires[id] = Wire::Column(gather);
         }
         wires

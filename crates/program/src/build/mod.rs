@@ -20,7 +20,7 @@ pub(crate) use order::{Along, Among};
 pub(crate) use range::Range;
 
 use crate::Error;
-use crate::circuit::{Circuit, Class, Mapping, Node, NodeId, Op};
+use crate::circuit::{Author, Circuit, Class, Mapping, Node, NodeId, Op};
 use crate::hint::Hint;
 use crate::limits::{MAX_ARRAY_LEN, MAX_OPERATIONS};
 use range::Overflow;
@@ -43,6 +43,8 @@ struct Facts {
     rounding_of: Option<(NodeId, u32)>,
     /// Whether it depends on a comparison of shares, which gives only one digit.
     compared: bool,
+    /// Whether it is one filer's own.
+    of_filer: bool,
 }
 
 pub(crate) struct Builder {
@@ -129,11 +131,12 @@ impl Builder {
         let highest = op.operands().map(|operand| self.class(operand)).max();
         let class = match op {
             Op::Counted | Op::Open(_) => Class::Public,
-            Op::Input(_) | Op::Pad(_) => Class::Local,
-            Op::Stack(_) | Op::Total(_) => Class::Shared,
+            Op::Input(_) | Op::Filed(_) | Op::Pad(_) => Class::Local,
+            Op::Stack(_) | Op::Total(_) | Op::Pool(_) => Class::Shared,
             _ => highest.unwrap_or(Class::Static),
         };
-        let supplied = matches!(op, Op::Input(_) | Op::Pad(_));
+        let of_filer = self.is_of_filer(&op, class)?;
+        let supplied = matches!(op, Op::Input(_) | Op::Filed(_) | Op::Pad(_));
         let challenged = matches!(op, Op::Hint(Hint::Combine { .. }, _))
             || op.operands().any(|operand| self.circuit.nodes[operand].challenged);
         let compared = class == Class::Shared
@@ -150,9 +153,32 @@ impl Builder {
             modulus,
             line,
         });
-        self.facts.push(Facts { range, compared, ..Facts::default() });
+        self.facts.push(Facts { range, compared, of_filer, ..Facts::default() });
         self.known.insert(key, node);
         Ok(node)
+    }
+
+    /// Whether a new node is one filer's own. Such a node meets only its like and what the job
+    /// fixes, until it is pooled.
+    fn is_of_filer(&self, op: &Op, class: Class) -> Result<bool, Error> {
+        if !op.operands().any(|operand| self.facts[operand].of_filer) {
+            return Ok(matches!(op, Op::Filed(_)));
+        }
+        if op.gathers_from() == Some(Author::Filer) {
+            return Ok(false);
+        }
+        let filer_knows = |operand: NodeId| self.facts[operand].of_filer || self.is_static(operand);
+        if class == Class::Local && op.operands().all(filer_knows) {
+            return Ok(true);
+        }
+        Err(self.unpooled())
+    }
+
+    pub fn unpooled(&self) -> Error {
+        self.error(
+            "a filer must be able to work this out alone, from its figures and the job's \
+             parameters; anything else takes sum(value, filer) first",
+        )
     }
 
     pub fn too_long(&self) -> Error {
@@ -312,6 +338,11 @@ impl Builder {
             self.size([banks, self.len(source)])?,
             self.facts[source].range,
         )
+    }
+
+    /// Any number of the seats may be counted, none included.
+    pub fn pool(&mut self, source: NodeId, seats: usize) -> Built {
+        self.node(Op::Pool(source), self.len(source), self.summed(source, seats)?)
     }
 
     pub fn total(&mut self, source: NodeId, banks: usize) -> Built {

@@ -16,7 +16,13 @@ pub(crate) const GRAIN: usize = 1 << 14;
 /// they all are. A linear operation works alike on values and on shares.
 pub(crate) fn compute(node: &Node, job: &Job, wires: &[Wire]) -> Wire<'static> {
     match node.op {
-        Op::Counted | Op::Input(_) | Op::Pad(_) | Op::Stack(_) | Op::Total(_) => {
+        Op::Counted
+        | Op::Input(_)
+        | Op::Filed(_)
+        | Op::Pad(_)
+        | Op::Stack(_)
+        | Op::Total(_)
+        | Op::Pool(_) => {
             unreachable!("the caller fills in what depends on the banks")
         }
         Op::Hint(hint, source) => crate::hint::compute(hint, node, &wires[source]),

@@ -11,8 +11,15 @@ impl Plan {
     pub fn explain(&self) -> String {
         let mut lines = vec![format!("Each of the {} banks submits:", self.banks())];
         lines.extend(self.declarations().inputs.iter().map(|input| self.describe_input(input)));
+        if let Some(filers) = self.for_filers() {
+            lines.push(format!("Each of up to {} filers submits:", self.register().len()));
+            lines.extend(filers.inputs().iter().map(|input| self.describe_input(input)));
+        }
         lines.push("Revealed:".into());
         lines.push("  which banks were counted, out of range or absent".into());
+        if !self.register().is_empty() {
+            lines.push("  the same of the filers, and when each filed".into());
+        }
         lines.extend(self.describe_outputs());
         lines.extend(self.describe_cost());
         lines.join("\n")

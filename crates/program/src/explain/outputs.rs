@@ -17,6 +17,10 @@ const SUPPRESSED: &str = "A value that few banks contribute to can give their fi
 const PROBING: &str = "A bank can probe the threshold of an alert, or of any comparison, with its \
                        own figure. Night after night, that narrows down the other banks' total.";
 
+const FILERS: &str = "A sum over filers is no aggregate: any number of them may be absent, so it \
+                      can be one filer's figures alone. One filer's false figures, within its \
+                      bounds, can change every output that depends on filers.";
+
 impl Plan {
     pub(super) fn describe_outputs(&self) -> Vec<String> {
         let (circuit, mut lines) = (self.circuit(), Vec::new());
@@ -46,6 +50,9 @@ impl Plan {
         if origins.any(|origin| origin.compared) {
             lines.push(format!("  {PROBING}"));
         }
+        if !self.register().is_empty() {
+            lines.push(format!("  {FILERS}"));
+        }
         lines
     }
 
@@ -55,6 +62,9 @@ impl Plan {
         let mut sources: Vec<String> = own.map(|(_, owner)| owner.into()).collect();
         if !origin.pooled.is_empty() {
             sources.push(self.describe_banks(origin.pooled));
+        }
+        if origin.filers {
+            sources.push("whichever filers are counted".into());
         }
         match &sources[..] {
             [] => "It depends on no bank's input.".into(),
@@ -75,7 +85,7 @@ impl Plan {
 
 /// A condition that no figure can change says nothing of how many banks hold a value.
 fn has_real_condition(shown: &Shown) -> bool {
-    shown.condition.is_some_and(|condition| !condition.banks().is_empty())
+    shown.condition.is_some_and(|condition| condition.filers || !condition.banks().is_empty())
 }
 
 fn audience(output: &OutputDeclaration, shown: &Shown) -> &'static str {

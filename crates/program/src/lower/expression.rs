@@ -182,7 +182,7 @@ impl Lowering<'_> {
     fn sum(&mut self, value: Value, over: &[Expression]) -> Lowered {
         if over.is_empty() {
             // Banks come last, so that each bank's own sum keeps its gross bound.
-            let axes = value.all_axes();
+            let axes = self.all_axes(&value);
             return axes
                 .into_iter()
                 .rev()

@@ -36,7 +36,7 @@ impl Lowering<'_> {
         allowed: Range<usize>,
     ) -> Result<usize, Error> {
         let value = self.expression(expression)?;
-        let is_whole = value.all_axes().is_empty() && value.scale == 0;
+        let is_whole = self.all_axes(&value).is_empty() && value.scale == 0;
         let range = self.build.range(value.node).ok().filter(|range| range.low == range.high);
         let number = range.map(|range| range.low).or_else(|| Some(self.known(value.node)?[0]));
         let number = number.and_then(|number| usize::try_from(number).ok());

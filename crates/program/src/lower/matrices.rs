@@ -13,8 +13,8 @@ impl Lowering<'_> {
     ) -> Result<Option<Value>, Error> {
         let [a, b] = &pair;
         let origin = self.weighted_by(a, b).times(self.weighted_by(b, a)).summed(axis);
-        let per_bank = self.stays_per_bank(&pair);
-        if !per_bank {
+        let row_of = self.sole_author(&pair);
+        if row_of.is_none() {
             pair = [self.stacked(a.clone())?, self.stacked(b.clone())?];
         }
         let [a, b] = pair;
@@ -48,6 +48,6 @@ impl Lowering<'_> {
         if scale > 0 {
             self.build.range(node)?;
         }
-        Ok(Some(Value { node, axes, per_bank, scale, origin }))
+        Ok(Some(Value { node, axes, row_of, scale, origin }))
     }
 }

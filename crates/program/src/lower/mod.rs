@@ -12,12 +12,12 @@ mod shape;
 mod subscript;
 
 use crate::build::{Builder, Range};
-use crate::circuit::{Circuit, NodeId, Op};
+use crate::circuit::{Author, Circuit, NodeId, Op};
 use crate::error::Span;
 use crate::limits::{MAX_NESTING, MAX_OPERATIONS};
 use crate::origin::Origin;
 use crate::syntax::{Input, Statement, StatementKind};
-use crate::{ArrayDeclaration, AxisDeclaration, Error, Job, MapDeclaration};
+use crate::{ArrayDeclaration, AxisDeclaration, Error, FILER_AXIS, Job, MapDeclaration};
 use scope::{Binding, Map, Scope};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_algebra::ring::Modulus;
@@ -33,8 +33,8 @@ struct Value {
     node: NodeId,
     /// The node's axes, outermost first.
     axes: Vec<Axis>,
-    /// Whether the node is one bank's row, so that the value has `bank` as a further axis.
-    per_bank: bool,
+    /// Whose row the node is, if anyone's. The value then has `bank` or `filer` as a further axis.
+    row_of: Option<Author>,
     scale: u32,
     origin: Origin,
 }
@@ -50,7 +50,8 @@ struct Lowering<'a> {
     /// The `let` names that an output reveals whole. They are public from their definition on.
     revealed: BTreeSet<&'a str>,
     output_names: BTreeSet<&'a str>,
-    figures: usize,
+    /// Whether the program has an input from filers, so that its axis `filer` is the register.
+    has_filers: bool,
     /// Counts the work done, since a loop can turn without adding nodes.
     work: usize,
     /// How many expressions and statements are under way, through all calls.
@@ -72,7 +73,7 @@ pub(crate) fn lower(
         names: Scope::default(),
         revealed: output::revealed_names(statements),
         output_names: BTreeSet::new(),
-        figures: 0,
+        has_filers: statements.iter().any(is_from_filers),
         work: 0,
         depth: 0,
     };
@@ -85,15 +86,19 @@ pub(crate) fn lower(
     Ok((lowering.build.finish(), axes))
 }
 
+fn is_from_filers(statement: &Statement) -> bool {
+    matches!(&statement.kind, StatementKind::Input(input) if input.author == Author::Filer)
+}
+
 impl Value {
     fn scalar(node: NodeId, scale: u32) -> Self {
-        Self { node, axes: Vec::new(), per_bank: false, scale, origin: Origin::default() }
+        Self { node, axes: Vec::new(), row_of: None, scale, origin: Origin::default() }
     }
 
     /// An array whose entries may differ along each of its axes.
     fn array(node: NodeId, axes: Vec<Axis>, scale: u32, origin: Origin) -> Self {
         let origin = axes.iter().fold(origin, |origin, &axis| origin.uneven(axis));
-        Self { node, axes, per_bank: false, scale, origin }
+        Self { node, axes, row_of: None, scale, origin }
     }
 
     fn with(&self, node: NodeId, scale: u32) -> Self {
@@ -219,6 +224,10 @@ impl<'a> Lowering<'a> {
         if self.build.size([len])? == 0 {
             return self.refuse(format!("axis `{name}` is empty"));
         }
+        if self.has_filers && name == FILER_AXIS {
+            let register = crate::register::read(labels);
+            self.build.circuit.register = register.map_err(|cause| self.build.error(cause))?;
+        }
         self.axes.push((name, len));
         self.labels.push(labels);
         self.define(name, Binding::Axis(self.axes.len() - 1))
@@ -274,13 +283,26 @@ impl<'a> Lowering<'a> {
                 .refuse("every input has the axis `bank` already: use `peer` for the others");
         }
         let len = self.len(&axes)?;
-        let node = self.build.node(Op::Input(self.figures), len, None)?;
-        self.figures += len;
-        self.build.circuit.inputs.push(node);
+        let earlier = self.build.circuit.inputs_of(input.author).iter();
+        let offset = earlier.map(|&node| self.build.len(node)).sum();
+        let (node, origin) = match input.author {
+            Author::Bank => {
+                let node = self.build.node(Op::Input(offset), len, None)?;
+                self.build.circuit.inputs.push(node);
+                (node, Origin::input((0..self.axes[BANK].1).collect()))
+            }
+            Author::Filer if self.build.circuit.register.is_empty() => {
+                return self.refuse("declare `axis filer` first: its labels are the register");
+            }
+            Author::Filer => {
+                let node = self.build.node(Op::Filed(offset), len, None)?;
+                self.build.circuit.filer_inputs.push(node);
+                (node, Origin { filers: true, ..Origin::default() })
+            }
+        };
         let each = input.each_bounded.then_some(Range { low: bounds.min, high: bounds.max });
         self.build.prove_input(node, each, bounds.gross)?;
-        let origin = Origin::input((0..self.axes[BANK].1).collect());
         let value = Value::array(node, axes, array.scale, origin);
-        self.define_value(&array.name, Value { per_bank: true, ..value })
+        self.define_value(&array.name, Value { row_of: Some(input.author), ..value })
     }
 }

@@ -53,7 +53,7 @@ impl<'a> Lowering<'a> {
             (None, true) => self.padded(&value)?,
             (Some(condition), false) => {
                 let condition = self.condition(condition)?;
-                if !condition.all_axes().iter().all(|axis| value.axes.contains(axis)) {
+                if !self.all_axes(&condition).iter().all(|axis| value.axes.contains(axis)) {
                     return self.refuse("the condition has an axis that the output lacks");
                 }
                 origins.condition = Some(condition.origin);

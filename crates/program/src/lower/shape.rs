@@ -1,18 +1,26 @@
 //! Lines up axes and decimal places, and sums along axes.
 
 use super::{Axis, BANK, Binding, Lowering, Map, Value};
-use crate::Error;
-use crate::circuit::{Class, Mapping, NodeId};
+use crate::circuit::{Author, Class, Mapping, NodeId};
 use crate::limits::MAX_SCALE;
-
-impl Value {
-    /// Its axes, with `bank` even where that is implied.
-    pub(super) fn all_axes(&self) -> Vec<Axis> {
-        self.per_bank.then_some(BANK).into_iter().chain(self.axes.iter().copied()).collect()
-    }
-}
+use crate::origin::Origin;
+use crate::{Error, FILER_AXIS};
 
 impl Lowering<'_> {
+    /// The axis of the register, once that is declared.
+    fn filer_axis(&self) -> Option<Axis> {
+        self.axes.iter().position(|(name, _)| self.has_filers && *name == FILER_AXIS)
+    }
+
+    /// A value's axes, with `bank` or `filer` even where that is implied.
+    pub fn all_axes(&self, value: &Value) -> Vec<Axis> {
+        let implied = value.row_of.and_then(|author| match author {
+            Author::Bank => Some(BANK),
+            Author::Filer => self.filer_axis(),
+        });
+        implied.into_iter().chain(value.axes.iter().copied()).collect()
+    }
+
     pub fn axis_named(&self, name: &str) -> Result<Axis, Error> {
         match self.names.get(name) {
             Some(&Binding::Axis(axis)) => Ok(axis),
@@ -43,16 +51,22 @@ impl Lowering<'_> {
         if axes.len() > crate::limits::MAX_AXES {
             return self.refuse(format!("an array has at most {} axes", crate::limits::MAX_AXES));
         }
+        if self.filer_axis().is_some_and(|filer| axes.contains(&filer)) {
+            return self
+                .refuse("no array has the axis `filer`: only sum(value, filer) may name it");
+        }
         self.build.size(axes.iter().map(|&axis| self.axes[axis].1))
     }
 
     /// The same value as one array over all banks.
     pub fn stacked(&mut self, value: Value) -> Result<Value, Error> {
-        if !value.per_bank {
-            return Ok(value);
+        match value.row_of {
+            None => return Ok(value),
+            Some(Author::Filer) => return Err(self.build.unpooled()),
+            Some(Author::Bank) => {}
         }
         let node = self.build.stack(value.node, self.axes[BANK].1)?;
-        Ok(Value { node, axes: value.all_axes(), per_bank: false, ..value })
+        Ok(Value { node, axes: self.all_axes(&value), row_of: None, ..value })
     }
 
     /// A value's entries along `axes`, which include all of its own. It repeats along the others.
@@ -70,22 +84,25 @@ impl Lowering<'_> {
         self.build.view(value.node, 0, dimensions)
     }
 
-    /// Whether each bank could work out a function of these alone.
-    pub fn stays_per_bank(&self, values: &[Value]) -> bool {
-        let bank_knows = |value: &Value| {
-            value.per_bank
-                || (self.build.class(value.node) == Class::Static && !value.axes.contains(&BANK))
+    /// Who could work out a function of these alone: each bank, each filer, or nobody.
+    pub fn sole_author(&self, values: &[Value]) -> Option<Author> {
+        let author = values.iter().find_map(|value| value.row_of)?;
+        let knows = |value: &Value| {
+            value.row_of == Some(author)
+                || (value.row_of.is_none()
+                    && self.build.class(value.node) == Class::Static
+                    && !value.axes.contains(&BANK))
         };
-        values.iter().any(|value| value.per_bank) && values.iter().all(bank_knows)
+        values.iter().all(knows).then_some(author)
     }
 
-    /// Gives operands the same axes, except that single numbers stay single. The result stays per
-    /// bank if each bank could work it out alone.
+    /// Gives operands the same axes, except that single numbers stay single. The result stays one
+    /// author's row if that author could work it out alone.
     pub fn align<const N: usize>(&mut self, mut values: [Value; N]) -> Result<[Value; N], Error> {
-        let per_bank = self.stays_per_bank(&values);
+        let row_of = self.sole_author(&values);
         let mut axes = Vec::new();
         for value in &mut values {
-            if !per_bank {
+            if row_of.is_none() {
                 *value = self.stacked(value.clone())?;
             }
             let new: Vec<Axis> =
@@ -94,7 +111,7 @@ impl Lowering<'_> {
         }
         for value in &mut values {
             let node = if value.axes.is_empty() { value.node } else { self.arrange(value, &axes)? };
-            *value = Value { node, axes: axes.clone(), per_bank, ..*value };
+            *value = Value { node, axes: axes.clone(), row_of, ..*value };
         }
         Ok(values)
     }
@@ -123,6 +140,7 @@ impl Lowering<'_> {
 
     /// Where an axis is in a value, and how many entries each of its positions spans.
     pub fn locate(&self, value: &Value, axis: Axis) -> Result<(usize, usize), Error> {
+        self.len(&[axis])?;
         let Some(at) = value.axes.iter().position(|&own| own == axis) else {
             return self.refuse(format!("this value has no axis `{}`", self.axes[axis].0));
         };
@@ -131,9 +149,17 @@ impl Lowering<'_> {
 
     pub fn sum_along(&mut self, mut value: Value, axis: Axis) -> Result<Value, Error> {
         value.origin = value.origin.summed(axis);
-        if axis == BANK && value.per_bank {
+        if axis == BANK && value.row_of == Some(Author::Bank) {
             let node = self.build.total(value.node, self.axes[BANK].1)?;
-            return Ok(Value { node, per_bank: false, ..value });
+            return Ok(Value { node, row_of: None, ..value });
+        }
+        if Some(axis) == self.filer_axis() {
+            if value.row_of != Some(Author::Filer) {
+                return self.refuse("this value comes from no input of the filers'");
+            }
+            let node = self.build.pool(value.node, self.axes[axis].1)?;
+            let origin = Origin { filers: true, ..value.origin };
+            return Ok(Value { node, row_of: None, origin, ..value });
         }
         let (at, inner) = self.locate(&value, axis)?;
         value.node = self.build.scatter(value.node, None, [self.axes[axis].1, 1, inner])?;

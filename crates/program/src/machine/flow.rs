@@ -61,7 +61,7 @@ impl Flow {
         let due = (0..plan.nodes().len()).filter(|&id| operands[id] == Some(0)).collect();
         let (arrived, ready) = (vec![0; operands.len()], BTreeMap::new());
         let mut flow = Self { statuses, wires, arrived, readers: readers(plan), due, ready };
-        plan.layout().gathers.iter().for_each(|&id| flow.announce(plan, id));
+        plan.starting_nodes().for_each(|id| flow.announce(plan, id));
         flow
     }
 

@@ -6,6 +6,7 @@ mod parser;
 
 pub(crate) use parser::parse;
 
+use crate::circuit::Author;
 use crate::error::Span;
 use crate::{ArrayDeclaration, AxisDeclaration, InputDeclaration, MapDeclaration};
 
@@ -52,6 +53,7 @@ pub(crate) struct Function {
 
 pub(crate) struct Input {
     pub declaration: InputDeclaration,
+    pub author: Author,
     /// Whether it has the type `field`.
     pub wrapping: bool,
     /// Whether the source bounds each entry, rather than only the gross.

@@ -3,6 +3,7 @@
 use super::lexer::{Placed, Token, tokens};
 use super::{Decimal, Function, Input, Output, Statement, StatementKind};
 use crate::RowRules;
+use crate::circuit::Author;
 use crate::error::Span;
 use crate::limits::{MAX_NESTING, MAX_SCALE};
 use crate::{ArrayDeclaration, AxisDeclaration, Error, InputDeclaration, MapDeclaration};
@@ -227,7 +228,27 @@ impl<'a> Parser<'a> {
 
     /// The axes and type that follow a name, and whether the type is `field`.
     fn array(&mut self, name: String) -> Result<(ArrayDeclaration, bool), Error> {
-        let axes = if self.eat("[") { self.list("]", Self::name)? } else { Vec::new() };
+        let axes = self.axes()?;
+        self.typed(name, axes)
+    }
+
+    fn axes(&mut self) -> Result<Vec<String>, Error> {
+        if self.eat("[") { self.list("]", Self::name) } else { Ok(Vec::new()) }
+    }
+
+    fn author(&mut self) -> Result<Author, Error> {
+        if !self.eat("from") {
+            return Ok(Author::Bank);
+        }
+        self.expect(crate::FILER_AXIS)?;
+        Ok(Author::Filer)
+    }
+
+    fn typed(
+        &mut self,
+        name: String,
+        axes: Vec<String>,
+    ) -> Result<(ArrayDeclaration, bool), Error> {
         self.expect(":")?;
         let wrapping = self.eat("field");
         let scale = if wrapping || self.eat("integer") { 0 } else { self.decimal_type()? };
@@ -255,12 +276,14 @@ impl<'a> Parser<'a> {
 
     fn input(&mut self) -> Result<Input, Error> {
         let name = self.name()?;
-        let (array, wrapping) = self.array(name)?;
+        let axes = self.axes()?;
+        let author = self.author()?;
+        let (array, wrapping) = self.typed(name, axes)?;
         if wrapping {
             let max = Modulus::F61.prime() as i128 - 1;
             let rows = self.row_rules();
             let declaration = InputDeclaration { array, min: 0, max, gross: None, rows };
-            return Ok(Input { declaration, wrapping, each_bounded: false });
+            return Ok(Input { declaration, author, wrapping, each_bounded: false });
         }
         let each = if self.eat("in") { Some(self.interval(array.scale)?) } else { None };
         let gross = if self.eat("gross") { Some(self.bound(array.scale)?) } else { None };
@@ -272,7 +295,7 @@ impl<'a> Parser<'a> {
         }
         let rows = self.row_rules();
         let declaration = InputDeclaration { array, min, max, gross, rows };
-        Ok(Input { declaration, wrapping, each_bounded: each.is_some() })
+        Ok(Input { declaration, author, wrapping, each_bounded: each.is_some() })
     }
 
     /// `unique` and `required`, in either order.

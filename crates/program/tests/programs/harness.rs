@@ -61,11 +61,20 @@ pub struct Setup {
     pub masks: Masks,
     /// Of all the shares and the stock.
     pub seed: u64,
+    /// The books of filers.
+    pub filed: Vec<Vec<i128>>,
 }
 
 impl Default for Setup {
     fn default() -> Self {
-        Self { step_bytes: 1 << 30, restarts: false, cheat: None, masks: Masks::Random, seed: 0 }
+        Self {
+            step_bytes: 1 << 30,
+            restarts: false,
+            cheat: None,
+            masks: Masks::Random,
+            seed: 0,
+            filed: Vec::new(),
+        }
     }
 }
 
@@ -157,16 +166,34 @@ fn stocks(needs: &Demand, masks: Masks, draws: &mut Draws) -> Vec<Stock> {
     stocks
 }
 
-/// Each holder's machine, and what the proofs opened. A book whose proof fails goes into the totals
-/// and comes out again, as a draft does.
+/// Each holder's machine, and what the banks' proofs opened.
 fn intake(
     plan: &Plan,
     books: &Books,
     setup: &Setup,
     draws: &mut Draws,
 ) -> (Vec<Machine>, Vec<Column>) {
+    let (mut totals, statuses, proofs) = sum_books(plan, books, setup, draws);
+    if let Some(filers) = plan.for_filers() {
+        let filed = setup.filed.iter().cloned().map(Some).collect();
+        let (pools, ..) = sum_books(&filers, &filed, &Setup::default(), draws);
+        let joined = totals.into_iter().zip(pools);
+        totals = joined.map(|(own, pools)| own.with_filers(pools.into_columns())).collect();
+    }
+    let machine = |totals| Machine::new(plan, totals, statuses.clone(), setup.step_bytes);
+    (totals.into_iter().map(machine).collect(), proofs)
+}
+
+/// Each holder's totals, the statuses, and what the proofs opened. A book whose proof fails goes into
+/// the totals and comes out again, as a draft does.
+fn sum_books(
+    plan: &Plan,
+    books: &Books,
+    setup: &Setup,
+    draws: &mut Draws,
+) -> (Vec<Totals>, Vec<Status>, Vec<Column>) {
     let (mut totals, mut proofs) = (vec![Totals::new(plan); HOLDERS], Vec::new());
-    let mut statuses = vec![Status::Absent; plan.banks()];
+    let mut statuses = vec![Status::Absent; plan.banks().max(books.len())];
     for (bank, book) in books.iter().enumerate() {
         let Some(figures) = book else { continue };
         let (dealt, challenges) = deal(plan, bank, figures, setup);
@@ -184,8 +211,7 @@ fn intake(
             }
         }
     }
-    let machine = |totals| Machine::new(plan, totals, statuses.clone(), setup.step_bytes);
-    (totals.into_iter().map(machine).collect(), proofs)
+    (totals, statuses, proofs)
 }
 
 pub fn run(plan: &Plan, books: &Books, setup: &Setup) -> Run {

@@ -6,6 +6,7 @@ mod cheats;
 mod clearing;
 mod differential;
 mod examples;
+mod filers;
 mod footprint;
 mod gates;
 mod harness;
