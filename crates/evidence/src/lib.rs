@@ -4,12 +4,14 @@
 //! or variant here is ever added, removed, reordered or renamed. To say something new, add a type
 //! with a new hash domain.
 
+mod filer;
 mod input;
 mod job;
 mod outcome;
 mod proposal;
 mod statement;
 
+pub use filer::{Filed, FilerReceipt, Opened, Seat};
 pub use input::{Label, Posting};
 pub use job::Job;
 pub use outcome::{Outcome, Output, OwnRows, Status};
@@ -21,6 +23,8 @@ tidewater_golden::pin!(
     format::<Proposal>("evidence-proposal"),
     format::<Outcome>("evidence-outcome"),
     format::<Receipt>("evidence-receipt"),
+    format::<Attested<Opened>>("evidence-opened"),
+    format::<FilerReceipt>("evidence-filed"),
     format::<Certificate>("evidence-certificate"),
     format::<Succession>("evidence-succession")
 );

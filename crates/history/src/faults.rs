@@ -189,7 +189,10 @@ impl<R: Rng> Draw<'_, R> {
     /// A bad dealing ends a bank's inputs for good, so such lies are kept for the last nights.
     fn lie(&mut self, bank: usize) {
         let late = 3 * self.night >= 2 * self.load.nights;
-        let lies: Vec<_> = How::ALL.into_iter().filter(|how| late || how.files()).collect();
+        let lies: Vec<_> = How::ALL
+            .into_iter()
+            .filter(|how| !how.needs_filers() && (late || how.files()))
+            .collect();
         let how = self.pick(&lies);
         self.add(&[bank], Moment::Start, Kind::Lie(how.to_string()), 0);
     }

@@ -10,13 +10,14 @@ use tidewater_algebra::{
     Pattern,
     ring::{Demand, Extent, Item, Modulus},
 };
-use tidewater_base::{Digest, Identity, Party, PartySet, codec};
+use tidewater_base::{Digest, Identity, Party, PartySet, PublicKey, codec};
 use tidewater_protocol::{
     Batch, Checkpoint, Cutoff, Id, Ledger, Message, Motion, Part, Purpose, Request, SessionId,
     Terms, Topic, Urgency, Vote,
     archive::Place,
     avss::{self, Slot},
     dispersal,
+    filers::{self, Entry, Posted},
     ledger::Session,
     membership, online, preprocessing, session,
 };
@@ -110,6 +111,9 @@ impl<'a> Arbitrary<'a> {
     }
 
     fn motion(&mut self, session: &'a Session) -> Option<Motion> {
+        if session.terms.filers.is_some() && self.below(3) == 0 {
+            return self.filers_motion(session);
+        }
         let known = self.one_of(session.avss.dealings.values());
         let dealing = self.near(known.map(|dealing| dealing.id));
         let lot = self.id_in(session.preprocessing.lots.keys());
@@ -128,17 +132,21 @@ impl<'a> Arbitrary<'a> {
                 let roots = (0..self.below(4)).map(|_| (self.party(), self.digest()));
                 Motion::Avss(avss::Motion::Disperse(dealing, roots.collect()))
             }
-            3 if self.flip() => Motion::Avss(avss::Motion::Hold(dealing, self.parties())),
+            3 if self.flip() => Motion::Avss(avss::Motion::Hold(
+                dealing,
+                self.parties(),
+                self.id_in(session.blobs.keys()),
+            )),
             3 => Motion::Dispersal(dispersal::Motion::Hold(self.id_in(session.blobs.keys()))),
             4 => {
                 // A point and a proof of zeros, which decode and prove nothing.
                 let (reveal, _) = codec::decode_prefix::<Reveal>(&[0; 256])?;
-                Motion::Avss(avss::Motion::Complain(dealing, Box::new(reveal)))
+                Motion::Avss(avss::Motion::Complain(dealing, avss::Grounds::Key(Box::new(reveal))))
             }
             5 => Motion::Avss(avss::Motion::Judge {
                 dealing,
                 complainer: self.party(),
-                upheld: self.flip(),
+                fault: if self.flip() { avss::Fault::Dealer } else { avss::Fault::Nobody },
             }),
             6 => Motion::Session(match self.below(4) {
                 0 => session::Motion::Unseal,
@@ -191,7 +199,61 @@ impl<'a> Arbitrary<'a> {
         })
     }
 
+    fn filers_motion(&mut self, session: &'a Session) -> Option<Motion> {
+        let lot = self.one_of(Vec::from_iter(session.filers.mask_lots()).into_iter());
+        let lot = self.near(lot);
+        let known = self.one_of(Vec::from_iter(session.filers.dealings()).into_iter());
+        let dealing = self.near(known);
+        Some(match self.below(6) {
+            0 => {
+                let book = self.posted(session);
+                let undo = self.flip().then(|| self.posted(session));
+                filers::Motion::Carry(book, undo).into()
+            }
+            1 => filers::Motion::Cut(lot).into(),
+            2 => {
+                let failed = known.into_iter().take(self.below(2)).collect();
+                filers::Motion::Folded { lot, failed, root: self.root(None) }.into()
+            }
+            3 => filers::Motion::Lost(self.below(5) as u8).into(),
+            4 => {
+                let blob = self.id_in(session.blobs.keys());
+                avss::Motion::Complain(dealing, avss::Grounds::Blob(blob)).into()
+            }
+            _ => {
+                let (complainer, fault) = (self.party(), avss::Fault::Carrier);
+                avss::Motion::Judge { dealing, complainer, fault }.into()
+            }
+        })
+    }
+
+    /// A book that mostly follows its seat's, and that no filer signed.
+    fn posted(&mut self, session: &Session) -> Box<Posted> {
+        let seat = self.below(8) as u32;
+        let newest = session.filers.seats.get(&seat).map(|seat| seat.book);
+        let replaces = self.mostly(newest, |any| Some(any.digest()));
+        let entry = Entry { seat, key: PublicKey(self.digest().0), replaces };
+        let seeded = self.mostly((0..self.identity.committee().t()).collect(), Self::parties);
+        Box::new(Posted { entry, seeded, header: self.digest(), label: self.digest() })
+    }
+
+    fn filers_topic(&mut self, session: &Session) -> Topic {
+        let book = self.id_in(session.avss.dealings.keys());
+        let lot = self.id_in(session.preprocessing.lots.keys());
+        let batch = if self.flip() { Batch::FoldProofs(lot) } else { Batch::FoldTotal(lot) };
+        match self.below(5) {
+            0 => avss::Topic::Header(Slot::Book(book)).into(),
+            1 => avss::Topic::Delta(Slot::Book(book)).into(),
+            2 => avss::Topic::Fragments(Slot::Book(book), self.parties()).into(),
+            3 => avss::Topic::Carried(book, self.party()).into(),
+            _ => Topic::Opening { batch, hop: Hop::First, data: self.flip() },
+        }
+    }
+
     fn topic(&mut self, session: &Session) -> Topic {
+        if session.terms.filers.is_some() && self.below(3) == 0 {
+            return self.filers_topic(session);
+        }
         let (dealing, lot) = (
             self.id_in(session.avss.dealings.keys()),
             self.id_in(session.preprocessing.lots.keys()),
@@ -242,6 +304,7 @@ impl<'a> Arbitrary<'a> {
                 .collect(),
             demand: self.demand(),
             method: self.digest(),
+            filers: None,
         }
     }
 

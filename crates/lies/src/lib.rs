@@ -8,12 +8,15 @@
 
 pub mod arbitrary;
 mod behaviours;
+mod filer;
 mod how;
 mod liar;
 mod log;
 mod scene;
 mod switch;
 
+pub use behaviours::Trick;
+pub use filer::Cheat;
 pub use how::{How, UnknownLie};
 pub use liar::Liar;
 pub use log::{LogFilter, log_filter};

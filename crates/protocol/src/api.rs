@@ -1,6 +1,11 @@
 //! What goes into the [`Engine`](crate::Engine) and what comes out.
 
-use crate::{Means, Message, Proposal, Receipt, Vote, archive::Place, membership};
+use crate::{
+    Means, Message, Proposal, Receipt, Vote,
+    archive::Place,
+    filers::{FilerReceipt, Upload},
+    membership,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -42,6 +47,16 @@ pub enum Input {
     Seek(Digest),
     /// What this party can spare for a session.
     Means(Means),
+    /// A filer's packets, which are synced to disk. After a start the driver offers all that it still
+    /// has, oldest first and before any event from the log. Otherwise the party logs that it lost them.
+    Upload(Box<Upload>),
+    /// A filer wants its receipt. If its seat has a folded book, that comes among the [`Effects`].
+    SeekReceipt {
+        /// The digest of the session's proposal.
+        proposal: Digest,
+        /// The filer's position in the register.
+        seat: u32,
+    },
 }
 
 /// Takes a bank's pads, which have this seed, off its private outputs.
@@ -86,6 +101,8 @@ pub struct Effects {
     pub votes: Vec<Vote>,
     /// Snapshots of the ledger that the log asked for, with their commit index.
     pub snapshots: Vec<(u64, Bytes)>,
+    /// Receipts for filers: those that were sought, and those of the books that this party carried.
+    pub receipts: Vec<FilerReceipt>,
     /// When to take another turn, if no input comes first. It may be now.
     pub wake: Option<Duration>,
     /// The engine has stopped for good. The other effects are then empty, and nothing may be committed.

@@ -22,11 +22,21 @@ macro_rules! delegate {
     };
 }
 
+/// Returns a ledger invariant's own words unless it holds.
+macro_rules! ensure {
+    ($invariant:expr) => {
+        if !$invariant {
+            return Err(stringify!($invariant));
+        }
+    };
+}
+
 mod api;
 pub mod avss;
 #[cfg(test)]
 mod bench;
 pub mod dispersal;
+pub mod filers;
 mod id;
 pub mod inheritance;
 pub mod ledger;

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use std::time::Duration;
 use tidewater_base::Digest;
-use tidewater_program::{Allowance, Plan};
+use tidewater_program::{Allowance, Plan, limits::MAX_SEATS};
 
 /// The longest session name, in bytes.
 pub const MAX_NAME: usize = 128;
@@ -69,6 +69,8 @@ pub struct Limits {
     pub repairs_at_once: usize,
     /// The inputs of one repair take at most this part of a lot.
     pub repaired_one_in: usize,
+    /// The caps on filers' books.
+    pub filers: FilerLimits,
     /// What parties need not agree on.
     #[serde(skip)]
     pub tuning: Tuning,
@@ -119,6 +121,19 @@ impl Default for Sizing {
     }
 }
 
+/// The caps on filers' books in one session.
+#[derive(Clone, Debug, Serialize)]
+pub struct FilerLimits {
+    /// The longest register. At zero, a job with filers is refused.
+    pub seats: usize,
+    /// The books that one seat may have folded, corrections included.
+    pub books_per_seat: u8,
+    /// The incomplete books of one carrier.
+    pub carried_at_once: usize,
+    /// With this many books complete, a fold waits for no more, and carriers slow down.
+    pub full_tranche: usize,
+}
+
 /// How one party spends its own time and memory. None of it decides anything.
 #[derive(Clone, Debug)]
 pub struct Tuning {
@@ -141,6 +156,8 @@ pub struct Tuning {
     pub rebuilt_bytes: u64,
     /// The lost fragments that are sought at once.
     pub regained_at_once: usize,
+    /// The filers' receipts that are gathered at once.
+    pub receipts_at_once: usize,
 }
 
 impl Default for Tuning {
@@ -155,6 +172,7 @@ impl Default for Tuning {
             hearings_at_once: 8,
             rebuilt_bytes: 32 << 20,
             regained_at_once: 16,
+            receipts_at_once: 64,
         }
     }
 }
@@ -180,6 +198,12 @@ impl Default for Limits {
             complaints_at_once: 64,
             repairs_at_once: 2,
             repaired_one_in: 8,
+            filers: FilerLimits {
+                seats: 0,
+                books_per_seat: 4,
+                carried_at_once: 4,
+                full_tranche: 256,
+            },
             tuning: Tuning::default(),
         }
     }
@@ -215,6 +239,12 @@ impl Limits {
             votes_per_party: 12,
             complaints_at_once: 2,
             repairs_at_once: 1,
+            filers: FilerLimits {
+                seats: MAX_SEATS,
+                books_per_seat: 4,
+                carried_at_once: 2,
+                full_tranche: 4,
+            },
             tuning: Tuning {
                 waiting_requests: 256,
                 prompt_requests: 48,
@@ -224,6 +254,7 @@ impl Limits {
                 hearings_at_once: 1,
                 rebuilt_bytes: 8 << 10,
                 regained_at_once: 4,
+                receipts_at_once: 4,
                 ..Tuning::default()
             },
             ..Self::default()

@@ -1,8 +1,8 @@
 //! What parties send each other outside the log: requests, and their answers in parts.
 
 use crate::{
-    Batch, Limits, SessionId, Urgency, archive::Place, avss, dispersal, membership, preprocessing,
-    session,
+    Batch, Limits, SessionId, Urgency, archive::Place, avss, dispersal, filers, membership,
+    preprocessing, session,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,8 @@ pub enum Request {
     In(SessionId, Topic),
     /// A signature, under the roster before an upgrade, on its transfer to this one.
     Inheritance,
+    /// A signature for a filer.
+    Filers(filers::Request),
 }
 
 /// Something within a session, by the protocol that serves it.
@@ -48,7 +50,7 @@ pub enum Topic {
     },
 }
 
-delegate!(Request: Session(session::Request), Membership(membership::Request));
+delegate!(Request: Session(session::Request), Membership(membership::Request), Filers(filers::Request));
 delegate!(Topic: Avss(avss::Topic), Dispersal(dispersal::Topic), Preprocessing(preprocessing::Topic));
 
 impl Request {
@@ -59,7 +61,10 @@ impl Request {
             Self::Session(request) => request.is_bulk(),
             Self::In(_, Topic::Dispersal(_)) => true,
             Self::In(_, Topic::Preprocessing(topic)) => topic.is_bulk(),
-            Self::In(_, Topic::Opening { .. }) | Self::Membership(_) | Self::Inheritance => false,
+            Self::In(_, Topic::Opening { .. })
+            | Self::Membership(_)
+            | Self::Inheritance
+            | Self::Filers(_) => false,
         };
         if is_bulk { Urgency::Bulk } else { Urgency::Prompt }
     }

@@ -5,7 +5,10 @@
 //! The digest is of a rehearsal, not of a version number that someone must remember to raise. It
 //! runs on this machine's kernels, so it also catches one that computes wrongly.
 
-use crate::{Cutoff, Ledger, Limits, Purpose, Terms, Vote, avss::Motion, ledger::Session, session};
+use crate::{
+    Cutoff, Ledger, Limits, Purpose, Terms, Vote, avss::Motion, filers::form::rehearse_book,
+    ledger::Session, session,
+};
 use std::sync::LazyLock;
 use tidewater_algebra::{
     Pattern,
@@ -45,13 +48,16 @@ fn rehearse_twice(rehearse: impl Fn() -> Digest) -> Result<Release, FaultyProces
     Ok(Release { number: RELEASE, rulebook })
 }
 
-/// The digest of the rules, of the sizes in `limits`, and of a test dealing with each prime.
+/// The digest of the rules, of the sizes in `limits`, of a test dealing with each prime, and of a test proof.
 pub fn rulebook(limits: &Limits) -> Digest {
     let members = Identity::for_tests(4, 0);
     let rehearse = |modulus| [test_dealing(&members, modulus), test_lot(&members, modulus)];
     let rehearsals = [Modulus::ring(5), Modulus::F61].map(rehearse);
     let log = (tidewater_log::wire::VERSION, tidewater_log::Config::default());
-    Digest::of("tidewater 1 rulebook", &(REVISION, limits.rules(), log, rehearsals))
+    Digest::of(
+        "tidewater 1 rulebook",
+        &(REVISION, limits.rules(), log, rehearsals, rehearse_book()),
+    )
 }
 
 /// Deals, checks, extracts and disperses fixed secrets.
@@ -107,6 +113,7 @@ fn test_lot(members: &[Identity], modulus: Modulus) -> Digest {
         sections: vec![vec![Extent { modulus, len: 1 }]],
         demand: items.into_iter().zip([50, 4, 3]).collect(),
         method: Digest::default(),
+        filers: None,
     };
     let headers = |session: Session| {
         let lots =

@@ -1,6 +1,8 @@
 //! What parties put in the log. Every vote is safe to repeat, and to order late.
 
-use crate::{SessionId, avss, dispersal, inheritance, membership, online, preprocessing, session};
+use crate::{
+    SessionId, avss, dispersal, filers, inheritance, membership, online, preprocessing, session,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_base::codec;
@@ -31,6 +33,8 @@ pub enum Motion {
     Online(online::Motion),
     /// On the session itself.
     Session(session::Motion),
+    /// On filers' books.
+    Filers(filers::Motion),
 }
 
 delegate!(Vote: Session(session::Vote), Membership(membership::Vote), Inherit(inheritance::Vote));
@@ -39,7 +43,8 @@ delegate!(
     Dispersal(dispersal::Motion),
     Preprocessing(preprocessing::Motion),
     Online(online::Motion),
-    Session(session::Motion)
+    Session(session::Motion),
+    Filers(filers::Motion)
 );
 
 impl Vote {

@@ -49,6 +49,8 @@ pub(crate) struct Diary {
     pub receipts: BTreeMap<usize, Receipt>,
     /// The tags that the node called late.
     pub late: Vec<usize>,
+    /// Whether it holds its cut-off back for the filers.
+    pub awaits_filers: bool,
 }
 
 pub(crate) struct Client {
@@ -158,6 +160,7 @@ impl Client {
         let newest = habits.books.iter().take_while(|(when, _)| is_due(*when)).count();
         let cuts_off = night.cutoff == Cutoff::Manual
             && is_due(habits.cuts_off)
+            && !diary.awaits_filers
             && (!habits.patient || diary.settled == habits.books.len());
         let cancels = matches!(night.fate, Fate::Cancelled(by, after)
             if by.contains(self.me) && diary.seen_open.is_some_and(|seen| seen + after <= now));

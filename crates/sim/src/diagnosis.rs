@@ -2,7 +2,9 @@
 
 use crate::{Machine, World};
 use tidewater_base::{Disk, Party};
-use tidewater_protocol::ledger::{Attempt, Dealing, Lot, LotPhase, LotState, LotUse, Session};
+use tidewater_protocol::ledger::{
+    Attempt, Dealing, Filers, Lot, LotPhase, LotState, LotUse, Session,
+};
 
 pub(crate) fn diagnose(world: &mut World) -> String {
     let (scenario, record) = (&world.scenario, &world.ledger().record);
@@ -41,10 +43,26 @@ fn session(session: &Session) -> Vec<String> {
     ];
     let inputs = session.filings.keys().flat_map(|bank| session.inputs_of(*bank)).flatten();
     lines.extend(inputs.map(|input| format!("  input {}", dealing(input))));
+    lines.extend(session.terms.filers.iter().flat_map(|_| filers(session)));
     for lot in session.preprocessing.lots.values().filter(|lot| lot.phase() != LotPhase::Decided) {
         lines.push(format!("  {}", self::lot(session, lot)));
         let dealings = lot.dealings.values().map(|id| &session.avss.dealings[id]);
         lines.extend(dealings.map(|part| format!("    {}", dealing(part))));
+    }
+    lines
+}
+
+fn filers(session: &Session) -> Vec<String> {
+    let Filers { seats, base, spare, cuts, refold, losses, .. } = &session.filers;
+    let tranche = session.filers.tranche.as_ref().map(|it| (it.next, &it.books, it.votes.keys()));
+    let mut lines = vec![
+        format!("  seats {seats:?}"),
+        format!("  base {base:?}, tranche {tranche:?}, spare {spare:?}, cuts {cuts:?}"),
+        format!("  refold {refold:?}, filers' losses {losses:?}"),
+    ];
+    for id in session.filers.dealings() {
+        let seat = session.filers.entry_of(id).seat;
+        lines.push(format!("  book of seat {seat}: {}", dealing(&session.avss.dealings[&id])));
     }
     lines
 }
@@ -61,6 +79,7 @@ fn dealing(dealing: &Dealing) -> String {
 fn lot(session: &Session, lot: &Lot) -> String {
     let usage = match &lot.usage {
         LotUse::Stock(items) => format!("{items:?}"),
+        LotUse::Mask => "masks of a fold".to_owned(),
         LotUse::Trial(_) => "a trial".to_owned(),
         LotUse::Repair(party, inputs) => format!("repair of {inputs:?} for {party}"),
     };

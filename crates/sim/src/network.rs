@@ -81,6 +81,8 @@ pub enum Traffic {
     Remedies,
     /// The openings of evaluations.
     Steps,
+    /// The openings of folds.
+    Folds,
     /// Signatures, outcomes, certificates and proposals.
     Documents,
 }
@@ -97,7 +99,10 @@ impl Traffic {
         let Request::In(_, topic) = request else { return Self::Documents };
         match topic {
             Topic::Avss(
-                avss::Topic::Evidence(_) | avss::Topic::Exposure(_) | avss::Topic::Repair(_),
+                avss::Topic::Evidence(_)
+                | avss::Topic::Exposure(_)
+                | avss::Topic::Repair(_)
+                | avss::Topic::Carried(..),
             ) => Self::Remedies,
             Topic::Avss(_) => Self::Dealings,
             Topic::Dispersal(dispersal::Topic::Fragment(_))
@@ -105,6 +110,7 @@ impl Traffic {
             Topic::Preprocessing(preprocessing::Topic::Answer { .. }) => Self::Reductions,
             Topic::Opening { batch: Batch::Check(..), .. } => Self::Checks,
             Topic::Opening { batch: Batch::Step(..), .. } => Self::Steps,
+            Topic::Opening { batch: Batch::FoldProofs(_) | Batch::FoldTotal(_), .. } => Self::Folds,
             _ => Self::Remedies,
         }
     }

@@ -1,6 +1,6 @@
 //! One party's host: its two disks, and the process that runs on them while it is up.
 
-use crate::{Scenario, client::Errand, founding::founded, ms, uplink::Uplink};
+use crate::{Scenario, client::Errand, founding::founded, ms, spool::Spool, uplink::Uplink};
 use bytes::Bytes;
 use std::{cell::Cell, time::Duration};
 use tidewater_base::{Disk, Identity, MemoryDisk, Party, PartySet, Secrets};
@@ -10,6 +10,7 @@ use tidewater_lies::{How, Liar, LogFilter, Switch, log_filter};
 use tidewater_log::Config;
 use tidewater_protocol::{
     Clock, Command, Conduct, Effects, Engine, Halt, Input, Limits, Links, Refusal, Reply,
+    filers::Upload,
 };
 
 /// One of a party's two state machines. Each has its own disk.
@@ -59,6 +60,9 @@ pub(crate) struct Node {
     pub identity: Identity,
     pub disks: [MemoryDisk; 2],
     pub backup: [MemoryDisk; 2],
+    /// It is lost and restored with the engine's disk.
+    pub spool: Spool,
+    spool_backup: Vec<Upload>,
     pub process: Option<Process>,
     /// The crashes that no restart has yet answered. Plots may overlap.
     pub outages: u32,
@@ -88,6 +92,8 @@ impl Node {
             identity,
             backup: disks.clone(),
             disks,
+            spool: Spool::default(),
+            spool_backup: Vec::new(),
             process: None,
             outages: 1,
             armed: None,
@@ -129,7 +135,7 @@ impl Node {
             started: now,
             wall: Cell::default(),
             log_inbox: Vec::new(),
-            engine_inbox: Vec::new(),
+            engine_inbox: self.spool.refill(self.spool.uploads()),
             commands: Vec::new(),
             due: [None; 2],
         });
@@ -140,7 +146,18 @@ impl Node {
         self.disks.iter_mut().for_each(MemoryDisk::crash);
     }
 
+    pub fn back_up(&mut self) {
+        (self.backup, self.spool_backup) = (self.disks.clone(), self.spool.uploads());
+    }
+
     pub fn lose(&mut self, loss: Loss) {
+        match loss {
+            Loss::Empty => self.spool = Spool::default(),
+            Loss::Old | Loss::Torn(Machine::Engine) => {
+                _ = self.spool.refill(self.spool_backup.clone())
+            }
+            Loss::Torn(Machine::Log) => {}
+        }
         match loss {
             Loss::Empty => self.disks = Default::default(),
             Loss::Old => self.disks = self.backup.clone(),

@@ -17,6 +17,12 @@ pub enum Milestone {
     Filed(usize),
     /// A lot has reached this phase.
     Lot(LotPhase),
+    /// A filer's book is live.
+    Carried,
+    /// A fold is in flight.
+    Cut,
+    /// This many seats have a folded book.
+    Folded(usize),
     /// The contributors are fixed.
     Sealed,
     /// A quorum has passed a checkpoint of the evaluation.
@@ -38,6 +44,9 @@ impl Milestone {
             Self::Opened => true,
             Self::Filed(count) => session.accepted().count() >= count,
             Self::Lot(phase) => session.preprocessing.lots.values().any(|lot| lot.phase() >= phase),
+            Self::Carried => !session.filers.books.is_empty(),
+            Self::Cut => session.filers.tranche.is_some(),
+            Self::Folded(count) => session.filers.seats.len() >= count,
             Self::Sealed => session.sequence.is_some(),
             Self::Checkpoint => !session.online.attempt.checkpoints.is_empty(),
             Self::Delivered => !session.done.is_empty(),
@@ -139,7 +148,7 @@ impl Step {
             Self::Lie(liars) => liars.iter().for_each(|liar| world.nodes[liar].switch.turn_on()),
             Self::Crash(parties) => parties.iter().for_each(|party| world.crash(party)),
             Self::Restart(parties) => parties.iter().for_each(|party| world.restart(party)),
-            Self::Backup(party) => world.nodes[party].backup = world.nodes[party].disks.clone(),
+            Self::Backup(party) => world.nodes[party].back_up(),
             Self::Lose(party, loss) => world.lose(party, loss),
             Self::Starve(parties, traffic) => world.dams.extend([
                 Dam { from: all, to: parties, traffic, starved: parties },

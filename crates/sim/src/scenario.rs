@@ -1,6 +1,6 @@
 //! Everything that happens in one run, apart from the network's dice.
 
-use crate::{Dice, Program, Step, Weather, ms};
+use crate::{Dice, Filer, Program, Step, Weather, filer, ms};
 use rand::{Rng, SeedableRng};
 use std::{fmt, sync::Arc, time::Duration};
 use tidewater_base::{Committee, Party, PartySet};
@@ -45,6 +45,10 @@ pub struct Night {
     pub fate: Fate,
     /// What each bank's client does.
     pub banks: Vec<Habits>,
+    /// The register, which may be empty. A seat has the same key in every night.
+    pub filers: Vec<Filer>,
+    /// Whether a manual cut-off waits until every honest filer has the receipt of its last book.
+    pub awaits_filers: bool,
 }
 
 /// What the banks want to become of a session.
@@ -103,6 +107,8 @@ impl Scenario {
                 follows: true,
                 fate: Fate::Wanted,
                 banks: (0..n).map(|_| habits()).collect(),
+                filers: Vec::new(),
+                awaits_filers: true,
             }
         };
         Self {
@@ -131,7 +137,8 @@ impl Scenario {
     /// What the banks approve for the night at this place.
     pub fn proposal(&self, night: usize) -> Proposal {
         let Night { program, cold, cutoff, .. } = self.nights[night];
-        Proposal { name: Self::name(night), job: Arc::new(program.job()), cutoff, cold }
+        let job = filer::with_register(program.job(), self.nights[night].filers.len());
+        Proposal { name: Self::name(night), job: Arc::new(job), cutoff, cold }
     }
 }
 

@@ -20,7 +20,8 @@ impl FalseComplaint {
         if !heard || !honest || dealing.acks.contains(me) || self.slandered.contains(&dealing.id) {
             return None;
         }
-        let complaint = avss::Motion::Complain(dealing.id, scene.reveal(session, dealing)?);
+        let complaint =
+            avss::Motion::Complain(dealing.id, avss::Grounds::Key(scene.reveal(session, dealing)?));
         self.slandered.insert(dealing.id);
         scene.lie(Some(Vote::In(session.id, complaint.into())))
     }

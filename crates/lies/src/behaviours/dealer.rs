@@ -8,7 +8,7 @@ use crate::scene::{Lie, Scene};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_algebra::ring::ViewMut;
-use tidewater_base::{Committee, Identity, Party, PartySet, codec};
+use tidewater_base::{Committee, Party, PartySet, Roster, Secrets, codec};
 use tidewater_program::{Plan, Prover};
 use tidewater_protocol::{
     DealingId, Effects, LotId, Motion, Purpose, Request, SessionId, Topic, Vote, avss,
@@ -35,7 +35,7 @@ pub(super) struct CheatingDealer {
 
 fn lot_of(purpose: Purpose) -> Option<LotId> {
     match purpose {
-        Purpose::Input { .. } => None,
+        Purpose::Input { .. } | Purpose::Book(_) => None,
         Purpose::Lot { lot, .. } => Some(lot),
     }
 }
@@ -51,12 +51,20 @@ impl CheatingDealer {
             Purpose::Input { .. } => Some((scene.engine.plan(name)?, self.figures.remove(name)?)),
             Purpose::Lot { .. } if self.inputs_only => return None,
             Purpose::Lot { .. } => None,
+            Purpose::Book(_) => return None,
         };
         let (shape, victim) =
             (session.shape(scene.identity.me, purpose), scene.victim(committee.all())?);
         let seed_victim = self.inputs_only || shape.context.0[0] < 128;
         let seeded = choose_seeded(committee, &shape, victim, seed_victim);
-        let forgery = cheat(scene.identity, &shape, seeded, victim, book);
+        let forgery = cheat(
+            &scene.identity.roster,
+            &scene.identity.secrets,
+            &shape,
+            seeded,
+            [victim].into_iter().collect(),
+            book,
+        );
         let header = forgery.header.digest();
         self.forgeries.insert((session.id, lot_of(purpose)), forgery);
         self.poisoned.extend(lot_of(purpose).is_none().then_some(session.id));
@@ -142,19 +150,20 @@ fn choose_seeded(
     order.take(shape.seeded_count(committee)).collect()
 }
 
-/// Deals the book, or random values, with one share of the victim's off by one in its top digit in each
+/// Deals the book, or random values, with one share of each victim's off by one in its top digit in each
 /// section.
-fn cheat(
-    identity: &Identity,
+pub(crate) fn cheat(
+    roster: &Roster,
+    secrets: &Secrets,
     shape: &Shape,
     seeded: PartySet,
-    victim: Party,
+    victims: PartySet,
     book: Option<(Plan, Vec<i128>)>,
 ) -> dealing::Dealing {
-    let seed = |use_: &str| identity.secrets.derive("tidewater 1 liar's dealing", &(shape, use_));
+    let seed = |use_: &str| secrets.derive("tidewater 1 liar's dealing", &(shape, use_));
     let mut prover =
         book.map(|(plan, figures)| Prover::new(&plan, &figures, seed("pads"), seed("proof")));
-    let mut dealer = Dealer::new(&identity.roster, shape, seeded, seed("shares"));
+    let mut dealer = Dealer::new(roster, shape, seeded, seed("shares"));
     let spoil = |mut shares: ViewMut| {
         let error = shares.modulus().base().one().raise(shares.modulus());
         shares.part_mut(0..1).add_scalar(error);
@@ -162,9 +171,13 @@ fn cheat(
     for _ in shape.sections.iter().chain(Some(&shape.zeros).filter(|zeros| !zeros.is_empty())) {
         let secrets = prover.as_mut().map(|prover| prover.section(dealer.challenge()));
         let mut polynomials = dealer.polynomials(secrets);
-        polynomials.seeded_mut(victim).into_iter().for_each(|all| spoil(all[0].view_mut()));
+        for victim in victims.iter() {
+            polynomials.seeded_mut(victim).into_iter().for_each(|all| spoil(all[0].view_mut()));
+        }
         dealer.share(&polynomials);
-        dealer.delta_mut(victim).into_iter().for_each(|mut all| spoil(all.remove(0)));
+        for victim in victims.iter() {
+            dealer.delta_mut(victim).into_iter().for_each(|mut all| spoil(all.remove(0)));
+        }
         dealer.commit(&polynomials);
     }
     dealer.finish()
@@ -174,7 +187,7 @@ fn cheat(
 mod tests {
     use super::*;
     use tidewater_algebra::ring::{Extent, Modulus};
-    use tidewater_base::Digest;
+    use tidewater_base::{Digest, Identity};
     use tidewater_sharing::dealing::Key;
 
     #[test]
@@ -186,7 +199,14 @@ mod tests {
             Shape { context, dealer: 2, zeros: sections[0].clone(), sections, random: true };
         for seed_victim in [false, true] {
             let seeded = choose_seeded(committee, &shape, 4, seed_victim);
-            let forged = cheat(&parties[2], &shape, seeded, 4, None);
+            let forged = cheat(
+                &parties[2].roster,
+                &parties[2].secrets,
+                &shape,
+                seeded,
+                [4].into_iter().collect(),
+                None,
+            );
             assert_eq!(seeded.contains(4), seed_victim);
             assert!(forged.header.is_well_formed(&parties[0].roster, &shape));
             for party in &parties {

@@ -35,9 +35,10 @@ impl Disperser {
         let motion = if !dealing.is_winding_up(committee) {
             return None;
         } else if self.blobs.contains_key(&dealing.id) {
+            let newest = *dealing.dispersed.values().max()?;
             let held = self.held.entry(dealing.id).or_default();
             (!named.is_subset(std::mem::replace(held, named)))
-                .then_some(avss::Motion::Hold(dealing.id, named))?
+                .then_some(avss::Motion::Hold(dealing.id, named, newest))?
         } else {
             let blobs = dealing.unacked(committee).iter().map(|party| (party, encode(party)));
             let blobs = self.blobs.entry(dealing.id).or_insert(blobs.collect());
@@ -88,7 +89,7 @@ impl Withholder {
         let Request::In(session, Topic::Avss(topic)) = *request else { return Some(truth) };
         let Some(slot) = scene.slot_of(session, topic) else { return Some(truth) };
         if let avss::Topic::Header(_) = topic
-            && let Some(header) = codec::decode::<Header>(&truth)
+            && let Some((header, _)) = codec::decode_prefix::<Header>(&truth)
         {
             let unseeded = scene.identity.committee().all() - header.seeded;
             self.slots
@@ -187,7 +188,7 @@ impl Lie for UnservedDispersals {
     }
 
     fn vote(&mut self, scene: &mut Scene, vote: Vote) -> Option<Vote> {
-        if let Vote::In(session, Motion::Avss(avss::Motion::Ack(id) | avss::Motion::Hold(id, _))) =
+        if let Vote::In(session, Motion::Avss(avss::Motion::Ack(id) | avss::Motion::Hold(id, ..))) =
             &vote
             && !scene
                 .cast

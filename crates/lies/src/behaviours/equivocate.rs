@@ -24,7 +24,13 @@ pub(crate) fn contradiction(committee: Committee, vote: &Vote) -> Option<Vote> {
         Vote::Membership(membership::Vote { approval: Some(own), .. }) => {
             own.successor = Digest::default()
         }
-        Vote::In(_, Motion::Avss(avss::Motion::Judge { upheld, .. })) => *upheld = !*upheld,
+        Vote::In(_, Motion::Avss(avss::Motion::Judge { fault, .. })) => {
+            *fault = if *fault == avss::Fault::Nobody {
+                avss::Fault::Dealer
+            } else {
+                avss::Fault::Nobody
+            }
+        }
         Vote::In(_, Motion::Preprocessing(preprocessing::Motion::Grade(_, good, _))) => {
             *good = committee.all() - *good
         }

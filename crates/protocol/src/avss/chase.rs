@@ -5,7 +5,7 @@ use super::{
     seeding::{Holdouts, gone},
 };
 use crate::{
-    Halt, Urgency,
+    Urgency,
     ledger::{Dealing, Session},
     runtime::{
         context::{Cx, Timer},
@@ -17,9 +17,19 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use std::{collections::BTreeMap, time::Duration};
 use tidewater_base::{Party, PartySet, codec};
-use tidewater_sharing::{blob::Encoded, dealing::Header};
+use tidewater_sharing::{
+    blob::Encoded,
+    dealing::{Header, Shape},
+};
 
-pub(super) struct Chase {
+/// A dealing's header, and how to get the Δ of a party that has not acked.
+type Dealt<'a> = (&'a Header, &'a (dyn Fn(Party) -> Option<Bytes> + Sync));
+
+/// A Δ is missing, or is not the one that the header commits to.
+pub(crate) struct Unsound;
+
+pub(crate) struct Chase {
+    delta_len: usize,
     /// When the log named the dealing.
     since: Duration,
     /// The acks at the last look, and the wait for one more.
@@ -48,33 +58,33 @@ enum Phase {
 }
 
 impl Chase {
-    pub fn new(cx: &Cx) -> Self {
+    pub fn new(cx: &Cx, shape: &Shape) -> Self {
+        let delta_len = shape.delta_len(cx.committee);
         let (lull, limit, early, brief, dispersals) = Default::default();
-        Self { since: cx.now(), lull, limit, early, brief, dispersals }
+        Self { delta_len, since: cx.now(), lull, limit, early, brief, dispersals }
     }
 
-    /// `deltas` holds the Δ of every party that has not acked.
     pub fn advance(
         &mut self,
         cx: &mut Cx,
         (session, dealing): (&Session, &Dealing),
-        (header, deltas): (&Header, &BTreeMap<Party, Bytes>),
+        dealt: Dealt,
         holdouts: Holdouts,
-    ) {
+    ) -> Result<(), Unsound> {
         let unacked = dealing.unacked(cx.committee);
         // Fragments for a quorum are twice the blob.
-        let delta_len = deltas.values().next().map_or(0, Bytes::len);
-        let cost = |parties: usize| cx.links.time_for(2 * parties * delta_len);
+        let cost = |parties: usize| cx.links.time_for(2 * parties * self.delta_len);
         let (cost_of_one, cost_of_all) = (cost(1), cost(unacked.len()));
         let undispersed = unacked - self.begun();
         if !undispersed.is_empty() {
             let named: PartySet = dealing.dispersed.keys().copied().collect();
             let overdue = named | self.overdue(cx, (session, dealing), holdouts, cost_of_all);
-            self.disperse(cx, (session, dealing), (header, deltas), undispersed & overdue);
+            self.disperse(cx, (session, dealing), dealt, undispersed & overdue)?;
         }
         for dispersal in &mut self.dispersals {
             dispersal.advance(cx, session, dealing, cost_of_one);
         }
+        Ok(())
     }
 
     /// The parties whose Δ has been encoded.
@@ -131,25 +141,25 @@ impl Chase {
         &mut self,
         cx: &mut Cx,
         (session, dealing): (&Session, &Dealing),
-        (header, deltas): (&Header, &BTreeMap<Party, Bytes>),
+        (header, delta_of): Dealt,
         parties: PartySet,
-    ) {
+    ) -> Result<(), Unsound> {
         if parties.is_empty() {
-            return;
+            return Ok(());
         }
         let (shape, committee) = (session.shape_of(dealing), cx.committee);
         let encode = |party: Party| {
-            let delta =
-                deltas.get(&party).filter(|d| header.matches(&shape, committee, party, d))?;
-            Some((party, Encoded::new(committee, delta)))
+            let delta = delta_of(party).filter(|d| header.matches(&shape, committee, party, d))?;
+            Some((party, Encoded::new(committee, &delta)))
         };
         // A dispersal of other bytes would draw a complaint, which reveals the party's share.
         let Some(blobs) = parties.iter().collect::<Vec<_>>().into_par_iter().map(encode).collect()
         else {
-            return cx.halt(Halt::UnsoundDealing);
+            return Err(Unsound);
         };
         tracing::debug!(dealing = %dealing.id, ?parties, acks = dealing.acks.len(), "dispersing");
         self.dispersals.push(Dispersal { blobs, phase: Phase::Naming(Timer::default()) });
+        Ok(())
     }
 
     /// The asker's fragments of the blobs that are released to it, but for those that it has.

@@ -4,9 +4,13 @@
 //! that hands t parties the share that they lack. So a party first rules out that the fault is its
 //! own, and stops if it cannot.
 
-use super::{Motion, Slot, holdings::Holdings};
+use super::{
+    Grounds, Motion, Slot,
+    check::{Finding, check},
+    holdings::Holdings,
+};
 use crate::{
-    DealingId, Halt,
+    BlobId, DealingId, Halt,
     ledger::{Dealing, Session},
     runtime::{
         context::{Cx, Timer},
@@ -14,33 +18,41 @@ use crate::{
     },
 };
 use std::collections::BTreeMap;
+use tidewater_algebra::ring::Draws;
 use tidewater_base::{Party, PartySet};
-use tidewater_sharing::dealing::Reveal;
+use tidewater_sharing::dealing::{self, Key, Reveal, Shape};
 
 /// The dealings whose shares failed this party's check.
 #[derive(Default)]
-pub(super) struct Complaints(BTreeMap<DealingId, Failure>);
+pub(super) struct Complaints {
+    failures: BTreeMap<DealingId, Failure>,
+    /// Whether the check has passed for a book that this party dealt itself.
+    is_rehearsed: bool,
+}
 
 struct Failure {
-    dealer: Party,
+    /// `None` for a book. Any number of filers may cheat, and their carriers cannot tell.
+    dealer: Option<Party>,
     phase: Phase,
 }
 
 enum Phase {
     Held(Timer),
-    Lodged(Box<Reveal>),
+    Lodged(Grounds),
 }
 
 impl Complaints {
     pub fn retain(&mut self, live: impl Fn(DealingId) -> bool) {
-        self.0.retain(|id, _| live(*id));
+        self.failures.retain(|id, _| live(*id));
     }
 
     /// Notes a failed check, and halts if it cannot be the dealer's fault.
     pub fn note(&mut self, cx: &mut Cx, dealing: &Dealing) {
-        let failure = Failure { dealer: dealing.dealer, phase: Phase::Held(Timer::default()) };
-        self.0.entry(dealing.id).or_insert(failure);
-        let dealers: PartySet = self.0.values().map(|failure| failure.dealer).collect();
+        let dealer = (!dealing.is_book()).then_some(dealing.dealer);
+        let failure = Failure { dealer, phase: Phase::Held(Timer::default()) };
+        self.failures.entry(dealing.id).or_insert(failure);
+        let dealers: PartySet =
+            self.failures.values().filter_map(|failure| failure.dealer).collect();
         if dealers.len() > cx.committee.t() {
             cx.halt(Halt::FailsTooManyDealers(dealers.len()));
         } else if dealing.acks.contains(cx.me) {
@@ -48,33 +60,56 @@ impl Complaints {
         }
     }
 
+    /// Notes that a book's carrier has dispersed other bytes. That says nothing against the filer, so
+    /// this party keeps its key.
+    pub fn note_junk(&mut self, book: DealingId, blob: BlobId) {
+        let failure = Failure { dealer: None, phase: Phase::Lodged(Grounds::Blob(blob)) };
+        self.failures.entry(book).or_insert(failure);
+    }
+
     /// Lodges each complaint once that is safe. One convicts, so a dealer's others wait for it,
     /// which spares this party sending everyone the evidence of each.
     pub fn advance(&mut self, cx: &mut Cx, session: &Session, holdings: &Holdings) {
         let record = &cx.ledger.record;
-        if !self.0.is_empty() && record.false_complainers.contains_key(&cx.me) {
+        if !self.failures.is_empty() && record.false_complainers.contains_key(&cx.me) {
             return cx.halt(Halt::ComplaintRejected);
         }
-        let lodged = self.0.values().filter(|failure| matches!(failure.phase, Phase::Lodged(_)));
-        let mut accused: PartySet = lodged.map(|failure| failure.dealer).collect();
-        for (id, failure) in &mut self.0 {
+        let lodged = self.failures.values().filter(|it| matches!(it.phase, Phase::Lodged(_)));
+        let mut accused: PartySet = lodged.filter_map(|failure| failure.dealer).collect();
+        for (id, failure) in &mut self.failures {
             let Some(dealing) = session.avss.dealings.get(id) else { continue };
             if session.check_complaint(cx.limits, cx.me, dealing).is_err() {
                 continue;
             }
+            let is_queued =
+                |dealer| accused.contains(dealer) && !record.convicts.contains_key(&dealer);
             if let Phase::Held(hold) = &mut failure.phase
                 && cx.after(hold, cx.wait(Wait::ComplaintHold))
-                && (!accused.contains(dealing.dealer)
-                    || record.convicts.contains_key(&dealing.dealer))
-                && is_check_proven(cx, session, dealing, holdings)
+                && !failure.dealer.is_some_and(is_queued)
                 && let Some(header) = holdings.headers.get(cx.disk, *id)
             {
-                let reveal = Reveal::new(cx.identity, &session.shape_of(dealing), &header);
-                failure.phase = Phase::Lodged(Box::new(reveal));
-                accused.insert(dealing.dealer);
+                if dealing.is_book() && !self.is_rehearsed {
+                    self.is_rehearsed = passes_own_book(cx, &session.shape_of(dealing));
+                    if !self.is_rehearsed {
+                        return cx.halt(Halt::UnsteadyCheck);
+                    }
+                }
+                if dealing.is_book() || is_check_proven(cx, session, dealing, holdings) {
+                    let reveal = Reveal::new(cx.identity, &session.shape_of(dealing), &header);
+                    failure.phase = Phase::Lodged(Grounds::Key(Box::new(reveal)));
+                    accused = accused | failure.dealer.into_iter().collect();
+                }
             }
-            if let Phase::Lodged(reveal) = &failure.phase {
-                cx.motion(session, Motion::Complain(*id, reveal.clone()));
+            let Phase::Lodged(grounds) = &failure.phase else { continue };
+            // A logged loss may have taken a holder off the blob.
+            let is_ripe = match grounds {
+                Grounds::Key(_) => true,
+                Grounds::Blob(blob) => {
+                    session.blobs.get(blob).is_some_and(|it| it.is_available(cx.committee))
+                }
+            };
+            if is_ripe {
+                cx.motion(session, Motion::Complain(*id, grounds.clone()));
             }
         }
     }
@@ -86,8 +121,25 @@ fn is_check_proven(cx: &Cx, session: &Session, dealing: &Dealing, holdings: &Hol
     let alike: Vec<DealingId> = match dealing.slot() {
         Slot::Input(_) => session.input_ids().collect(),
         Slot::Lot(lot) => session.preprocessing.lots[&lot].dealings.values().copied().collect(),
+        Slot::Book(_) => Vec::new(),
     };
     let passed = alike.into_iter().filter(|id| holdings.holds(*id));
     let dealers: PartySet = passed.map(|id| session.avss.dealings[&id].dealer).collect();
     (dealers & cx.others()).len() >= cx.committee.t()
+}
+
+/// Whether the check passes for a dummy of a book's shape. No other book need ever pass, as all
+/// filers may cheat.
+fn passes_own_book(cx: &Cx, shape: &Shape) -> bool {
+    let mut sections = shape.sections.iter();
+    let mut secrets = |challenge| {
+        let (mut draws, columns) = (Draws::new(challenge), sections.next().into_iter().flatten());
+        columns.map(|extent| draws.column(extent.modulus, extent.len)).collect()
+    };
+    let seeded = cx.others().iter().take(shape.seeded_count(cx.committee)).collect();
+    let seed = cx.fresh("tidewater 1 dummy book", &shape.context).expose();
+    let dealt = dealing::deal(&cx.identity.roster, shape, seeded, seed, Some(&mut secrets));
+    let key = Key::own(cx.identity, shape, &dealt.header);
+    check(cx.committee, (shape, &dealt.header), (cx.me, &key), &dealt.deltas[&cx.me])
+        == Finding::Good
 }

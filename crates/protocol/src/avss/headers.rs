@@ -1,9 +1,13 @@
 //! The headers of dealings. The log orders only their digests, and whoever acks a dealing keeps its
 //! header for the others. So a dealing with a quorum of acks has t+1 honest keepers.
+//!
+//! A book's header travels as its docket. Nobody acks or judges a dealing whose header it has not
+//! adopted, so this is the one gate that keeps a carrier from filing in another's name.
 
 use super::Topic;
 use crate::{
     DealingId, Offence, SessionId,
+    filers::Docket,
     ledger::{Dealing, Session},
     runtime::{
         canvass::Canvass,
@@ -13,8 +17,9 @@ use crate::{
 };
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Disk, PartySet, codec};
-use tidewater_sharing::dealing::Header;
+use tidewater_base::{Committee, Disk, PartySet, codec};
+use tidewater_program::Plan;
+use tidewater_sharing::dealing::{Header, Shape};
 
 const SHELF: &str = "header";
 
@@ -23,17 +28,19 @@ pub(crate) struct Headers {
     searches: BTreeMap<DealingId, Canvass>,
     /// Dealings whose header is not well formed. No honest party acks them.
     void: BTreeSet<DealingId>,
+    /// The plan of a session with filers. No docket is sought or adopted without its register.
+    pub plan: Option<Plan>,
 }
 
 impl Headers {
     pub fn open(disk: &mut dyn Disk, session: SessionId) -> Self {
         let saved = Shelf::open(disk, PUBLIC, session, SHELF);
-        Self { saved, searches: BTreeMap::new(), void: BTreeSet::new() }
+        Self { saved, searches: BTreeMap::new(), void: BTreeSet::new(), plan: None }
     }
 
     /// Reads one saved header, without opening the rest.
     pub fn load(disk: &mut dyn Disk, session: SessionId, dealing: DealingId) -> Option<Header> {
-        codec::decode(&PUBLIC.get_bytes(disk, &((session.0, SHELF.into()), dealing.0))?)
+        header_in(&PUBLIC.get_bytes(disk, &((session.0, SHELF.into()), dealing.0))?)
     }
 
     pub fn retain(&mut self, disk: &mut dyn Disk, live: impl Fn(DealingId) -> bool) {
@@ -48,7 +55,7 @@ impl Headers {
 
     /// A saved header, which is well formed.
     pub fn get(&self, disk: &mut dyn Disk, dealing: DealingId) -> Option<Header> {
-        self.saved.read(disk, dealing, |bytes| codec::decode(&bytes))
+        self.saved.read(disk, dealing, |bytes| header_in(&bytes))
     }
 
     pub fn encoded(&self, disk: &mut dyn Disk, dealing: DealingId) -> Option<Bytes> {
@@ -63,11 +70,11 @@ impl Headers {
         dealing: &Dealing,
         bytes: Bytes,
     ) -> bool {
-        let named =
-            codec::decode::<Header>(&bytes).filter(|found| found.digest() == dealing.header);
-        let Some(header) = named else { return false };
-        let shape = session.shape_of(dealing);
-        if header.seeded == dealing.seeded && header.is_well_formed(&cx.identity.roster, &shape) {
+        let Some(header) = named_header(session, dealing, &bytes) else { return false };
+        let register = self.plan.as_ref().map_or(&[][..], Plan::register);
+        let is_entitled = !dealing.is_book() || session.filers.entry_of(dealing.id).is_in(register);
+        let is_well_formed = header.is_well_formed(&cx.identity.roster, &session.shape_of(dealing));
+        if is_entitled && header.seeded == dealing.seeded && is_well_formed {
             self.saved.put(cx.disk, dealing.id, bytes);
         } else {
             self.void.insert(dealing.id);
@@ -86,7 +93,7 @@ impl Headers {
         dealer_is_asked: bool,
     ) {
         let (id, dealer) = (dealing.id, one(dealing.dealer));
-        if self.has(id) || self.void.contains(&id) {
+        if self.has(id) || self.void.contains(&id) || dealing.is_book() && self.plan.is_none() {
             return;
         }
         let mut peers = dealer;
@@ -100,7 +107,7 @@ impl Headers {
         if peers.is_empty() {
             return;
         }
-        let max_len = session.shape_of(dealing).header_len(cx.committee);
+        let max_len = max_len(cx.committee, &session.shape_of(dealing));
         for (peer, bytes) in cx.gather_in(session, Topic::PostedHeader(id), peers, max_len) {
             if !self.adopt(cx, session, dealing, bytes) {
                 let evidence =
@@ -110,6 +117,27 @@ impl Headers {
             cx.again();
         }
     }
+}
+
+/// The most bytes of a header of this shape, or of its docket.
+pub(super) fn max_len(committee: Committee, shape: &Shape) -> usize {
+    shape.header_len(committee) + Docket::TAIL_BYTES
+}
+
+/// The header at the start of saved bytes.
+fn header_in(saved: &[u8]) -> Option<Header> {
+    codec::decode_prefix(saved).map(|(header, _)| header)
+}
+
+/// The header in `bytes`, if they are what the log names. It names no signature, so a docket with a
+/// bad one is only other bytes, and another keeper may have the right ones.
+fn named_header(session: &Session, dealing: &Dealing, bytes: &[u8]) -> Option<Header> {
+    if !dealing.is_book() {
+        return codec::decode::<Header>(bytes).filter(|found| found.digest() == dealing.header);
+    }
+    let docket = codec::decode::<Docket>(bytes)?;
+    let is_named = docket.digest() == dealing.digest && docket.session == session.id;
+    (is_named && docket.is_signed(session.context)).then_some(docket.header)
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use super::{
     seeding::{Holdouts, gone},
 };
 use crate::{
-    DealingId, Offence, Request,
+    BlobId, DealingId, Offence, Request,
     dispersal::blobs::Blobs,
     ledger::{Dealing, Session},
     runtime::context::Cx,
@@ -28,6 +28,8 @@ pub(crate) struct Holder {
     consignments: BTreeMap<DealingId, Consignment>,
     /// The dealers that are asked, and the longest answer, by slot and by what this party has.
     asks: BTreeMap<(Slot, PartySet), (PartySet, usize)>,
+    /// The losses that the ledger had logged at the last look.
+    losses: usize,
 }
 
 #[derive(Default)]
@@ -36,8 +38,8 @@ struct Consignment {
     has: PartySet,
     /// Fragments that wait, unread, for the roots that they are checked against.
     parked: BTreeMap<Party, Bytes>,
-    /// The parties in this party's latest vote.
-    vouched: PartySet,
+    /// The parties in this party's latest vote, and the newest blob then.
+    vouched: (PartySet, BlobId),
     /// The dealer gave an answer that no honest one gives, and is not asked again.
     is_shunned: bool,
 }
@@ -68,6 +70,11 @@ impl Holder {
         if cx.changed {
             due = session.recent_dealings().filter(|dealing| !dealing.complete).collect();
             let mut before = std::mem::take(&mut self.consignments);
+            // A logged loss takes acks of books back, so fragments that were passed over matter again.
+            let losses = session.filers.losses_in_all();
+            if std::mem::replace(&mut self.losses, losses) != losses {
+                session.filers.dealings().for_each(|book| _ = before.remove(&book));
+            }
             self.consignments
                 .extend(due.iter().map(|d| (d.id, before.remove(&d.id).unwrap_or_default())));
             self.asks.clear();
@@ -146,11 +153,11 @@ impl Consignment {
                 held.insert(party);
             }
         }
-        if !held.is_subset(self.vouched) {
-            self.vouched = held;
+        if !held.is_subset(self.vouched.0) {
+            self.vouched = (held, dealing.dispersed.values().copied().max().unwrap_or_default());
         }
         if !held.is_empty() {
-            cx.motion(session, Motion::Hold(dealing.id, self.vouched));
+            cx.motion(session, Motion::Hold(dealing.id, self.vouched.0, self.vouched.1));
         }
         lacking
     }

@@ -14,7 +14,7 @@ use crate::{
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use tidewater_algebra::ring::{self, Column};
-use tidewater_base::Disk;
+use tidewater_base::{Disk, Party};
 use tidewater_sharing::dealing::{Header, Key};
 
 pub(crate) struct Holdings {
@@ -49,6 +49,13 @@ impl Holdings {
     /// Whether this party has checked shares of a dealing. It then has the header too.
     pub fn holds(&self, dealing: DealingId) -> bool {
         self.deltas.has(dealing) || self.seeded.contains(&dealing)
+    }
+
+    /// Whether this party has acked a dealing, and lacks what it then saved. A seeded party keeps
+    /// only the header, and checks its shares again after a restart.
+    pub fn has_lost(&self, me: Party, dealing: &Dealing) -> bool {
+        let is_kept = dealing.seeded.contains(me) && self.headers.has(dealing.id);
+        dealing.acks.contains(me) && !is_kept && !self.holds(dealing.id)
     }
 
     /// The header and this party's Δ of a dealing that it holds.

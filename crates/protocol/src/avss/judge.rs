@@ -1,14 +1,14 @@
 //! Hearing complaints: repeat the complainer's check with its revealed key, and vote on it.
 
 use super::{
-    Motion, Topic,
+    Fault, Grounds, Motion, Topic,
     check::{Finding, check, dispersed_delta},
     headers::Headers,
 };
 use crate::{
     DealingId, Halt,
     dispersal::blobs::Blobs,
-    ledger::Session,
+    ledger::{Dealing, Session},
     runtime::context::{Cx, one},
 };
 use bytes::Bytes;
@@ -23,8 +23,7 @@ pub(crate) struct Judge(BTreeMap<(Party, DealingId), Hearing>);
 enum Hearing {
     /// Evidence that is late is not false, so this may last.
     Open,
-    /// Whether the dealer cheated.
-    Decided(bool),
+    Decided(Fault),
 }
 
 impl Judge {
@@ -43,63 +42,72 @@ impl Judge {
             // One false complaint ends all of its author's.
             if matches!(hearing, Hearing::Open)
                 && refuted != Some(complainer)
-                && let Some(upheld) = hear(cx, session, headers, blobs, (complainer, dealing))
+                && let Some(fault) = hear(cx, session, headers, blobs, (complainer, dealing))
             {
-                *hearing = Hearing::Decided(upheld);
+                *hearing = Hearing::Decided(fault);
             }
-            if let Hearing::Decided(upheld) = *hearing {
-                cx.motion(session, Motion::Judge { dealing, complainer, upheld });
-                refuted = if upheld { refuted } else { Some(complainer) };
+            if let Hearing::Decided(fault) = *hearing {
+                cx.motion(session, Motion::Judge { dealing, complainer, fault });
+                refuted = if fault == Fault::Nobody { Some(complainer) } else { refuted };
             }
         }
     }
 
     /// Each complainer has its own few places, so one without evidence holds up only itself.
+    /// A book takes none, as its evidence is the carrier's to give. The live books bound those.
     fn follow_ledger(&mut self, cx: &Cx, session: &Session) {
         let mut before = std::mem::take(&mut self.0);
         let mut places = vec![cx.limits.tuning.hearings_at_once; cx.committee.n];
-        for (key @ (complainer, _), complaint) in &session.avss.complaints {
-            let has_voted = (complaint.upholders | complaint.rejecters).contains(cx.me);
-            if !has_voted && places[*complainer] > 0 {
-                places[*complainer] -= 1;
+        for (key @ (complainer, id), complaint) in &session.avss.complaints {
+            let needed = usize::from(!session.avss.dealings[id].is_book());
+            if !complaint.judges().contains(cx.me) && places[*complainer] >= needed {
+                places[*complainer] -= needed;
                 self.0.insert(*key, before.remove(key).unwrap_or(Hearing::Open));
             }
         }
     }
 }
 
-/// Whether the dealer cheated the complainer, once the header and the evidence are here.
+/// Who cheated the complainer, once the header and the evidence are here.
 fn hear(
     cx: &mut Cx,
     session: &Session,
     headers: &mut Headers,
     blobs: &mut Blobs,
     (complainer, id): (Party, DealingId),
-) -> Option<bool> {
+) -> Option<Fault> {
     let dealing = &session.avss.dealings[&id];
     headers.seek(cx, session, dealing, dealing.acks | one(complainer), false);
     if !headers.has(id) {
         return None;
     }
     let shape = session.shape_of(dealing);
+    let grounds = &session.avss.complaints[&(complainer, id)].grounds;
     let (delta, is_dispersed) = if dealing.seeded.contains(complainer) {
         (Bytes::new(), false)
     } else {
-        match cx.fetch(session, Topic::Evidence(id), complainer, shape.delta_len(cx.committee)) {
+        let source = witness(cx, session, dealing, complainer, grounds);
+        let max_len = shape.delta_len(cx.committee);
+        match source.and_then(|(topic, peer)| cx.fetch(session, topic, peer, max_len)) {
             Some(evidence) => (evidence, false),
             None => (dispersed_delta(cx, session, blobs, dealing, complainer)?, true),
         }
     };
-    let (header, reveal) =
-        (headers.get(cx.disk, id)?, &session.avss.complaints[&(complainer, id)].reveal);
+    let header = headers.get(cx.disk, id)?;
+    let disperser = if dealing.is_book() { Fault::Carrier } else { Fault::Dealer };
+    let Grounds::Key(reveal) = grounds else {
+        let is_committed = header.matches(&shape, cx.committee, complainer, &delta);
+        return Some(if is_committed { Fault::Nobody } else { disperser });
+    };
     let Some(key) = Key::from_reveal(&cx.identity.roster, &shape, &header, complainer, reveal)
     else {
-        return Some(false);
+        return Some(Fault::Nobody);
     };
     match check(cx.committee, (&shape, &header), (complainer, &key), &delta) {
-        Finding::Good => Some(false),
-        Finding::Bad => Some(true),
-        Finding::Uncommitted if is_dispersed => Some(true),
+        Finding::Good => Some(Fault::Nobody),
+        Finding::Bad => Some(Fault::Dealer),
+        Finding::Uncommitted if is_dispersed => Some(disperser),
+        // Other bytes from one party decide nothing: another judge may have got the right ones.
         Finding::Uncommitted => {
             cx.again();
             None
@@ -109,4 +117,22 @@ fn hear(
             None
         }
     }
+}
+
+/// Who is asked for the complainer's Δ, beside the holders of its blob. Any number of filers can aim
+/// at one member, so for a book that is never the complainer.
+fn witness(
+    cx: &Cx,
+    session: &Session,
+    dealing: &Dealing,
+    complainer: Party,
+    grounds: &Grounds,
+) -> Option<(Topic, Party)> {
+    if !dealing.is_book() {
+        return Some((Topic::Evidence(dealing.id), complainer));
+    }
+    let blob = dealing.dispersed.get(&complainer).map(|blob| &session.blobs[blob]);
+    let is_available = blob.is_some_and(|blob| blob.is_available(cx.committee));
+    let is_needed = matches!(grounds, Grounds::Key(_)) && !is_available;
+    is_needed.then_some((Topic::Carried(dealing.id, complainer), dealing.dealer))
 }

@@ -9,7 +9,8 @@
 //!
 //! **Departures.** The log orders only a header's digest, and the acks make the header available, in
 //! place of reliable broadcast. Shares come from seeds where they can, and are dispersed only for
-//! parties that do not ack. A party complains only once it has ruled out a fault of its own.
+//! parties that do not ack. A party complains only once it has ruled out a fault of its own. A
+//! [filer's](crate::filers) book has a carrier in its dealer's place, and each answers for its own faults.
 //!
 //! | File | Does |
 //! | --- | --- |
@@ -20,7 +21,7 @@
 //! | `complaints`, `judge` | Proves that a dealer cheated |
 //! | `recovery` | Regains an input's shares without its dealer |
 
-mod chase;
+pub(crate) mod chase;
 mod check;
 mod complaints;
 pub(crate) mod dealer;
@@ -39,7 +40,7 @@ pub(crate) mod state;
 mod tests;
 
 pub use rules::Motion;
-pub use state::Slot;
+pub use state::{Fault, Grounds, Slot};
 
 use crate::{DealingId, LotId, Urgency};
 use bytes::Bytes;
@@ -63,10 +64,12 @@ pub enum Topic {
     PostedDelta(DealingId),
     /// From a complainer, its Δ of this dealing.
     Evidence(DealingId),
-    /// The answerer's key and Δ of this sealed input, whose dealer was convicted for it.
+    /// The answerer's key and Δ of this sealed input or mask, whose dealer was convicted for it.
     Exposure(DealingId),
     /// The answerer's masked shares of the inputs that this lot repairs for the asker.
     Repair(LotId),
+    /// From a book's carrier, the Δ of this party, which has complained of it.
+    Carried(DealingId, Party),
 }
 
 /// The answer to [`Topic::Fragments`].

@@ -7,6 +7,7 @@ use super::{
     Motion, Slot, Topic,
     check::{Finding, check, dispersed_delta},
     complaints::Complaints,
+    headers,
     holdings::Holdings,
 };
 use crate::{
@@ -112,7 +113,7 @@ impl Receiver {
         self.mishaps.refused.retain(|id| live(*id));
     }
 
-    /// Seeks every input, and lodges complaints. Call it once a turn.
+    /// Seeks every input and book, and lodges complaints. Call it once a turn.
     pub fn advance(
         &mut self,
         cx: &mut Cx,
@@ -130,8 +131,15 @@ impl Receiver {
         }
         let stores = &mut Stores { holdings, blobs, mishaps: &mut self.mishaps };
         for slot in self.versions.iter().copied().map(Slot::Input) {
-            self.inflows.entry(slot).or_default().advance(cx, session, slot, stores);
+            let inflow = self.inflows.entry(slot).or_default();
+            receive(cx, session, &mut [(slot, inflow)], stores);
         }
+        if cx.changed && stores.holdings.headers.plan.is_some() {
+            follow_books(cx, session, &mut self.inflows, stores.holdings);
+        }
+        let books = self.inflows.range_mut(Slot::Book(DealingId(0))..);
+        let mut books = Vec::from_iter(books.map(|(slot, inflow)| (*slot, inflow)));
+        receive(cx, session, &mut books, stores);
         self.mishaps.complaints.advance(cx, session, holdings);
     }
 
@@ -146,7 +154,7 @@ impl Receiver {
     ) -> bool {
         let inflow = self.inflows.entry(Slot::Lot(lot.id)).or_default();
         let stores = &mut Stores { holdings, blobs, mishaps: &mut self.mishaps };
-        inflow.advance(cx, session, Slot::Lot(lot.id), stores);
+        receive(cx, session, &mut [(Slot::Lot(lot.id), &mut *inflow)], stores);
         inflow.receptions.is_empty()
     }
 
@@ -167,41 +175,85 @@ impl Receiver {
     }
 }
 
+/// Gives each live book that this party lacks an inflow of its own, and acks the others.
+fn follow_books(
+    cx: &mut Cx,
+    session: &Session,
+    inflows: &mut BTreeMap<Slot, Inflow>,
+    holdings: &Holdings,
+) {
+    let is_lacking = |id| session.avss.dealings.contains_key(&id) && !holdings.holds(id);
+    inflows.retain(|slot, _| !matches!(*slot, Slot::Book(id) if !is_lacking(id)));
+    for id in session.filers.dealings() {
+        if is_lacking(id) {
+            inflows.entry(Slot::Book(id)).or_default();
+        } else {
+            ack(cx, session, &session.avss.dealings[&id]);
+        }
+    }
+}
+
+/// Takes some inflows as far as they can go, and checks all that has come for them together.
+fn receive(cx: &mut Cx, session: &Session, inflows: &mut [(Slot, &mut Inflow)], to: &mut Stores) {
+    let mut room = cx.limits.tuning.checked_bytes;
+    let mut arrivals = Vec::new();
+    for (nth, (slot, inflow)) in inflows.iter_mut().enumerate() {
+        let ready = inflow.take_in(cx, session, *slot, &mut room, to);
+        arrivals.extend(ready.into_iter().map(|arrival| (nth, arrival)));
+    }
+    let (identity, committee) = (cx.identity, cx.committee);
+    let findings: Vec<_> = (arrivals.par_iter())
+        .map(|(_, Arrival { dealing, header, delta, .. })| {
+            let shape = session.shape_of(dealing);
+            let key = Key::own(identity, &shape, header);
+            check(committee, (&shape, header), (identity.me, &key), delta)
+        })
+        .collect();
+    for ((nth, arrival), finding) in arrivals.into_iter().zip(findings) {
+        inflows[nth].1.conclude(cx, session, arrival, finding, to);
+    }
+    for (slot, inflow) in inflows {
+        let [headers, deltas] = requests(session, *slot);
+        to.mishaps.loss |= !inflow.lost.is_empty();
+        inflow.headers.ask(cx, headers);
+        inflow.deltas.ask(cx, deltas);
+    }
+}
+
+/// The requests for a slot's headers, and for its Δ.
+fn requests(session: &Session, slot: Slot) -> [Request; 2] {
+    [Topic::Header(slot), Topic::Delta(slot)].map(|topic| Request::In(session.id, topic.into()))
+}
+
 impl Inflow {
-    fn advance(&mut self, cx: &mut Cx, session: &Session, slot: Slot, to: &mut Stores) {
+    /// The Δ that are ready for their checks, as far as this turn has `room` for their bytes.
+    fn take_in<'s>(
+        &mut self,
+        cx: &mut Cx,
+        session: &'s Session,
+        slot: Slot,
+        room: &mut usize,
+        to: &mut Stores,
+    ) -> Vec<Arrival<'s>> {
         self.is_wanted = true;
         let mut due = std::mem::take(&mut self.restless);
         if std::mem::replace(&mut self.epoch, cx.epoch) != cx.epoch {
             due = self.follow_ledger(cx, session, slot, to.holdings);
         }
-        let request = |topic: Topic| Request::In(session.id, topic.into());
-        let (headers, deltas) = (request(Topic::Header(slot)), request(Topic::Delta(slot)));
+        let [headers, deltas] = requests(session, slot);
         due = due | self.headers.collect(cx, &headers) | self.deltas.collect(cx, &deltas);
 
-        let (mut arrivals, mut room) = (Vec::new(), cx.limits.tuning.checked_bytes);
+        let mut arrivals = Vec::new();
         for dealer in due.iter() {
-            if room == 0 {
+            if *room == 0 {
                 self.restless.insert(dealer);
                 cx.again();
             } else if let Some(arrival) = self.look(cx, session, dealer, to) {
-                room = room.saturating_sub(self.deltas.max_len);
+                *room = room.saturating_sub(self.deltas.max_len);
                 arrivals.push(arrival);
             }
         }
-        let (identity, committee) = (cx.identity, cx.committee);
-        let findings: Vec<_> = (arrivals.par_iter())
-            .map(|Arrival { dealing, header, delta, .. }| {
-                let shape = session.shape_of(dealing);
-                let key = Key::own(identity, &shape, header);
-                check(committee, (&shape, header), (identity.me, &key), delta)
-            })
-            .collect();
-        for (arrival, finding) in arrivals.into_iter().zip(findings) {
-            self.conclude(cx, session, arrival, finding, to);
-        }
-        to.mishaps.loss |= !self.lost.is_empty();
-        self.headers.ask(cx, headers);
-        self.deltas.ask(cx, deltas);
+        arrivals
     }
 
     /// Starts and ends receptions, acks what is held, and returns the dealers of the rest.
@@ -212,13 +264,19 @@ impl Inflow {
         slot: Slot,
         holdings: &Holdings,
     ) -> PartySet {
-        let shape = session.shape(cx.me, slot.purpose());
-        self.headers.max_len = shape.header_len(cx.committee);
-        self.deltas.max_len = shape.delta_len(cx.committee);
+        if self.headers.max_len == 0 {
+            let shape = session.shape(cx.me, slot.purpose());
+            self.headers.max_len = headers::max_len(cx.committee, &shape);
+            self.deltas.max_len = shape.delta_len(cx.committee);
+        }
+        let dealers = match slot {
+            Slot::Book(id) => one(session.avss.dealings[&id].dealer),
+            Slot::Input(_) | Slot::Lot(_) => cx.committee.all(),
+        };
         let mut before = std::mem::take(&mut self.receptions);
         let [mut expected, mut headers, mut deltas] = [PartySet::default(); 3];
         self.lost = PartySet::default();
-        for dealer in 0..cx.committee.n {
+        for dealer in dealers.iter() {
             let Some(dealing) = session.dealing_in(slot, dealer) else {
                 if session.is_next(slot, dealer) && !cx.ledger.record.convicts.contains_key(&dealer)
                 {
@@ -230,9 +288,7 @@ impl Inflow {
                 ack(cx, session, dealing);
                 continue;
             }
-            // A seeded party keeps only the header, and checks its shares again after a restart.
-            let is_kept = dealing.seeded.contains(cx.me) && holdings.headers.has(dealing.id);
-            if dealing.acks.contains(cx.me) && !is_kept {
+            if holdings.has_lost(cx.me, dealing) {
                 self.lost.insert(dealer);
             }
             let fresh = Reception { dealing: dealing.id, by_id: false, phase: Phase::AwaitsHeader };
@@ -334,6 +390,10 @@ impl Inflow {
                     );
                     cx.accuse(dealing.dealer, Offence::WrongData, evidence);
                 }
+            }
+            (Finding::Uncommitted, Origin::Dispersal) if dealing.is_book() => {
+                reception.phase = Phase::Failed;
+                to.mishaps.complaints.note_junk(dealing.id, dealing.dispersed[&cx.me]);
             }
             (Finding::Uncommitted, Origin::Dispersal) | (Finding::Bad, _) => {
                 if finding == Finding::Bad {

@@ -8,8 +8,15 @@ use crate::{
     ledger::{Env, Lot, LotPhase, LotUse, Session},
 };
 use tidewater_algebra::ring::{self, Extent};
-use tidewater_base::Party;
+use tidewater_base::{Committee, Party};
 use tidewater_sharing::reduction::Dealt;
+
+/// What each dealer deals, so that any quorum of them gives a mask for each of these entries.
+pub(crate) fn masks_for(committee: Committee, columns: impl Iterator<Item = Extent>) -> Dealt {
+    let extracted = committee.quorum() - committee.t();
+    let part = |Extent { modulus, len }| Extent { modulus, len: len.div_ceil(extracted) };
+    Dealt { randoms: columns.map(part).collect(), zeros: Vec::new() }
+}
 
 impl Session {
     /// The repair lot of this party.
@@ -66,14 +73,10 @@ impl Session {
                 self.avss.repairs.asked.keys().min_by_key(|party| self.repaired(**party))
             && let Some(inputs) = self.avss.repairs.asked.remove(&party)
         {
-            let extracted = env.committee.quorum() - env.committee.t();
-            let masks = |Extent { modulus, len }| Extent {
-                modulus,
-                len: (inputs.len() * len).div_ceil(extracted),
-            };
-            let randoms = self.dealt().into_iter().map(masks).collect();
+            let times = |Extent { modulus, len }| Extent { modulus, len: inputs.len() * len };
+            let dealt = masks_for(env.committee, self.dealt().into_iter().map(times));
             self.avss.repairs.lots.insert(party, env.record.next_id.id());
-            self.open_lot(env, LotUse::Repair(party, inputs), Dealt { randoms, zeros: Vec::new() });
+            self.open_lot(env, LotUse::Repair(party, inputs), dealt);
         }
     }
 

@@ -6,7 +6,7 @@ use crate::{
     runtime::{context::Cx, waits::Wait},
 };
 use std::cmp::Reverse;
-use tidewater_base::{Committee, PartySet};
+use tidewater_base::{Committee, Digest, Party, PartySet};
 use tidewater_sharing::dealing::Shape;
 
 /// What the newest dealings of a session say about who acks.
@@ -59,7 +59,19 @@ pub(super) fn gone(cx: &Cx) -> PartySet {
 
 /// `unheard` are the parties that have said nothing since the session opened.
 pub(super) fn choose(cx: &Cx, shape: &Shape, holdouts: Holdouts, unheard: PartySet) -> PartySet {
-    let (lottery, doubtful) = (cx.lottery(&shape.context), cx.doubtful());
+    let parties = ranked(cx, shape.context, holdouts, unheard);
+    parties.into_iter().take(shape.seeded_count(cx.committee)).collect()
+}
+
+/// Whom filers had best seed in the session that has this context.
+pub(crate) fn for_filers(cx: &Cx, context: Digest, holdouts: Holdouts) -> PartySet {
+    let parties = ranked(cx, context, holdouts, PartySet::default());
+    parties.into_iter().take(cx.committee.t()).collect()
+}
+
+/// The other parties, from the least likely to ack.
+fn ranked(cx: &Cx, context: Digest, holdouts: Holdouts, unheard: PartySet) -> Vec<Party> {
+    let (lottery, doubtful) = (cx.lottery(&context), cx.doubtful());
     let gone = gone(cx);
     let mut parties: Vec<_> = cx.others().iter().collect();
     parties.sort_by_key(|&party| {
@@ -72,5 +84,5 @@ pub(super) fn choose(cx: &Cx, shape: &Shape, holdouts: Holdouts, unheard: PartyS
             lottery[party],
         )
     });
-    parties.into_iter().take(shape.seeded_count(cx.committee)).collect()
+    parties
 }

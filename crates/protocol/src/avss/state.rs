@@ -32,6 +32,8 @@ pub enum Purpose {
         /// Fresh entropy. With its long-term secret, the dealer can regenerate the dealing from it.
         nonce: [u8; 16],
     },
+    /// A filer's book, or an undo, which the dealer only carries. This is the dealing's own id.
+    Book(DealingId),
 }
 
 /// Names a dealing of each dealer before the log has. A dealer has at most one live in each slot.
@@ -41,6 +43,8 @@ pub enum Slot {
     Input(u32),
     /// Its part of this lot.
     Lot(LotId),
+    /// A book that it carries. Only the log names one.
+    Book(DealingId),
 }
 
 impl Purpose {
@@ -49,6 +53,7 @@ impl Purpose {
         match self {
             Self::Input { version } => Slot::Input(version),
             Self::Lot { lot, .. } => Slot::Lot(lot),
+            Self::Book(id) => Slot::Book(id),
         }
     }
 }
@@ -59,6 +64,7 @@ impl Slot {
         match self {
             Self::Input(version) => Purpose::Input { version },
             Self::Lot(lot) => Purpose::Lot { lot, nonce: [0; 16] },
+            Self::Book(id) => Purpose::Book(id),
         }
     }
 }
@@ -68,7 +74,7 @@ impl Slot {
 pub struct Dealing {
     /// Its id.
     pub id: DealingId,
-    /// Who dealt it.
+    /// Who dealt it, or who carries it.
     pub dealer: Party,
     /// What it is for.
     pub purpose: Purpose,
@@ -89,19 +95,49 @@ pub struct Dealing {
 }
 
 impl Dealing {
-    /// The digest that names a dealing, from its header's.
-    pub fn digest_of(purpose: Purpose, header: Digest, label: Digest) -> Digest {
-        match purpose {
-            Purpose::Input { version } => crate::Posting::digest_of(version, header, label),
-            Purpose::Lot { .. } => Digest::of("tidewater 1 posted dealing", &(purpose, header)),
+    /// One that the log has just named, by its header's digest and its own.
+    pub(crate) fn new(
+        id: DealingId,
+        dealer: Party,
+        purpose: Purpose,
+        seeded: PartySet,
+        (header, digest): (Digest, Digest),
+    ) -> Self {
+        let (acks, dispersed) = (PartySet::default(), BTreeMap::new());
+        Self {
+            id,
+            dealer,
+            purpose,
+            seeded,
+            header,
+            digest,
+            acks,
+            dispersed,
+            complete: false,
+            upheld: false,
         }
     }
 
-    /// The version of an input, or 0 for part of a lot.
+    /// Whether a filer dealt it.
+    pub fn is_book(&self) -> bool {
+        matches!(self.purpose, Purpose::Book(_))
+    }
+
+    /// The digest that names a member's own dealing, from its header's.
+    pub fn digest_of(purpose: Purpose, header: Digest, label: Digest) -> Digest {
+        match purpose {
+            Purpose::Input { version } => crate::Posting::digest_of(version, header, label),
+            Purpose::Lot { .. } | Purpose::Book(_) => {
+                Digest::of("tidewater 1 posted dealing", &(purpose, header))
+            }
+        }
+    }
+
+    /// The version of an input, or else 0.
     pub fn version(&self) -> u32 {
         match self.purpose {
             Purpose::Input { version } => version,
-            Purpose::Lot { .. } => 0,
+            Purpose::Lot { .. } | Purpose::Book(_) => 0,
         }
     }
 
@@ -121,15 +157,40 @@ impl Dealing {
     }
 }
 
-/// A claim that a dealer cheated.
+/// A claim that a party was cheated of its shares.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Complaint {
-    /// The complainer's key, with its proof.
-    pub reveal: Reveal,
-    /// Who agrees.
-    pub upholders: PartySet,
-    /// Who does not.
-    pub rejecters: PartySet,
+    /// What it rests on.
+    pub grounds: Grounds,
+    /// Who has found each [`Fault`].
+    pub(super) findings: [PartySet; 3],
+}
+
+impl Complaint {
+    /// Who has judged it.
+    pub fn judges(&self) -> PartySet {
+        self.findings.into_iter().fold(PartySet::default(), |all, some| all | some)
+    }
+}
+
+/// What a complaint rests on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Grounds {
+    /// The complainer's shares are bad, and this is its key, with its proof.
+    Key(Box<Reveal>),
+    /// This blob of a book is not the complainer's Δ. The filer may be honest, so no key is shown.
+    Blob(BlobId),
+}
+
+/// Who is to blame for a complaint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fault {
+    /// The complaint is false.
+    Nobody,
+    /// Whoever dealt: the member, or a book's filer.
+    Dealer,
+    /// A book's carrier, which dispersed other bytes than the filer's.
+    Carrier,
 }
 
 /// A session's repairs. Each party has at most one.

@@ -88,8 +88,12 @@ impl Blobs {
     fn tidy(&mut self, cx: &mut Cx, session: &Session) {
         let (next_id, checkpoints) =
             (cx.ledger.record.next_id, session.online.attempt.replayable_blobs());
-        let live =
-            |id| id >= next_id || session.blobs.contains_key(&id) || checkpoints.contains(&id);
+        let live = |id| {
+            id >= next_id
+                || session.blobs.contains_key(&id)
+                || checkpoints.contains(&id)
+                || session.filers.foretells(id)
+        };
         self.fragments.retain(cx.disk, live);
         self.wholes.retain(cx.disk, live);
         self.corrupt.retain(|id| live(*id));
@@ -196,6 +200,7 @@ impl Blobs {
         match self.fragments.get(view.disk, id) {
             Some(fragment) => Serve::Now(fragment),
             None if session.blobs.contains_key(&id)
+                || session.filers.foretells(id)
                 || session.online.attempt.replayable_blobs().contains(&id) =>
             {
                 Serve::Later

@@ -25,6 +25,8 @@ pub enum BlobKind {
     Product(LotId, Party),
     /// The values opened between two checkpoints.
     Opened,
+    /// The filers' total, under its masks.
+    Base,
 }
 
 impl Blob {

@@ -7,15 +7,6 @@ use super::{BlobKind, Dealing, Ledger, Lot, LotPhase, LotState, Session};
 use crate::{Limits, Purpose};
 use tidewater_base::Committee;
 
-/// Returns the invariant's own words unless it holds.
-macro_rules! ensure {
-    ($invariant:expr) => {
-        if !$invariant {
-            return Err(stringify!($invariant));
-        }
-    };
-}
-
 impl Ledger {
     /// The first invariant that is broken, if any. It visits everything, so only tests call it.
     pub fn check(&self, committee: Committee, limits: &Limits) -> Result<(), &'static str> {
@@ -36,6 +27,7 @@ impl Ledger {
                 .values()
                 .try_for_each(|lot| session.check_lot(committee, lot))?;
             session.check_remedies(committee, limits)?;
+            session.check_filers(committee, limits)?;
         }
         Ok(())
     }
@@ -106,7 +98,8 @@ impl Session {
                 self.avss.dealings.get(id).is_some_and(|d| !d.upheld && !d.acks.contains(*party))
             );
         }
-        ensure!(self.avss.complaints.len() <= committee.n * limits.complaints_at_once);
+        let of_books = self.filers.dealings().count();
+        ensure!(self.avss.complaints.len() <= committee.n * limits.complaints_at_once + of_books);
         for input in self.avss.repairs.asked.values().flatten() {
             ensure!(self.accepted().any(|accepted| accepted.id == *input));
         }

@@ -12,8 +12,9 @@ mod state;
 mod tests;
 
 pub use crate::{
-    avss::state::{Avss, Complaint, Dealing, Repairs},
+    avss::state::{Avss, Complaint, Dealing, Grounds, Repairs},
     dispersal::state::{Blob, BlobKind},
+    filers::state::{Base, Book, Filers, Tranche},
     online::state::{Attempt, Online, TapeEntry},
     preprocessing::{Cut, Lot, LotPhase, LotState, LotUse, Preprocessing, Setbacks, Slice},
     session::state::{Filing, Session},

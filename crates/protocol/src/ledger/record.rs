@@ -2,8 +2,8 @@
 
 use crate::{Id, IdMark, Limits};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
-use tidewater_base::{Committee, Digest, Party, PartySet};
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
 
 /// Counters and reputations that outlive sessions.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -16,6 +16,8 @@ pub struct Record {
     pub convicts: BTreeMap<Party, (Party, Digest)>,
     /// Parties whose complaint was rejected, each with the dealing's digest.
     pub false_complainers: BTreeMap<Party, Digest>,
+    /// The keys of filers that were proven to cheat.
+    pub struck: BTreeSet<PublicKey>,
     /// Dealers whose last dealing was not complete in time. Lots do not wait for them.
     pub late_dealers: PartySet,
     /// Kings whose last slice was not ready in time. Lots do not wait for them.

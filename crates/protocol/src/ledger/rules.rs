@@ -67,6 +67,7 @@ impl Session {
             Motion::Avss(motion) => self.apply_avss(env, author, motion),
             Motion::Dispersal(motion) => self.apply_dispersal(author, motion),
             Motion::Preprocessing(motion) => self.apply_preprocessing(env, author, motion),
+            Motion::Filers(motion) => self.apply_filers(env, author, motion),
             Motion::Online(motion) => self.apply_online(env, author, motion),
             Motion::Session(motion) => self.apply_session(author, motion),
         }
@@ -76,10 +77,12 @@ impl Session {
     fn settle(&mut self, env: &mut Env) {
         self.drop_convicts(env);
         self.complete_dealings(env);
+        self.settle_books(env);
         self.seal(env);
         self.settle_lots(env);
         self.settle_attempt(env);
         self.settle_abandonment(env);
+        self.settle_folds(env);
         if self.is_running() {
             self.open_lots(env);
         }

@@ -30,6 +30,7 @@ fn terms(name: &str, triples: u64) -> Terms {
         sections: vec![vec![INPUT]],
         demand: [(TRIPLE, triples)].into_iter().collect(),
         method: Digest::default(),
+        filers: None,
     }
 }
 

@@ -27,7 +27,7 @@ impl Ledger {
     /// The sessions that a handover waits for. Only a quorum's `cancel` discards a receipt.
     pub(crate) fn sessions_with_receipts(&self) -> impl Iterator<Item = &Session> {
         let open = self.sessions.values().filter(|session| session.sequence.is_none());
-        open.filter(|session| session.accepted().next().is_some())
+        open.filter(|session| session.has_receipts())
     }
 
     /// Lets approvals lapse, and chooses the successor if it is time to.

@@ -8,7 +8,7 @@ use super::opener::Opener;
 use crate::{
     Batch, DealingId, Halt,
     avss::holdings::Holdings,
-    ledger::{Dealing, Session},
+    ledger::{Base, Dealing, Session},
     runtime::{context::Cx, serving::Serve},
 };
 use rayon::prelude::*;
@@ -19,7 +19,7 @@ use tidewater_program::{Plan, Status, Totals};
 use tidewater_sharing::{dealing::Key, opening::Hop};
 
 /// The bytes of shares that one turn reads, unless a single input is longer.
-const TURN_BYTES: usize = 16 << 20;
+pub(crate) const TURN_BYTES: usize = 16 << 20;
 
 /// An input whose shares have been read.
 struct Entry {
@@ -38,6 +38,8 @@ pub(crate) struct Intake {
     openers: BTreeMap<DealingId, Opener>,
     /// The accepted inputs that have no status yet.
     open: Vec<DealingId>,
+    /// This party's shares of the filers' totals, and the base that they are from.
+    pub pools: Option<(Option<Base>, Vec<Column>)>,
 }
 
 impl Intake {
@@ -80,14 +82,20 @@ impl Intake {
         }
     }
 
-    /// The totals and each bank's status, if every accepted input has its status.
+    /// The totals and each bank's status, if every accepted input has its status and the filers'
+    /// totals are here.
     pub fn settled(&self, plan: &Plan, session: &Session) -> Option<(Totals, Vec<Status>)> {
         let status = |bank| match session.accepted_of(bank) {
             Some(input) => self.entries.get(&input.id)?.status,
             None => Some(Status::Absent),
         };
         let statuses = (0..plan.banks()).map(status).collect::<Option<_>>()?;
-        Some((self.totals.clone()?, statuses))
+        let pools = match &self.pools {
+            Some((base, pools)) if *base == session.filers.evaluated_base() => pools.clone(),
+            _ if session.terms.filers.is_some() => return None,
+            _ => Vec::new(),
+        };
+        Some((self.totals.clone()?.with_filers(pools), statuses))
     }
 
     /// Reads a few inputs that are held, adds them, and starts to open their proofs.

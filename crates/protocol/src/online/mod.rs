@@ -34,6 +34,10 @@ pub enum Batch {
     Check(LotId, u8),
     /// The queries of this input's proof.
     Proof(DealingId),
+    /// The queries of the proofs of the books that are folded under this mask lot.
+    FoldProofs(LotId),
+    /// The filers' total under the masks of this lot.
+    FoldTotal(LotId),
 }
 
 impl std::fmt::Display for Batch {
@@ -41,6 +45,8 @@ impl std::fmt::Display for Batch {
         match self {
             Self::Step(_, step, _) => write!(f, "step {step} of the evaluation"),
             Self::Proof(input) => write!(f, "the proof of input {input}"),
+            Self::FoldProofs(lot) => write!(f, "the proofs of fold {lot}"),
+            Self::FoldTotal(lot) => write!(f, "the total of fold {lot}"),
             Self::Check(lot, _) => write!(f, "the check of lot {lot}"),
         }
     }

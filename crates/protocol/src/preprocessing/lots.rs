@@ -151,7 +151,7 @@ impl InFlight {
         }
         let has_shares = stock.obtain_lot(cx, from, session, lot);
         self.hurry(cx, session, lot);
-        if matches!(lot.usage, LotUse::Repair(..)) {
+        if lot.is_masks() {
             return;
         }
         if let Some(shares) = stock.shares(lot.id) {

@@ -13,7 +13,7 @@ use tidewater_sharing::reduction::{Dealt, Dropped, Layout, Stage};
 pub struct Preprocessing {
     /// The live lots.
     pub lots: BTreeMap<LotId, Lot>,
-    /// Every lot below this id is decided, but for repair lots.
+    /// Every lot below this id is decided, but for lots of masks.
     pub recent_from: LotId,
 }
 
@@ -47,6 +47,8 @@ pub enum LotUse {
     Trial(Demand),
     /// Masks for repairing this party's shares of these inputs. It has no kings and no audit.
     Repair(Party, Vec<DealingId>),
+    /// Masks for the filers' total in one fold, likewise. Once it is a base, it holds every receipted book.
+    Mask,
 }
 
 /// How far a lot has come, with all that the ledger keeps of that step.
@@ -57,7 +59,7 @@ pub enum LotState {
         /// Who has stopped waiting for more dealings.
         seals: PartySet,
     },
-    /// The dealings of a repair lot are sealed. It stays here.
+    /// The dealings of a lot of masks are sealed. It stays here.
     Masks,
     /// The dealings are sealed, and kings reduce their slices.
     Reducing {
@@ -170,6 +172,11 @@ impl Lot {
             LotState::Checking { .. } => LotPhase::Checking,
             LotState::Decided { .. } | LotState::Burnt { .. } => LotPhase::Decided,
         }
+    }
+
+    /// Whether it only gives masks, and so has no kings and is never decided.
+    pub fn is_masks(&self) -> bool {
+        matches!(self.usage, LotUse::Repair(..) | LotUse::Mask)
     }
 
     /// Whether none of it is ever used.

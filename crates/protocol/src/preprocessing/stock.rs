@@ -103,7 +103,7 @@ impl Stockroom {
         }
     }
 
-    /// This party's shares of a repair lot.
+    /// This party's shares of a lot of masks.
     pub fn masks(&self, lot: LotId) -> Option<&[Column]> {
         let Extracted::Masks(columns) = self.extracted.get(&lot)? else { return None };
         Some(columns)

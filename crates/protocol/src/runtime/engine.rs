@@ -11,6 +11,7 @@ use crate::{
     Clock, Command, DealingId, Delivery, Effects, Input, Ledger, Limits, Links, Message, Refusal,
     Rejected, Reply, Request, SessionId, Submission,
     avss::headers::Headers,
+    filers::{Barred, Counter, Entry},
     inheritance::Heir,
     membership::Membership,
     session::{
@@ -117,6 +118,8 @@ impl Engine {
                 results,
                 membership: Membership::load(disk),
                 works: BTreeMap::new(),
+                carriers: BTreeMap::new(),
+                receipts: Default::default(),
                 proposals,
                 swept: None,
             },
@@ -189,6 +192,29 @@ impl Engine {
     /// Every result that this bank's client may see, of this roster and of earlier ones, in order.
     pub fn listing(&self) -> &[Listed] {
         self.tasks.results.listing()
+    }
+
+    /// The sessions with filers that this party works on, once a quorum has signed that they opened.
+    pub fn counters(&self) -> Vec<Counter> {
+        let (ledger, tasks) = (self.ledger(), &self.tasks);
+        let is_convict = ledger.record.convicts.contains_key(&self.shared.identity.me);
+        let counter = |id: &SessionId| {
+            let (session, carrier) = ledger.sessions.get(id).zip(tasks.carriers.get(id))?;
+            Some(Counter {
+                opened: tasks.receipts.opened.get(id)?.clone(),
+                form: carrier.form.clone()?,
+                hint: carrier.hint,
+                is_open: session.sequence.is_none() && !is_convict,
+            })
+        };
+        tasks.works.keys().filter_map(counter).collect()
+    }
+
+    /// Whether a book with this entry may still come to count, and if so, whether it needs an undo.
+    pub fn admits(&self, session: SessionId, entry: &Entry) -> Result<bool, Barred> {
+        let session = self.ledger().sessions.get(&session).ok_or(Barred::Closed)?;
+        session.admits(&self.ledger().record, self.limits(), entry)?;
+        Ok(session.needs_undo(entry))
     }
 
     fn read_log(&mut self, clock: Clock, event: Event) {
@@ -270,6 +296,10 @@ impl Conduct for Engine {
                 results.expire(disk, &self.shared.ledger, proposals, place);
             }
             Input::Expire(_) => {}
+            Input::Upload(upload) => {
+                self.tasks.carriers.entry(upload.book.docket.session).or_default().offer(*upload)
+            }
+            Input::SeekReceipt { proposal, seat } => self.tasks.receipts.seek(proposal, seat),
             Input::Seek(proposal) => self.tasks.proposals.seek(proposal),
             Input::LinkDown(peer) => {
                 self.shared.io.reachable.remove(peer);
@@ -326,6 +356,7 @@ impl Conduct for Engine {
         let at_once = self.loop_back(clock, &mut effects.sends).then_some(clock.now);
         let wakes = [at_once, effects.wake, self.shared.io.wake.take(), self.review.wake()];
         effects.wake = wakes.into_iter().flatten().min();
+        effects.receipts = std::mem::take(&mut self.tasks.receipts.gathered);
         effects.votes = std::mem::take(&mut self.shared.io.votes);
         match self.shared.io.halt {
             None => effects,

@@ -19,6 +19,11 @@ use crate::{
         seeding::Holdouts,
     },
     dispersal::{self, blobs::Blobs},
+    filers::{
+        carrier::Carrier,
+        debts::Debts,
+        fold::{Folder, Sources, base_shares},
+    },
     ledger::Session,
     online::{self, evaluation::Evaluation, intake::Intake},
     preprocessing::{
@@ -60,6 +65,8 @@ pub(crate) struct Night {
     judge: Judge,
     recovery: Recovery,
     lots: Lots,
+    folder: Folder,
+    debts: Debts,
 
     intake: Intake,
     evaluation: Evaluation,
@@ -82,6 +89,8 @@ impl Night {
             judge: Judge::default(),
             recovery: Recovery::default(),
             lots: Lots::open(cx.disk, session.id),
+            folder: Folder::default(),
+            debts: Debts::default(),
 
             intake: Intake::default(),
             evaluation: Evaluation::open(cx, session),
@@ -113,6 +122,7 @@ impl Night {
         self.progress.step = step;
         // A delivered session has no work, so a vote that it is done means that the result was lost.
         self.progress.whole = !lost
+            && !self.debts.are_open
             && !session.done.contains(cx.me)
             && self.receiver.missing_inputs().all(|id| !session.avss.dealings[&id].complete);
         let busy = session.sequence.is_some() || session.lots_in_flight().next().is_some();
@@ -135,7 +145,13 @@ impl Night {
         session: &Session,
         plan: Option<&Plan>,
         filings: Option<&mut Filings>,
+        carrier: &mut Carrier,
     ) -> Option<Outcome> {
+        let for_filers = plan.and_then(Plan::for_filers);
+        if self.holdings.headers.plan.is_none() && for_filers.is_some() {
+            self.holdings.headers.plan = for_filers.clone();
+            cx.changed = true;
+        }
         if self.evaluation.attempt != session.online.attempt.id {
             self.evaluation = Evaluation::open(cx, session);
         }
@@ -161,7 +177,10 @@ impl Night {
         self.lots.advance(cx, session, (&mut tape.stock, from));
         self.recovery.advance(cx, session, (from.receiver, from.holdings), &tape.stock);
         tape.stock_up(cx, from, session, self.evaluation.spent(), self.evaluation.used());
-        let outcome = plan.and_then(|plan| {
+        if session.terms.filers.is_some() {
+            self.advance_filers(cx, session, for_filers.as_ref(), carrier);
+        }
+        let mut outcome = plan.and_then(|plan| {
             self.intake.advance(cx, session, plan, &self.holdings);
             self.evaluation.advance(
                 cx,
@@ -170,8 +189,34 @@ impl Night {
                 (&mut self.tape, &mut self.blobs),
             )
         });
+        if let Some(outcome) = outcome.as_mut().filter(|_| for_filers.is_some()) {
+            outcome.list_seats(&session.filers.seats);
+        }
         self.watch(cx, session);
         outcome
+    }
+
+    /// `plan` is the filers' side, once it is here.
+    fn advance_filers(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        plan: Option<&Plan>,
+        carrier: &mut Carrier,
+    ) {
+        if let Some(plan) = plan {
+            carrier.advance(cx, session, plan, self.holdouts);
+            let (holdings, stock, blobs) = (&self.holdings, &self.tape.stock, &mut self.blobs);
+            let from = &mut Sources { holdings, stock, blobs };
+            self.folder.advance(cx, session, plan, from);
+            let base = session.filers.evaluated_base();
+            if self.intake.pools.as_ref().is_none_or(|(known, _)| *known != base) {
+                let shares = base_shares(cx, session, base, &plan.totals(), from);
+                self.intake.pools = shares.map(|shares| (base, shares));
+            }
+        }
+        let has_lost_packet = carrier.has_lost_packet(cx, session);
+        self.debts.advance(cx, session, &self.holdings, &self.blobs, has_lost_packet);
     }
 
     pub fn serve(
@@ -203,6 +248,8 @@ impl Night {
                         dealer.serve_posted_delta(view, session, (own, headers), id, asker)
                     }
                     avss::Topic::Evidence(id) => holdings.serve_evidence(view, id),
+                    // The carrier has had its say.
+                    avss::Topic::Carried(..) => Serve::Never,
                     avss::Topic::Exposure(id) => {
                         recovery::serve_exposure(view, session, holdings, id)
                     }
@@ -217,6 +264,11 @@ impl Night {
             Topic::Preprocessing(topic) => {
                 self.lots.serve(view, session, (stock, &self.blobs), topic, asker)
             }
+            Topic::Opening {
+                batch: batch @ (Batch::FoldProofs(_) | Batch::FoldTotal(_)),
+                hop,
+                data,
+            } => self.folder.serve(view, session, batch, hop, data, asker),
             Topic::Opening { batch: Batch::Check(lot, round), hop, data } => {
                 self.lots.serve_check(view, session, (lot, round), hop, data, asker)
             }

@@ -2,7 +2,8 @@
 
 use super::{context::Cx, night::Night, serving::Serve, storage, view::View};
 use crate::{
-    Request, SessionId,
+    Request, SessionId, Topic,
+    filers::{carrier::Carrier, receipts::Receipts},
     inheritance::Heir,
     ledger::Session,
     membership::Membership,
@@ -17,6 +18,9 @@ pub(crate) struct Tasks {
     pub heir: Option<Heir>,
     pub membership: Membership,
     pub works: BTreeMap<SessionId, Night>,
+    /// The packets that filers gave this party. They outlast a session's work, which may be dropped.
+    pub carriers: BTreeMap<SessionId, Carrier>,
+    pub receipts: Receipts,
     pub(super) proposals: Proposals,
     /// The live sessions and proposals at the last sweep of the disk.
     pub(super) swept: Option<(Vec<SessionId>, BTreeSet<Digest>)>,
@@ -34,7 +38,11 @@ impl Tasks {
             cx.changed |= !self.works.contains_key(&session.id);
             let plan = self.proposals.agreed_plan(cx.limits, &session.terms);
             let work = self.works.entry(session.id).or_insert_with(|| Night::new(cx, session));
-            let outcome = work.advance(cx, session, plan, self.desk.filings(session));
+            let carrier = self.carriers.entry(session.id).or_default();
+            let outcome = work.advance(cx, session, plan, self.desk.filings(session), carrier);
+            for seat in carrier.folded.drain(..) {
+                self.receipts.seek(session.terms.proposal, seat);
+            }
             if let Some((outcome, sequence)) = outcome.zip(session.sequence) {
                 self.results.save_outcome(cx.disk, sequence, codec::encode(&outcome).into());
             }
@@ -44,6 +52,7 @@ impl Tasks {
         }
         self.proposals.follow_sought(cx);
         self.results.advance(cx, &mut self.proposals);
+        self.receipts.advance(cx, self.results.delivered());
         self.membership.advance(cx, &self.results);
         self.desk.tidy(cx, &self.results);
         self.sweep(cx);
@@ -74,6 +83,9 @@ impl Tasks {
             .map(|terms| terms.proposal)
             .chain(self.proposals.sought.iter().copied())
             .collect();
+        let is_over =
+            |id: &SessionId, _: &mut Carrier| *id < cx.ledger.record.next_id && !ids.contains(id);
+        self.carriers.extract_if(.., is_over).for_each(|(_, mut carrier)| carrier.discard());
         let now = Some((ids, proposals));
         if self.swept != now
             && let Some((ids, proposals)) = &now
@@ -90,9 +102,19 @@ impl Tasks {
         if let (Request::Inheritance, Some(heir)) = (request, &self.heir) {
             return heir.serve(view.ledger, view.identity).into();
         }
+        if let Request::Filers(request) = request {
+            return self.receipts.serve(view, self.results.delivered(), *request);
+        }
         let Request::In(id, topic) = *request else {
             return self.results.serve(view, request, asker);
         };
+        if let (Topic::Avss(topic), true) = (topic, self.works.contains_key(&id))
+            && let Some((session, carrier)) =
+                view.ledger.sessions.get(&id).zip(self.carriers.get_mut(&id))
+            && let Some(answer) = carrier.serve(view, session, topic, asker)
+        {
+            return answer;
+        }
         match view.ledger.sessions.get(&id).zip(self.works.get_mut(&id)) {
             Some((session, work)) => work.serve(
                 view,

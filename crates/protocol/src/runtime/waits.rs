@@ -92,6 +92,14 @@ waits! {
     /// Before even proven liars are asked, in case too many others are away.
     LastResort = 10.0;
 
+    // Filers.
+    /// For more books to share a fold, which costs as much as several of them.
+    Tranche = 20.0;
+    /// This long before the cut-off, books no longer wait for others.
+    LastCall = 60.0;
+    /// For a quorum of signatures on a filer's receipt, before others get their turn. The filer asks again.
+    Receipt = 30.0;
+
     // Sessions and results.
     /// For this party's own evaluation, which is usually about to finish, before it fetches an outcome
     /// that t+1 have signed. A certified one it fetches at once.

@@ -61,7 +61,9 @@ impl Ledger {
     fn lapse(&mut self, committee: Committee) {
         let excess = self.sessions.len().saturating_sub(MAX_SESSIONS);
         let is_empty = |_: &SessionId, session: &mut Session| {
-            session.is_overdue(committee) && session.input_ids().next().is_none()
+            session.is_overdue(committee)
+                && session.input_ids().next().is_none()
+                && !session.has_receipts()
         };
         let lapsed = self.sessions.extract_if(.., is_empty).take(excess);
         self.lapsed.extend(lapsed.map(|(_, session)| session.terms.name));

@@ -3,20 +3,21 @@
 
 use crate::{
     DealingId,
-    ledger::{Dealing, Lot, LotPhase, LotUse, Record, Session},
+    ledger::{Dealing, Lot, LotPhase, Record, Session},
 };
 
 impl Session {
-    /// The lots from the oldest undecided lot of stock or trial on, after the repair lots that are older.
+    /// The lots from the oldest undecided lot of stock or trial on, after the lots of masks that are older.
     pub fn recent_lots(&self) -> impl Iterator<Item = &Lot> {
-        self.older_repairs().chain(
+        self.older_masks().chain(
             self.preprocessing.lots.range(self.preprocessing.recent_from..).map(|(_, lot)| lot),
         )
     }
 
-    /// A repair lot is never decided, and must not keep all later lots recent.
-    fn older_repairs(&self) -> impl Iterator<Item = &Lot> {
-        self.repair_lots().filter(|lot| lot.id < self.preprocessing.recent_from)
+    /// A lot of masks is never decided, and must not keep all later lots recent.
+    fn older_masks(&self) -> impl Iterator<Item = &Lot> {
+        let of_folds = self.filers.mask_lots().filter_map(|lot| self.preprocessing.lots.get(&lot));
+        self.repair_lots().chain(of_folds).filter(|lot| lot.id < self.preprocessing.recent_from)
     }
 
     /// The ids of the accepted and pending inputs.
@@ -24,17 +25,19 @@ impl Session {
         self.filings.values().flat_map(|filing| [filing.accepted, filing.pending]).flatten()
     }
 
-    /// The inputs, and then the dealings of the lots that are still dealt. All others are complete.
+    /// The inputs, the live books, and the dealings of the lots that are still dealt. All others are complete.
     pub fn recent_dealings(&self) -> impl Iterator<Item = &Dealing> {
         let dealt = self.recent_lots().filter(|lot| lot.phase() == LotPhase::Dealing);
         let of_lots = dealt.flat_map(|lot| lot.dealings.values().copied());
-        self.input_ids().chain(of_lots).map(|id| &self.avss.dealings[&id])
+        self.input_ids()
+            .chain(self.filers.dealings())
+            .chain(of_lots)
+            .map(|id| &self.avss.dealings[&id])
     }
 
     pub(crate) fn pass_decided_lots(&mut self, record: &Record) {
-        let undecided = self.recent_lots().find(|lot| {
-            lot.phase() != LotPhase::Decided && !matches!(lot.usage, LotUse::Repair(..))
-        });
+        let undecided =
+            self.recent_lots().find(|lot| lot.phase() != LotPhase::Decided && !lot.is_masks());
         self.preprocessing.recent_from = undecided.map_or(record.next_id.id(), |lot| lot.id);
     }
 }

@@ -2,7 +2,8 @@
 
 use crate::{
     BlobId, Cutoff, DealingId, SessionId,
-    ledger::{Avss, Blob, Dealing, Online, Preprocessing, Record},
+    filers::FilerTerms,
+    ledger::{Avss, Blob, Dealing, Filers, Online, Preprocessing, Record},
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -27,6 +28,8 @@ pub struct Terms {
     pub demand: Demand,
     /// The [`Limits::method`](crate::Limits::method) of the approvers.
     pub method: Digest,
+    /// Its filers, if it has a register.
+    pub filers: Option<Box<FilerTerms>>,
 }
 
 /// An open session. Each protocol has a part of its own, which is declared in its `state.rs`.
@@ -52,6 +55,8 @@ pub struct Session {
     pub preprocessing: Preprocessing,
     /// Its evaluation.
     pub online: Online,
+    /// Its filers' books.
+    pub filers: Filers,
     /// Who wants it cancelled.
     pub cancels: PartySet,
     /// Who has delivered its result.
@@ -87,7 +92,7 @@ impl Session {
         let id: SessionId = record.take_id();
         Self {
             id,
-            context: Digest::of("tidewater 1 session", &(roster.id(), terms.proposal, id)),
+            context: Self::context_of(roster, terms.proposal, id),
             terms,
             filings: BTreeMap::new(),
             seals: PartySet::default(),
@@ -96,12 +101,23 @@ impl Session {
             blobs: BTreeMap::new(),
             preprocessing: Preprocessing::new(id),
             online: Online::new(record),
+            filers: Filers::default(),
             cancels: PartySet::default(),
             done: PartySet::default(),
             parked: false,
             stances: BTreeMap::new(),
             abandoned: false,
         }
+    }
+
+    /// What a session of this id would have as its [`context`](Self::context).
+    pub fn context_of(roster: &Roster, proposal: Digest, id: SessionId) -> Digest {
+        Digest::of("tidewater 1 session", &(roster.id(), proposal, id))
+    }
+
+    /// Whether any bank or filer may hold a receipt for it.
+    pub fn has_receipts(&self) -> bool {
+        self.accepted().next().is_some() || !self.filers.seats.is_empty()
     }
 
     /// The accepted inputs, in bank order. Once sealed, these are the contributors.

@@ -34,6 +34,20 @@ struct Sent {
     whole: BTreeMap<Party, Bytes>,
 }
 
+impl Sent {
+    fn record(&mut self, hop: Hop, (from, to): (Party, Party), m: &Bytes) {
+        match hop {
+            _ if m.len() % 2 == 1 => {}
+            Hop::First => {
+                let (recipient, message) = self.first.entry(from).or_insert((to, m.clone()));
+                self.direct |= *recipient != to && message == m;
+            }
+            Hop::Second => _ = self.second.insert(from, m.clone()),
+            Hop::Whole => _ = self.whole.insert(from, m.clone()),
+        }
+    }
+}
+
 pub(super) struct Masks {
     pub committee: Committee,
     /// The columns that each step of each session opens.
@@ -42,13 +56,20 @@ pub(super) struct Masks {
     /// The columns of each session's inputs.
     pub dealt: BTreeMap<SessionId, Vec<Extent>>,
     repairs: BTreeMap<(SessionId, LotId), Sent>,
+    /// The columns of each session's totals of filers.
+    pub totals: BTreeMap<SessionId, Vec<Extent>>,
+    folds: BTreeMap<(SessionId, LotId), Sent>,
 }
 
 /// The columns that each step opens. They do not depend on any value, so zeros show them.
 pub(super) fn steps(plan: &Plan, step_bytes: usize) -> Vec<Vec<Extent>> {
+    let pools =
+        plan.for_filers().map(|filers| Totals::new(&filers).into_columns()).unwrap_or_default();
     let statuses = vec![Status::Absent; plan.banks()];
-    let (mut machine, mut steps) =
-        (Machine::new(plan, Totals::new(plan), statuses, step_bytes), Vec::new());
+    let (mut machine, mut steps) = (
+        Machine::new(plan, Totals::new(plan).with_filers(pools), statuses, step_bytes),
+        Vec::new(),
+    );
     loop {
         let mut stock = Stock::default();
         for (item, count) in machine.needs().iter() {
@@ -68,21 +89,22 @@ pub(super) fn steps(plan: &Plan, step_bytes: usize) -> Vec<Vec<Extent>> {
 
 impl Masks {
     pub fn new(committee: Committee) -> Self {
-        let (steps, openings, dealt, repairs) = Default::default();
-        Self { committee, steps, openings, dealt, repairs }
+        let (steps, openings, dealt, repairs, totals, folds) = Default::default();
+        Self { committee, steps, openings, dealt, repairs, totals, folds }
     }
 
     pub fn record(&mut self, at: Place, hop: Hop, (from, to): (Party, Party), m: &Bytes) {
-        let sent = self.openings.entry(at).or_default();
-        match hop {
-            _ if m.len() % 2 == 1 => {}
-            Hop::First => {
-                let (recipient, message) = sent.first.entry(from).or_insert((to, m.clone()));
-                sent.direct |= *recipient != to && message == m;
-            }
-            Hop::Second => _ = sent.second.insert(from, m.clone()),
-            Hop::Whole => _ = sent.whole.insert(from, m.clone()),
-        }
+        self.openings.entry(at).or_default().record(hop, (from, to), m);
+    }
+
+    pub fn record_fold(
+        &mut self,
+        at: (SessionId, LotId),
+        hop: Hop,
+        link: (Party, Party),
+        m: &Bytes,
+    ) {
+        self.folds.entry(at).or_default().record(hop, link, m);
     }
 
     /// The party under repair can interpolate all that its helpers send.
@@ -146,7 +168,10 @@ impl Masks {
         };
         let opened = self.opened().map(|(at, columns)| (format!("{at:?}"), columns));
         let repaired = self.repaired().map(|(at, columns)| (format!("{at:?}"), columns));
-        let masked: Vec<_> = opened.chain(repaired).flat_map(masked).collect();
+        let folded = self.folds.iter().filter_map(|(at, sent)| {
+            Some((format!("{at:?}"), self.values(sent, &self.totals[&at.0])?))
+        });
+        let masked: Vec<_> = opened.chain(repaired).chain(folded).flat_map(masked).collect();
         let count: usize = masked.iter().map(|(_, column)| column.len()).sum();
         tally.add("masked values compared", count as u64);
         TESTS.into_iter().try_for_each(|test| search(&masked, test))

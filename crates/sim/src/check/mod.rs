@@ -1,11 +1,14 @@
 //! The checkers. They see everything, trust only honest parties, and never change a run.
 
 mod agreement;
+mod filers;
 mod masks;
 mod privacy;
 mod results;
 
-use crate::{Loss, Machine, Scenario, client::Client, founding::founded, node::Node};
+use crate::{
+    Loss, Machine, Scenario, client::Client, founding::founded, node::Node, world::filers::Register,
+};
 use agreement::Agreement;
 use bytes::Bytes;
 use privacy::Privacy;
@@ -111,6 +114,7 @@ pub(crate) struct Checkers {
     pub agreement: Agreement,
     pub privacy: Privacy,
     pub results: Results,
+    filers: filers::Filers,
     pub accused: BTreeSet<(Party, Offence)>,
     pub tally: Tally,
 }
@@ -118,10 +122,12 @@ pub(crate) struct Checkers {
 impl Checkers {
     pub fn new(scenario: &Scenario) -> Self {
         let roster = founded(scenario.committee.n)[0].0.roster.clone();
+        let filers = filers::Filers::new(scenario);
         Self {
             honest: scenario.honest(),
             agreement: Agreement::new(roster),
-            privacy: Privacy::new(scenario),
+            privacy: Privacy::new(scenario, filers.cheats.clone()),
+            filers,
             results: Results::new(scenario),
             accused: BTreeSet::new(),
             tally: Tally::default(),
@@ -135,6 +141,7 @@ impl Checkers {
                 let why = || format!("the ledger blames party {blamed}");
                 Promise::Fairness.require(!self.honest.contains(*blamed), why)?;
             }
+            self.filers.follow(&self.agreement.ledger, &mut self.tally)?;
             self.privacy.follow(&self.agreement.ledger, &mut self.tally)?;
         }
         Ok(())
@@ -198,14 +205,20 @@ impl Checkers {
     /// Looks at a node that has nothing left to do.
     pub fn close(&mut self, node: &mut Node) -> Result<(), Breach> {
         let mut left = node.disks[Machine::Engine as usize].keys("");
+        left.extend(node.spool.uploads().iter().map(|it| format!("{:?}", it.book.docket.entry)));
         left.retain(|key| !LASTING.iter().any(|prefix| key.starts_with(prefix)));
         let why = || format!("party {} has finished and keeps {left:?}", node.identity.me);
         Promise::Erasure.require(left.is_empty(), why)
     }
 
     /// The checks that need the whole history.
-    pub fn conclude(&mut self, scenario: &Scenario, clients: &[Client]) -> Result<(), Breach> {
-        self.results.conclude(scenario, clients, &self.agreement, &mut self.tally)?;
+    pub fn conclude(
+        &mut self,
+        scenario: &Scenario,
+        clients: &[Client],
+        registers: &[Register],
+    ) -> Result<(), Breach> {
+        self.results.conclude(scenario, (clients, registers), &self.agreement, &mut self.tally)?;
         self.privacy.conclude(&mut self.tally)
     }
 }

@@ -8,12 +8,12 @@ use crate::{Machine, Packet, Scenario};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use tidewater_algebra::ring::Column;
-use tidewater_base::{Digest, Party, PartySet};
+use tidewater_base::{Digest, Party, PartySet, PublicKey};
 use tidewater_program::Item;
 use tidewater_protocol::{
     AttemptId, Batch, DealingId, Ledger, Limits, LotId, Message, Motion, Proposal, Request, Topic,
     Vote, avss,
-    ledger::{LotState, LotUse, Session},
+    ledger::{Dealing, LotState, LotUse, Session},
     preprocessing,
 };
 
@@ -25,7 +25,10 @@ pub(crate) struct Privacy {
     tickets: BTreeMap<(Party, Party, u64), Option<Request>>,
     /// By server, asker, request and part.
     answers: BTreeMap<(Party, Party, Request, usize), Digest>,
-    dealers: BTreeMap<DealingId, Party>,
+    /// The keys of filers that deal badly.
+    cheats: BTreeSet<PublicKey>,
+    /// The dealings whose member or filer may deal badly.
+    corrupt: BTreeSet<DealingId>,
     /// For each lot that was ever on a tape: the attempt, and its items' places.
     assigned: BTreeMap<LotId, (AttemptId, BTreeMap<Item, Range<u64>>)>,
     burnt: BTreeSet<LotId>,
@@ -38,8 +41,8 @@ pub(crate) struct Privacy {
 }
 
 impl Privacy {
-    pub fn new(scenario: &Scenario) -> Self {
-        let (tickets, answers, dealers, assigned, burnt, spoilt, repairs, retries) =
+    pub fn new(scenario: &Scenario, cheats: BTreeSet<PublicKey>) -> Self {
+        let (tickets, answers, corrupt, assigned, burnt, spoilt, repairs, retries) =
             Default::default();
         let (honest, masks) = (scenario.honest(), Masks::new(scenario.committee));
         let proposals = (0..scenario.nights.len()).map(|night| scenario.proposal(night)).collect();
@@ -49,7 +52,8 @@ impl Privacy {
             masks,
             tickets,
             answers,
-            dealers,
+            cheats,
+            corrupt,
             assigned,
             burnt,
             spoilt,
@@ -62,7 +66,11 @@ impl Privacy {
     pub fn follow(&mut self, ledger: &Ledger, tally: &mut Tally) -> Result<(), Breach> {
         for session in ledger.sessions.values() {
             self.learn_shapes(session);
-            self.dealers.extend(session.avss.dealings.values().map(|d| (d.id, d.dealer)));
+            let is_corrupt = |dealing: &&Dealing| match dealing.is_book() {
+                true => self.cheats.contains(&session.filers.entry_of(dealing.id).key),
+                false => !self.honest.contains(dealing.dealer),
+            };
+            self.corrupt.extend(session.avss.dealings.values().filter(is_corrupt).map(|d| d.id));
             if session.online.attempt.number > 0 && self.retries.insert(session.online.attempt.id) {
                 tally.count("new attempts");
             }
@@ -75,6 +83,8 @@ impl Privacy {
 
     fn learn_shapes(&mut self, session: &Session) {
         if self.masks.dealt.insert(session.id, session.dealt()).is_none() {
+            let totals = session.terms.filers.as_ref().map(|terms| terms.totals.clone());
+            self.masks.totals.extend(totals.map(|totals| (session.id, totals)));
             let (limits, banks) = (Limits::tiny(), self.masks.committee.n);
             let proposal = self.proposals.iter().find(|night| night.name == session.terms.name);
             let plan = proposal.and_then(|proposal| limits.compile(proposal, banks).ok());
@@ -131,7 +141,7 @@ impl Privacy {
     /// A complaint reveals the complainer's shares, and a confession all that the dealer dealt.
     pub fn voted(&self, party: Party, vote: &Vote) -> Result<(), Breach> {
         let is_harmless = match vote {
-            Vote::In(_, Motion::Avss(avss::Motion::Complain(dealing, _))) => {
+            Vote::In(_, Motion::Avss(avss::Motion::Complain(dealing, avss::Grounds::Key(_)))) => {
                 self.is_corrupt(*dealing)
             }
             Vote::In(_, Motion::Preprocessing(preprocessing::Motion::Confess(lot, _))) => {
@@ -144,7 +154,7 @@ impl Privacy {
     }
 
     fn is_corrupt(&self, dealing: DealingId) -> bool {
-        self.dealers.get(&dealing).is_some_and(|dealer| !self.honest.contains(*dealer))
+        self.corrupt.contains(&dealing)
     }
 
     pub fn arrived(&mut self, packet: &Packet) {
@@ -185,6 +195,9 @@ impl Privacy {
             Topic::Avss(avss::Topic::Repair(lot)) => {
                 tally.count("repair answers");
                 self.masks.record_repair((*session, lot), from, bytes);
+            }
+            Topic::Opening { batch: Batch::FoldTotal(lot), hop, .. } => {
+                self.masks.record_fold((*session, lot), hop, (from, to), bytes);
             }
             Topic::Opening { batch: Batch::Step(attempt, step, chunk), hop, .. } => {
                 self.masks.record((*session, attempt, step, chunk), hop, (from, to), bytes);

@@ -1,11 +1,13 @@
 //! Deliveries and receipts, held against what the clients sent.
 
-use super::{Breach, Promise, Tally, agreement::Agreement};
-use crate::{Fate, Machine, Scenario, client::Client, client::Diary, node::Node};
+use super::{Breach, Promise, Tally, agreement::Agreement, filers};
+use crate::{
+    Fate, Machine, Scenario, client::Client, client::Diary, node::Node, world::filers::Register,
+};
 use std::collections::BTreeMap;
 use tidewater_base::{Party, PartySet, Roster};
 use tidewater_program::{Outcome, Status as Standing};
-use tidewater_protocol::{Delivery, Statement, Status};
+use tidewater_protocol::{Delivery, Statement, Status, filers::Seat};
 
 pub(crate) struct Results {
     /// How many results each party has shown on its present disk.
@@ -14,11 +16,18 @@ pub(crate) struct Results {
     firsts: Vec<Delivery>,
     /// For each result that a test has had discarded, by whom.
     discarded: BTreeMap<u64, PartySet>,
+    /// The seats that each result with filers lists, by its name.
+    pub seats: BTreeMap<String, BTreeMap<u32, Seat>>,
 }
 
 impl Results {
     pub fn new(scenario: &Scenario) -> Self {
-        Self { seen: vec![0; scenario.committee.n], firsts: Vec::new(), discarded: BTreeMap::new() }
+        Self {
+            seen: vec![0; scenario.committee.n],
+            firsts: Vec::new(),
+            discarded: BTreeMap::new(),
+            seats: BTreeMap::new(),
+        }
     }
 
     pub fn note_loss(&mut self, party: Party) {
@@ -77,6 +86,7 @@ impl Results {
         Promise::Order.require(holds, || "its certificate does not hold".into())?;
         if sequence == self.firsts.len() {
             self.firsts.push(delivery.clone());
+            self.seats.extend(delivery.certified.seats().map(|it| (verdict.session.clone(), it)));
         }
         let same = self.firsts[sequence].certificate.statement == *verdict;
         Promise::Agreement.require(same, || "another party has another result".into())
@@ -85,7 +95,7 @@ impl Results {
     pub fn conclude(
         &self,
         scenario: &Scenario,
-        clients: &[Client],
+        (clients, registers): (&[Client], &[Register]),
         agreement: &Agreement,
         tally: &mut Tally,
     ) -> Result<(), Breach> {
@@ -104,6 +114,13 @@ impl Results {
                 continue;
             }
             tally.count("nights delivered");
+            if !night.filers.is_empty() {
+                let books = night.banks.iter().zip(tags(delivery));
+                let books = books.filter_map(|(bank, tag)| bank.books.get(tag.checked_sub(1)?));
+                let sum = |lane: usize| books.clone().map(|(_, book)| book[lane + 1]).sum();
+                let banks = Vec::from_iter((0..night.program.lanes).map(sum));
+                filers::check_result(&night.filers, &registers[index], &banks, delivery, tally)?;
+            }
             for bank in scenario.honest().iter() {
                 let (client, roster) = (&clients[bank], &agreement.roster);
                 let diary = &client.diaries[index];
@@ -165,7 +182,10 @@ fn check_outcome(
         books.push(book.map_or(vec![0; night.program.lanes + 1], |(_, book)| book.clone()));
     }
     let expected = night.program.outputs(&books, inputs[reader].map(|_| reader));
-    let found: Vec<_> = delivery.outcome.outputs.iter().map(|out| out.values.clone()).collect();
+    // What a register adds is checked once the filers have their receipts.
+    let own = if night.filers.is_empty() { usize::MAX } else { expected.len() };
+    let found: Vec<_> =
+        delivery.outcome.outputs.iter().take(own).map(|out| out.values.clone()).collect();
     require(found == expected, format!("the outputs are {found:?}, not {expected:?}"))?;
     // A padded value is uniform in at least 32 bits, so it is nowhere near the value itself.
     let private = delivery.certified.outputs.iter().enumerate().filter(|(_, out)| out.private);

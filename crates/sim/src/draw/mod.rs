@@ -3,6 +3,7 @@
 //! At most t parties are faulty at once. The corrupt count, and so do the dead, and a party that
 //! has lost its disk until it reports that it has caught up. Crashes and delays are free.
 
+mod filers;
 mod plots;
 
 use crate::{
@@ -28,6 +29,8 @@ pub enum Mix {
     Crashes,
     /// Both.
     All,
+    /// Any of those, with filers, of whom some cheat.
+    Filers,
 }
 
 /// A coincidence that independent draws would seldom arrange.
@@ -54,6 +57,9 @@ impl Scenario {
     pub fn draw(seed: u64, mix: Mix, sizes: RangeInclusive<usize>) -> Self {
         let mut dice = Dice::seed_from_u64(seed);
         dice.set_stream(1 + mix as u64);
+        let has_filers = mix == Mix::Filers;
+        let faults = [Mix::Liars, Mix::Liars, Mix::Crashes, Mix::Crashes, Mix::All];
+        let mix = if has_filers { *faults.choose(&mut dice).expect("a choice") } else { mix };
         // Cost grows faster than n², and at n = 3t+1 every honest party is needed.
         let sizes: Vec<_> = sizes.collect();
         let weight = |n: &usize| if n % 3 == 1 { 4.0 } else { 1.0 } / (n * n) as f64;
@@ -63,10 +69,15 @@ impl Scenario {
             Mix::Honest => &[],
             Mix::Liars => &[Theme::Ambush],
             Mix::Crashes => &[Theme::Backups, Theme::Attrition],
-            Mix::All => &[Theme::Ambush, Theme::Backups, Theme::Attrition],
+            Mix::All | Mix::Filers => &[Theme::Ambush, Theme::Backups, Theme::Attrition],
         };
         let theme = themes.get(dice.random_range(0..6)).copied().unwrap_or(Theme::None);
-        Draw { theme, dice, committee: Committee { n }, nights }.scenario(seed, mix)
+        let mut draw = Draw { theme, dice, committee: Committee { n }, nights };
+        let mut scenario = draw.scenario(seed, mix);
+        if has_filers {
+            draw.add_filers(&mut scenario);
+        }
+        scenario
     }
 }
 
@@ -89,7 +100,7 @@ impl Draw {
         up_to(&mut self.dice, ms(scale))
     }
 
-    fn scenario(mut self, seed: u64, mix: Mix) -> Scenario {
+    fn scenario(&mut self, seed: u64, mix: Mix) -> Scenario {
         let (all, t) = (self.committee.all(), self.committee.t());
         let liars = match mix {
             Mix::Honest | Mix::Crashes => 0,
@@ -97,7 +108,7 @@ impl Draw {
             Mix::Liars => t,
             Mix::All if self.theme == Theme::Ambush => self.dice.random_range(1..=t),
             Mix::All if self.theme != Theme::None => self.dice.random_range(0..t),
-            Mix::All => self.dice.random_range(0..=t),
+            Mix::All | Mix::Filers => self.dice.random_range(0..=t),
         };
         let corrupt = self.some_of(all, liars);
         let crashes = matches!(mix, Mix::Crashes | Mix::All);
@@ -187,6 +198,8 @@ impl Draw {
             cutoff: timed.unwrap_or(Cutoff::Manual),
             follows: self.one_in(2),
             fate,
+            filers: Vec::new(),
+            awaits_filers: false,
         }
     }
 

@@ -16,7 +16,15 @@ const REBOOT: Duration = ms(1500);
 fn progress(ledger: &Ledger) -> Vec<(AttemptId, u64, usize, Option<u64>)> {
     let sessions = ledger.sessions.values();
     sessions
-        .map(|s| (s.online.attempt.id, s.online.attempt.moves, s.accepted().count(), s.sequence))
+        .map(|s| {
+            (
+                s.online.attempt.id,
+                s.online.attempt.moves,
+                s.accepted().count()
+                    + s.filers.seats.values().map(|seat| usize::from(seat.count)).sum::<usize>(),
+                s.sequence,
+            )
+        })
         .collect()
 }
 
@@ -90,6 +98,7 @@ impl World {
         else {
             return Ok(());
         };
+        let is_honest = self.scenario.honest().contains(party);
         if self.puppets.contains(party) {
             (effects.sends, effects.votes) = Default::default();
         }
@@ -109,6 +118,9 @@ impl World {
         for vote in effects.votes {
             self.checkers.voted(party, &vote)?;
             self.tell_log(party, tidewater_log::Input::Vote(vote.encode()));
+        }
+        for receipt in effects.receipts.iter().filter(|_| is_honest) {
+            self.deliver_receipt(party, receipt)?;
         }
         for (index, state) in effects.snapshots {
             self.checkers.snapshot(party, index, &state)?;

@@ -1,5 +1,6 @@
 //! The world: every party, the network between them, and one queue of what happens next.
 
+pub(crate) mod filers;
 mod hosts;
 mod links;
 mod script;
@@ -54,6 +55,7 @@ pub struct World {
     pub(crate) scenario: Scenario,
     pub(crate) nodes: Vec<Node>,
     pub(crate) clients: Vec<Client>,
+    pub(crate) registers: Vec<filers::Register>,
     pub(crate) plots: Vec<Plot>,
     pub(crate) dams: Vec<Dam>,
     pub(crate) silent: PartySet,
@@ -103,6 +105,9 @@ impl World {
         let mut world = Self {
             nodes: (0..n).map(|party| Node::new(&scenario, party)).collect(),
             clients: (0..n).map(|party| Client::new(&scenario, party)).collect(),
+            registers: (0..scenario.nights.len())
+                .map(|night| filers::Register::new(&scenario, night))
+                .collect(),
             plots: scenario.plots.iter().map(plot).collect(),
             dams: Vec::new(),
             silent: PartySet::default(),
@@ -201,6 +206,7 @@ impl World {
             && self.ledger().sessions.is_empty()
             && !self.queue.values().any(|event| matches!(event, Event::Restart(_)))
             && self.present().iter().all(has_all)
+            && self.are_filers_settled()
     }
 
     fn settle(&mut self) -> Result<(), Breach> {
@@ -216,7 +222,7 @@ impl World {
         for party in self.present().iter() {
             self.checkers.close(&mut self.nodes[party])?;
         }
-        self.checkers.conclude(&self.scenario, &self.clients)
+        self.checkers.conclude(&self.scenario, &self.clients, &self.registers)
     }
 
     fn schedule(&mut self, delay: Duration, event: Event) {
@@ -236,6 +242,7 @@ impl World {
             Event::Restart(party) => self.restart(party),
             Event::Poll => {
                 self.schedule(POLL, Event::Poll);
+                self.poll_filers()?;
                 (0..self.nodes.len()).try_for_each(|party| self.poll(party))?;
             }
         }

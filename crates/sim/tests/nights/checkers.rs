@@ -123,10 +123,18 @@ fn the_conviction_of_an_honest_party_is_caught() -> Outcome {
     world.run_until(|world| world.header(dealing).is_some())?;
     let header = world.header(dealing).unwrap();
     let reveal = Reveal::new(world.identity(3), &shape, &header);
-    world.cast(3, &Vote::In(id, Motion::Avss(avss::Motion::Complain(dealing, reveal.into()))));
+    world.cast(
+        3,
+        &Vote::In(
+            id,
+            Motion::Avss(avss::Motion::Complain(dealing, avss::Grounds::Key(reveal.into()))),
+        ),
+    );
     // More than t judges are corrupt.
-    let guilty =
-        Vote::In(id, Motion::Avss(avss::Motion::Judge { dealing, complainer: 3, upheld: true }));
+    let guilty = Vote::In(
+        id,
+        Motion::Avss(avss::Motion::Judge { dealing, complainer: 3, fault: avss::Fault::Dealer }),
+    );
     let breach = world.run_until(|world| {
         [2, 3].into_iter().for_each(|judge| world.cast(judge, &guilty));
         false

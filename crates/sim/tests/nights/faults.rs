@@ -44,7 +44,14 @@ fn a_party_whose_complaint_was_rejected_halts_at_its_next_failed_check() -> Outc
     let input = session.accepted().find(|input| input.dealer != 0).unwrap();
     let header = world.header(input.id).unwrap();
     let reveal = Reveal::new(world.identity(0), &session.shape_of(input), &header);
-    world.cast(0, &Vote::In(session.id, Motion::Complain(input.id, Box::new(reveal)).into()));
+    world.cast(
+        0,
+        &Vote::In(
+            session.id,
+            Motion::Complain(input.id, tidewater_protocol::avss::Grounds::Key(Box::new(reveal)))
+                .into(),
+        ),
+    );
     world.run_until(|world| world.ledger().record.false_complainers.contains_key(&0))?;
     world.run_for(seconds(10))?;
     assert_eq!(world.halted(0), None);

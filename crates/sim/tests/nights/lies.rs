@@ -1,14 +1,21 @@
 //! Every lie is told and caught. That no honest party is blamed is one of the promises.
 
 use crate::*;
+use tidewater_lies::Trick;
 use tidewater_program::Status;
 use tidewater_protocol::{Offence, ledger::LotPhase};
-use tidewater_sim::{Milestone, Traffic};
+use tidewater_sim::{Filer, Milestone, Traffic};
 
 #[test]
 fn every_lie_is_told_and_caught() -> Outcome {
     for how in How::ALL {
-        let scenario = long_night(4, Program { lanes: 300, ..PRODUCTS }, 8);
+        let mut scenario = long_night(4, Program { lanes: 300, ..PRODUCTS }, 8);
+        if how.needs_filers() {
+            let first = |seat| if Trick::at(seat) == Trick::Junk { 3 } else { 1 };
+            let filer = |seat: u32| Filer::honest(seat.into(), 300, [first(seat), 0]);
+            scenario.nights[0].filers = (0..5).map(filer).collect();
+            scenario.nights[0].cutoff = Cutoff::Manual;
+        }
         let mut world = World::new(with_liars(scenario, set([3]), how));
         world.finish().inspect_err(|_| eprintln!("with {how}"))?;
         assert!(world.has_lied(3), "{how} was never told");

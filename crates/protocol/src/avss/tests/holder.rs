@@ -51,7 +51,7 @@ fn fragments_for_holdouts_are_fetched_ahead_and_one_vote_vouches_for_them() {
     rig.hear(&input, id, 0);
     assert!(rig.run().is_empty());
     input.disperse(&mut rig.bench, id, &[5, 6]);
-    let is_hold = |motion: &_| matches!(motion, crate::Motion::Avss(Motion::Hold(_, held)) if *held == set([5, 6]));
+    let is_hold = |motion: &_| matches!(motion, crate::Motion::Avss(Motion::Hold(_, held, _)) if *held == set([5, 6]));
     assert!(matches!(&rig.run()[..], [vote] if is_hold(vote)));
     assert!(rig.run().is_empty() && rig.station.awaits(first()).is_empty());
 }
@@ -66,7 +66,7 @@ fn dealers_that_serve_nothing_or_junk_hold_up_no_other() {
     rig.station.hear(2, first(), "junk");
     rig.hear(&inputs[2], ids[2], 1);
     rig.hear(&inputs[3], ids[3], 0);
-    assert!(matches!(rig.run()[..], [crate::Motion::Avss(Motion::Hold(id, _))] if id == ids[3]));
+    assert!(matches!(rig.run()[..], [crate::Motion::Avss(Motion::Hold(id, _, _))] if id == ids[3]));
     rig.run();
     assert_eq!((rig.station.awaits(first()), rig.station.accused()), (set([1]), set([3])));
 }

@@ -74,6 +74,9 @@ impl Input {
 
     fn complaint(&self, bench: &Bench, id: DealingId, party: Party) -> Motion {
         let shape = bench.session().shape(self.dealer, self.purpose);
-        Motion::Complain(id, Box::new(Reveal::new(&bench.members[party], &shape, &self.header)))
+        Motion::Complain(
+            id,
+            super::Grounds::Key(Box::new(Reveal::new(&bench.members[party], &shape, &self.header))),
+        )
     }
 }

@@ -148,7 +148,9 @@ fn a_judge_upholds_only_a_true_complaint_and_waits_for_its_evidence() {
         rig.bench.cast([5], input.complaint(&rig.bench, id, 5));
         assert!(rig.run(60).is_empty());
         rig.station.hear(5, Topic::Evidence(id), input.deltas[&5].clone());
-        assert!(matches!(rig.run(0)[..], [Motion::Judge { upheld, .. }] if upheld == is_true));
+        assert!(
+            matches!(rig.run(0)[..], [Motion::Judge { fault, .. }] if (fault == crate::avss::Fault::Dealer) == is_true)
+        );
     }
 }
 

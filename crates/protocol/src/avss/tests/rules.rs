@@ -1,4 +1,5 @@
 use super::{Input, Motion};
+use crate::avss::Fault;
 use crate::{
     Rejected, Vote,
     bench::{Bench, set},
@@ -17,8 +18,9 @@ fn a_dealing_is_complete_once_each_unseeded_party_has_acked_or_has_an_available_
     bench.cast([4], Motion::Ack(id));
     assert_eq!(bench.cast([3], third), Some(Rejected::WrongAuthor));
     input.disperse(&mut bench, id, &[6]);
-    bench.cast(0..5, Motion::Hold(id, set([5])));
-    bench.cast(0..4, Motion::Hold(id, set([6])));
+    let newest = bench.session().avss.dealings[&id].dispersed[&6];
+    bench.cast(0..5, Motion::Hold(id, set([5]), newest));
+    bench.cast(0..4, Motion::Hold(id, set([6]), newest));
     assert!(bench.session().accepted_of(2).is_none());
     bench.cast([6], Motion::Ack(id));
     assert_eq!(Vec::from_iter(bench.session().accepted_of(2).unwrap().dispersed.keys()), [&5]);
@@ -63,7 +65,7 @@ fn a_party_acks_or_complains_and_has_only_a_few_complaints_open() {
     };
     assert_eq!(third, Some(Rejected::Rationed));
     assert_eq!(bench.cast([6], Motion::Ack(first)), Some(Rejected::WrongPhase));
-    bench.cast(0..3, Motion::Judge { dealing: first, complainer: 6, upheld: false });
+    bench.cast(0..3, Motion::Judge { dealing: first, complainer: 6, fault: Fault::Nobody });
     assert!(bench.session().avss.complaints.is_empty());
     assert!(bench.ledger.record.false_complainers.contains_key(&6));
 }
@@ -74,9 +76,9 @@ fn it_takes_more_than_t_judges_to_convict_and_the_convict_loses_its_input() {
     let input = Input::draft(&bench, 2, 1, Some(6));
     let dealing = input.post(&mut bench, 0..6);
     bench.cast([6], input.complaint(&bench, dealing, 6));
-    bench.cast([0, 1, 1], Motion::Judge { dealing, complainer: 6, upheld: true });
+    bench.cast([0, 1, 1], Motion::Judge { dealing, complainer: 6, fault: Fault::Dealer });
     assert!(bench.ledger.record.convicts.is_empty());
-    bench.cast([3], Motion::Judge { dealing, complainer: 6, upheld: true });
+    bench.cast([3], Motion::Judge { dealing, complainer: 6, fault: Fault::Dealer });
     assert!(bench.session().avss.dealings.is_empty());
     assert_eq!(bench.cast([2], input.motion()), Some(Rejected::Discredited));
 }

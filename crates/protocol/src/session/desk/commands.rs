@@ -3,6 +3,7 @@
 use super::{Desk, ORDERS};
 use crate::{
     Command, Cutoff, MAX_APPROVALS, MAX_DOCUMENT, MAX_NAME, Means, Proposal, Refusal, Reply, Terms,
+    filers::FilerTerms,
     runtime::context::Cx,
     session::{filing::Filings, proposals::Proposals, results::Results},
 };
@@ -228,6 +229,9 @@ fn terms_of(cx: &Cx, means: &Means, proposal: &Proposal) -> Result<(Terms, Vec<u
         .limits
         .compile(proposal, cx.committee.n)
         .map_err(|error| Refusal::Invalid(error.to_string()))?;
+    if plan.register().len() > cx.limits.filers.seats {
+        return Err(Refusal::Invalid("this release runs no job with filers".into()));
+    }
     if let Some(cause) = means.shortfall(&plan.footprint()) {
         return Err(Refusal::Invalid(format!(
             "this node cannot run session {:?}: {cause}",
@@ -242,6 +246,7 @@ fn terms_of(cx: &Cx, means: &Means, proposal: &Proposal) -> Result<(Terms, Vec<u
         sections: plan.sections(),
         demand: plan.cost().demand,
         method: cx.limits.method(&plan),
+        filers: FilerTerms::of(&plan).map(Box::new),
     };
     if !terms.fit() {
         return Err(Refusal::Invalid(format!(

@@ -68,7 +68,7 @@ impl Results {
                     None => Serve::NotYou,
                 }
             }
-            Request::In(..) | Request::Inheritance => Serve::Never,
+            Request::In(..) | Request::Filers(_) | Request::Inheritance => Serve::Never,
         }
     }
 

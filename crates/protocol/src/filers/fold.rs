@@ -1,0 +1,305 @@
+//! Folding: calls for cuts, and computes each fold from this member's saved shares.
+//!
+//! A fold is two openings, both named by its mask lot: the proofs of its books, and then z. Nothing is
+//! carried from one fold to the next but the base, so a restart computes a fold again.
+
+use super::{
+    Motion,
+    state::{Base, Tranche},
+};
+use crate::{
+    Batch, Cutoff, DealingId, Halt, LotId,
+    avss::holdings::Holdings,
+    dispersal::blobs::{Blobs, Whole},
+    ledger::Session,
+    online::{intake::TURN_BYTES, opener::Opener},
+    preprocessing::stock::Stockroom,
+    require,
+    runtime::{
+        context::{Cx, Timer},
+        serving::Serve,
+        view::View,
+        waits::Wait,
+    },
+};
+use rayon::prelude::*;
+use std::{collections::BTreeMap, time::Duration};
+use tidewater_algebra::ring::{self, Column, Extent};
+use tidewater_base::Party;
+use tidewater_program::{Plan, Totals};
+use tidewater_sharing::{blob, dealing::Key, opening::Hop};
+
+/// A spoilt tranche may still fold, so it is replaced only after this many trips through the log.
+const SPOILT_TRIPS: u32 = 8;
+
+/// Where a fold finds its shares.
+pub(crate) struct Sources<'a> {
+    pub holdings: &'a Holdings,
+    pub stock: &'a Stockroom,
+    pub blobs: &'a mut Blobs,
+}
+
+#[derive(Default)]
+pub(crate) struct Folder {
+    fold: Option<Fold>,
+    /// The spare that the timers below run for.
+    spare: Option<LotId>,
+    /// The wait for more books.
+    patience: Timer,
+    /// The wait for a spoilt tranche.
+    spoilt: Timer,
+}
+
+/// This member's work on the tranche.
+struct Fold {
+    next: Base,
+    /// The dealings whose rows have yet to go into `rows`, or to come out again.
+    unread: BTreeMap<DealingId, Role>,
+    /// The rows of the books, less those of the undos.
+    rows: Option<Totals>,
+    /// Each book's shares of its proof's queries, and its challenges, until they are opened.
+    queries: BTreeMap<DealingId, (Vec<Column>, Vec<[u8; 32]>)>,
+    /// The opening of all the proofs, unless there are none.
+    proofs: Option<Opener>,
+    failed: Vec<DealingId>,
+    total: Opener,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Book,
+    /// An undo, or a book whose proof has failed.
+    Subtracted,
+}
+
+enum Phase {
+    Reading,
+    Proving,
+    /// It needs the shares of the base and of the mask, and to take out the books that failed.
+    Summing,
+    Opening,
+    /// Its fragment of z is saved.
+    Done(blob::Root),
+}
+
+impl Folder {
+    /// `plan` is the filers' side.
+    pub fn advance(&mut self, cx: &mut Cx, session: &Session, plan: &Plan, from: &mut Sources) {
+        self.call_cut(cx, session);
+        // A member that has slept needs z, and has until the seal to fetch it.
+        for base in [session.filers.base, session.filers.evaluated_base()].into_iter().flatten() {
+            from.blobs.obtain(cx, session, base.blob);
+        }
+        let tranche = session.filers.tranche.as_ref();
+        self.fold.take_if(|fold| tranche.is_none_or(|tranche| tranche.next != fold.next));
+        if let Some(tranche) = tranche {
+            let fold = self.fold.get_or_insert_with(|| Fold::new(cx, session, plan, tranche));
+            fold.advance(cx, session, plan, from);
+        }
+    }
+
+    /// These waits only save work: a fold costs as much as several books.
+    fn call_cut(&mut self, cx: &mut Cx, session: &Session) {
+        let filers = &session.filers;
+        if self.spare != filers.spare {
+            (self.spare, self.patience, self.spoilt) =
+                (filers.spare, Timer::default(), Timer::default());
+        }
+        let Some(spare) = filers.spare.filter(|_| !filers.cuts.contains(cx.me)) else { return };
+        let has_waited = cx.after(&mut self.patience, cx.wait(Wait::Tranche));
+        let is_due = match filers.tranche {
+            Some(_) => {
+                let trips = cx.io.log_delay * SPOILT_TRIPS;
+                session.is_tranche_spoilt() && cx.after(&mut self.spoilt, trips)
+            }
+            None => {
+                let is_full = filers.waiting() >= cx.limits.filers.full_tranche;
+                let is_urgent = is_full || filers.is_refold_due() || is_closing(cx, session);
+                session.wants_fold() && (has_waited || is_urgent)
+            }
+        };
+        if is_due {
+            cx.motion(session, Motion::Cut(spare));
+        }
+    }
+
+    pub fn serve(
+        &mut self,
+        view: &View,
+        session: &Session,
+        batch: Batch,
+        hop: Hop,
+        data: bool,
+        asker: Party,
+    ) -> Serve {
+        let (Batch::FoldProofs(lot) | Batch::FoldTotal(lot)) = batch else { return Serve::Never };
+        match self.fold.as_mut().filter(|fold| fold.next.lot == lot) {
+            Some(Fold { total, .. }) if batch == Batch::FoldTotal(lot) => {
+                total.serve(hop, data, asker)
+            }
+            Some(Fold { proofs: Some(proofs), .. }) => proofs.serve(hop, data, asker),
+            Some(_) => Serve::Never,
+            None if session.preprocessing.lots.contains_key(&lot) => Serve::Later,
+            None => view.absent(lot),
+        }
+    }
+}
+
+/// Whether the cut-off is so near that a book which waited for others might miss it.
+fn is_closing(cx: &mut Cx, session: &Session) -> bool {
+    let Cutoff::At(time) = session.terms.cutoff else { return false };
+    let last_call = Duration::from_secs(time).saturating_sub(cx.wait(Wait::LastCall));
+    let left = last_call.saturating_sub(cx.clock.unix);
+    if !left.is_zero() && left < cx.wait(Wait::Tranche) {
+        cx.wake_at(cx.now() + left);
+    }
+    left.is_zero()
+}
+
+impl Fold {
+    fn new(cx: &Cx, session: &Session, plan: &Plan, tranche: &Tranche) -> Self {
+        let lot = tranche.next.lot;
+        let undos = tranche.books.iter().filter_map(|id| session.filers.books[id].undo_id(*id));
+        let books = tranche.books.iter().map(|id| (*id, Role::Book));
+        let proof_bytes = tranche.books.len() * ring::bytes(&plan.queries());
+        Self {
+            next: tranche.next,
+            unread: books.chain(undos.map(|id| (id, Role::Subtracted))).collect(),
+            rows: Some(Totals::new(plan)),
+            queries: BTreeMap::new(),
+            proofs: (proof_bytes > 0).then(|| Opener::new(cx, Batch::FoldProofs(lot), proof_bytes)),
+            failed: Vec::new(),
+            total: Opener::new(cx, Batch::FoldTotal(lot), ring::bytes(&plan.totals())),
+            phase: Phase::Reading,
+        }
+    }
+
+    fn advance(&mut self, cx: &mut Cx, session: &Session, plan: &Plan, from: &mut Sources) {
+        self.read(cx, session, plan, from.holdings);
+        if matches!(self.phase, Phase::Reading) && self.unread.is_empty() {
+            self.open_proofs(cx, plan);
+        }
+        if let Some(opened) = self.proofs.as_mut().and_then(|proofs| proofs.advance(cx, session)) {
+            self.judge_proofs(cx, plan, &opened);
+        }
+        if matches!(self.phase, Phase::Summing) && self.unread.is_empty() {
+            self.open_total(cx, session, plan, from);
+        }
+        if let Some(z) = self.total.advance(cx, session) {
+            let z = ring::encode(&z);
+            let (root, fragment) = blob::encode_for(cx.committee, &z, cx.me);
+            from.blobs.fragments.put(cx.disk, self.next.blob, fragment);
+            from.blobs.wholes.put(cx.disk, self.next.blob, z.into());
+            self.phase = Phase::Done(root);
+        }
+        let has_voted = session.filers.tranche.iter().any(|it| it.votes.contains_key(&cx.me));
+        if let (Phase::Done(root), false) = (&self.phase, has_voted) {
+            let (lot, failed, root) = (self.next.lot, self.failed.clone(), *root);
+            cx.motion(session, Motion::Folded { lot, failed, root });
+        }
+    }
+
+    /// Reads a few dealings that are held, and adds or subtracts their rows.
+    fn read(&mut self, cx: &mut Cx, session: &Session, plan: &Plan, holdings: &Holdings) {
+        let mut ready = self.unread.iter().filter(|(id, _)| holdings.holds(**id)).peekable();
+        let Some(rows) = self.rows.as_mut().filter(|_| ready.peek().is_some()) else { return };
+        let room = (TURN_BYTES / ring::bytes(&plan.sections().concat()).max(1)).max(1);
+        let held = ready.take(room).map(|(id, role)| {
+            let dealing = &session.avss.dealings[id];
+            Some((dealing, *role, holdings.held(&mut cx.view(), session, dealing)?))
+        });
+        let Some(held) = held.collect::<Option<Vec<_>>>() else {
+            return cx.halt(Halt::MissingShares);
+        };
+        let (identity, committee) = (cx.identity, cx.committee);
+        let read = held.into_par_iter().map(|(dealing, role, (header, delta))| {
+            let shape = session.shape_of(dealing);
+            let dealt = Key::own(identity, &shape, &header).shares(committee, &shape, &delta);
+            let challenges = header.challenges(&shape);
+            let queries = (role == Role::Book).then(|| plan.query(&dealt, &challenges));
+            (dealing.id, dealt, queries.map(|queries| (queries, challenges)))
+        });
+        for (id, dealt, queries) in read.collect::<Vec<_>>() {
+            match queries {
+                Some(queries) => {
+                    rows.add(0, &dealt);
+                    self.queries.insert(id, queries);
+                }
+                None => rows.remove(0, &dealt),
+            }
+            self.unread.remove(&id);
+        }
+        cx.again();
+    }
+
+    /// Each column of the batch has that column of every book's queries, in the order of their ids.
+    fn open_proofs(&mut self, cx: &mut Cx, plan: &Plan) {
+        let Some(proofs) = &mut self.proofs else {
+            self.phase = Phase::Summing;
+            return;
+        };
+        let books = Vec::from_iter(self.queries.values_mut().map(|(own, _)| std::mem::take(own)));
+        let column = |(nth, extent): (usize, Extent)| {
+            Column::concat(extent.modulus, books.iter().map(|queries| &queries[nth]))
+        };
+        proofs.start(cx, plan.queries().into_iter().enumerate().map(column).collect());
+        self.phase = Phase::Proving;
+    }
+
+    /// Every honest member finds the same books to fail.
+    fn judge_proofs(&mut self, cx: &mut Cx, plan: &Plan, opened: &[Column]) {
+        let (books, extents) = (Vec::from_iter(std::mem::take(&mut self.queries)), plan.queries());
+        let fails = |(nth, (id, (_, challenges))): (usize, (DealingId, (_, Vec<_>)))| {
+            let part = |(column, extent): (&Column, &Extent)| {
+                column.part(nth * extent.len..(nth + 1) * extent.len).to_column()
+            };
+            let own = Vec::from_iter(opened.iter().zip(&extents).map(part));
+            (!plan.accepts(&own, &challenges)).then_some(id)
+        };
+        self.failed = books.into_par_iter().enumerate().filter_map(fails).collect();
+        self.unread = self.failed.iter().map(|id| (*id, Role::Subtracted)).collect();
+        self.phase = Phase::Summing;
+        cx.again();
+    }
+
+    /// Starts to open z′ = (z − g) + rows + g′.
+    fn open_total(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        plan: &Plan,
+        from: &mut Sources,
+    ) -> Option<()> {
+        let masks = from.stock.masks(self.next.lot)?;
+        let mut shares = base_shares(cx, session, session.filers.base, &plan.totals(), from)?;
+        let rows = self.rows.take()?.into_columns();
+        for ((shares, rows), masks) in shares.iter_mut().zip(&rows).zip(masks) {
+            shares.add(rows);
+            shares.add(masks.part(0..rows.len()));
+        }
+        self.total.start(cx, shares);
+        self.phase = Phase::Opening;
+        Some(())
+    }
+}
+
+/// This member's shares of the total that a base stands for, once it has z and its shares of g.
+pub(crate) fn base_shares(
+    cx: &mut Cx,
+    session: &Session,
+    base: Option<Base>,
+    totals: &[Extent],
+    from: &mut Sources,
+) -> Option<Vec<Column>> {
+    let Some(Base { lot, blob }) = base else {
+        return Some(totals.iter().map(|extent| extent.zeros()).collect());
+    };
+    let masks = from.stock.masks(lot)?;
+    require(from.blobs.obtain(cx, session, blob) == Whole::Here)?;
+    let mut shares = from.blobs.wholes.read(cx.disk, blob, |z| ring::decode(totals, &z))?;
+    for (shares, masks) in shares.iter_mut().zip(masks) {
+        shares.sub(masks.part(0..shares.len()));
+    }
+    Some(shares)
+}

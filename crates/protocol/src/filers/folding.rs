@@ -1,0 +1,160 @@
+//! The rules of folds: their mask lots, their tranches, and the base that each makes.
+
+use super::state::{Base, Tranche};
+use crate::{
+    DealingId, LotId, Rejected,
+    avss::repair::masks_for,
+    ledger::{Blob, BlobKind, Env, LotPhase, LotUse, Session},
+};
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_base::{Digest, Party, PartySet};
+use tidewater_evidence::{Seat, Status};
+use tidewater_sharing::blob::Root;
+
+impl Session {
+    pub(super) fn call_cut(&mut self, author: Party, lot: LotId) -> Result<(), Rejected> {
+        Rejected::NoLot.unless(self.filers.spare == Some(lot))?;
+        Rejected::Repeated.unless(self.filers.cuts.insert(author))
+    }
+
+    /// A quorum alike has t+1 honest members, who have computed z and hold its fragments.
+    pub(super) fn folded(
+        &mut self,
+        env: &Env,
+        author: Party,
+        lot: LotId,
+        failed: &[DealingId],
+        root: Root,
+    ) -> Result<(), Rejected> {
+        let tranche = self.filers.tranche.as_mut().filter(|tranche| tranche.next.lot == lot);
+        let tranche = tranche.ok_or(Rejected::NoLot)?;
+        Rejected::Repeated.unless(!tranche.votes.contains_key(&author))?;
+        Rejected::Malformed.unless(failed.len() <= tranche.books.len())?;
+        let word = Digest::of("tidewater 1 fold", &(failed, root));
+        tranche.votes.insert(author, word);
+        let alike = tranche.votes.iter().filter(|(_, other)| **other == word);
+        let holders: PartySet = alike.map(|(voter, _)| *voter).collect();
+        if holders.len() < env.committee.quorum() {
+            return Ok(());
+        }
+
+        let Tranche { next, books, .. } = self.filers.tranche.take().expect("it was just seen");
+        for id in books {
+            let position = self.filers.books[&id].entry.seat;
+            let seat = Seat {
+                book: self.avss.dealings[&id].digest,
+                count: self.filers.seats.get(&position).map_or(0, |seat| seat.count) + 1,
+                status: if failed.contains(&id) { Status::OutOfRange } else { Status::Counted },
+            };
+            self.filers.seats.insert(position, seat);
+            self.drop_book(id);
+        }
+        self.blobs.insert(next.blob, Blob { root, kind: BlobKind::Base, holders });
+        let old = self.filers.base.replace(next);
+        self.release(old);
+        Ok(())
+    }
+
+    /// Removes a base, unless it is still in use.
+    fn release(&mut self, base: Option<Base>) {
+        if let Some(Base { lot, blob }) = base
+            && base != self.filers.base
+            && base != self.filers.evaluated_base()
+        {
+            self.blobs.remove(&blob);
+            self.remove_mask_lot(lot);
+        }
+    }
+
+    /// Follows the seal and the attempt, makes a cut that is called for, and opens the next mask lot.
+    pub(crate) fn settle_folds(&mut self, env: &mut Env) {
+        if self.terms.filers.is_none() {
+            return;
+        }
+        if self.sequence.is_some() {
+            self.close_books();
+            self.keep_base();
+        }
+        self.cut(env);
+        if self.filers.spare.is_none() && self.wants_fold() && !self.abandoned {
+            self.open_spare(env);
+        }
+    }
+
+    /// The seal takes the base as it stands. Later folds are empty.
+    fn close_books(&mut self) {
+        if let Some(tranche) = self.filers.tranche.take_if(|tranche| !tranche.books.is_empty()) {
+            self.remove_mask_lot(tranche.next.lot);
+        }
+        for id in Vec::from_iter(self.filers.books.keys().copied()) {
+            self.drop_book(id);
+        }
+    }
+
+    /// Two bases share one total by two polynomials, so an attempt keeps the one that it began with.
+    /// A newer one means that some member may have lost its part of that.
+    fn keep_base(&mut self) {
+        let attempt = self.online.attempt.id;
+        if self.filers.evaluated.is_none_or(|(kept_by, _)| kept_by != attempt) {
+            let old = self.filers.evaluated_base();
+            self.filers.evaluated = Some((attempt, self.filers.base));
+            self.release(old);
+        }
+        let kept = self.filers.evaluated_base();
+        self.online.attempt.tainted |= kept.is_some() && kept != self.filers.base;
+    }
+
+    /// Whether a member may lack a share of the tranche for good.
+    pub(crate) fn is_tranche_spoilt(&self) -> bool {
+        let mut books = self.filers.tranche.iter().flat_map(|tranche| &tranche.books);
+        books.any(|id| self.is_condemned(*id))
+    }
+
+    /// Whether a further fold has anything to do.
+    pub(crate) fn wants_fold(&self) -> bool {
+        let filers = &self.filers;
+        let is_refolding =
+            filers.tranche.as_ref().is_some_and(|tranche| !filers.is_written_off(tranche.next.lot));
+        filers.waiting() > 0 || self.is_tranche_spoilt() || filers.is_refold_due() && !is_refolding
+    }
+
+    /// A quorum's call stands until it can take effect.
+    fn cut(&mut self, env: &mut Env) {
+        let is_sealed = |lot: &LotId| self.preprocessing.lots[lot].phase() != LotPhase::Dealing;
+        let Some(lot) = self.filers.spare.filter(is_sealed) else { return };
+        if self.filers.cuts.len() < env.committee.quorum() {
+            return;
+        }
+        let mut books = if self.is_tranche_spoilt() { self.survivors() } else { BTreeSet::new() };
+        if self.filers.tranche.is_some() {
+            return;
+        }
+        if books.is_empty() {
+            books = self.filers.complete.values().copied().collect();
+        }
+        if books.is_empty() && !self.filers.is_refold_due() {
+            return;
+        }
+        let next = Base { lot, blob: env.record.take_id() };
+        self.filers.tranche = Some(Tranche { next, books, votes: BTreeMap::new() });
+        (self.filers.spare, self.filers.cuts) = (None, PartySet::default());
+    }
+
+    /// Ends the tranche, and returns its books that are not condemned. They alone make the next, so
+    /// fresh cheats cannot spoil that too. The mask may have hidden a value already, and is thrown away.
+    fn survivors(&mut self) -> BTreeSet<DealingId> {
+        let tranche = self.filers.tranche.take().expect("a spoilt tranche is there");
+        self.remove_mask_lot(tranche.next.lot);
+        let (condemned, survivors): (BTreeSet<_>, _) =
+            tranche.books.into_iter().partition(|id| self.is_condemned(*id));
+        condemned.into_iter().for_each(|id| self.drop_book(id));
+        survivors
+    }
+
+    fn open_spare(&mut self, env: &mut Env) {
+        let totals = self.terms.filers.iter().flat_map(|terms| terms.totals.iter().copied());
+        let dealt = masks_for(env.committee, totals);
+        self.filers.spare = Some(env.record.next_id.id());
+        self.open_lot(env, LotUse::Mask, dealt);
+    }
+}

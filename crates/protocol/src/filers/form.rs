@@ -1,0 +1,234 @@
+//! A session as a filer sees it: how to deal a book for it, and how to check one.
+
+use super::{
+    docket::{Docket, Entry},
+    packet::Packet,
+    state::FilerTerms,
+};
+use crate::{Attested, Invalid, Label, Limits, Proposal, SessionId, ledger::Session};
+use std::sync::{Arc, LazyLock};
+use tidewater_algebra::ring::Column;
+use tidewater_base::{
+    Digest, Entropy, Identity, Party, PartySet, PublicKey, Roster, Secrets, Seed, Signature,
+};
+use tidewater_evidence::Opened;
+use tidewater_program::{FILER_AXIS, Filer, Job, Plan, Prover};
+use tidewater_sharing::dealing::{self, Dealing, Header, Shape};
+
+/// Why a filer deals nothing, or why a carrier takes no packet.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unfit {
+    /// No quorum of the roster says that the session has opened.
+    #[error("the statement that the night has opened does not hold: {0}")]
+    Unattested(Invalid),
+    /// The proposal is not the one that opened.
+    #[error("the night's terms are not those that its members opened")]
+    OtherProposal,
+    /// The job does not compile, or the figures break its bounds.
+    #[error("{0}")]
+    Program(String),
+    /// The members' release would deal or prove otherwise.
+    #[error("the members run a release that deals otherwise; install theirs")]
+    OtherRelease,
+    /// The register lacks the key, or there is none.
+    #[error("this key is not in the night's register")]
+    Unregistered,
+    /// The seeded are not t of the members.
+    #[error("the members to be seeded do not fit the roster")]
+    Seeding,
+    /// What this machine dealt failed its own check.
+    #[error("this machine's dealing failed its own check, so nothing was sent")]
+    Unsound,
+    /// The docket is for another session, or its signature is wrong.
+    #[error("the packet is not signed for this night")]
+    Unsigned,
+    /// Its header has the wrong lengths, or was dealt for something else.
+    #[error("the packet was not dealt for this night, or by another release")]
+    IllFormed,
+}
+
+/// All that a book for one session must fit. It is cheap to clone.
+#[derive(Clone)]
+pub struct Form {
+    roster: Arc<Roster>,
+    session: SessionId,
+    context: Digest,
+    terms: FilerTerms,
+    /// The filers' side of the plan.
+    plan: Plan,
+}
+
+impl FilerTerms {
+    /// Those of a plan, if it has filers.
+    pub(crate) fn of(plan: &Plan) -> Option<Self> {
+        static REHEARSAL: LazyLock<Digest> = LazyLock::new(rehearse_book);
+        let plan = plan.for_filers()?;
+        Some(Self {
+            seats: plan.register().len() as u32,
+            sections: plan.sections(),
+            totals: plan.totals(),
+            method: Digest::of("tidewater 1 filers' method", &(plan.fingerprint(), *REHEARSAL)),
+        })
+    }
+}
+
+impl Form {
+    /// A filer's form, from what a carrier says. It trusts only `roster`.
+    pub fn verify(
+        roster: Arc<Roster>,
+        limits: &Limits,
+        opened: &Attested<Opened>,
+        proposal: &Proposal,
+    ) -> Result<Self, Unfit> {
+        opened.verify(&roster).map_err(Unfit::Unattested)?;
+        let opened = &opened.statement;
+        if opened.proposal != proposal.digest() {
+            return Err(Unfit::OtherProposal);
+        }
+        let plan = limits.compile(proposal, roster.committee().n);
+        let plan = plan.map_err(|error| Unfit::Program(error.to_string()))?;
+        let (terms, plan) =
+            FilerTerms::of(&plan).zip(plan.for_filers()).ok_or(Unfit::Unregistered)?;
+        if terms.method != opened.method {
+            return Err(Unfit::OtherRelease);
+        }
+        let session = SessionId(opened.id);
+        let context = Session::context_of(&roster, opened.proposal, session);
+        Ok(Self { roster, session, context, terms, plan })
+    }
+
+    /// A member's form, if the session has filers.
+    pub(crate) fn of(roster: &Arc<Roster>, session: &Session, plan: &Plan) -> Option<Self> {
+        Some(Self {
+            roster: roster.clone(),
+            session: session.id,
+            context: session.context,
+            terms: *session.terms.filers.clone()?,
+            plan: plan.for_filers()?,
+        })
+    }
+
+    /// The session's id.
+    pub fn session(&self) -> SessionId {
+        self.session
+    }
+
+    /// The filers' side of the plan, with their inputs and the register.
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// The entry of a book under `key`, if the register has that.
+    pub fn entry(&self, key: PublicKey, replaces: Option<Digest>) -> Result<Entry, Unfit> {
+        let seat = self.plan.register().iter().position(|filer| filer.key == key);
+        Ok(Entry { seat: seat.ok_or(Unfit::Unregistered)? as u32, key, replaces })
+    }
+
+    /// The shape of such a book. Its lengths are the same for every entry.
+    pub fn shape(&self, entry: &Entry) -> Shape {
+        self.terms.shape(self.context, entry)
+    }
+
+    /// Deals a book, and checks the dealing and its proof. Returns the packet, and the salt that opens
+    /// its label. Any t members may be `seeded`, and the likeliest to be away are best.
+    pub fn deal(
+        &self,
+        secrets: &Secrets,
+        entropy: &Entropy,
+        replaces: Option<Digest>,
+        seeded: PartySet,
+        figures: &[i128],
+    ) -> Result<(Packet, Digest), Unfit> {
+        let entry = self.entry(secrets.public_key(), replaces)?;
+        let (shape, committee) = (self.shape(&entry), self.roster.committee());
+        if !seeded.is_subset(committee.all()) || seeded.len() != shape.seeded_count(committee) {
+            return Err(Unfit::Seeding);
+        }
+        // A proof that fails is not zero-knowledge.
+        self.plan.check_figures(figures).map_err(|error| Unfit::Program(error.to_string()))?;
+        // One seed for two books would show the carrier their difference. With the figures and the
+        // key in it, that cannot happen even on a machine whose generator repeats or is known.
+        let keyed =
+            secrets.derive("tidewater 1 filer's figures", &(shape.context, seeded, figures));
+        let seed = entropy.seed("tidewater 1 filer's book", &keyed);
+
+        let (dealt, values) = deal_book(&self.roster, &self.plan, &shape, seeded, seed, figures);
+        let challenges = dealt.header.challenges(&shape);
+        let is_proven = self.plan.accepts(&self.plan.query(&values, &challenges), &challenges);
+        if !is_proven || !dealing::is_sound(&self.roster, &shape, seed.expose(), &dealt) {
+            return Err(Unfit::Unsound);
+        }
+        let salt = Digest(seed.derive("tidewater 1 filer's salt", &()).expose());
+        let docket = self.docket(secrets, entry, dealt.header, Label::of_book(salt, figures));
+        Ok((Packet { docket, deltas: Arc::new(dealt.deltas) }, salt))
+    }
+
+    /// Signs a header.
+    pub fn docket(&self, secrets: &Secrets, entry: Entry, header: Header, label: Digest) -> Docket {
+        let signature = Signature([0; 64]);
+        let mut docket = Docket { header, session: self.session, entry, label, signature };
+        docket.sign(secrets, self.context);
+        docket
+    }
+
+    /// Whether honest members would adopt a docket.
+    pub fn check(&self, docket: &Docket) -> Result<(), Unfit> {
+        if !docket.entry.is_in(self.plan.register()) {
+            Err(Unfit::Unregistered)
+        } else if docket.session != self.session || !docket.is_signed(self.context) {
+            Err(Unfit::Unsigned)
+        } else if !docket.header.is_well_formed(&self.roster, &self.shape(&docket.entry)) {
+            Err(Unfit::IllFormed)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether `delta` is the one that a docket commits to for `member`.
+    pub fn is_committed(&self, docket: &Docket, member: Party, delta: &[u8]) -> bool {
+        docket.header.matches(&self.shape(&docket.entry), self.roster.committee(), member, delta)
+    }
+}
+
+/// A book's dealing, and the values that it shares.
+fn deal_book(
+    roster: &Roster,
+    plan: &Plan,
+    shape: &Shape,
+    seeded: PartySet,
+    seed: Seed,
+    figures: &[i128],
+) -> (Dealing, Vec<Column>) {
+    let blinding = seed.derive("tidewater 1 filer's blinding", &()).expose();
+    // A filer has no private output, and so no pads.
+    let mut prover = Prover::new(plan, figures, [0; 32], blinding);
+    let mut values = Vec::new();
+    let mut source = |challenge| {
+        let section = prover.section(challenge);
+        values.extend(section.iter().cloned());
+        section
+    };
+    let dealt = dealing::deal(roster, shape, seeded, seed.expose(), Some(&mut source));
+    (dealt, values)
+}
+
+/// The digest of a small book, as this release deals, proves and queries it on this machine.
+pub(crate) fn rehearse_book() -> Digest {
+    let source = "axis filer  axis cell = 130  input own: integer in 0 .. 1
+                  input held[cell] from filer: integer gross 1_000_000
+                  output sizes[cell]: integer = sum(abs(held) + held * held, filer)";
+    let roster = Identity::for_tests(4, 0).swap_remove(0).roster;
+    let filer = Filer { name: "rehearsal".into(), key: PublicKey([0; 32]) };
+    let axes = [(FILER_AXIS.into(), vec![filer.to_string()])].into();
+    let job = Job { source: source.into(), axes, ..Job::default() };
+    let plan = tidewater_program::compile(job.into(), 4).ok().and_then(|plan| plan.for_filers());
+    let plan = plan.expect("the rehearsal has filers");
+    let sections = plan.sections();
+    let shape =
+        Shape { context: Digest::default(), dealer: 0, sections, random: false, zeros: Vec::new() };
+    let seed = Entropy::new([0; 32]).seed("tidewater 1 rehearsal", &());
+    let figures = Vec::from_iter(-65..65);
+    let (dealt, values) = deal_book(&roster, &plan, &shape, (0..1).collect(), seed, &figures);
+    let queries = plan.query(&values, &dealt.header.challenges(&shape));
+    Digest::of("tidewater 1 rehearsed book", &(dealt.header, queries))
+}

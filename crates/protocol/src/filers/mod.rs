@@ -1,0 +1,60 @@
+//! Filers: books from those who have a key and no node.
+//!
+//! A filer deals its book on its own machine, into a *packet*. Any member *carries* that through
+//! [`avss`](crate::avss), as if it had dealt it. From time to time the members *fold* the complete books:
+//! they add them to the filers' total T, and open z = T + g under a fresh random sharing of g. The
+//! *base* is then z and g's lot, since a share of T is z less a share of g.
+//!
+//! **Guarantee.** A book gets its receipt once it is folded, and nobody needs it after that. So the
+//! seal takes the base as it stands, no filer's book is ever exposed or repaired, and a lost disk is
+//! cured by a fold of no books. t members and any number of filers learn nothing of an honest book:
+//! each z is uniform, as each mask hides one value.
+//!
+//! | File | Does |
+//! | --- | --- |
+//! | `state`, `rules`, `folding`, `invariants` | The ledger's part |
+//! | `docket`, `packet`, `form` | What a filer makes, and how it is checked |
+//! | `carrier` | Posts and serves the packets that this member was given |
+//! | `fold` | Calls for cuts, and computes each fold |
+//! | `debts` | Notices what this member vouched for and has lost |
+//! | `receipts` | Signs and gathers what filers are told |
+
+pub(crate) mod carrier;
+pub(crate) mod debts;
+pub(crate) mod docket;
+pub(crate) mod fold;
+mod folding;
+pub(crate) mod form;
+mod invariants;
+pub(crate) mod packet;
+pub(crate) mod receipts;
+pub(crate) mod rules;
+pub(crate) mod state;
+
+pub use docket::{Docket, Entry, Posted};
+pub use form::{Form, Unfit};
+pub use packet::{Deltas, Packet, Upload};
+pub use receipts::Counter;
+pub use rules::{Barred, Motion};
+pub use state::FilerTerms;
+pub use tidewater_evidence::{Filed, FilerReceipt, Opened, Seat};
+
+use crate::SessionId;
+use serde::{Deserialize, Serialize};
+use tidewater_base::Digest;
+
+/// A signature that a member gathers for a filer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Request {
+    /// On the statement that this session has [`Opened`].
+    Opened(SessionId),
+    /// On the statement that this book is [`Filed`].
+    Receipt {
+        /// The digest of the session's proposal.
+        proposal: Digest,
+        /// The filer's position in the register.
+        seat: u32,
+        /// The book's digest.
+        book: Digest,
+    },
+}
