@@ -100,6 +100,8 @@ enum Trouble {
     Killed(usize),
     /// One party's delay has long been this.
     Straggler(Duration),
+    /// At the cut-off, among the nearest quorum, some begin to fork and others die.
+    Crisis { forkers: usize, dead: usize },
 }
 
 /// The mean seconds from a cut-off, at which every party votes, until the last party has ordered a
@@ -111,26 +113,40 @@ fn seal(n: usize, trouble: Trouble, runs: u64) -> f64 {
         if let Trouble::Straggler(delay) = trouble {
             delays[0] = delay;
         }
-        cluster.scheduler = wide_area(delays, PARITY);
+        cluster.scheduler = wide_area(delays.clone(), PARITY);
         for step in 0..10 {
             cluster.vote(1 + step % (n - 1), 8);
             cluster.run_for(ms(300));
         }
         cluster.settle();
-        if let Trouble::Killed(count) = trouble {
-            (0..count).for_each(|node| cluster.crash(node));
+        let mut faulty = vec![0];
+        match trouble {
+            Trouble::Killed(count) => (0..count).for_each(|node| cluster.crash(node)),
+            Trouble::Crisis { forkers, dead } => {
+                let mut near: Vec<_> = (0..n).collect();
+                near.sort_by_key(|party| delays[*party]);
+                near.truncate(Committee { n }.quorum());
+                near.shuffle(&mut cluster.rng);
+                near[forkers..][..dead].iter().for_each(|node| cluster.crash(*node));
+                faulty = near[..forkers].to_vec();
+                let liars = faulty.iter().map(|liar| cluster.nodes[*liar].identity.clone());
+                cluster.scheduler = splitting(liars.collect(), wide_area(delays, PARITY));
+            }
+            Trouble::None | Trouble::Straggler(_) => {}
         }
         let (began, first) = (cluster.now, cluster.timings.len());
         cluster.running().into_iter().for_each(|node| _ = cluster.vote(node, 8));
-        cluster.finish();
+        cluster.settle();
         let sealed_at = |party| {
             let ordered = cluster.timings[first..].iter().flat_map(|(_, ordered)| ordered);
             let mut times: Vec<_> = ordered.filter(|(by, _)| *by == party).map(|it| it.1).collect();
             times.sort();
             times[Committee { n }.quorum() - 1]
         };
-        let healthy = cluster.running().into_iter().filter(|party| *party != 0);
-        (healthy.map(sealed_at).max().unwrap() - began).as_secs_f64()
+        let healthy = cluster.running().into_iter().filter(|party| !faulty.contains(party));
+        let healthy: Vec<_> = healthy.collect();
+        cluster.assert_complete(&healthy);
+        (healthy.into_iter().map(sealed_at).max().unwrap() - began).as_secs_f64()
     };
     let times: Vec<_> = (1..=runs).map(run).collect();
     println!("n {n}, {trouble:?}: sealed after {times:.2?} s");
@@ -181,7 +197,11 @@ fn benchmark() {
 #[ignore = "a benchmark: run it with --release -- --ignored --nocapture"]
 fn seal_times() {
     let n = std::env::var("LOG_CASE").map_or(100, |n| n.parse().unwrap());
-    for trouble in [Trouble::None, Trouble::Straggler(ms(900)), Trouble::Killed((n - 1) / 3)] {
-        seal(n, trouble, 3);
-    }
+    let crises = [(0, 2), (1, 0), (1, 2)].map(|(forkers, dead)| Trouble::Crisis { forkers, dead });
+    let others = [Trouble::None, Trouble::Straggler(ms(900)), Trouble::Killed((n - 1) / 3)];
+    std::thread::scope(|scope| {
+        for trouble in others.into_iter().chain(crises) {
+            scope.spawn(move || seal(n, trouble, 3));
+        }
+    });
 }
