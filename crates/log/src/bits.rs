@@ -1,11 +1,11 @@
-//! Sets of a round's blocks. The commit rule makes some n² unions a round, so the usual size lies
+//! Sets of a round's fates. The commit rule makes some n² unions a round, so the usual size lies
 //! inline, with no pointer to follow.
 
 use smallvec::SmallVec;
 
 /// A set of indices.
 #[derive(Clone, Default)]
-pub struct Bits(SmallVec<[u64; 4]>);
+pub struct Bits(SmallVec<[u64; 8]>);
 
 impl Bits {
     fn grow(&mut self, words: usize) {
@@ -22,14 +22,6 @@ impl Bits {
     pub fn add_all(&mut self, other: &Self) {
         self.grow(other.0.len());
         self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours |= theirs);
-    }
-
-    pub fn remove(&mut self, index: usize) {
-        self.0.get_mut(index / 64).into_iter().for_each(|word| *word &= !(1 << (index % 64)));
-    }
-
-    pub fn len(&self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = usize> {

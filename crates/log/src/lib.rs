@@ -9,9 +9,9 @@
 //!
 //! **Departures.**
 //!
-//! - Every slot is decided, not only a leader's, and it may gather support for four rounds
-//!   (`rule`). A threshold coin, whose key comes from `tidewater_dkg`, only settles what that leaves
-//!   open.
+//! - Most slots are decided, not only a leader's, and each has four rounds in which to settle on a
+//!   fate (`rule`). A threshold coin, whose key comes from `tidewater_dkg`, only decides what that
+//!   leaves open.
 //! - The order waits for the quickest quorum first, and never for the slow (`order`).
 //! - Blocks are small. Large or late votes travel as parcels, on pledges to serve them (`parcel`).
 //! - Each author has a ration of bytes (`ration`).

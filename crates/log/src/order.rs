@@ -10,7 +10,7 @@ use crate::block::{MAX_LAG, inline_len, parties};
 use crate::dag::{Dag, Place};
 use crate::parcel::{Label, many_pledges};
 use crate::ration::Usage;
-use crate::rule::{Elect, Fate, Rule};
+use crate::rule::{Question, REACH};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -57,6 +57,29 @@ struct Ordered {
     pledges: BTreeMap<Label, PartySet>,
 }
 
+/// What the first step of a round has settled.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Halfway {
+    second_step: Question,
+    /// The next round's authors.
+    ranks: Ranks,
+}
+
+/// The authors that a round waits for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Ranks {
+    /// In its first step.
+    quick: PartySet,
+    /// In its second.
+    slower: PartySet,
+}
+
+impl Ranks {
+    fn level(committee: Committee) -> Self {
+        Self { quick: committee.all(), slower: PartySet::default() }
+    }
+}
+
 /// How far the order has come. It is the same at every honest party after the same round.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Cursor {
@@ -64,12 +87,8 @@ pub struct Cursor {
     pub round: u64,
     /// The last commit's index.
     pub index: u64,
-    /// The authors that the first step of a round waits for.
-    pub quick: PartySet,
-    /// Those that the second waits for.
-    slower: PartySet,
-    /// Between a round's steps: the quick and the slower authors of the next.
-    halfway: Option<[PartySet; 2]>,
+    ranks: Ranks,
+    halfway: Option<Halfway>,
     /// `[d]`: the round d before the newest that is ordered in part.
     ordered: VecDeque<Ordered>,
     /// The sequence number of each author's last parcel.
@@ -89,8 +108,7 @@ impl Cursor {
         Self {
             round: 0,
             index: 0,
-            quick: committee.all(),
-            slower: PartySet::default(),
+            ranks: Ranks::level(committee),
             halfway: None,
             ordered: VecDeque::new(),
             sequences: vec![0; committee.n],
@@ -106,6 +124,11 @@ impl Cursor {
     /// The newest round that is ordered in part.
     fn begun(&self) -> u64 {
         self.round + u64::from(self.halfway.is_some())
+    }
+
+    /// The authors that the first step of a round waits for.
+    pub fn quick(&self) -> PartySet {
+        self.ranks.quick
     }
 
     pub fn last_sequence(&self, author: Party) -> u64 {
@@ -137,24 +160,38 @@ impl Cursor {
         self.snapshot_round + config.snapshot_rounds / if full { 8 } else { 1 }
     }
 
-    /// The taken blocks of the next step, if it is decided.
-    pub fn decide(&self, dag: &Dag, rule: &mut Rule, elect: &mut Elect) -> Option<Vec<Place>> {
-        let mut taken = Vec::new();
-        for author in if self.halfway.is_none() { self.quick } else { self.slower }.iter() {
-            if let Fate::Taken(place) = rule.fate(dag, self.round + 1, author, elect)? {
-                taken.push(place);
-            }
+    /// The slots that the next step waits for.
+    pub fn question(&self) -> Question {
+        match self.halfway {
+            None => Question { round: self.round + 1, authors: self.ranks.quick, patience: 1 },
+            Some(halfway) => halfway.second_step,
         }
-        Some(taken)
     }
 
-    /// Takes the next step.
+    /// What the second step asks, after a first that took this many blocks.
+    fn second_step(&self, committee: Committee, taken: usize) -> Question {
+        let Ranks { quick, slower } = self.ranks;
+        let round = self.round + 1;
+        if taken == 0 {
+            // With full patience, any quorum of slots has an honest one that is taken.
+            return Question { round, authors: quick | slower, patience: REACH };
+        }
+        // With so many of the quick gone, most of the slower are needed for a quorum, and so are
+        // pointed at a round sooner.
+        let are_needed = 2 * (quick.len() - taken) >= committee.t();
+        Question { round, authors: slower, patience: if are_needed { 1 } else { 2 } }
+    }
+
+    /// Takes the next step, given the answer to its question.
     pub fn advance(&mut self, dag: &Dag, taken: Vec<Place>, config: &Config) -> Step {
         let round = self.round + 1;
-        if let Some([quick, slower]) = self.halfway.take() {
-            (self.round, self.quick, self.slower) = (round, quick, slower);
+        if let Some(halfway) = self.halfway.take() {
+            self.round = round;
+            self.ranks = halfway.ranks;
         } else {
-            self.halfway = Some(rank(dag, &taken, self.quick));
+            let second_step = self.second_step(dag.committee(), taken.len());
+            let ranks = rank(dag, &taken, self.ranks.quick);
+            self.halfway = Some(Halfway { second_step, ranks });
             self.ordered.push_front(Ordered::default());
             self.ordered.truncate(WINDOW as usize);
             self.usage.top_up(1, config);
@@ -288,8 +325,8 @@ impl Cursor {
 ///
 /// Being taken cannot be the test, since a slow author is taken for as long as the order waits for
 /// it. The dead and the slow are left out, and the blocks of the slow are still ordered as history.
-/// At least a quorum is awaited, and any quorum of slots has an honest one that is taken.
-fn rank(dag: &Dag, taken: &[Place], quick: PartySet) -> [PartySet; 2] {
+/// At least a quorum is awaited.
+fn rank(dag: &Dag, taken: &[Place], quick: PartySet) -> Ranks {
     let committee = dag.committee();
     let (mut first, mut soon) = (vec![0; committee.n], vec![0; committee.n]);
     for body in taken.iter().map(|place| dag.node(*place).body()) {
@@ -302,13 +339,13 @@ fn rank(dag: &Dag, taken: &[Place], quick: PartySet) -> [PartySet; 2] {
     let mut prompt: Vec<_> = (0..committee.n).filter(|it| 2 * soon[*it] > taken.len()).collect();
     // So it is in round 1, and when parties jump rounds.
     if prompt.len() < committee.quorum() {
-        return [committee.all(), PartySet::default()];
+        return Ranks::level(committee);
     }
     // Parties linger for the quick some rounds before they know of a change, so changes must be rare.
     let bonus = |author| if quick.contains(author) { taken.len() * 3 / 4 } else { 0 };
     prompt.sort_by_key(|author| Reverse(first[*author] + bonus(*author)));
     let (quick, slower) = prompt.split_at(committee.quorum());
-    [quick, slower].map(|authors| authors.iter().copied().collect())
+    Ranks { quick: quick.iter().copied().collect(), slower: slower.iter().copied().collect() }
 }
 
 #[cfg(test)]

@@ -72,7 +72,7 @@ impl Replica {
         let mut replica = Self {
             dag: Dag::new(committee, horizon_after(cursor.round), stumps),
             segments: Segments::default(),
-            rule: Rule::new(cursor.round),
+            rule: Rule::default(),
             delivery: Delivery::new(committee.n),
             unordered: Unordered::default(),
             own: OwnVotes::new(identity.clone(), config.clone()),
@@ -114,7 +114,6 @@ impl Replica {
 
     fn insert(&mut self, digest: Digest, hinted: Hinted) -> Place {
         let place = self.dag.insert(digest, hinted);
-        self.rule.add(&self.dag, place);
         self.unordered.add(&self.dag, &self.cursor, place);
         self.baggage.add(&self.dag, place, self.identity.me);
         place
@@ -242,7 +241,7 @@ impl Replica {
 
     fn decide(&mut self) -> Option<Vec<Place>> {
         let (dag, leaders) = (&self.dag, &mut self.leaders);
-        self.cursor.decide(dag, &mut self.rule, &mut |round| {
+        self.rule.answer(dag, self.cursor.question(), &mut |round| {
             let round = round + REACH as u64;
             let bodies = dag.nodes(round).iter().map(|node| node.body());
             leaders.elect(dag.committee(), round, bodies.map(|body| (body.author, body.share)))
@@ -250,7 +249,6 @@ impl Replica {
     }
 
     fn after_ordering(&mut self, disk: &mut dyn Disk) {
-        self.rule.close(self.cursor.round);
         self.unordered.tidy(self.dag.committee(), &self.cursor);
         self.delivery.tidy(&self.cursor);
         self.depot.tidy(disk, &self.cursor, self.snapshots.base_round());

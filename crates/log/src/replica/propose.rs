@@ -177,7 +177,7 @@ impl Replica {
         let is_under_way = self.dag.authors(round).len() > committee.t();
         let due = self.pace.last_block.filter(|_| !is_under_way).map(|last| {
             let running = self.dag.authors(round.saturating_sub(2));
-            let absent = (self.cursor.quick & running) - self.dag.authors(round - 1);
+            let absent = (self.cursor.quick() & running) - self.dag.authors(round - 1);
             let linger = (possible.saturating_sub(last) / LINGER.0).min(LINGER.1);
             let paced = last + (PACE_PER_PARTY * committee.n as u32).min(SLOWEST_PACE);
             if absent.is_empty() { paced } else { paced.max(possible + linger) }

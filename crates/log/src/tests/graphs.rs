@@ -1,13 +1,13 @@
 //! The commit rule alone, on random graphs in which t authors fork in every round.
 
 use super::{forge, tag, with_one_parent};
-use crate::dag::Dag;
-use crate::rule::{Fate, Rule};
+use crate::dag::{Dag, Place};
+use crate::rule::{Question, REACH, Rule};
 use crate::wire::{Block, Hinted};
 use rand::{Rng, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
-use tidewater_base::{Digest, Identity};
+use tidewater_base::{Digest, Identity, PartySet};
 
 const ROUNDS: u64 = 24;
 
@@ -46,99 +46,142 @@ fn graph(members: &[Identity], rng: &mut ChaCha8Rng) -> Vec<Hinted> {
     all
 }
 
-type Fates = BTreeMap<(u64, usize), Option<Digest>>;
+/// By round, author and patience.
+type Fates = BTreeMap<(u64, usize, usize), Option<Digest>>;
 
 /// Feeds the graph to one party, in an order of its own, and compares every fate on the way.
+/// Returns how many an anchor decided.
 fn view(
     members: &[Identity],
     mut blocks: Vec<Hinted>,
     rng: &mut ChaCha8Rng,
     fates: &mut Fates,
     seed: u64,
-) {
+) -> usize {
     let committee = members[0].committee();
-    let (mut dag, mut rule) = (Dag::new(committee, 1, [].into()), Rule::new(0));
+    let mut dag = Dag::new(committee, 1, [].into());
+    let mut rules = BTreeMap::<_, Rule>::new();
     let mut elect =
         |round: u64| Some(usize::from(Digest::of("test", &(seed, round)).0[0]) % committee.n);
+    let mut by_anchor = 0;
     blocks.sort_by_cached_key(|hinted| hinted.block.body.round + rng.random_range(0..8));
     while let Some((i, hints)) =
         blocks.iter().enumerate().find_map(|(i, b)| Some((i, dag.resolve(b).ok()?)))
     {
         let block = blocks.remove(i).block;
-        let place = dag.insert(block.body.digest(), Hinted { block, hints });
-        rule.add(&dag, place);
-        for slot in
-            (1..=dag.top()).flat_map(|round| (0..committee.n).map(move |author| (round, author)))
-        {
-            let fate = match rule.fate(&dag, slot.0, slot.1, &mut elect) {
-                Some(Fate::Taken(place)) => Some(dag.node(place).digest),
-                Some(Fate::Skipped) => None,
-                None => continue,
-            };
-            assert_eq!(*fates.entry(slot).or_insert(fate), fate, "seed {seed}, slot {slot:?}");
+        dag.insert(block.body.digest(), Hinted { block, hints });
+        let slots = (1..=dag.top()).flat_map(|round| (0..committee.n).map(move |it| (round, it)));
+        for (round, author) in slots {
+            // Each slot is asked about in one way, and the same at every party.
+            let patience = [1, 2, REACH][(seed + round) as usize % 3];
+            let key = (round, author, patience);
+            let question = Question { round, authors: PartySet::from_iter([author]), patience };
+            let rule = rules.entry(key).or_default();
+            let direct = rule.answer(&dag, question, &mut |_| None);
+            let Some(taken) = rule.answer(&dag, question, &mut elect) else { continue };
+            by_anchor += usize::from(direct.is_none());
+            let fate = taken.first().map(|place| dag.node(*place).digest);
+            assert_eq!(*fates.entry(key).or_insert(fate), fate, "seed {seed}, slot {key:?}");
         }
     }
     assert!(blocks.is_empty());
+    by_anchor
 }
 
 #[test]
 fn every_view_of_a_forked_graph_gives_each_slot_the_same_fate() {
-    let (mut taken, mut skipped) = (0, 0);
+    let (mut taken, mut skipped, mut by_anchor) = (0, 0, 0);
     for seed in 0..150 {
         let members = Identity::for_tests([4, 4, 4, 5, 7][seed as usize % 5], seed);
         let (mut rng, mut fates) = (ChaCha8Rng::seed_from_u64(seed), Fates::new());
         let blocks = graph(&members, &mut rng);
-        (0..6).for_each(|_| view(&members, blocks.clone(), &mut rng, &mut fates, seed));
+        (0..6)
+            .for_each(|_| by_anchor += view(&members, blocks.clone(), &mut rng, &mut fates, seed));
         taken += fates.values().flatten().count();
         skipped += fates.values().filter(|fate| fate.is_none()).count();
     }
     assert!(taken > 5000 && skipped > 500, "{taken} taken and {skipped} skipped");
+    assert!(by_anchor > 100, "anchors decided only {by_anchor}");
 }
 
-/// The fate of party 0's first block, which parties 0 to 2 support only at the last moment.
-/// Parties below `ratifiers` ratify it. Party 0 then falls silent, and the coin always elects 3.
-/// If 3 `lies`, it first offers an anchor whose three parents are all its own last block.
-fn fate_at_the_edge(ratifiers: usize, hear_party_zero: bool, lies: bool) -> Option<Fate> {
+/// Each string is a round from 2 on, and lists each party's parents. A party marked `-` is silent.
+/// Later rounds point at parties 1 to 3, and party 0 is silent in them.
+fn scripted(rounds: &[&str]) -> Vec<Block> {
     let members = Identity::for_tests(4, 1);
-    let (mut dag, mut rule) = (Dag::new(members[0].committee(), 1, [].into()), Rule::new(0));
-    let mut previous: Vec<Block> = Vec::new();
-    for round in 1..=14 {
-        let make = |member: &Identity| {
-            let points_at_zero =
-                member.me < [0, 1, 1, 1, 3, ratifiers].get(round as usize - 1).map_or(0, |n| *n);
-            let parents = previous.iter().skip(usize::from(!points_at_zero)).take(3);
-            forge(member, round, &Vec::from_iter(parents), None).block
-        };
-        let mut current: Vec<_> = members.iter().map(make).collect();
-        let mut hints = vec![BTreeMap::new(); 4];
-        if lies && round == 7 {
-            let lie = with_one_parent(&members[3], &previous[3]);
-            if let Ok(kept) = dag.resolve(&lie) {
-                (current[3], hints[3]) = (lie.block, kept);
-            }
-        }
-        previous = current;
-        let last_heard = if hear_party_zero { 6 } else { 5 };
-        for block in &previous[usize::from(round > last_heard)..] {
-            let hinted = Hinted { block: block.clone(), hints: hints[block.body.author].clone() };
-            let place = dag.insert(block.body.digest(), hinted);
-            rule.add(&dag, place);
+    let mut all: Vec<_> = members.iter().map(|member| forge(member, 1, &[], None).block).collect();
+    for round in 2..=14 {
+        let script = rounds.get(round as usize - 2).unwrap_or(&"- 123 123 123");
+        for (member, parents) in members.iter().zip(script.split(' ')).filter(|it| it.1 != "-") {
+            let is_parent = |block: &&Block| {
+                block.body.round + 1 == round && parents.contains(&block.body.author.to_string())
+            };
+            let parents: Vec<_> = all.iter().filter(is_parent).collect();
+            all.push(forge(member, round, &parents, None).block);
         }
     }
-    rule.fate(&dag, 1, 0, &mut |_| Some(3))
+    all
 }
+
+/// Whether party 0's first block is taken, if that is decided. The coin elects 3, or nobody.
+fn is_taken(blocks: &[Block], patience: usize, has_coin: bool) -> Option<bool> {
+    let mut dag = Dag::new(tidewater_base::Committee { n: 4 }, 1, [].into());
+    for block in blocks {
+        let hinted = Hinted { block: block.clone(), hints: [].into() };
+        if dag.resolve(&hinted).is_ok() {
+            dag.insert(block.body.digest(), hinted);
+        }
+    }
+    let question = Question { round: 1, authors: PartySet::from_iter([0]), patience };
+    let taken: Vec<Place> =
+        Rule::default().answer(&dag, question, &mut |_| has_coin.then_some(3))?;
+    Some(!taken.is_empty())
+}
+
+/// The fate for a party that has every block, without a coin, and for one that lacks party 0's last.
+fn direct_and_by_anchor(rounds: &[&str], patience: usize) -> [Option<bool>; 2] {
+    let mut blocks = scripted(rounds);
+    let direct = is_taken(&blocks, patience, false);
+    let last = blocks.iter().rposition(|block| block.body.author == 0).unwrap();
+    blocks.remove(last);
+    [direct, is_taken(&blocks, patience, true)]
+}
+
+/// Only party 0 sees its own first block, for three rounds. Then 1 and 2 do, at the last moment.
+const LATE: [&str; 4] =
+    ["012 123 123 123", "012 123 123 123", "012 123 123 123", "012 012 012 123"];
 
 #[test]
 fn the_anchor_agrees_with_a_party_that_saw_one_block_more() {
-    for hear_party_zero in [true, false] {
-        assert!(matches!(fate_at_the_edge(3, hear_party_zero, false), Some(Fate::Taken(_))));
-        assert_eq!(fate_at_the_edge(1, hear_party_zero, false), Some(Fate::Skipped));
-    }
+    let certified_by = |last| [&LATE[..], &[last]].concat();
+    assert_eq!(direct_and_by_anchor(&certified_by("012 012 012 123"), REACH), [Some(true); 2]);
+    assert_eq!(direct_and_by_anchor(&certified_by("012 123 123 123"), REACH), [None, Some(false)]);
 }
 
 #[test]
-fn an_anchor_cannot_pass_one_parent_off_as_a_quorum_to_split_the_order() {
-    let [direct, by_anchor] = [true, false].map(|hear| fate_at_the_edge(3, hear, true));
-    assert!(matches!(direct, Some(Fate::Taken(_))));
-    assert_eq!(by_anchor, direct);
+fn a_short_patience_skips_what_a_full_one_takes() {
+    let blocks = scripted(&[&LATE[..], &["012 012 012 123"]].concat());
+    let until = |round: usize| &blocks[..4 * round];
+    assert_eq!(is_taken(until(3), 1, false), Some(false));
+    assert_eq!([3, 4].map(|round| is_taken(until(round), 2, false)), [None, Some(false)]);
+    assert_eq!([5, 6].map(|round| is_taken(until(round), REACH, false)), [None, Some(true)]);
+}
+
+/// Three parties certify a skip in round 3, but party 3 hears only two of them in time. From then
+/// on everyone has the block, and would take it but for those certificates.
+#[test]
+fn a_certificate_binds_the_blocks_that_point_at_it() {
+    let rounds = ["012 123 123 123", "123 123 123 012"];
+    assert_eq!(direct_and_by_anchor(&rounds, 1), [Some(false); 2]);
+}
+
+/// Party 3 offers an anchor whose three parents are all its own last block, which certifies nothing.
+#[test]
+fn an_anchor_cannot_pass_one_parent_off_as_a_quorum() {
+    let members = Identity::for_tests(4, 1);
+    let blocks = scripted(&[&LATE[..], &["012 012 012 123"]].concat());
+    let mut dag = Dag::new(members[0].committee(), 1, [].into());
+    for block in &blocks[..24] {
+        dag.insert(block.body.digest(), Hinted { block: block.clone(), hints: [].into() });
+    }
+    assert!(dag.resolve(&with_one_parent(&members[3], &blocks[23])).is_err());
 }

@@ -101,7 +101,10 @@ enum Trouble {
     /// One party's delay has long been this.
     Straggler(Duration),
     /// At the cut-off, among the nearest quorum, some begin to fork and others die.
-    Crisis { forkers: usize, dead: usize },
+    Crisis {
+        forkers: usize,
+        dead: usize,
+    },
 }
 
 /// The mean seconds from a cut-off, at which every party votes, until the last party has ordered a
@@ -155,10 +158,16 @@ fn seal(n: usize, trouble: Trouble, runs: u64) -> f64 {
 
 /// The quorum of 31 parties is there after 283 ms, and the slowest party's block after 400.
 #[test]
-fn a_seal_takes_three_hops_whatever_a_straggler_does_and_five_when_t_die() {
+fn a_seal_takes_three_hops_whatever_a_straggler_does_and_also_when_t_die() {
     assert!(seal(31, Trouble::None, 2) < 3.5 * 0.283);
     assert!(seal(31, Trouble::Straggler(ms(900)), 2) < 3.5 * 0.295);
-    assert!(seal(31, Trouble::Killed(10), 2) < 5.75 * 0.4);
+    assert!(seal(31, Trouble::Killed(10), 2) < 3.5 * 0.4);
+}
+
+/// Without three of the nearest, the quorum is there after 318 ms.
+#[test]
+fn a_forker_and_two_deaths_at_the_cut_off_cost_a_seal_under_two_hops() {
+    assert!(seal(31, Trouble::Crisis { forkers: 1, dead: 2 }, 3) < 5.0 * 0.318);
 }
 
 #[test]
