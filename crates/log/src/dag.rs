@@ -6,6 +6,9 @@ use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 use tidewater_base::{Committee, Digest, Party, PartySet};
 
+/// The most combinations of forked parents that are tried for a block.
+const MAX_GUESSES: usize = 16;
+
 /// Where a block lies in this party's DAG. It means nothing to another party.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place {
@@ -118,6 +121,12 @@ impl Dag {
         self.round(round)?.first[author].map(|(index, _)| Place { round, index })
     }
 
+    /// All the blocks of a slot, in order of arrival.
+    pub fn rivals(&self, round: u64, author: Party) -> impl Iterator<Item = Place> {
+        let places = (0..self.nodes(round).len()).map(move |index| Place { round, index });
+        places.filter(move |place| self.node(*place).body().author == author)
+    }
+
     pub fn find(&self, round: u64, digest: &Digest) -> Option<Place> {
         self.round(round)?.by_digest.get(digest).map(|&index| Place { round, index })
     }
@@ -223,8 +232,41 @@ impl Dag {
         if parents_digest(&digests) == hinted.block.body.parents {
             Ok(kept)
         } else {
-            Err(Gap::Hints)
+            self.guess_hints(hinted, digests, kept).ok_or(Gap::Hints)
         }
+    }
+
+    /// Tries the other blocks that are here for each forked parent without a hint. Half the parties
+    /// may have built on a fork before anyone knew of it, and asking each would take a round trip.
+    fn guess_hints(
+        &self,
+        hinted: &Hinted,
+        mut digests: Vec<Digest>,
+        mut kept: BTreeMap<Party, Digest>,
+    ) -> Option<BTreeMap<Party, Digest>> {
+        let body = &hinted.block.body;
+        let mut doubtful = Vec::new();
+        for (position, (round, author)) in body.parent_slots().enumerate() {
+            if self.forkers(round).contains(author) && !hinted.hints.contains_key(&author) {
+                let rivals = self.rivals(round, author).take(MAX_GUESSES);
+                let rivals: Vec<_> = rivals.map(|place| self.node(place).digest).collect();
+                doubtful.push((position, author, rivals));
+            }
+        }
+        let choices = doubtful.iter().fold(1, |all: usize, it| all.saturating_mul(it.2.len()));
+        // A guess is a number with one digit for each doubtful slot. Zero has been tried.
+        (1..choices.min(MAX_GUESSES)).find(|guess| {
+            let mut rest = *guess;
+            for (position, _, rivals) in &doubtful {
+                digests[*position] = rivals[rest % rivals.len()];
+                rest /= rivals.len();
+            }
+            parents_digest(&digests) == body.parents
+        })?;
+        let others =
+            doubtful.iter().filter(|(position, _, rivals)| digests[*position] != rivals[0]);
+        kept.extend(others.map(|(position, author, _)| (*author, digests[*position])));
+        Some(kept)
     }
 
     /// Adds a new block at or above the horizon, with the hints that [`Self::resolve`] returned.

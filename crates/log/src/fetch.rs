@@ -19,6 +19,8 @@ use tidewater_base::{Digest, Party, PartySet, codec};
 const PATIENCE: Duration = Duration::from_millis(100);
 /// How far back in the queue each strike puts a peer, and the most strikes that count.
 const STRIKE: (Duration, u32) = (Duration::from_secs(1), 8);
+/// How often a block that needs hints is tried again because another fork has come.
+const MAX_RETRIES: u32 = 4;
 /// What a block walked over to answer a pull costs, in bytes.
 const WALK_COST: usize = 128;
 
@@ -102,6 +104,8 @@ pub(crate) struct Orphan {
     pub digest: Digest,
     pub hinted: Hinted,
     pub since: Duration,
+    /// How often a new fork has made it worth another try.
+    pub retries: u32,
 }
 
 /// What came of the answer to a pull, or of a whole pass.
@@ -195,6 +199,19 @@ impl Fetcher {
         }
     }
 
+    /// A fork has come, which the blocks of the next round that need hints may have built on.
+    pub fn note_fork(&mut self, round: u64, author: Party) {
+        let next = (round + 1, Digest::default())..(round + 2, Digest::default());
+        for from in self.showing.iter() {
+            for (_, (gap, orphan)) in self.peers[from].orphans.range_mut(next.clone()) {
+                if *gap == Gap::Hints && orphan.retries < MAX_RETRIES {
+                    orphan.retries += 1;
+                    *gap = Gap::Parent(round, author);
+                }
+            }
+        }
+    }
+
     /// Removes and returns the orphans whose missing parent has come, oldest first.
     pub fn take_ready(&mut self, dag: &Dag) -> Vec<(Party, Orphan)> {
         let mut ready = Vec::new();
@@ -233,6 +250,11 @@ impl Fetcher {
         for peer in &mut self.peers {
             (peer.misses, peer.failures) = (0, 0);
         }
+    }
+
+    /// Whether this is the salt of the pull that is out to a peer.
+    pub fn awaits(&self, from: Party, salt: &Digest) -> bool {
+        self.peers[from].asked.is_some_and(|(asked, _)| asked == *salt)
     }
 
     /// Takes the answer with this salt and `rest`, and says whether it ended a pass in vain.

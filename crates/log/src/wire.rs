@@ -33,6 +33,8 @@ pub enum Message {
     },
     /// The sender's newest block.
     Block(Box<Hinted>),
+    /// Two blocks of one slot, which the sender has just found.
+    Fork(Box<[Hinted; 2]>),
     /// A request for history.
     Pull(Pull),
     /// The answer to a pull, or blocks that nobody asked for.

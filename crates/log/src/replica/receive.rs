@@ -7,9 +7,12 @@ use crate::dag::Gap;
 use crate::delivery::MAX_WANTED;
 use crate::fetch::{History, Orphan, Outcome};
 use crate::parcel::Label;
-use crate::wire::{Hinted, Message, Outbox};
+use crate::wire::{Hinted, Message, Outbox, others};
 use std::time::Duration;
 use tidewater_base::{Digest, Disk, Party, PartySet};
+
+/// A fork this many rounds old may still be news to the others.
+const FRESH_FORK: u64 = 2;
 
 /// Why a block was not added.
 enum Refusal {
@@ -46,6 +49,7 @@ impl Replica {
             Message::Block(hinted) if hinted.block.body.author == from => {
                 self.show(now, from, *hinted);
             }
+            Message::Fork(rivals) => _ = self.add_history(now, from, Vec::from(*rivals)),
             Message::Pull(pull) => {
                 if pull.horizon < self.dag.horizon() {
                     self.snapshots.offer(PartySet::from_iter([from]), out);
@@ -55,7 +59,11 @@ impl Replica {
                 return work;
             }
             Message::History(History { salt, blocks, rest }) => {
+                let known = self.forks.ignored(now);
                 let outcome = self.add_history(now, from, blocks);
+                if self.fetcher.awaits(from, &salt) {
+                    self.tell_forks(self.forks.ignored(now) - known, out);
+                }
                 // The block that it reported may have dropped out of its history since.
                 if self.fetcher.answered(now, from, (salt, rest), outcome)
                     && let Some(joining) = &self.joining
@@ -115,7 +123,7 @@ impl Replica {
     fn show(&mut self, now: Duration, from: Party, hinted: Hinted) -> (u64, Digest) {
         let (round, digest) = (hinted.block.body.round, hinted.block.body.digest());
         if self.is_well_formed(from, &hinted) {
-            self.add_or_keep(now, from, Orphan { digest, hinted, since: now });
+            self.add_or_keep(now, from, Orphan { digest, hinted, since: now, retries: 0 });
         }
         (round, digest)
     }
@@ -135,6 +143,21 @@ impl Replica {
         while std::mem::take(&mut progress) {
             for (from, orphan) in self.fetcher.take_ready(&self.dag) {
                 progress |= self.add_or_keep(now, from, orphan);
+            }
+        }
+    }
+
+    /// Shows everyone the newest fork of each of these authors. Whoever lacks one of the two blocks
+    /// cannot read what the others build on it, and would need a round trip to ask.
+    fn tell_forks(&self, authors: PartySet, out: &mut Outbox) {
+        let recent = self.dag.top().saturating_sub(FRESH_FORK)..=self.dag.top();
+        for author in authors.iter() {
+            let is_forked = |round: &u64| self.dag.forkers(*round).contains(author);
+            let Some(round) = recent.clone().rfind(is_forked) else { continue };
+            let export = |place| self.dag.export(place, self.forks.authors(), 0);
+            let mut rivals = self.dag.rivals(round, author).map(export);
+            if let (Some(first), Some(second)) = (rivals.next(), rivals.next()) {
+                out.multicast(others(&self.identity), &Message::Fork([first, second].into()));
             }
         }
     }
@@ -177,11 +200,12 @@ impl Replica {
         if !self.identity.roster.verify(body.author, digest, &hinted.block.signature) {
             return Err(Refusal::Forged);
         }
-        if is_fork {
-            self.forks.record(now, from, body.author);
-        }
         let place = self.insert(digest, Hinted { block: hinted.block.clone(), hints });
         self.segments.note(place);
+        if is_fork {
+            self.fetcher.note_fork(body.round, body.author);
+            self.forks.record(now, from, body.author);
+        }
         Ok(())
     }
 }

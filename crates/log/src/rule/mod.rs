@@ -29,7 +29,7 @@
 mod poll;
 
 use crate::dag::{Dag, Place};
-use poll::Poll;
+pub use poll::Poll;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Party, PartySet};

@@ -167,8 +167,8 @@ impl Poll {
         ballot
     }
 
-    /// Decides the open slots by the latest certificates in the anchor's history. Every block must
-    /// have been counted.
+    /// Decides the open slots by the latest certificates in the anchor's history. Some must be open
+    /// after a count.
     pub fn settle(&mut self, dag: &Dag, anchor: Place) {
         let fates = Fates { dag, round: self.question.round };
         let authors = fates.authors();

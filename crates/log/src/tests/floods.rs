@@ -152,10 +152,17 @@ fn mutated_messages_of_every_kind_harm_nobody() {
         wipe(&mut cluster);
         cluster.finish();
     }
+    let round = dag(cluster.log(1)).top();
+    let parents = blocks(cluster.log(1), round);
+    for to in 1..4 {
+        let twin = forge(&cluster.nodes[0].identity, round + 1, &Vec::from_iter(&parents), tag(to));
+        cluster.inject(0, to, &Message::Block(twin.into()));
+    }
+    cluster.settle();
     cluster.heal();
     cluster.crash(0);
     let samples: Vec<_> = samples.take().into_values().collect();
-    assert_eq!(samples.len(), 13, "a kind of message never occurred");
+    assert_eq!(samples.len(), 14, "a kind of message never occurred");
     for step in 0..20_000 {
         let rng = &mut cluster.rng;
         let mut bytes = samples.choose(rng).unwrap().choose(rng).unwrap().to_vec();

@@ -2,7 +2,7 @@
 
 use super::{forge, tag, with_one_parent};
 use crate::dag::{Dag, Place};
-use crate::rule::{Question, REACH, Rule};
+use crate::rule::{Poll, Question, REACH, Rule};
 use crate::wire::{Block, Hinted};
 use rand::{Rng, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -50,20 +50,18 @@ fn graph(members: &[Identity], rng: &mut ChaCha8Rng) -> Vec<Hinted> {
 type Fates = BTreeMap<(u64, usize, usize), Option<Digest>>;
 
 /// Feeds the graph to one party, in an order of its own, and compares every fate on the way.
-/// Returns how many an anchor decided.
 fn view(
     members: &[Identity],
     mut blocks: Vec<Hinted>,
     rng: &mut ChaCha8Rng,
     fates: &mut Fates,
     seed: u64,
-) -> usize {
+) {
     let committee = members[0].committee();
     let mut dag = Dag::new(committee, 1, [].into());
     let mut rules = BTreeMap::<_, Rule>::new();
     let mut elect =
         |round: u64| Some(usize::from(Digest::of("test", &(seed, round)).0[0]) % committee.n);
-    let mut by_anchor = 0;
     blocks.sort_by_cached_key(|hinted| hinted.block.body.round + rng.random_range(0..8));
     while let Some((i, hints)) =
         blocks.iter().enumerate().find_map(|(i, b)| Some((i, dag.resolve(b).ok()?)))
@@ -77,31 +75,95 @@ fn view(
             let key = (round, author, patience);
             let question = Question { round, authors: PartySet::from_iter([author]), patience };
             let rule = rules.entry(key).or_default();
-            let direct = rule.answer(&dag, question, &mut |_| None);
             let Some(taken) = rule.answer(&dag, question, &mut elect) else { continue };
-            by_anchor += usize::from(direct.is_none());
             let fate = taken.first().map(|place| dag.node(*place).digest);
             assert_eq!(*fates.entry(key).or_insert(fate), fate, "seed {seed}, slot {key:?}");
         }
     }
     assert!(blocks.is_empty());
-    by_anchor
 }
 
 #[test]
 fn every_view_of_a_forked_graph_gives_each_slot_the_same_fate() {
-    let (mut taken, mut skipped, mut by_anchor) = (0, 0, 0);
+    let (mut taken, mut skipped) = (0, 0);
     for seed in 0..150 {
         let members = Identity::for_tests([4, 4, 4, 5, 7][seed as usize % 5], seed);
         let (mut rng, mut fates) = (ChaCha8Rng::seed_from_u64(seed), Fates::new());
         let blocks = graph(&members, &mut rng);
-        (0..6)
-            .for_each(|_| by_anchor += view(&members, blocks.clone(), &mut rng, &mut fates, seed));
+        (0..6).for_each(|_| view(&members, blocks.clone(), &mut rng, &mut fates, seed));
         taken += fates.values().flatten().count();
         skipped += fates.values().filter(|fate| fate.is_none()).count();
     }
     assert!(taken > 5000 && skipped > 500, "{taken} taken and {skipped} skipped");
-    assert!(by_anchor > 100, "anchors decided only {by_anchor}");
+}
+
+/// The DAG of these blocks, which come parents first.
+fn dag_of<'a>(blocks: impl IntoIterator<Item = &'a Hinted>) -> Dag {
+    let mut dag = Dag::new(tidewater_base::Committee { n: 4 }, 1, [].into());
+    for hinted in blocks {
+        let hints = dag.resolve(hinted).unwrap();
+        dag.insert(hinted.block.body.digest(), Hinted { block: hinted.block.clone(), hints });
+    }
+    dag
+}
+
+/// A round of four parties on random parents. Party 0 makes two blocks.
+fn random_round(members: &[Identity], all: &[Hinted], rng: &mut ChaCha8Rng) -> Vec<Hinted> {
+    let round = all.last().map_or(1, |last| last.block.body.round + 1);
+    let previous = &all[all.len().saturating_sub(5)..];
+    let make = |(variant, author): (usize, usize)| {
+        let left_out = [rng.random_range(0..2), rng.random_range(0..5)];
+        let kept = previous.iter().enumerate().filter(|(at, _)| !left_out.contains(at));
+        let parents: Vec<_> = kept.map(|(_, hinted)| &hinted.block).collect();
+        forge(&members[author], round, &parents, tag(variant))
+    };
+    [0, 0, 1, 2, 3].into_iter().enumerate().map(make).collect()
+}
+
+/// Random graphs settle a slot long before its anchor. These are drawn again until they keep it
+/// open up to some round, and every block of round 7 is then tried as the anchor.
+#[test]
+fn every_anchor_agrees_with_a_fate_that_held_at_the_last_moment() {
+    let members = Identity::for_tests(4, 1);
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let mut by_anchor = [0; 2];
+    for case in 0..1200 {
+        let patience = [1, 2, REACH][case % 3];
+        let question =
+            Question { round: 1, authors: PartySet::from_iter([case / 3 % 2]), patience };
+        let counted = |dag: &Dag| {
+            let mut poll = Poll::new(question);
+            poll.count(dag);
+            poll
+        };
+        let mut all = Vec::new();
+        for round in 1..=7 {
+            let draw = |_| [all.clone(), random_round(&members, &all, &mut rng)].concat();
+            let mut draws = (0..8).map(draw).peekable();
+            let first = draws.peek().unwrap().clone();
+            let is_wanted = |longer: &Vec<Hinted>| {
+                let poll = counted(&dag_of(longer));
+                round == 7 || poll.is_open() == (round < 5 + case / 6 % 2)
+            };
+            all = draws.find(is_wanted).unwrap_or(first);
+        }
+        let whole = dag_of(&all);
+        let direct = counted(&whole);
+        let name = |dag: &Dag, poll: &Poll| poll.taken().first().map(|it| dag.node(*it).digest);
+        for index in (0..5).filter(|_| !direct.is_open()) {
+            let history = whole.history([Place { round: 7, index }], 1);
+            let part = dag_of(
+                history.iter().map(|place| &all[5 * (place.round as usize - 1) + place.index]),
+            );
+            let mut poll = counted(&part);
+            if poll.is_open() {
+                by_anchor[direct.taken().len()] += 1;
+                poll.settle(&part, Place { round: 7, index: 0 });
+            }
+            assert_eq!(name(&part, &poll), name(&whole, &direct), "case {case}");
+        }
+    }
+    assert!(by_anchor.iter().all(|count| *count > 20), "skipped and taken: {by_anchor:?}");
 }
 
 /// Each string is a round from 2 on, and lists each party's parents. A party marked `-` is silent.

@@ -166,8 +166,8 @@ fn a_seal_takes_three_hops_whatever_a_straggler_does_and_also_when_t_die() {
 
 /// Without three of the nearest, the quorum is there after 318 ms.
 #[test]
-fn a_forker_and_two_deaths_at_the_cut_off_cost_a_seal_under_two_hops() {
-    assert!(seal(31, Trouble::Crisis { forkers: 1, dead: 2 }, 3) < 5.0 * 0.318);
+fn a_forker_and_two_deaths_at_the_cut_off_cost_a_seal_one_hop_more() {
+    assert!(seal(31, Trouble::Crisis { forkers: 1, dead: 2 }, 3) < 4.5 * 0.318);
 }
 
 #[test]
