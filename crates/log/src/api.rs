@@ -17,6 +17,9 @@ pub struct Config {
     pub snapshot_rounds: u64,
     /// A snapshot is due after this many bytes of votes.
     pub snapshot_bytes: u64,
+    /// While a laggard catches up, a snapshot is put off for up to this many slots. Up to 125
+    /// parties, the log fills at most 500 a second.
+    pub postponed_slots: u64,
     /// A snapshot travels in chunks of this many bytes.
     pub chunk_bytes: usize,
     /// The votes that a block holds itself. The rest go in parcels, which take a round longer.
@@ -53,6 +56,7 @@ impl Default for Config {
         Self {
             snapshot_rounds: 128,
             snapshot_bytes: 16 << 20,
+            postponed_slots: 1 << 16,
             chunk_bytes: 256 << 10,
             inline_bytes: 1 << 10,
             parcels_in_flight: 10,
@@ -76,6 +80,7 @@ impl Config {
         Self {
             snapshot_rounds: 16,
             snapshot_bytes: 256 << 10,
+            postponed_slots: 512,
             chunk_bytes: 4 << 10,
             inline_bytes: 128,
             parcels_in_flight: 8,
@@ -181,6 +186,9 @@ pub struct Status {
     pub waiting_for: PartySet,
     /// The round of this party's newest block.
     pub round: u64,
+    /// How many rounds the application has yet to be given, of those that an honest peer has reached.
+    /// A handful are always being decided.
+    pub lag: u64,
     /// The newest round seen from each party.
     pub rounds: Vec<u64>,
     /// The parties seen with two blocks in one round. A restored party can do that innocently.

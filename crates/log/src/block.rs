@@ -66,6 +66,8 @@ pub struct Body {
     pub lacks: Vec<u8>,
     /// Other parcels that the author pledges to serve.
     pub pledges: Vec<Label>,
+    /// Whether the author has just heard from a laggard, and would put the next snapshot off.
+    pub postpones: bool,
 }
 
 /// The rule that a block breaks. No honest party makes or passes on such a block.
@@ -94,6 +96,16 @@ impl Body {
     /// Makes a block. An honest party signs one body a round.
     pub fn sign(self, identity: &Identity) -> Block {
         Block { signature: identity.sign(self.digest()), body: self }
+    }
+
+    /// About the length of the signed block.
+    pub(crate) fn rough_len(&self) -> usize {
+        // The signature, the coin share and the digest of the parents make up most of this.
+        const FIXED: usize = 170;
+        const LABEL: usize = 40;
+        let lists = self.lags.len() / 4 + self.tardy.len() + self.lacks.len();
+        let votes: usize = self.votes.iter().map(inline_len).sum();
+        FIXED + lists + votes + LABEL * self.parcel.iter().chain(&self.pledges).count()
     }
 
     /// The round and author of each parent of a well-formed body, in author order.

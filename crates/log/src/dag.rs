@@ -59,6 +59,7 @@ pub struct Dag {
     rounds: VecDeque<Round>,
     stumps: Stumps,
     newest: Vec<Option<Place>>,
+    added: u64,
 }
 
 impl Dag {
@@ -69,6 +70,7 @@ impl Dag {
             rounds: VecDeque::new(),
             stumps,
             newest: vec![None; committee.n],
+            added: 0,
         }
     }
 
@@ -84,6 +86,11 @@ impl Dag {
     /// The newest round with a block, or the one below the horizon.
     pub fn top(&self) -> u64 {
         self.horizon + self.rounds.len() as u64 - 1
+    }
+
+    /// How many blocks it has ever taken.
+    pub fn added(&self) -> u64 {
+        self.added
     }
 
     pub fn stumps(&self) -> &Stumps {
@@ -281,6 +288,7 @@ impl Dag {
         if stored.block.body.parcel.is_some() {
             entry.parcel_senders.insert(author);
         }
+        self.added += 1;
         entry.nodes.push(Node { digest, stored });
         entry.by_digest.insert(digest, place.index);
         entry.first[author].get_or_insert((place.index, digest));

@@ -17,7 +17,8 @@
 //! - Each author has a ration of bytes (`ration`).
 //! - Forks convict nobody, since a restored party can sign them (`forks`), and a party does not build
 //!   on what would be dear to pass on (`baggage`).
-//! - An idle log makes no rounds, and snapshots let parties forget (`snapshot`).
+//! - An idle log makes no rounds, and snapshots let parties forget (`snapshot`). A laggard has the
+//!   next one put off, and fetches many rounds at once (`sprint`).
 //!
 //! A [`Log`] does no I/O. Its driver passes a batch of inputs to [`Log::handle`], calls
 //! [`Log::turn`], commits the disk, and only then releases the [`Effects`].
@@ -40,6 +41,7 @@ mod ration;
 mod replica;
 mod rule;
 mod snapshot;
+mod sprint;
 mod store;
 #[cfg(test)]
 mod tests;

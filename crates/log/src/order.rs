@@ -53,6 +53,8 @@ pub struct Step {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Ordered {
     authors: PartySet,
+    /// Those of them that would put the next snapshot off.
+    postponers: PartySet,
     /// Who has pledged each parcel that is not yet ordered.
     pledges: BTreeMap<Label, PartySet>,
 }
@@ -153,11 +155,22 @@ impl Cursor {
         lacking.count() >= rounds + usize::from(self.halfway.is_some())
     }
 
-    /// The round of the next snapshot, unless more votes bring it forward.
-    pub fn next_snapshot(&self, config: &Config) -> u64 {
+    /// The round of the next snapshot, unless more votes bring it forward or laggards put it off.
+    pub fn next_snapshot(&self, committee: Committee, config: &Config) -> u64 {
+        let postponers =
+            self.ordered.iter().fold(PartySet::default(), |all, it| all | it.postponers);
+        if postponers.len() > committee.t() {
+            return self.latest_snapshot(committee, config);
+        }
         // However fast liars fill the log, they cannot make us snapshot all the time.
         let full = self.bytes_since_snapshot >= config.snapshot_bytes;
         self.snapshot_round + config.snapshot_rounds / if full { 8 } else { 1 }
+    }
+
+    /// The round past which nothing puts the next snapshot off.
+    fn latest_snapshot(&self, committee: Committee, config: &Config) -> u64 {
+        let rounds = config.postponed_slots / committee.n as u64;
+        self.snapshot_round + rounds.max(config.snapshot_rounds)
     }
 
     /// The slots that the next step waits for.
@@ -206,7 +219,7 @@ impl Cursor {
         let in_blocks: usize = votes.iter().map(|(_, vote)| inline_len(vote)).sum();
         let in_parcels: usize = parcels.iter().map(|(label, _)| label.weight).sum();
         self.bytes_since_snapshot += (in_blocks + in_parcels) as u64;
-        let snapshot = self.round == round && round >= self.next_snapshot(config);
+        let snapshot = self.round == round && round >= self.next_snapshot(dag.committee(), config);
         if snapshot {
             (self.snapshot_round, self.bytes_since_snapshot) = (self.round, 0);
         }
@@ -236,10 +249,13 @@ impl Cursor {
             let pledged = dag.pledges(place, horizon).filter(|label| self.is_fresh(label));
             let pledged: Vec<_> = pledged.collect();
             let age = (self.begun() - place.round) as usize;
-            let pledges = &mut self.ordered[age].pledges;
-            pledged
-                .iter()
-                .for_each(|label| _ = pledges.entry(**label).or_default().insert(body.author));
+            let ordered = &mut self.ordered[age];
+            for label in pledged {
+                ordered.pledges.entry(*label).or_default().insert(body.author);
+            }
+            if body.postpones {
+                ordered.postponers.insert(body.author);
+            }
             next += 1;
         }
         blocks.sort_by_key(|&place| (place.round, dag.node(place).body().author));

@@ -4,6 +4,7 @@ pub use crate::block::{Block, Body, CoinShare, Hinted, Tag, parents_digest};
 pub use crate::fetch::{History, Pull};
 pub use crate::parcel::{Label, Parcel};
 pub use crate::snapshot::{Manifest, Vouch, Vouched};
+pub use crate::sprint::WantRounds;
 
 use crate::MAX_MESSAGE;
 use bytes::Bytes;
@@ -39,6 +40,12 @@ pub enum Message {
     Pull(Pull),
     /// The answer to a pull, or blocks that nobody asked for.
     History(History),
+    /// A laggard's request for whole rounds.
+    WantRounds(WantRounds),
+    /// The first round that was asked for, and the blocks of as many as fit.
+    Rounds(u64, Vec<Hinted>),
+    /// The sender is catching up, and asks that the next snapshot be put off.
+    Behind,
     /// The sender's votes, for the recipient to pledge.
     Parcel(Parcel),
     /// A request for parcels that the sender has seen ordered.
@@ -49,8 +56,8 @@ pub enum Message {
     Vouch(Vouch),
     /// The sender serves this snapshot, and no blocks from long before it.
     Offer(Vouched),
-    /// A request for the snapshot chunk with this digest.
-    WantChunk(Digest),
+    /// A request for the snapshot chunks with these digests.
+    WantChunks(Vec<Digest>),
     /// A chunk of a snapshot.
     Chunk(Bytes),
 }

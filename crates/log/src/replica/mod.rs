@@ -1,6 +1,7 @@
 //! A party: it takes in blocks, makes its own, and orders them.
 
 mod joining;
+mod lagging;
 mod propose;
 mod receive;
 mod unordered;
@@ -17,15 +18,20 @@ use crate::parcel::MAX_WEIGHT;
 use crate::quota::Alarm;
 use crate::rule::{REACH, Rule};
 use crate::snapshot::{Snapshot, Snapshots};
+use crate::sprint::Sprint;
 use crate::store::{BEHIND, STUMPS, Segments};
 use crate::votes::OwnVotes;
-use crate::wire::{Hinted, Message, Outbox};
+use crate::wire::{Hinted, Message, Outbox, others};
 use crate::{Config, Event, Rations, Status};
 use bytes::Bytes;
 use joining::{Arrival, Joining};
+use lagging::Pleas;
 use propose::Pace;
 use tidewater_base::{Digest, Disk, Identity, Party, PartySet};
 use unordered::Unordered;
+
+/// A party that lags by more would be left behind by a snapshot, which keeps only this many rounds.
+const FAR_BEHIND: u64 = WINDOW;
 
 pub struct Replica {
     identity: Identity,
@@ -40,6 +46,8 @@ pub struct Replica {
     own: OwnVotes,
     depot: Depot,
     fetcher: Fetcher,
+    sprint: Sprint,
+    pleas: Pleas,
     forks: Forks,
     baggage: Baggage,
     snapshots: Snapshots,
@@ -78,6 +86,8 @@ impl Replica {
             own: OwnVotes::new(identity.clone(), config.clone()),
             depot: Depot::new(log, committee, config.clone()),
             fetcher: Fetcher::new(committee.n, config.clone(), entropy),
+            sprint: Sprint::new(committee, config.clone()),
+            pleas: Pleas::default(),
             forks: Forks::new(committee, &config),
             baggage: Baggage::default(),
             snapshots: Snapshots::new(identity.clone(), log, snapshot),
@@ -140,6 +150,7 @@ impl Replica {
         }
         for peer in to.iter() {
             self.fetcher.relink(peer);
+            self.sprint.relink(peer);
             self.delivery.relink(peer);
         }
     }
@@ -155,7 +166,7 @@ impl Replica {
 
     pub fn turn(&mut self, alarm: &mut Alarm, disk: &mut dyn Disk, out: &mut Outbox) -> Vec<Event> {
         loop {
-            self.adopt_orphans(alarm.now);
+            self.adopt_early_blocks(alarm.now);
             self.order(disk);
             self.own.chase(&self.cursor, &mut self.depot, out);
             if !self.rebase(alarm, disk, out)
@@ -171,7 +182,18 @@ impl Replica {
         self.report_rations();
         self.delivery.ask(alarm, &self.identity, &self.config, out);
         self.fetcher.pull(alarm, &self.dag, self.forks.authors(), out);
+        if self.snapshots.is_fetching() || self.lag() > FAR_BEHIND {
+            self.pleas.plead(alarm.now, others(&self.identity), out);
+        }
+        if !self.snapshots.is_fetching() {
+            self.sprint.ask(alarm, &self.dag, self.forks.authors(), out);
+        }
         std::mem::take(&mut self.events)
+    }
+
+    /// How many rounds the application has yet to be given, of those that an honest peer has reached.
+    fn lag(&self) -> u64 {
+        self.sprint.front().saturating_sub(self.delivery.round(self.cursor.round))
     }
 
     /// Orders every round that is decided, and delivers every commit that is whole.
@@ -296,6 +318,7 @@ impl Replica {
             founded: true,
             waiting_for: committee.all() - heard,
             round,
+            lag: self.lag(),
             rounds: (0..committee.n).map(|party| self.dag.newest_round(party)).collect(),
             forkers: self.forks.authors(),
             rations: self.rations,

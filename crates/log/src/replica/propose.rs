@@ -48,7 +48,9 @@ impl Replica {
         self.announce(disk, out);
         if self.forks.take_litter(&self.config) {
             // One snapshot prunes all but the last window, which the next pile's snapshot will.
-            self.pace.run_until = self.dag.top() + self.config.snapshot_rounds;
+            let usual = self.dag.top() + self.config.snapshot_rounds;
+            let postponed = self.cursor.next_snapshot(self.dag.committee(), &self.config);
+            self.pace.run_until = usual.max(postponed);
         }
         self.pardon_if_needed(alarm);
         let trusted = self.trusted(alarm.now);
@@ -60,7 +62,7 @@ impl Replica {
         let since = *self.pace.possible.get_or_insert(alarm.now);
         let is_due = alarm.is_due(since + wait) && self.is_time_for(alarm, round, since);
         if is_due {
-            self.make_block(disk, round, self.without_own_chain(round, parents), out);
+            self.make_block(alarm.now, disk, round, self.without_own_chain(round, parents), out);
             (self.pace.last_block, self.pace.possible) = (Some(alarm.now), None);
         }
         is_due
@@ -149,7 +151,7 @@ impl Replica {
             || self.unordered.exists()
             || self.depot.owes_pledge()
             || self.arrival.as_ref().is_some_and(|arrival| arrival.awaits_lapse(&self.cursor))
-            || self.dag.top() >= self.cursor.next_snapshot(&self.config)
+            || self.dag.top() >= self.cursor.next_snapshot(self.dag.committee(), &self.config)
             || self.dag.top() < self.pace.run_until
     }
 
@@ -185,7 +187,14 @@ impl Replica {
         (round > avoided || alarm.is_due(until)) && due.is_none_or(|due| alarm.is_due(due))
     }
 
-    fn make_block(&mut self, disk: &mut dyn Disk, round: u64, authors: PartySet, out: &mut Outbox) {
+    fn make_block(
+        &mut self,
+        now: Duration,
+        disk: &mut dyn Disk,
+        round: u64,
+        authors: PartySet,
+        out: &mut Outbox,
+    ) {
         let (lags, parents) = self.dag.references(round, authors);
         let (votes, parcel) = self.own.take(&self.cursor, &mut self.depot, out);
         let mut body = Body {
@@ -200,6 +209,7 @@ impl Replica {
             parcel,
             lacks: Vec::new(),
             pledges: Vec::new(),
+            postpones: self.pleas.is_heeding(now),
         };
         self.depot.pledge(disk, &self.dag, &mut body);
         let digest = body.digest();

@@ -7,6 +7,7 @@ use crate::dag::Gap;
 use crate::delivery::MAX_WANTED;
 use crate::fetch::{History, Orphan, Outcome};
 use crate::parcel::Label;
+use crate::sprint::Batch;
 use crate::wire::{Hinted, Message, Outbox, others};
 use std::time::Duration;
 use tidewater_base::{Digest, Disk, Party, PartySet};
@@ -47,6 +48,7 @@ impl Replica {
                 }
             }
             Message::Block(hinted) if hinted.block.body.author == from => {
+                self.sprint.note_round(from, hinted.block.body.round);
                 self.show(now, from, *hinted);
             }
             Message::Fork(rivals) => _ = self.add_history(now, from, Vec::from(*rivals)),
@@ -72,6 +74,16 @@ impl Replica {
                     out.send(from, &Message::Hello(joining.nonce()));
                 }
             }
+            Message::WantRounds(want) => {
+                let blocks = want.answer(&self.dag, &self.config);
+                out.send(from, &Message::Rounds(want.rounds.start, blocks));
+            }
+            Message::Rounds(first, mut blocks) => {
+                let good = blocks.iter().take_while(|it| self.is_well_formed(from, it)).count();
+                blocks.truncate(good);
+                self.sprint.received(now, from, first, blocks);
+            }
+            Message::Behind => self.pleas.hear(now),
             Message::Parcel(parcel) if parcel.author == from && parcel.is_well_formed() => {
                 let label = parcel.label();
                 self.delivery.take(&mut self.depot, label, &parcel);
@@ -85,7 +97,7 @@ impl Replica {
             }
             Message::Vouch(vouch) => self.snapshots.note_vouch(from, vouch),
             Message::Offer(vouched) => return self.snapshots.offered(now, from, vouched, out),
-            Message::WantChunk(digest) => self.snapshots.serve(disk, from, &digest, out),
+            Message::WantChunks(digests) => self.snapshots.serve(disk, from, &digests, out),
             Message::Chunk(chunk) => self.snapshots.received(now, from, chunk),
             Message::Again | Message::Block(_) | Message::Parcel(_) | Message::Parcels(_) => {}
         }
@@ -138,13 +150,34 @@ impl Replica {
         false
     }
 
-    pub(super) fn adopt_orphans(&mut self, now: Duration) {
+    /// Adds the blocks that came before their history, as far as that is here now.
+    pub(super) fn adopt_early_blocks(&mut self, now: Duration) {
         let mut progress = true;
         while std::mem::take(&mut progress) {
             for (from, orphan) in self.fetcher.take_ready(&self.dag) {
                 progress |= self.add_or_keep(now, from, orphan);
             }
+            if let Some(batch) = self.sprint.take_batch(&self.dag) {
+                self.add_batch(now, batch);
+                progress = true;
+            }
         }
+    }
+
+    fn add_batch(&mut self, now: Duration, mut batch: Batch) {
+        let mut gap = None;
+        for hinted in std::mem::take(&mut batch.blocks) {
+            match self.add(now, batch.peer, hinted.block.body.digest(), &hinted) {
+                Ok(()) | Err(Refusal::Needless | Refusal::Blocked(_)) => {}
+                Err(Refusal::Early(Gap::Parent(round, _))) => {
+                    gap.get_or_insert(round);
+                    batch.blocks.push(hinted);
+                }
+                Err(Refusal::Early(Gap::Hints)) => batch.blocks.push(hinted),
+                Err(Refusal::Forged) => break,
+            }
+        }
+        self.sprint.tried(&self.dag, batch, gap);
     }
 
     /// Shows everyone the newest fork of each of these authors. Whoever lacks one of the two blocks

@@ -11,13 +11,16 @@ use tidewater_base::{Digest, Party};
 
 /// How long blocks get to bring us to an offered snapshot, and a peer gets to send a chunk.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// The chunks requested at once.
-const WINDOW: usize = 8;
+/// The chunks requested at once, from all peers and from one.
+const WINDOW: usize = 64;
+pub const MAX_ASKED: usize = 8;
 
 struct Source {
     vouched: Vouched,
-    /// One request at a time, so a silent peer is never asked again.
-    asked: Option<(Digest, Duration)>,
+    /// The chunks that it owes. One request at a time, so a silent peer is never asked again.
+    owed: Vec<Digest>,
+    /// When it was asked for them.
+    asked: Duration,
 }
 
 /// Every peer's offer is kept, because the newest may come from a liar that will not serve it.
@@ -29,12 +32,17 @@ pub struct Download {
     waited: BTreeMap<Party, Duration>,
     /// Since when some offer has been worth fetching.
     behind_since: Option<Duration>,
+    is_under_way: bool,
 }
 
 impl Download {
     pub fn vouched_for(&self, manifest: &Manifest) -> Option<&Vouched> {
         let mut offers = self.sources.values().map(|source| &source.vouched);
         offers.find(|vouched| vouched.manifest == *manifest)
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.is_under_way
     }
 
     pub fn rounds(&self) -> impl Iterator<Item = u64> {
@@ -45,9 +53,11 @@ impl Download {
     pub fn offered(&mut self, now: Duration, from: Party, vouched: Vouched, out: &mut Outbox) {
         let old = self.sources.get(&from).map(|source| source.vouched.manifest.round);
         if old < Some(vouched.manifest.round) {
-            let before = self.sources.insert(from, Source { vouched, asked: None });
-            if let Some((_, since)) = before.and_then(|source| source.asked) {
-                *self.waited.entry(from).or_default() += now - since;
+            let source = Source { vouched, owed: Vec::new(), asked: now };
+            if let Some(before) = self.sources.insert(from, source)
+                && !before.owed.is_empty()
+            {
+                *self.waited.entry(from).or_default() += now - before.asked;
             }
             self.drop_unwanted();
         } else if old == Some(vouched.manifest.round) {
@@ -58,18 +68,21 @@ impl Download {
     /// Repeats a request that may have been lost. It keeps its age, or a liar could hold a chunk
     /// for ever by breaking its link now and then.
     pub fn ask_again(&self, peer: Party, out: &mut Outbox) {
-        if let Some((digest, _)) = self.sources.get(&peer).and_then(|source| source.asked) {
-            out.send(peer, &Message::WantChunk(digest));
+        if let Some(source) = self.sources.get(&peer).filter(|source| !source.owed.is_empty()) {
+            out.send(peer, &Message::WantChunks(source.owed.clone()));
         }
     }
 
     pub fn received(&mut self, now: Duration, from: Party, chunk: Bytes) {
-        if let Some(source) = self.sources.get_mut(&from)
-            && let Some((digest, since)) =
-                source.asked.take_if(|(digest, _)| *digest == chunk_digest(&chunk))
-        {
-            self.chunks.insert(digest, chunk);
-            *self.waited.entry(from).or_default() += now - since;
+        let Some(source) = self.sources.get_mut(&from).filter(|it| !it.owed.is_empty()) else {
+            return;
+        };
+        let digest = chunk_digest(&chunk);
+        let Some(position) = source.owed.iter().position(|owed| *owed == digest) else { return };
+        source.owed.remove(position);
+        self.chunks.insert(digest, chunk);
+        if source.owed.is_empty() {
+            *self.waited.entry(from).or_default() += now - source.asked;
         }
     }
 
@@ -94,6 +107,7 @@ impl Download {
         top: u64,
         out: &mut Outbox,
     ) -> Option<Snapshot> {
+        self.is_under_way = false;
         let Some(newest) = self.rounds().filter(|round| *round > after).max() else {
             self.behind_since = None;
             return None;
@@ -110,6 +124,7 @@ impl Download {
             Some(Snapshot { chunks: chunks.collect::<Option<_>>()?, vouched: vouched.clone() })
         });
         if whole.is_none() {
+            self.is_under_way = true;
             self.ask(alarm, after, out);
         }
         whole
@@ -120,25 +135,30 @@ impl Download {
     /// The peers that have cost the least time are asked first, and also for what a dearer one owes.
     /// Otherwise liars could take turns to hold a chunk until the snapshot is replaced.
     fn ask(&mut self, alarm: &mut Alarm, after: u64, out: &mut Outbox) {
+        let owed = self.sources.values().flat_map(|source| source.owed.iter().copied());
+        let owed: BTreeSet<_> = owed.collect();
         let mut sources: Vec<_> = self.sources.iter_mut().collect();
-        sources.retain(|(_, it)| it.asked.is_none_or(|(_, time)| !alarm.is_due(time + PATIENCE)));
-        sources.sort_by_key(|(peer, it)| (self.waited.get(peer).copied(), it.asked.is_none()));
-        let target =
-            sources.iter().map(|(_, it)| it.vouched.manifest.round).fold(after + 1, u64::max);
-        let mut in_flight = BTreeSet::new();
-        for (peer, Source { vouched: Vouched { manifest, .. }, asked }) in sources {
-            let needed =
-                |chunk: &&Digest| !self.chunks.contains_key(chunk) && !in_flight.contains(*chunk);
-            if in_flight.len() < WINDOW
-                && manifest.round == target
-                && asked.is_none()
-                && let Some(&digest) = manifest.chunks.iter().find(needed)
-            {
-                *asked = Some((digest, alarm.now));
+        sources.retain(|(_, it)| it.owed.is_empty() || !alarm.is_due(it.asked + PATIENCE));
+        sources.sort_by_key(|(peer, it)| (self.waited.get(peer).copied(), it.owed.is_empty()));
+        let rounds = sources.iter().map(|(_, source)| source.vouched.manifest.round);
+        let Some(target) = rounds.max().filter(|round| *round > after) else { return };
+        sources.retain(|(_, source)| source.vouched.manifest.round == target);
+
+        let all = sources[0].1.vouched.manifest.chunks.iter().copied();
+        let missing: BTreeSet<_> = all.filter(|chunk| !self.chunks.contains_key(chunk)).collect();
+        let mut needed = Vec::from_iter(missing);
+        needed.sort_by_key(|chunk| owed.contains(chunk));
+        let share = needed.len().min(WINDOW).div_ceil(sources.len()).min(MAX_ASKED);
+        let mut room = WINDOW;
+        for (peer, source) in sources {
+            if source.owed.is_empty() && !needed.is_empty() && room > 0 {
+                source.owed = needed[..share.min(needed.len())].to_vec();
+                source.asked = alarm.now;
                 alarm.is_due(alarm.now + PATIENCE);
-                out.send(*peer, &Message::WantChunk(digest));
+                out.send(*peer, &Message::WantChunks(source.owed.clone()));
             }
-            in_flight.extend(asked.map(|(digest, _)| digest));
+            needed.retain(|chunk| !source.owed.contains(chunk));
+            room = room.saturating_sub(source.owed.len());
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::quota::{Alarm, CHECK_COST};
 use crate::store::{self, CHUNKS, SNAPSHOT};
 use crate::wire::{Message, Outbox, others};
 use bytes::Bytes;
-use download::Download;
+use download::{Download, MAX_ASKED};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -127,9 +127,15 @@ pub(crate) struct Snapshots {
 
 impl Snapshots {
     pub fn new(identity: Identity, log: Digest, base: Option<Snapshot>) -> Self {
-        let (requested, drafts, vouches, download) = Default::default();
-        let base = base.map(|snapshot| snapshot.vouched);
-        Self { identity, log, base, requested, drafts, vouches, download }
+        Self {
+            identity,
+            log,
+            base: base.map(|snapshot| snapshot.vouched),
+            requested: BTreeMap::new(),
+            drafts: BTreeMap::new(),
+            vouches: BTreeMap::new(),
+            download: Download::default(),
+        }
     }
 
     pub fn base_round(&self) -> u64 {
@@ -183,11 +189,18 @@ impl Snapshots {
         checks * CHECK_COST
     }
 
-    pub fn serve(&self, disk: &mut dyn Disk, to: Party, digest: &Digest, out: &mut Outbox) {
-        match CHUNKS.get_bytes(disk, &(self.log, *digest)) {
-            Some(chunk) => out.send(to, &Message::Chunk(chunk)),
-            None => self.offer(PartySet::from_iter([to]), out),
+    /// Sends the chunks that are here. If any is gone, it offers the snapshot that replaced it.
+    pub fn serve(&self, disk: &mut dyn Disk, to: Party, digests: &[Digest], out: &mut Outbox) {
+        for digest in digests.iter().take(MAX_ASKED) {
+            let Some(chunk) = CHUNKS.get_bytes(disk, &(self.log, *digest)) else {
+                return self.offer(PartySet::from_iter([to]), out);
+            };
+            out.send(to, &Message::Chunk(chunk));
         }
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.download.is_under_way()
     }
 
     pub fn received(&mut self, now: Duration, from: Party, chunk: Bytes) {

@@ -2,7 +2,7 @@
 
 use super::cluster::{Cluster, ms};
 use super::{blocks, dag, forge, tag};
-use crate::wire::{Body, Hinted, Message, Parcel};
+use crate::wire::{Body, Hinted, Message, Parcel, WantRounds};
 use crate::{Config, Input, MAX_VOTE, store};
 use rand::{Rng, seq::IndexedRandom};
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
@@ -153,6 +153,12 @@ fn mutated_messages_of_every_kind_harm_nobody() {
         cluster.finish();
     }
     let round = dag(cluster.log(1)).top();
+    // A laggard's messages, which so short a run does not call for.
+    let want = WantRounds { rounds: round - 2..round, horizon: 1, forkers: Default::default() };
+    for message in [Message::WantRounds(want), Message::Behind] {
+        samples.borrow_mut().entry(message.encode()[1]).or_default().push(message.encode());
+        cluster.inject(0, 1, &message);
+    }
     let parents = blocks(cluster.log(1), round);
     for to in 1..4 {
         let twin = forge(&cluster.nodes[0].identity, round + 1, &Vec::from_iter(&parents), tag(to));
@@ -162,7 +168,7 @@ fn mutated_messages_of_every_kind_harm_nobody() {
     cluster.heal();
     cluster.crash(0);
     let samples: Vec<_> = samples.take().into_values().collect();
-    assert_eq!(samples.len(), 14, "a kind of message never occurred");
+    assert_eq!(samples.len(), 17, "a kind of message never occurred");
     for step in 0..20_000 {
         let rng = &mut cluster.rng;
         let mut bytes = samples.choose(rng).unwrap().choose(rng).unwrap().to_vec();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewater_base::{Committee, PartySet};
 
 /// Each honest sender's delay on the standard network, the farthest first. The last t take 50 ms.
-fn delays(n: usize) -> Vec<Duration> {
+pub fn delays(n: usize) -> Vec<Duration> {
     let last = Committee { n }.quorum() as u64 - 1;
     (0..n as u64).map(|party| ms(400 - 350 * party.min(last) / last)).collect()
 }

@@ -170,7 +170,7 @@ fn an_offer_without_t_plus_one_true_signatures_is_not_followed() {
         cluster.inject(0, 3, &Message::Offer(offer));
         cluster.run_for(ms(5000));
         let asked =
-            cluster.held.iter().any(|packet| matches!(packet.message(), Message::WantChunk(_)));
+            cluster.held.iter().any(|packet| matches!(packet.message(), Message::WantChunks(_)));
         assert_eq!(asked, followed);
     }
 }

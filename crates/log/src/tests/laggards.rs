@@ -1,0 +1,107 @@
+//! Far parties that must gain on a log that liars keep busy.
+
+use super::cluster::{Cluster, ms};
+use super::dag;
+use super::patience::delays;
+use crate::wire::Message;
+use crate::{Config, Input};
+use rand::Rng;
+use std::time::Duration;
+
+const N: usize = 16;
+const HONEST: usize = 11;
+
+/// Runs for 200 ms, in which a liar votes.
+fn keep_busy(cluster: &mut Cluster) {
+    cluster.feed(HONEST, Some(Input::Vote("busy".into())));
+    cluster.run_for(ms(200));
+    cluster.held.clear();
+}
+
+/// Party 0 restarts, with all that it sends `far` away. The liars serve no chunks, and a snapshot is
+/// due every 16 rounds. Returns how long it takes to catch up.
+fn rejoining(megabytes: usize, far: Duration, speed_up: u32) -> Duration {
+    let mut cluster = Cluster::started(N, 1, Config { snapshot_bytes: 0, ..Config::default() });
+    let mut delays: Vec<_> = delays(N).into_iter().map(|delay| delay / speed_up).collect();
+    delays[0] = far;
+    cluster.scheduler = Box::new(move |_, packet, rng| {
+        let is_withheld = packet.from >= HONEST && packet.bytes.len() > 100_000;
+        (!is_withheld).then(|| delays[packet.from].mul_f64(rng.random_range(1.0..1.1)))
+    });
+    cluster.crash(0);
+    (0..75 / speed_up).for_each(|_| keep_busy(&mut cluster));
+    cluster.ballast = megabytes * 1_000_000;
+    (0..30 / speed_up).for_each(|_| keep_busy(&mut cluster));
+    cluster.start(0);
+    let began = cluster.now;
+    while !cluster.nodes[0].caught_up && cluster.now < began + ms(60_000) {
+        keep_busy(&mut cluster);
+    }
+    println!("{megabytes} MB, {far:?} away: caught up after {:.1?}", cluster.now - began);
+    cluster.now - began
+}
+
+#[test]
+fn a_far_party_fetches_a_large_snapshot_however_often_one_is_due() {
+    assert!(rejoining(16, ms(2500), 1) < ms(40_000));
+}
+
+/// A snapshot is due twice a second, so no download could outrun it.
+#[test]
+fn a_far_party_rejoins_others_that_are_close_together() {
+    assert!(rejoining(1, ms(2500), 10) < ms(40_000));
+}
+
+/// The liars send party 0 no blocks, and answer none of its requests. An answer holds about four
+/// rounds, as it does among 256 parties, and ten are made in the time that it takes.
+fn deprived() -> Cluster {
+    let config = Config { answer_bytes: 4 * N * 200, snapshot_rounds: 1000, ..Config::default() };
+    let mut cluster = Cluster::started(N, 1, config);
+    let mut delays = delays(N);
+    delays[0] = ms(2500);
+    cluster.scheduler = Box::new(move |_, packet, rng| {
+        let is_withheld = packet.from >= HONEST && packet.to == 0;
+        (!is_withheld).then(|| delays[packet.from].mul_f64(rng.random_range(1.0..1.1)))
+    });
+    cluster
+}
+
+#[test]
+fn a_far_party_that_lacks_blocks_in_every_round_keeps_up() {
+    let mut cluster = deprived();
+    let mut worst = 0;
+    for step in 0..300 {
+        keep_busy(&mut cluster);
+        if step > 100 {
+            worst = worst.max(cluster.log(1).status().round - cluster.log(0).status().round);
+        }
+    }
+    println!("{worst} rounds behind at worst, of {}", cluster.log(1).status().round);
+    assert!(worst < 32);
+}
+
+#[test]
+fn a_party_whose_requests_go_nowhere_knows_how_far_behind_it_is() {
+    let mut cluster = deprived();
+    cluster.scheduler = Box::new(|_, packet, _| {
+        let is_lost = packet.from == 0 || packet.from >= HONEST && packet.to == 0;
+        (!is_lost).then_some(ms(100))
+    });
+    (0..25).for_each(|_| keep_busy(&mut cluster));
+    let [laggard, other] = [0, 1].map(|party| cluster.log(party).status());
+    assert!(laggard.lag > 40 && other.lag < 5, "{} and {}", laggard.lag, other.lag);
+}
+
+#[test]
+fn liars_that_claim_to_be_behind_put_a_snapshot_off_only_so_far() {
+    let config = Config::tiny();
+    let mut cluster = Cluster::started(4, 1, config.clone());
+    let mut most = 0;
+    for _ in 0..100 {
+        (1..4).for_each(|to| cluster.inject(0, to, &Message::Behind));
+        cluster.load(&[1], ms(60));
+        most = most.max(dag(cluster.log(1)).top() - dag(cluster.log(1)).horizon());
+    }
+    let longest = config.postponed_slots / 4;
+    assert!((longest..longest + 32).contains(&most), "{most} rounds were kept");
+}
