@@ -26,7 +26,10 @@ fn timed(
 fn burdened(how: How, watch: impl FnMut(&mut World)) -> Result<World, Breach> {
     let scenario = Scenario::calm(10, 1, &[Program { lanes: 600, ..PRODUCTS }]);
     let (_, usual) = timed(scenario.clone(), |_| ())?;
-    let (mut world, took) = timed(with_liars(scenario, set(7..10), how), watch)?;
+    let mut scenario = with_liars(scenario, set(7..10), how);
+    // With the liars' votes, four honest banks could seal before the other three have receipts.
+    scenario.nights[0].banks[7..].iter_mut().for_each(|liar| liar.cuts_off = seconds(3600));
+    let (mut world, took) = timed(scenario, watch)?;
     assert!(took <= 2 * usual, "{took:?} against {usual:?}");
     assert_eq!(tags(&mut world, 0)[..7], [1; 7]);
     Ok(world)
