@@ -10,6 +10,7 @@
 //! packets that repair losses before QUIC notices them; and the [`Impairment`] used by tests.
 
 mod api;
+mod batching;
 mod callers;
 mod driver;
 mod greeting;

@@ -2,6 +2,7 @@
 
 use crate::{
     Impairment,
+    batching::Batching,
     impairment::Imitation,
     lateness::Lateness,
     pacer::PACKET_OVERHEAD,
@@ -24,6 +25,7 @@ struct Batch {
 
 pub(crate) struct Socket {
     pub udp: Udp,
+    batching: Batching,
     imitation: Option<Imitation>,
     open: Option<Batch>,
     /// Batches that the imitation holds back, by arrival time and serial number.
@@ -40,6 +42,7 @@ pub(crate) struct Socket {
 impl Socket {
     pub fn new(udp: Udp, impairment: Option<Impairment>, now: Instant) -> Self {
         Self {
+            batching: Batching::new(udp.max_segments()),
             udp,
             imitation: impairment.map(|handle| Imitation::new(handle, now)),
             open: None,
@@ -86,7 +89,7 @@ impl Socket {
                 && len <= batch.segment
                 && batch.bytes.len().is_multiple_of(batch.segment)
                 && batch.bytes.len() + len <= MAX_BATCH
-                && batch.bytes.len() < batch.segment * self.udp.max_segments()
+                && batch.bytes.len() < batch.segment * self.batching.limit(self.now)
         };
         if !self.open.as_ref().is_some_and(fits) {
             self.flush();
@@ -119,15 +122,17 @@ impl Socket {
     }
 
     fn transmit(&mut self, batch: Batch) {
-        let transmit = Transmit {
-            destination: batch.route.remote,
-            ecn: None,
-            contents: &batch.bytes,
-            segment_size: Some(batch.segment),
-            src_ip: batch.route.local,
+        let send = |contents: &[u8]| {
+            self.udp.send(&Transmit {
+                destination: batch.route.remote,
+                ecn: None,
+                contents,
+                segment_size: Some(batch.segment),
+                src_ip: batch.route.local,
+            })
         };
         // A full buffer or a missing route is a loss like any other, and is repaired the same way.
-        if let Err(error) = self.udp.send(&transmit) {
+        if let Err(error) = self.batching.send(self.now, &batch.bytes, batch.segment, send) {
             tracing::trace!(%error, to = %batch.route.remote, "the kernel refused a packet");
         }
         self.recycle(batch.bytes);

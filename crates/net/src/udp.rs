@@ -82,7 +82,7 @@ impl Udp {
         Ok(SocketBuffers { receive: socket.recv_buffer_size()?, send: socket.send_buffer_size()? })
     }
 
-    /// How many packets one send may hold.
+    /// How many packets one send may hold. It is only good before the first, see [`crate::batching`].
     pub fn max_segments(&self) -> usize {
         self.members[0].state.max_gso_segments()
     }
