@@ -164,10 +164,10 @@ fn a_seal_takes_three_hops_whatever_a_straggler_does_and_also_when_t_die() {
     assert!(seal(31, Trouble::Killed(10), 2) < 3.5 * 0.4);
 }
 
-/// Without three of the nearest, the quorum is there after 318 ms.
+/// Without three of the nearest, the quorum is there after 317 ms.
 #[test]
 fn a_forker_and_two_deaths_at_the_cut_off_cost_a_seal_one_hop_more() {
-    assert!(seal(31, Trouble::Crisis { forkers: 1, dead: 2 }, 3) < 4.5 * 0.318);
+    assert!(seal(31, Trouble::Crisis { forkers: 1, dead: 2 }, 3) < 4.5 * 0.317);
 }
 
 #[test]
