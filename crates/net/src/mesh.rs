@@ -31,8 +31,9 @@ use tokio::sync::watch;
 /// A further dial starts this often. The one before stays alive, and each tries again after 1 s and
 /// 3 s, so no gap is longer than 2 s.
 const REDIAL: Duration = Duration::from_secs(4);
-/// A connection that is not up by then is given up.
-const MAX_SETUP: Duration = Duration::from_secs(12);
+/// A connection that is not up by then is given up. It takes two round trips, and a third after a
+/// loss. Between two far banks each can last nearly as long as the idle timeout.
+const MAX_SETUP: Duration = Duration::from_secs(20);
 /// A link is reset when this much is queued for it. Bodies are shared, so many peers that lag on
 /// the same data hold it only once.
 const MAX_BACKLOG: usize = 512 << 20;

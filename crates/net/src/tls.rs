@@ -11,7 +11,7 @@ use rustls::{
         AlwaysResolvesClientRawPublicKeys, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
-    crypto::{CryptoProvider, ring, verify_tls13_signature_with_raw_key},
+    crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key},
     pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
     server::{
         AlwaysResolvesServerRawPublicKeys,
@@ -38,16 +38,15 @@ pub(crate) struct Tls {
 
 impl Tls {
     pub fn new(membership: &Membership) -> Self {
-        // It lacks a post-quantum key exchange, which the dealings' own encryption lacks too.
-        #[allow(deprecated)]
+        // The only group is hybrid, so a recording stays secret while either half holds.
         let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
-            kx_groups: vec![ring::kx_group::X25519],
-            ..ring::default_provider()
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![aws_lc_rs::kx_group::X25519MLKEM768],
+            ..aws_lc_rs::default_provider()
         });
         let Membership { roster, me, link_key, rules, .. } = membership;
         let private = Zeroizing::new([PRIVATE_PREFIX, link_key.as_bytes()].concat());
-        let signer = ring::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(&private[..]))
+        let signer = aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(&private[..]))
             .expect("any 32 bytes are an Ed25519 key");
         let public = [PUBLIC_PREFIX, link_key.verifying_key().as_bytes()].concat();
         let key = Arc::new(CertifiedKey::new(vec![public.into()], signer));
@@ -181,4 +180,28 @@ impl ClientCertVerifier for Verifier {
     }
 
     signature_checks!();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quinn_proto::{Side, crypto::ClientConfig, transport_parameters::TransportParameters};
+    use tidewater_base::Identity;
+
+    /// The group's number, and then the length of an ML-KEM-768 key and an X25519 key together.
+    const HYBRID_SHARE: [u8; 4] = [0x11, 0xec, 0x04, 0xc0];
+    /// The extension that lists the groups, with that one alone.
+    const ONLY_GROUP: [u8; 8] = [0, 10, 0, 4, 0, 2, 0x11, 0xec];
+
+    #[test]
+    fn a_call_offers_the_hybrid_key_exchange_and_no_other() {
+        let identity = Identity::for_tests(4, 1).remove(0);
+        let tls = Tls::new(&Membership::new(&identity, vec![String::new(); 4], Digest::default()));
+        let parameters = TransportParameters::read(Side::Client, &mut &[][..]).unwrap();
+        let mut session = tls.client(1).start_session(1, "tidewater", &parameters).unwrap();
+        let mut hello = Vec::new();
+        session.write_handshake(&mut hello);
+        let has = |part: &[u8]| hello.windows(part.len()).any(|window| window == part);
+        assert!(has(&HYBRID_SHARE) && has(&ONLY_GROUP));
+    }
 }

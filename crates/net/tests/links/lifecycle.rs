@@ -1,6 +1,6 @@
 //! Links come up, break, return, and explain why they do not.
 
-use crate::cluster::{Cluster, cut_off, eventually, pattern, start, wan};
+use crate::cluster::{Cluster, Node, cut_off, eventually, pattern, start, wan};
 use std::{
     thread::sleep,
     time::{Duration, Instant},
@@ -189,4 +189,34 @@ fn bad_settings_are_refused() {
     let nameless = Membership { addresses: Vec::new(), ..cluster.member(0) };
     assert!(matches!(holder.join(nameless, drop).err(), Some(StartError::Config(_))));
     assert!(matches!(refusal(cluster.config(0)), Some(StartError::Listen(..))));
+}
+
+/// Each side's first flight is two packets, for the size of its post-quantum key.
+#[test]
+fn links_come_up_and_come_back_although_a_fifth_of_all_packets_are_lost() {
+    let cluster = Cluster::of(6);
+    let mut nodes: Vec<_> = (0..6).map(|party| cluster.start(party, wan(50, 20.0))).collect();
+    for restarted in [0, 5, 2] {
+        let began = Instant::now();
+        eventually("every link", || {
+            let up = |node: &Node| node.network.peers().iter().filter(|peer| peer.up).count();
+            nodes.iter().all(|node| up(node) == 5)
+        });
+        println!("all links are up after {:.1?}", began.elapsed());
+        nodes[restarted].impairment.set(cut_off());
+        nodes[restarted].close();
+        nodes[restarted] = cluster.start(restarted, wan(50, 20.0));
+    }
+}
+
+#[test]
+fn two_banks_that_are_each_three_seconds_away_keep_one_link() {
+    let cluster = Cluster::new();
+    let began = Instant::now();
+    let (a, b) = cluster.pair(wan(2900, 1.0));
+    println!("up after {:.1?}", began.elapsed());
+    a.send(1, Lane::Log, pattern(300));
+    assert_eq!(b.message().2, pattern(300));
+    sleep(Duration::from_secs(8));
+    assert!(a.events.try_recv().is_err() && b.events.try_recv().is_err());
 }
