@@ -2,8 +2,9 @@
 //! sizes or mathematics differ gets no link. Otherwise it would fail its peers' dealings, and its
 //! complaints would open them.
 //!
-//! The digest is of a rehearsal, not of a version number that someone must remember to raise. It
-//! runs on this machine's kernels, so it also catches one that computes wrongly.
+//! No part of it is a version number that someone must remember to raise. It has the rules' numbers,
+//! the recorded decisions that a test holds the rules to, and a rehearsal. The rehearsal runs on this
+//! machine's kernels, so it also catches one that computes wrongly.
 
 use crate::{
     Cutoff, Ledger, Limits, Purpose, Terms, Vote, avss::Motion, filers::form::rehearse_book,
@@ -23,8 +24,12 @@ use tidewater_sharing::{
 /// The number of this release. Raise it for the first change of the rulebook, or of a stored table,
 /// after a release: a node then upgrades its folder, where it would otherwise refuse it.
 pub const RELEASE: u32 = 3;
-/// Raised for a change of rules that the rehearsal does not reach.
-const REVISION: u32 = 1;
+/// The golden ledgers. A rule that decides otherwise fails their test until they are recorded again.
+const RECORDED: [&[u8]; 3] = [
+    include_bytes!("../golden/votes.bin"),
+    include_bytes!("../golden/decisions.txt"),
+    include_bytes!("../golden/hundred.txt"),
+];
 /// Long enough to cross every stripe and row that the mathematics works in.
 const LENGTH: usize = 9000;
 
@@ -50,13 +55,17 @@ fn rehearse_twice(rehearse: impl Fn() -> Digest) -> Result<Release, FaultyProces
 
 /// The digest of the rules, of the sizes in `limits`, of a test dealing with each prime, and of a test proof.
 pub fn rulebook(limits: &Limits) -> Digest {
+    digest(limits, RECORDED)
+}
+
+fn digest(limits: &Limits, recorded: [&[u8]; 3]) -> Digest {
     let members = Identity::for_tests(4, 0);
     let rehearse = |modulus| [test_dealing(&members, modulus), test_lot(&members, modulus)];
     let rehearsals = [Modulus::ring(5), Modulus::F61].map(rehearse);
     let log = (tidewater_log::wire::VERSION, tidewater_log::Config::default());
     Digest::of(
         "tidewater 1 rulebook",
-        &(REVISION, limits.rules(), log, rehearsals, rehearse_book()),
+        &(recorded, limits.rules(), log, rehearsals, rehearse_book()),
     )
 }
 
@@ -148,25 +157,4 @@ fn test_lot(members: &[Identity], modulus: Modulus) -> Digest {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_processor_that_answers_in_two_ways_has_no_release() {
-        let calls = std::cell::Cell::new(0);
-        let unsteady = || Digest::of("test", &calls.replace(1));
-        assert_eq!(rehearse_twice(unsteady), Err(FaultyProcessor));
-        assert_eq!(this_release().unwrap().rulebook, rulebook(&Limits::default()));
-    }
-
-    #[test]
-    fn it_follows_the_sizes_and_neither_the_tuning_nor_the_kernel() {
-        let usual = rulebook(&Limits::default());
-        assert_eq!(
-            tidewater_algebra::ring::Kernels::Portable.run(|| rulebook(&Limits::default())),
-            usual
-        );
-        assert_eq!(rulebook(&Limits { tuning: Limits::tiny().tuning, ..Limits::default() }), usual);
-        assert_ne!(rulebook(&Limits { lot_bytes: 1 << 20, ..Limits::default() }), usual);
-    }
-}
+mod tests;

@@ -1,12 +1,15 @@
 //! The ledger's rules, pinned: the recorded votes of a troubled night must give the recorded
 //! decisions. Parties whose ledgers decide differently cannot share a log.
 //!
-//! After a deliberate change of a rule or of a vote's encoding, record both files again, and say
-//! why in the commit:
+//! After a deliberate change of a rule or of a vote's encoding, record the files again, and say
+//! why in the commit. The rulebook hashes them, so it changes too:
 //!
 //! ```text
 //! cargo test -p tidewater-sim --test trace -- --ignored
 //! ```
+
+#[path = "trace/hundred.rs"]
+mod hundred;
 
 use bytes::Bytes;
 use std::{collections::BTreeSet, fs, path::PathBuf};
@@ -16,6 +19,7 @@ use tidewater_protocol::{Cutoff, Ledger, Limits, Vote, ledger::Session};
 use tidewater_sim::{Loss, Milestone, Program, Scenario, Step, World, set};
 
 const PARTIES: usize = 7;
+const ADVICE: &str = "if that is meant, see the head of crates/sim/tests/trace.rs";
 
 type Commit = Vec<(Party, Bytes)>;
 
@@ -80,7 +84,6 @@ fn assert_story(decisions: &[String]) {
 
 #[test]
 fn the_recorded_votes_give_the_recorded_decisions() {
-    const ADVICE: &str = "if that is meant, see the head of crates/sim/tests/trace.rs";
     let commits: Vec<Commit> = codec::decode(&fs::read(golden("votes.bin")).unwrap()).unwrap();
     for (_, bytes) in commits.iter().flatten() {
         let same = Vote::decode(bytes).is_some_and(|vote| vote.encode() == bytes);
@@ -93,6 +96,19 @@ fn the_recorded_votes_give_the_recorded_decisions() {
     }
     assert_eq!(decided.len(), recorded.lines().count(), "a rule has changed; {ADVICE}");
     assert_story(&decided);
+}
+
+#[test]
+fn a_hundred_parties_open_the_recorded_lots_under_the_real_limits() {
+    let recorded = fs::read_to_string(golden("hundred.txt")).unwrap();
+    let recorded: Vec<_> = recorded.lines().collect();
+    assert_eq!(hundred::decisions(), recorded, "a rule has changed; {ADVICE}");
+}
+
+#[test]
+#[ignore = "it overwrites a golden file"]
+fn record_hundred() {
+    fs::write(golden("hundred.txt"), hundred::decisions().join("\n") + "\n").unwrap();
 }
 
 /// A cold night with a cheating dealer, a lying member and a lost disk.

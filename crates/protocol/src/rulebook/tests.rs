@@ -1,0 +1,100 @@
+use super::*;
+use std::{
+    cell::Cell,
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+};
+
+const RELEASES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/golden/releases.txt");
+
+/// The text of each of this crate's source files under `folder`.
+fn sources(folder: &Path) -> Vec<(PathBuf, String)> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let read = |path: PathBuf| match path.is_dir() {
+        true => sources(&path),
+        false => vec![(path.clone(), fs::read_to_string(path).unwrap())],
+    };
+    paths.flat_map(read).collect()
+}
+
+/// The names of the numeric constants in a source text, outside its tests.
+fn numbers(text: &str) -> Vec<&str> {
+    let code = text.split("#[cfg(test)]\nmod tests {").next().unwrap();
+    let constants = code.lines().filter_map(|line| line.split_once("const ")?.1.split_once(": "));
+    let is_number = |kind: &str| {
+        let kind = kind.split(' ').next().unwrap();
+        ["u8", "u16", "u32", "u64", "u128", "usize", "i64", "f32", "f64", "Duration"]
+            .contains(&kind)
+    };
+    constants.filter(|(_, kind)| is_number(kind)).map(|(name, _)| name).collect()
+}
+
+#[test]
+fn it_follows_the_sizes_and_the_recorded_decisions_and_not_the_tuning() {
+    let usual = rulebook(&Limits::default());
+    assert_eq!(rulebook(&Limits { tuning: Limits::tiny().tuning, ..Limits::default() }), usual);
+    assert_ne!(rulebook(&Limits { lot_bytes: 1 << 20, ..Limits::default() }), usual);
+    let mut limits = Limits::default();
+    limits.sizing.probation_one_in += 1;
+    assert_ne!(rulebook(&limits), usual);
+    for file in 0..RECORDED.len() {
+        let mut recorded = RECORDED;
+        recorded[file] = &recorded[file][1..];
+        assert_ne!(digest(&Limits::default(), recorded), usual);
+    }
+}
+
+/// With the test above, this shows that no number of a rule can change without the rulebook.
+#[test]
+fn every_number_that_a_rule_reads_is_in_the_rulebook() {
+    let mut rules = 0;
+    for (path, text) in sources(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src")) {
+        // A rule is applied in an `Env`, and its state has no other reader that must agree.
+        let name = path.file_name().unwrap().to_str().unwrap();
+        let is_rule = ["rules.rs", "state.rs"].contains(&name) || text.contains("env: &");
+        if is_rule && !name.contains("tests") {
+            let mut own = numbers(&text);
+            own.retain(|name| *name != "FORMAT");
+            assert!(own.is_empty(), "{path:?} has {own:?}; move them into `Limits`");
+            assert!(!text.contains(".tuning"), "{path:?} reads what parties need not agree on");
+            rules += 1;
+        }
+    }
+    assert!(rules >= 15, "only {rules} files of rules were found");
+
+    let limits = include_str!("../limits.rs");
+    let hashed = limits.split("fn rules(").nth(1).unwrap().split("\n    }\n").next().unwrap();
+    for name in numbers(limits) {
+        assert!(hashed.contains(name), "`Limits::rules` lacks {name}");
+    }
+    let skipped = limits.split("#[serde(skip").skip(1).map(|rest| rest.lines().nth(1).unwrap());
+    assert_eq!(skipped.collect::<Vec<_>>(), ["    pub tuning: Tuning,"]);
+}
+
+#[test]
+fn a_processor_that_answers_in_two_ways_has_no_release() {
+    let calls = Cell::new(0);
+    let unsteady = || Digest::of("test", &calls.replace(1));
+    assert_eq!(rehearse_twice(unsteady), Err(FaultyProcessor));
+    assert_eq!(this_release().unwrap().rulebook, rulebook(&Limits::default()));
+}
+
+#[test]
+fn a_release_that_is_out_keeps_its_rulebook() {
+    let own = this_release().unwrap();
+    for line in fs::read_to_string(RELEASES).unwrap().lines().skip(1) {
+        let (number, recorded) = line.split_once(' ').unwrap();
+        let is_earlier = number.parse::<u32>().unwrap() < own.number;
+        let is_same = number == own.number.to_string() && recorded == own.rulebook.to_string();
+        assert!(is_earlier || is_same, "release {number} is out with other rules; raise `RELEASE`");
+    }
+}
+
+#[test]
+#[ignore = "it adds this release to a golden file"]
+fn freeze() {
+    let Release { number, rulebook } = this_release().unwrap();
+    let mut file = fs::OpenOptions::new().append(true).open(RELEASES).unwrap();
+    writeln!(file, "{number} {rulebook}").unwrap();
+}
