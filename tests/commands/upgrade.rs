@@ -14,7 +14,7 @@ use std::{
 
 const BANKS: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
 
-/// Folders that the first release wrote, with only their ports changed.
+/// Folders that an earlier release wrote, with only their ports changed.
 fn unpack(case: &str) -> Desk {
     let (desk, archive) = (Desk::new(), format!("tests/golden/folders/{case}.tar.xz"));
     assert!(
@@ -57,7 +57,11 @@ fn recorded(desk: &Desk, path: &str) -> Value {
 
 #[test]
 fn an_operator_checks_upgrades_verifies_old_receipts_and_runs_an_open_night_again() {
-    let mut desk = unpack("midnight");
+    ["midnight", "second-midnight"].into_iter().for_each(upgrade_in_mid_night);
+}
+
+fn upgrade_in_mid_night(case: &str) {
+    let mut desk = unpack(case);
     let before = files(&desk.path("alder"));
     let advice = desk.ok("-C alder upgrade --check");
     assert!(
@@ -97,54 +101,91 @@ fn an_operator_checks_upgrades_verifies_old_receipts_and_runs_an_open_night_agai
     );
 }
 
-/// Kills the node ever later in its work on the folder, until it gets as far as listening.
-#[test]
-fn a_conversion_that_is_killed_again_and_again_loses_nothing() {
-    let mut desk = unpack("settled");
-    let (data, old) = (desk.path("alder/data"), files(&desk.path("alder/data")));
-    let is_old = || fs::read_to_string(data.join("archive/owner")).unwrap().starts_with("format 2");
+/// Starts alder again and again, and kills it after ever more changes to its data folder, until
+/// `is_done`. Returns how often it was killed, and calls `check` each time.
+fn kill_ever_later(desk: &mut Desk, is_done: impl Fn() -> bool, check: impl Fn()) -> usize {
+    let data = desk.path("alder/data");
     let state = || {
-        let folders = ["", "archive", "archive/release-3", "archive/node"]
-            .map(|it| fs::read_dir(data.join(it)));
-        let entries = folders.into_iter().flatten().flatten().flatten();
+        let folders = ["", "archive", "archive/release-3", "archive/tables", "archive/node"];
+        let entries = folders.into_iter().flat_map(|folder| fs::read_dir(data.join(folder)));
         let stamp =
             |entry: fs::DirEntry| Some((entry.path(), entry.metadata().ok()?.modified().ok()?));
-        entries.filter_map(stamp).collect::<Vec<_>>()
+        entries.flatten().flatten().filter_map(stamp).collect::<Vec<_>>()
     };
-    fs::remove_file(desk.path("alder/endpoint")).unwrap();
-    let mut kills_while_old = 0;
-    for allowed in 1.. {
-        start(&mut desk, "alder");
-        let (mut seen, mut changes, began) = (state(), 0, Instant::now());
-        while changes < allowed && !desk.path("alder/endpoint").exists() {
+    let mut kills = 0;
+    while !is_done() {
+        let mut seen = state();
+        start(desk, "alder");
+        let began = Instant::now();
+        let mut changes = 0;
+        while changes <= kills && !is_done() {
             let now = state();
-            changes += usize::from(std::mem::replace(&mut seen, now) != seen);
-            assert!(began.elapsed() < Duration::from_secs(60), "the node does not start");
+            changes += usize::from(now != seen);
+            seen = now;
+            assert!(began.elapsed() < Duration::from_secs(60), "the upgrade does not go on");
             thread::yield_now();
         }
         let mut node = desk.nodes.pop().unwrap();
         node.kill().and_then(|()| node.wait()).unwrap();
-        if is_old() {
-            let now = files(&data);
-            assert!(
-                old.iter().all(|(path, bytes)| now.get(path) == Some(bytes)),
-                "the old release's files changed"
-            );
-            kills_while_old += 1;
-        } else if desk.path("alder/endpoint").exists() {
-            break;
-        }
+        kills += 1;
+        check();
     }
-    assert!(kills_while_old > 0);
+    kills
+}
+
+#[test]
+fn an_upgrade_from_the_first_release_that_is_killed_again_and_again_loses_nothing() {
+    upgrade_under_kills("settled", "node");
+}
+
+#[test]
+fn an_upgrade_from_the_second_release_that_is_killed_again_and_again_loses_nothing() {
+    upgrade_under_kills("second-settled", "tables");
+}
+
+fn upgrade_under_kills(case: &str, old_disk: &str) {
+    let mut desk = unpack(case);
+    let alder = desk.path("alder");
+    fs::remove_file(alder.join("endpoint")).unwrap();
+    let old = files(&alder.join("data"));
+    let old_roster = desk.read("alder/roster.json");
+    let owner = alder.join("data/archive/owner");
+    let is_old = || fs::read(&owner).unwrap() == old[&owner];
+    let could_go_back = || {
+        let now = files(&alder.join("data"));
+        let is_whole = old.iter().all(|(path, bytes)| now.get(path) == Some(bytes));
+        is_whole && fs::read_to_string(alder.join("roster.json")).unwrap() == old_roster
+    };
+
+    let is_listening = || alder.join("endpoint").exists();
+    let kills = kill_ever_later(&mut desk, is_listening, || assert!(could_go_back()));
+    assert!(kills > 1, "no kill came during the conversion");
+
+    // Dogwood stays away, so no step can be taken without alder.
+    BANKS[1..3].iter().for_each(|bank| start(&mut desk, bank));
+    let is_erased = || !alder.join("data/archive").join(old_disk).exists();
+    kill_ever_later(&mut desk, is_erased, || assert!(!is_old() || could_go_back()));
     start(&mut desk, "alder");
-    desk.eventually("-C alder results", |code, _| code == Some(0));
+    BANKS[..3]
+        .iter()
+        .for_each(|bank| drop(desk.ok(&format!("-C {bank} status --wait --timeout 60"))));
+
     let results = recorded(&desk, "/v1/results");
-    assert_eq!(desk.json("-C alder results").as_array().unwrap().len(), 7);
-    for name in results.as_array().unwrap().iter().map(|result| result["name"].as_str().unwrap()) {
+    let results = results.as_array().unwrap();
+    assert_eq!(desk.json("-C alder results").as_array().unwrap().len(), results.len());
+    for name in results.iter().map(|result| result["name"].as_str().unwrap()) {
         let tables = recorded(&desk, &format!("/v1/results/{name}/tables"));
         assert_eq!(desk.json(&format!("-C alder result {name}")), tables);
         desk.ok(&format!("-C alder receipt {name} --out receipt-{name}.json"));
         desk.ok(&format!("-C alder verify receipt-{name}.json"));
     }
     assert!(desk.ok("-C alder schedule show").contains("nightly"));
+
+    desk.write("next.csv", "cell,amount\nacme/fx,100.25\n");
+    let approve = "approve next --catalogue catalogue.csv --disclose cells --yes";
+    for line in [approve, "submit next next.csv", "cutoff next"] {
+        BANKS[..3].iter().for_each(|bank| drop(desk.ok(&format!("-C {bank} {line}"))));
+    }
+    let cells = desk.ok("-C alder result next --wait --timeout 60 --table cells");
+    assert!(cells.contains("acme/fx,0,300.75,"), "{cells}");
 }
