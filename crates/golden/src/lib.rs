@@ -86,7 +86,9 @@ mod tests {
         let files = sources([env!("CARGO_MANIFEST_DIR"), ".."].iter().collect());
         let is_product = |file: &PathBuf| {
             let has = |name: &str| file.iter().any(|part| part == name);
-            file.extension() == Some("rs".as_ref()) && has("src") && !has("base")
+            // These read earlier releases' tables, which the golden folders pin.
+            let is_migration = file.ends_with("migrations.rs") || has("second");
+            file.extension() == Some("rs".as_ref()) && has("src") && !has("base") && !is_migration
         };
         let mut names = Vec::new();
         for text in files.into_iter().filter(is_product).flat_map(fs::read_to_string) {
