@@ -48,6 +48,7 @@ impl Script<'_> {
             sections: vec![vec![Extent { modulus, len: 1 }]],
             demand: items.into_iter().map(|item| (item, count)).collect(),
             method: Digest::default(),
+            filers: None,
         };
         self.agree(vec![session::Vote::Approve(terms).into()]);
     }
