@@ -154,7 +154,8 @@ impl<'a> Arbitrary<'a> {
                 _ => session::Motion::Seal,
             }),
             7 if self.flip() => Motion::Preprocessing(preprocessing::Motion::Foul(lot)),
-            7 => Motion::Preprocessing(preprocessing::Motion::Doubt),
+            7 if self.flip() => Motion::Preprocessing(preprocessing::Motion::Doubt),
+            7 => Motion::Preprocessing(preprocessing::Motion::Stranded(session.online.attempt.id)),
             8 => Motion::Preprocessing(preprocessing::Motion::SealLot(lot)),
             9 => Motion::Preprocessing(preprocessing::Motion::Product(
                 lot,

@@ -39,6 +39,12 @@ pub struct Limits {
     pub sizing: Sizing,
     /// The most doublings of the wait before a lot closes with few slices.
     pub max_patience: u32,
+    /// However many burns have named nobody, one round of thin lots in this many has another.
+    pub max_burn_gap: u32,
+    /// How often in a row one party may have the stock made anew before a seal.
+    pub restocks_in_a_row: u64,
+    /// It may once more after this many sealed sessions.
+    pub sessions_per_restock: u64,
     /// How far a cold session's stock of each item runs ahead of the stretch in use, in bytes.
     /// A stretch is what the evaluation uses between two checkpoints.
     pub window_bytes: u64,
@@ -184,6 +190,9 @@ impl Default for Limits {
             lots_at_once: 6,
             sizing: Sizing::default(),
             max_patience: 4,
+            max_burn_gap: 16,
+            restocks_in_a_row: 2,
+            sessions_per_restock: 100,
             window_bytes: 176 << 20,
             windows: 2,
             checkpoint_bytes: 24 << 20,

@@ -1,9 +1,9 @@
 //! What a party can say about itself. None of it is secret.
 
-use crate::{Cutoff, Rejected, Succession, membership::Handover};
+use crate::{Cutoff, Rejected, Succession, ledger::Session, membership::Handover};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tidewater_base::{Digest, Party};
+use tidewater_base::{Digest, Party, PartySet};
 use tidewater_program::Demand;
 
 /// A party's view of the consortium.
@@ -13,6 +13,8 @@ pub struct Status {
     pub active: bool,
     /// It is active, and holds every result, input share and fragment that it should.
     pub caught_up: bool,
+    /// What it has yet to get. This is empty exactly if it is caught up.
+    pub lacks: Vec<Lack>,
     /// Sessions that this bank has approved or that are open, and whose result is not yet here.
     pub sessions: Vec<SessionStatus>,
     /// The names of the delivered sessions, in delivery order.
@@ -29,12 +31,55 @@ pub struct Status {
     pub damaged: Vec<String>,
     /// Parties proven to have lied. Nobody is here for being slow.
     pub liars: Vec<Accusation>,
+    /// For each party that owes any, the burnt lots for which it has given no true seed.
+    pub debts: BTreeMap<Party, u32>,
     /// For each party, how long the oldest request that it owes this node has waited.
     pub lag_ms: Vec<u64>,
     /// For each party, how many of its votes the ledger has ignored since this node started, and why.
     pub rejected_votes: Vec<BTreeMap<Rejected, u64>>,
     /// A change of roster, if there is one.
     pub handover: Option<Handover>,
+}
+
+/// One reason why a party is not caught up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lack {
+    /// What it lacks.
+    pub what: Missing,
+    /// The session, if it is about one.
+    pub session: Option<String>,
+    /// The dealers, if it is shares.
+    pub from: Vec<Party>,
+}
+
+/// What a party can lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Missing {
+    /// The log's word that its disk is current.
+    Log,
+    /// Results that a quorum has delivered.
+    Results,
+    /// The result of a session whose outcome it may have signed before it lost its disk.
+    Verdict,
+    /// Its shares of inputs.
+    InputShares,
+    /// Its shares of the dealings that stock is made from.
+    StockShares,
+    /// Its shares of filers' books, or of their total.
+    FilersShares,
+    /// Fragments of blobs that it vouched for.
+    Fragments,
+}
+
+impl Lack {
+    pub(crate) fn general(what: Missing) -> Self {
+        Self { what, session: None, from: Vec::new() }
+    }
+
+    pub(crate) fn of(what: Missing, session: &Session, from: PartySet) -> Self {
+        Self { what, session: Some(session.terms.name.clone()), from: from.iter().collect() }
+    }
 }
 
 /// How far a session has come.

@@ -205,7 +205,7 @@ impl Dispersal {
         if let Phase::Naming(timer) = &mut self.phase
             && (parties.is_subset(gone(cx)) || cx.after(timer, cx.wait(Wait::Cancellation)))
         {
-            parties.iter().for_each(|party| cx.io.reputation.missed_acks[party] += 1);
+            cx.io.reputation.note_missed_acks(cx.disk, parties);
             self.phase = Phase::ToAckers(Timer::default());
         }
         if let Phase::ToAckers(timer) = &mut self.phase

@@ -64,7 +64,8 @@ pub enum Topic {
     PostedDelta(DealingId),
     /// From a complainer, its Δ of this dealing.
     Evidence(DealingId),
-    /// The answerer's key and Δ of this sealed input or mask, whose dealer was convicted for it.
+    /// The answerer's key and Δ of this dealing: a sealed input or mask whose dealer was convicted for
+    /// it, or part of a burnt lot.
     Exposure(DealingId),
     /// The answerer's masked shares of the inputs that this lot repairs for the asker.
     Repair(LotId),

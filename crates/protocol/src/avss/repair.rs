@@ -1,7 +1,8 @@
 //! Repairs in the ledger: who may have a lot of masks, for which inputs, how often, and when.
 //!
 //! Nobody can tell a true loss from a false one, and each repair costs every party three times the
-//! inputs. So only a few are dealt at once, and the party that has had the fewest goes first.
+//! inputs. So only a few are dealt at once, and the party that has had the fewest goes first. A
+//! party that has used up its ration over all sessions waits for the seal: only then can a night need it.
 
 use crate::{
     DealingId, Limits, LotId, RATION, Rejected,
@@ -69,15 +70,32 @@ impl Session {
     pub(crate) fn open_repairs(&mut self, env: &mut Env) {
         while self.repair_lots().filter(|lot| lot.phase() == LotPhase::Dealing).count()
             < env.limits.repairs_at_once
-            && let Some(&party) =
-                self.avss.repairs.asked.keys().min_by_key(|party| self.repaired(**party))
+            && let Some(party) = self.next_to_repair(env)
             && let Some(inputs) = self.avss.repairs.asked.remove(&party)
         {
+            if self.has_ration(env, party, inputs.len()) {
+                env.record.repairs.spend(party, env.record.sealed, inputs.len() as u64);
+            }
             let times = |Extent { modulus, len }| Extent { modulus, len: inputs.len() * len };
             let dealt = masks_for(env.committee, self.dealt().into_iter().map(times));
             self.avss.repairs.lots.insert(party, env.record.next_id.id());
             self.open_lot(env, LotUse::Repair(party, inputs), dealt);
         }
+    }
+
+    fn next_to_repair(&self, env: &Env) -> Option<Party> {
+        let asked = self.avss.repairs.asked.iter();
+        let asked =
+            asked.map(|(party, inputs)| (!self.has_ration(env, *party, inputs.len()), *party));
+        let due = asked.filter(|(is_over, _)| !is_over || self.sequence.is_some());
+        let first = due.min_by_key(|(is_over, party)| (*is_over, self.repaired(*party)));
+        first.map(|(_, party)| party)
+    }
+
+    fn has_ration(&self, env: &Env, party: Party, inputs: usize) -> bool {
+        // One lost disk needs repairs of its own bank's input, and of at most t others.
+        let most = u64::from(RATION) * (env.committee.t() as u64 + 1);
+        env.record.repairs.allows(party, env.record.sealed, inputs as u64, most)
     }
 
     /// How many inputs have been repaired for a party.

@@ -45,10 +45,9 @@ impl Holdouts {
 
     /// Seeded parties leave no such signs, so those that were found slow are remembered.
     pub fn remember(self, cx: &mut Cx) {
-        for party in self.slow.iter() {
-            let missed = &mut cx.io.reputation.missed_acks[party];
-            *missed = (*missed).max(1);
-        }
+        let reputation = &mut cx.io.reputation;
+        let new = self.slow.iter().filter(|party| reputation.missed_acks(*party) == 0).collect();
+        reputation.note_missed_acks(cx.disk, new);
     }
 }
 
@@ -78,8 +77,9 @@ fn ranked(cx: &Cx, context: Digest, holdouts: Holdouts, unheard: PartySet) -> Ve
         (
             !gone.contains(party),
             !(holdouts.all() | cx.links.behind_in_log).contains(party),
-            Reverse(cx.io.reputation.missed_acks[party]),
+            Reverse(cx.io.reputation.missed_acks(party)),
             !unheard.contains(party),
+            !cx.io.reputation.rationed().contains(party),
             !doubtful.contains(party),
             lottery[party],
         )

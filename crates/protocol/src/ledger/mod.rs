@@ -5,6 +5,7 @@
 //! A vote that makes no sense, from a liar or merely late, is ignored for a named reason.
 
 mod invariants;
+mod ration;
 mod record;
 mod rules;
 mod state;
@@ -19,6 +20,7 @@ pub use crate::{
     preprocessing::{Cut, Lot, LotPhase, LotState, LotUse, Preprocessing, Setbacks, Slice},
     session::state::{Filing, Session},
 };
+pub use ration::Ration;
 pub(crate) use record::Env;
 pub use record::Record;
 pub use state::Ledger;

@@ -1,6 +1,7 @@
 //! What the ledger keeps beyond any one session, and lends to each session's rules.
 
-use crate::{Id, IdMark, Limits};
+use super::Ration;
+use crate::{Id, IdMark, Limits, preprocessing::Spoilage};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
@@ -30,6 +31,12 @@ pub struct Record {
     pub patience: u32,
     /// The dealers of the last sealed lot, from which new lots are sized.
     pub dealers: usize,
+    /// The debts and failures that burnt lots leave behind.
+    pub spoilage: Spoilage,
+    /// How often each party may have the stock made anew before a seal.
+    pub restocks: Ration,
+    /// How many inputs each party may have repaired before a seal.
+    pub repairs: Ration,
 }
 
 impl Record {

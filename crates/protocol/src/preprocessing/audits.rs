@@ -1,20 +1,29 @@
 //! Burnt lots: confessing this party's dealing, testing the others' confessions, and as king
-//! finding who lied.
+//! finding who lied. Where a dealer gives no true seed, the king has its dealing exposed.
 
 use super::{Lot, LotState, LotUse, Motion};
 use crate::{
     LotId, Offence,
-    avss::{dealer::lot_seed, holdings::Holdings},
+    avss::{dealer::lot_seed, holdings::Holdings, recovery::gather_exposed},
     ledger::Session,
-    runtime::context::Cx,
+    runtime::{
+        context::{Cx, Timer},
+        waits::Wait,
+    },
 };
+use bytes::Bytes;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use tidewater_base::{Party, PartySet};
-use tidewater_sharing::{dealing::Confession, reduction::Audit};
+use tidewater_sharing::{
+    dealing::{Confession, Key},
+    reduction::{Audit, Reckoning},
+};
 
 /// The confessions that are tested in one turn. Each costs about as much as a dealing.
 const AT_ONCE: usize = 8;
+/// The dealings that are exposed at once. Each is about as large as a lot.
+const EXPOSED_AT_ONCE: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Audits(BTreeMap<LotId, Inquest>);
@@ -23,14 +32,34 @@ pub(super) struct Audits(BTreeMap<LotId, Inquest>);
 struct Inquest {
     tested: PartySet,
     refuted: PartySet,
-    /// What this party was answered as king, and the confessions so far. A restart loses it.
-    own: Option<(Audit, BTreeMap<Party, Confession>)>,
+    /// A restart loses it.
+    own: Option<OwnAudit>,
+}
+
+/// This party's audit of its own slice.
+struct OwnAudit {
+    reckoning: Reckoning,
+    /// The dealers whose dealings it has yet to take in.
+    lacking: PartySet,
+    /// The wait for seeds, before the dealings of the rest are exposed.
+    seeds: Timer,
+    /// For each dealing that is being exposed, what its holders have shown.
+    exposed: BTreeMap<Party, BTreeMap<Party, (Key, Bytes)>>,
+    /// Runs since it last took a dealing in.
+    standstill: Timer,
 }
 
 impl Audits {
     /// Takes what this party was answered as king of a lot that is now burnt.
-    pub fn begin(&mut self, lot: LotId, audit: Audit) {
-        self.0.insert(lot, Inquest { own: Some((audit, BTreeMap::new())), ..Inquest::default() });
+    pub fn begin(&mut self, lot: &Lot, audit: Audit) {
+        let own = OwnAudit {
+            reckoning: audit.begin(),
+            lacking: lot.dealings.keys().copied().collect(),
+            seeds: Timer::default(),
+            exposed: BTreeMap::new(),
+            standstill: Timer::default(),
+        };
+        self.0.insert(lot.id, Inquest { own: Some(own), ..Inquest::default() });
     }
 
     pub fn advance(&mut self, cx: &mut Cx, session: &Session, holdings: &mut Holdings) {
@@ -45,13 +74,21 @@ impl Audits {
             }
         }
     }
+
+    /// Whether an audit of this party's is likely to name liars soon.
+    pub fn is_under_way(&mut self, cx: &mut Cx) -> bool {
+        let mut own = self.0.values_mut().filter_map(|inquest| inquest.own.as_mut());
+        own.any(|own| !cx.after(&mut own.standstill, cx.wait(Wait::Audit)))
+    }
 }
 
 impl Inquest {
     fn advance(&mut self, cx: &mut Cx, session: &Session, lot: &Lot, holdings: &mut Holdings) {
         let LotState::Burnt { seeds, refutations } = &lot.state else { return };
         if cx.thorough {
-            lot.dealings.values().for_each(|dealing| holdings.release(cx, *dealing));
+            // The others may have to be exposed.
+            let confessed = self.tested - self.refuted;
+            confessed.iter().for_each(|dealer| holdings.release(cx, lot.dealings[&dealer]));
         }
         if let Some(own) = lot.dealings.get(&cx.me).filter(|_| !seeds.contains_key(&cx.me)) {
             let seed = lot_seed(cx.identity, &session.shape_of(&session.avss.dealings[own]));
@@ -68,16 +105,14 @@ impl Inquest {
                 cx.motion(session, Motion::Refute(lot.id, dealer));
             }
         }
-        let Some((audit, confessions)) =
-            self.own.take_if(|(_, all)| all.len() == lot.dealings.len())
-        else {
-            return;
-        };
-        for liar in audit.liars(&confessions.values().collect::<Vec<_>>()).iter() {
-            let evidence = format_args!(
-                "its answer in lot {} is not what the confessed dealings give",
-                lot.id
-            );
+        let Some(own) = &mut self.own else { return };
+        let confessed = seeds.keys().copied().collect::<PartySet>() - self.refuted;
+        own.expose(cx, session, lot, holdings, confessed);
+        let Some(liars) = own.reckoning.liars() else { return };
+        self.own = None;
+        for liar in liars.iter() {
+            let evidence =
+                format_args!("its answer in lot {} is not what the lot's dealings give", lot.id);
             cx.accuse(liar, Offence::BadPreprocessing, evidence);
         }
     }
@@ -94,31 +129,70 @@ impl Inquest {
         let untested = seeds.iter().filter(|(dealer, _)| !self.tested.contains(**dealer));
         let due = untested.filter_map(|(dealer, seed)| {
             let dealing = &session.avss.dealings[&lot.dealings[dealer]];
-            Some((
-                *dealer,
-                session.shape_of(dealing),
-                holdings.headers.get(cx.disk, dealing.id)?,
-                *seed,
-            ))
+            let header = holdings.headers.get(cx.disk, dealing.id)?;
+            Some((*dealer, session.shape_of(dealing), header, *seed))
         });
-        let (due, roster) = (due.take(AT_ONCE).collect::<Vec<_>>(), &cx.identity.roster);
+        let due: Vec<_> = due.take(AT_ONCE).collect();
+        let roster = &cx.identity.roster;
         let found = due.into_par_iter().map(|(dealer, shape, header, seed)| {
             (dealer, Confession::new(roster, &shape, &header, seed))
         });
         for (dealer, confession) in found.collect::<Vec<_>>() {
             self.tested.insert(dealer);
             cx.again();
-            match (confession, &mut self.own) {
-                (Some(confession), Some((_, all))) => _ = all.insert(dealer, confession),
-                (Some(_), None) => {}
-                (None, _) => {
-                    (self.own, _) = (None, self.refuted.insert(dealer));
-                    let evidence = format_args!(
-                        "the seed that it confessed does not give its dealing in lot {}",
-                        lot.id
-                    );
-                    cx.accuse(dealer, Offence::BadPreprocessing, evidence);
-                }
+            let Some(confession) = confession else {
+                self.refuted.insert(dealer);
+                let evidence = format_args!(
+                    "the seed that it confessed does not give its dealing in lot {}",
+                    lot.id
+                );
+                cx.accuse(dealer, Offence::BadPreprocessing, evidence);
+                continue;
+            };
+            if let Some(own) = &mut self.own {
+                own.take(lot, dealer, &confession);
+            }
+        }
+    }
+}
+
+impl OwnAudit {
+    /// Takes a dealing in, unless it has come another way.
+    fn take(&mut self, lot: &Lot, dealer: Party, confession: &Confession) {
+        if self.lacking.contains(dealer) {
+            self.reckoning.add(lot.dealings.range(..dealer).count(), confession);
+            self.lacking.remove(dealer);
+            self.standstill = Timer::default();
+        }
+    }
+
+    /// Asks the holders for their shares of the dealings whose dealers have not `confessed`.
+    fn expose(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        lot: &Lot,
+        holdings: &Holdings,
+        confessed: PartySet,
+    ) {
+        let kept = self.lacking - confessed;
+        self.exposed.retain(|dealer, _| kept.contains(*dealer));
+        // While more than t seeds are missing, honest ones are among them.
+        if kept.len() > cx.committee.t() || !cx.after(&mut self.seeds, cx.wait(Wait::Seeds)) {
+            return;
+        }
+        for dealer in kept.iter().take(EXPOSED_AT_ONCE) {
+            let dealing = &session.avss.dealings[&lot.dealings[&dealer]];
+            let shown = gather_exposed(cx, session, holdings, dealing);
+            if shown.is_empty() {
+                continue;
+            }
+            let holders = self.exposed.entry(dealer).or_default();
+            holders.extend(shown.into_iter().map(|(holder, key, delta)| (holder, (key, delta))));
+            let shape = session.shape_of(dealing);
+            if let Some(confession) = Confession::from_holders(cx.committee, &shape, holders) {
+                self.take(lot, dealer, &confession);
+                cx.again();
             }
         }
     }

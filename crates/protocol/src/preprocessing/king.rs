@@ -13,6 +13,7 @@ use crate::{
     runtime::{context::Cx, storage::Shelf},
 };
 use bytes::Bytes;
+use tidewater_base::PartySet;
 use tidewater_sharing::{
     blob::{self, Root},
     reduction::{Audit, Layout, Stage},
@@ -26,6 +27,12 @@ pub(super) struct King {
     pub audit: Option<Audit>,
     /// Whether it has corrected an answer.
     pub has_doubts: bool,
+    /// The parties whose answers it lacked where they might have settled a question.
+    pub missed: PartySet,
+    /// Whether it keeps asking when it cannot correct its answers, as liars are about to be named.
+    pub awaits_audit: bool,
+    /// Whether it could not correct its answers, and has given its slice up.
+    pub has_given_up: bool,
 }
 
 #[derive(Default)]
@@ -108,7 +115,9 @@ impl King {
     ) -> Option<Bytes> {
         let question = session.question(lot, cx.me, stage)?;
         let layout = self.layout.take().unwrap_or_else(|| Layout::new(&cut.candidates));
-        let ending = self.question(cx, session, lot, stage).advance(cx, session, lot, &layout);
+        let may_fail = !self.awaits_audit;
+        let asking = self.question(cx, session, lot, stage);
+        let ending = asking.advance(cx, session, lot, &layout, may_fail);
         self.layout = Some(layout);
         let ending = ending?;
         let Phase::Asking(reduction) = std::mem::replace(&mut self.phase, Phase::GivingUp) else {
@@ -122,7 +131,16 @@ impl King {
         });
         audit.record(question, tally);
         cx.again();
-        let Ending::Decoded { basis, dissenters } = ending else { return None };
+        // More than t/2 spare answers that agree settle a question.
+        if ending == Ending::Foul
+            || tally.heard().len() <= 2 * cx.committee.t() + 1 + cx.committee.t() / 2
+        {
+            self.missed = self.missed | (cx.committee.all() - tally.heard());
+        }
+        let Ending::Decoded { basis, dissenters } = ending else {
+            self.has_given_up = true;
+            return None;
+        };
         tracing::debug!(
             lot = %lot.id,
             ?stage,
@@ -131,7 +149,7 @@ impl King {
             "decoded as king"
         );
         cx.io.reputation.dissenters = cx.io.reputation.dissenters | dissenters;
-        self.has_doubts |= !dissenters.is_empty();
+        self.has_doubts |= !dissenters.is_empty() || reduction.has_guessed();
         Some(tally.secrets(basis).into_bytes())
     }
 }

@@ -59,15 +59,17 @@ impl Lots {
             session.preprocessing.lots.get(id).is_some_and(|lot| lot.phase() != LotPhase::Decided)
         };
         for (id, ended) in self.in_flight.extract_if(.., |id, _| !undecided(id)) {
-            if let Some(audit) =
-                ended.king.audit.filter(|_| session.online.attempt.setbacks.burnt.contains(&id))
-            {
-                self.audits.begin(id, audit);
+            let burnt = session.preprocessing.lots.get(&id).filter(|lot| lot.is_burnt());
+            if let Some((lot, audit)) = burnt.zip(ended.king.audit) {
+                cx.io.reputation.note_absences(cx.disk, ended.king.missed);
+                self.audits.begin(lot, audit);
             }
         }
         let next_id = cx.ledger.record.next_id;
         self.drafts.retain(cx.disk, |id| id >= next_id || undecided(&id));
         self.audits.advance(cx, session, from.holdings);
+        // One burnt lot is enough to name the liars, and the king can then save its later slices.
+        let mut awaits_audit = self.audits.is_under_way(cx);
         for lot in session.recent_lots().filter(|lot| lot.phase() != LotPhase::Decided) {
             if let Some(blob) = lot.product(cx.me)
                 && let Some(own) = self.drafts.get(cx.disk, lot.id)
@@ -76,7 +78,9 @@ impl Lots {
                 self.drafts.remove(cx.disk, lot.id);
             }
             let work = self.in_flight.entry(lot.id).or_insert_with(|| InFlight::new(cx, lot));
+            work.king.awaits_audit = awaits_audit;
             work.advance(cx, session, lot, (stock, from), &mut self.drafts);
+            awaits_audit |= work.king.has_given_up && matches!(lot.usage, LotUse::Stock(_));
         }
     }
 

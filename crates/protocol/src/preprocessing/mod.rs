@@ -9,10 +9,12 @@
 //! et al.
 //!
 //! **Departures.** Every prompt dealer is king of one slice, and corrects the errors in its answers.
-//! A lot in which most kings fail is burnt: its dealers reveal their seeds, which names the liars.
+//! A lot in which many kings fail is burnt: its dealers reveal their seeds, or else its holders their
+//! shares, which names the liars.
 
 mod answerer;
 mod audits;
+mod burning;
 mod check;
 mod king;
 pub(crate) mod lots;
@@ -24,11 +26,13 @@ mod sizing;
 mod state;
 pub(crate) mod stock;
 mod stragglers;
+mod tainting;
 pub(crate) mod tape;
 #[cfg(test)]
 mod tests;
 mod window;
 
+pub use burning::Spoilage;
 pub use lots::DRAFTS;
 pub use rules::Motion;
 pub use state::{Cut, Lot, LotPhase, LotState, LotUse, Preprocessing, Setbacks, Slice};

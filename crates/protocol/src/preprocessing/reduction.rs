@@ -19,6 +19,7 @@ use tidewater_sharing::reduction::{Finding, Layout, Stage, Tally};
 const SPARE_EVERY: usize = 11;
 
 /// How a question ended.
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Ending {
     /// The answers of `basis` define the result. Those of `dissenters` do not fit it.
     Decoded { basis: PartySet, dissenters: PartySet },
@@ -43,6 +44,8 @@ struct Poll {
     lull: Lull,
     confirming: Timer,
     is_widened: bool,
+    /// Its best guess from `finding`, once it has needed one.
+    guess: Option<Ending>,
 }
 
 impl Reduction {
@@ -58,6 +61,11 @@ impl Reduction {
     /// The answers so far.
     pub fn tally(&self) -> Option<&Tally> {
         self.poll.as_ref().map(|poll| &poll.tally)
+    }
+
+    /// Whether its answers did not settle it, so that one of them is a lie.
+    pub fn has_guessed(&self) -> bool {
+        self.poll.as_ref().is_some_and(|poll| poll.guess.is_some())
     }
 
     /// Keeps asking. That can start before the log has fixed the question, and so costs no time.
@@ -80,13 +88,15 @@ impl Reduction {
         Request::In(session.id, Topic::Answer { lot: lot.id, stage: self.stage, whole }.into())
     }
 
-    /// Takes in the answers to a question that the log has fixed, until it ends.
+    /// Takes in the answers to a question that the log has fixed, until it ends. Unless it
+    /// `may_fail`, a question about stock goes on while its answers cannot be corrected.
     pub fn advance(
         &mut self,
         cx: &mut Cx,
         session: &Session,
         lot: &Lot,
         layout: &Layout,
+        may_fail: bool,
     ) -> Option<Ending> {
         let (among, is_trial) = (eligible(cx, session), matches!(lot.usage, LotUse::Trial(_)));
         let requests = [true, false].map(|whole| self.request(session, lot, whole));
@@ -98,6 +108,7 @@ impl Reduction {
         });
         if poll.take(cx, lot, &requests) || poll.finding.0 != among {
             poll.finding = (among, poll.tally.find(among));
+            poll.guess = None;
         }
         let (expected, have) = (among & cx.io.reachable, poll.tally.whole() & among);
         let patience = cx.wait(Wait::Answers) + (cx.now() - poll.since) / 4;
@@ -120,7 +131,8 @@ impl Reduction {
                 let missing = (expected - have).len();
                 let is_over =
                     missing == 0 || poll.lull.is_over(cx, missing, patience, Duration::ZERO);
-                is_over.then(|| if is_trial { Ending::Foul } else { poll.best_guess(cx, among) })
+                let ending = is_over.then(|| if is_trial { Ending::Foul } else { poll.guess(cx) });
+                ending.filter(|ending| may_fail || is_trial || *ending != Ending::Foul)
             }
         };
         if ending.is_none() {
@@ -140,6 +152,7 @@ impl Poll {
             lull: Lull::default(),
             confirming: Timer::default(),
             is_widened: false,
+            guess: None,
         }
     }
 
@@ -188,16 +201,48 @@ impl Poll {
         if count == 0 { PartySet::default() } else { pick(cx, lot, parties, count) }
     }
 
-    /// No more answers are likely to come, and those that did do not settle it. A lie counts half as
-    /// much once the liar is left out, so this tries without the parties that have lied before.
-    fn best_guess(&mut self, cx: &Cx, among: PartySet) -> Ending {
-        let trusted = among - cx.suspects() - cx.io.reputation.dissenters;
-        match (self.finding.1, self.tally.find(trusted)) {
-            (Finding::Near { basis, dissenters, .. }, _)
-            | (_, Finding::Near { basis, dissenters, .. }) => Ending::Decoded { basis, dissenters },
-            _ => Ending::Foul,
-        }
+    fn guess(&mut self, cx: &Cx) -> Ending {
+        let guess = self.guess.unwrap_or_else(|| self.best_guess(cx));
+        *self.guess.insert(guess)
     }
+
+    /// No more answers are likely to come, and those that did do not settle it. A lie counts half as
+    /// much once the liar is left out, so this leaves out more and more of the least trusted.
+    ///
+    /// Liars can spoil a slice with one lie if the rest of them are silent. But to spoil it among
+    /// those who have never failed this king, half of their number there must lie or be silent, and
+    /// so drop out. That ends after about log t burnt lots.
+    fn best_guess(&mut self, cx: &Cx) -> Ending {
+        let (among, finding) = self.finding;
+        if let Finding::Near { basis, dissenters, .. } = finding {
+            return Ending::Decoded { basis, dissenters };
+        }
+        let distrust = distrust(cx);
+        let mut trusted = among & self.tally.whole();
+        while let Some(worst) = trusted.iter().map(|party| distrust[party]).max() {
+            trusted = trusted.iter().filter(|party| distrust[*party] < worst).collect();
+            match self.tally.find(trusted) {
+                Finding::Near { basis, dissenters, .. } => {
+                    return Ending::Decoded { basis, dissenters };
+                }
+                Finding::Short => break,
+                Finding::Foul => {}
+            }
+        }
+        Ending::Foul
+    }
+}
+
+/// For each party, how little a king relies on its answer. Any party may be needed in the end.
+fn distrust(cx: &Cx) -> Vec<(bool, u32)> {
+    let reputation = &cx.io.reputation;
+    let suspects = cx.suspects() | reputation.dissenters;
+    let debts = &cx.ledger.record.spoilage.debts;
+    let of = |party| {
+        let debts = debts.get(&party).copied().unwrap_or(0);
+        (suspects.contains(party), debts + reputation.absences(party))
+    };
+    (0..cx.committee.n).map(of).collect()
 }
 
 fn needed(cx: &Cx) -> usize {
@@ -219,14 +264,13 @@ fn eligible(cx: &Cx, session: &Session) -> PartySet {
 /// The `count` most likely to answer well and soon, and otherwise at random. A party that did not
 /// get its own dealing out is left in peace.
 fn pick(cx: &Cx, lot: &Lot, parties: PartySet, count: usize) -> PartySet {
-    let (lottery, suspects) = (cx.lottery(&lot.id), cx.suspects() | cx.io.reputation.dissenters);
+    let lottery = cx.lottery(&lot.id);
+    let distrust = distrust(cx);
     let is_slow = |party| match lot.cut() {
         Some(_) => !lot.dealings.contains_key(&party),
         None => cx.ledger.record.late_dealers.contains(party),
     };
     let mut ranked: Vec<_> = (parties & cx.io.reachable).iter().collect();
-    ranked.sort_by_key(|&party| {
-        (party != cx.me, is_slow(party), suspects.contains(party), lottery[party])
-    });
+    ranked.sort_by_key(|&party| (party != cx.me, is_slow(party), distrust[party], lottery[party]));
     ranked.into_iter().take(count).collect()
 }

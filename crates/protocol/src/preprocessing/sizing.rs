@@ -235,10 +235,13 @@ impl Lot {
         let record = &*env.record;
         let sizing = &env.limits.sizing;
         let dealers: PartySet = self.dealings.keys().copied().collect();
-        let (good, bad) = (dealers - record.bad_kings, dealers & record.bad_kings);
+        let blamed = record.blamed(committee);
+        let bad = dealers & (record.bad_kings | blamed);
+        let good = dealers - bad;
         let on_probation = probation(sizing, committee, bad.len());
         let mut queue: Vec<Party> = bad.iter().collect();
         queue.rotate_left((self.id.0 % bad.len().max(1) as u64) as usize);
+        queue.sort_by_key(|king| blamed.contains(*king));
         queue.truncate(on_probation.max(committee.quorum().saturating_sub(good.len())));
         let kings = good | queue.into_iter().collect();
 

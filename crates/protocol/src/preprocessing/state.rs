@@ -15,11 +15,13 @@ pub struct Preprocessing {
     pub lots: BTreeMap<LotId, Lot>,
     /// Every lot below this id is decided, but for lots of masks.
     pub recent_from: LotId,
+    /// The attempts that a conviction has tainted.
+    pub cheated_attempts: u32,
 }
 
 impl Preprocessing {
     pub(crate) fn new(session: SessionId) -> Self {
-        Self { lots: BTreeMap::new(), recent_from: LotId(session.0) }
+        Self { lots: BTreeMap::new(), recent_from: LotId(session.0), cheated_attempts: 0 }
     }
 }
 
@@ -238,7 +240,7 @@ impl Lot {
 /// What liars have done to an attempt's lots.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Setbacks {
-    /// The rounds of lots in which an honest king's slice was spoilt.
+    /// The rounds of lots that were thin: some slice failed, and more than t kings lost theirs.
     pub count: u32,
     /// Lots below this id were opened before the last of those, and do not count as another.
     pub counted_at: IdMark,
@@ -250,4 +252,8 @@ pub struct Setbacks {
     pub doubts: PartySet,
     /// Whether the attempt has had its one trial.
     pub is_tried: bool,
+    /// Whether a dealer of a lot on the tape has been convicted for it.
+    pub is_cheated: bool,
+    /// Whether some party has said that it cannot regain its shares of the tape.
+    pub is_stranding: bool,
 }

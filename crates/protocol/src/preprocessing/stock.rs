@@ -3,7 +3,7 @@
 //! A lot is on disk either as its dealings and products, or as its items. It keeps the first form
 //! for as long as its items fit in memory, which saves writing them.
 
-use super::{Lot, LotPhase, LotState, products::Products};
+use super::{Lot, LotPhase, LotState, LotUse, products::Products};
 use crate::{
     Limits, LotId, SessionId,
     avss::{holdings::Holdings, receiver::Receiver},
@@ -112,6 +112,20 @@ impl Stockroom {
     /// Whether this party has the items of a lot, or has used them up.
     pub(super) fn is_finished(&self, lot: LotId) -> bool {
         self.finished.contains(&lot) || self.shelved.has(lot)
+    }
+
+    /// The dealers of what this party has acked of unfinished lots, and no longer has.
+    pub fn lost_dealers(&self, cx: &Cx, session: &Session, holdings: &Holdings) -> PartySet {
+        let lots = session.preprocessing.lots.values();
+        let lots = lots.filter(|lot| !lot.is_burnt() && !self.is_finished(lot.id));
+        // A fold's masks outlast the attempt, so new stock would not help.
+        let lots = lots.filter(|lot| !matches!(lot.usage, LotUse::Mask));
+        let dealings = lots.flat_map(|lot| lot.dealings.values());
+        let unheld =
+            dealings.filter(|id| !holdings.holds(**id)).map(|id| &session.avss.dealings[id]);
+        // A seeded party needs only the header, which many have.
+        let lost = unheld.filter(|it| it.acks.contains(cx.me) && !it.seeded.contains(cx.me));
+        lost.map(|dealing| dealing.dealer).collect()
     }
 
     /// Whether this many more bytes of items may stay in memory.

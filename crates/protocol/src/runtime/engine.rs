@@ -217,7 +217,7 @@ impl Engine {
         Ok(session.needs_undo(entry))
     }
 
-    fn read_log(&mut self, clock: Clock, event: Event) {
+    fn read_log(&mut self, clock: Clock, disk: &mut dyn Disk, event: Event) {
         let Shared { identity, limits, ledger, io, active, changed, .. } = &mut self.shared;
         *changed = true;
         match event {
@@ -225,6 +225,9 @@ impl Engine {
                 for (author, reason) in ledger.apply(&identity.roster, limits, &votes) {
                     tracing::debug!(author, %reason, "the ledger ignored a vote");
                     *self.rejected[author].entry(reason).or_default() += 1;
+                    if reason == Rejected::Rationed {
+                        io.reputation.note_rationed(disk, author);
+                    }
                 }
                 let own = votes.iter().filter(|(author, _)| *author == identity.me);
                 if let Some(cast) = own.filter_map(|(_, vote)| io.unordered.remove(vote)).max() {
@@ -241,7 +244,9 @@ impl Engine {
                 io.unordered.clear();
                 self.review = Review::default();
             }
-            Event::Rations(_) => {}
+            Event::Rations(rations) => {
+                rations.rationed.iter().for_each(|party| io.reputation.note_rationed(disk, party));
+            }
             Event::DiskWasBehind => {}
             Event::CaughtUp => *active = true,
         }
@@ -273,7 +278,7 @@ impl Engine {
 impl Conduct for Engine {
     fn handle(&mut self, clock: Clock, disk: &mut dyn Disk, input: Input) {
         match input {
-            Input::Log(event) => self.read_log(clock, event),
+            Input::Log(event) => self.read_log(clock, disk, event),
             Input::Message { from, bytes } => {
                 if let Some(message) =
                     Message::decode(bytes).filter(|m| m.fits(&self.shared.limits))

@@ -5,6 +5,7 @@ mod asking;
 pub(crate) mod canvass;
 pub(crate) mod context;
 pub(crate) mod engine;
+mod lacks;
 pub(crate) mod lull;
 pub(crate) mod night;
 mod report;
@@ -15,6 +16,7 @@ pub(crate) mod storage;
 mod tasks;
 pub(crate) mod view;
 pub(crate) mod waits;
+mod watch;
 
 #[cfg(test)]
 mod exchange_tests;

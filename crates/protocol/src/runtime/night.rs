@@ -1,13 +1,13 @@
 //! One party's work on one session, in the order in which a night's data flows.
 
 use super::{
-    context::{Cx, Timer},
+    context::Cx,
     serving::Serve,
     view::View,
-    waits::Wait,
+    watch::{Losses, Watch},
 };
 use crate::{
-    Batch, Motion, Topic,
+    Batch, Topic,
     avss::{
         self,
         dealer::Dealer,
@@ -25,7 +25,7 @@ use crate::{
         fold::{Folder, Sources, base_shares},
     },
     ledger::Session,
-    online::{self, evaluation::Evaluation, intake::Intake},
+    online::{evaluation::Evaluation, intake::Intake},
     preprocessing::{
         lots::Lots,
         stock::{Ingredients, Stockroom},
@@ -34,13 +34,8 @@ use crate::{
     session::filing::Filings,
 };
 use std::time::Duration;
-use tidewater_base::Party;
+use tidewater_base::{Party, PartySet};
 use tidewater_program::{Outcome, Plan};
-
-/// How often the wait for a stalled attempt doubles, at most.
-const STALL_DOUBLINGS: u32 = 5;
-/// The trips through the log that a sound attempt may need between two moves.
-const STALL_TRIPS: u32 = 8;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Progress {
@@ -48,8 +43,7 @@ pub(crate) struct Progress {
     pub step: u64,
     /// When the session last moved.
     pub moved: Duration,
-    /// This party holds every accepted input, and all that it has vouched for.
-    pub whole: bool,
+    pub losses: Losses,
 }
 
 /// A session's work. The plan is missing until the proposal is fetched, and the filings unless this
@@ -70,10 +64,7 @@ pub(crate) struct Night {
 
     intake: Intake,
     evaluation: Evaluation,
-    progress: Progress,
-    /// What `progress.moved` was last set for.
-    position: [u64; 5],
-    stall: Timer,
+    watch: Watch,
 }
 
 impl Night {
@@ -94,47 +85,24 @@ impl Night {
 
             intake: Intake::default(),
             evaluation: Evaluation::open(cx, session),
-            progress: Progress { step: 0, moved: cx.now(), whole: false },
-            position: [0; 5],
-            stall: Timer::default(),
+            watch: Watch::new(cx),
         }
     }
 
-    /// Logs a disk loss, and votes to replace an attempt that some honest party may be shut out of.
-    fn watch(&mut self, cx: &mut Cx, session: &Session) {
-        let (attempt, step) = (&session.online.attempt, self.evaluation.step());
-        let lost = self.receiver.take_loss()
-            || self.blobs.has_loss()
-            || Lots::has_lost_product(cx, session, &self.blobs);
-        if lost && session.takes_disk_loss(cx.me) {
-            cx.motion(session, Motion::Online(online::Motion::DiskLoss(attempt.id)));
+    /// Call it once a turn, after every task that seeks dealings.
+    fn losses(&mut self, cx: &Cx, session: &Session) -> Losses {
+        let acked = self.receiver.take_loss();
+        let inputs = self.receiver.missing_inputs().map(|id| &session.avss.dealings[&id]);
+        let mut lots = PartySet::default();
+        if acked {
+            lots = self.tape.stock.lost_dealers(cx, session, &self.holdings);
         }
-        let position = [
-            attempt.id.0,
-            attempt.moves,
-            step,
-            session.filings.values().filter_map(|filing| filing.accepted).count() as u64,
-            session.sequence.is_some().into(),
-        ];
-        if std::mem::replace(&mut self.position, position) != position {
-            (self.progress.moved, self.stall) = (cx.now(), Timer::default());
-        }
-        self.progress.step = step;
-        // A delivered session has no work, so a vote that it is done means that the result was lost.
-        self.progress.whole = !lost
-            && !self.debts.are_open
-            && !session.done.contains(cx.me)
-            && self.receiver.missing_inputs().all(|id| !session.avss.dealings[&id].complete);
-        let busy = session.sequence.is_some() || session.lots_in_flight().next().is_some();
-        let after = |attempts: u32| cx.wait(Wait::Stall) * (1 << attempts.min(STALL_DOUBLINGS));
-        let patience =
-            (cx.io.log_delay * STALL_TRIPS).clamp(after(attempt.number), after(u32::MAX));
-        if attempt.tainted
-            && busy
-            && !attempt.stalls.contains(cx.me)
-            && cx.after(&mut self.stall, patience)
-        {
-            cx.motion(session, Motion::Online(online::Motion::Stalled(attempt.id, attempt.moves)));
+        Losses {
+            acked,
+            inputs: inputs.filter(|input| input.complete).map(|input| input.dealer).collect(),
+            lots,
+            blobs: self.blobs.has_loss() || Lots::has_lost_product(cx, session, &self.blobs),
+            books: self.debts.are_open,
         }
     }
 
@@ -192,7 +160,8 @@ impl Night {
         if let Some(outcome) = outcome.as_mut().filter(|_| for_filers.is_some()) {
             outcome.list_seats(&session.filers.seats);
         }
-        self.watch(cx, session);
+        let losses = self.losses(cx, session);
+        self.watch.advance(cx, session, self.evaluation.step(), losses);
         outcome
     }
 
@@ -292,6 +261,10 @@ impl Night {
     }
 
     pub fn progress(&self) -> Progress {
-        self.progress
+        Progress {
+            step: self.evaluation.step(),
+            moved: self.watch.moved,
+            losses: self.watch.losses,
+        }
     }
 }

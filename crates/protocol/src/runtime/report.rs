@@ -20,10 +20,7 @@ impl Engine {
             .approvals
             .values()
             .filter(|terms| !ledger.names.contains(&terms.name));
-        let whole = open
-            .clone()
-            .filter(|session| tasks.desk.why_idle(session).is_none())
-            .all(|session| tasks.works.get(&session.id).is_some_and(|work| work.progress().whole));
+        let lacks = self.lacks();
         let lag = self.shared.io.asking.lag(clock.now, self.shared.identity.committee().n);
         let outlook = self.outlook(clock);
         let waiting = waiting.map(|terms| SessionStatus {
@@ -32,7 +29,8 @@ impl Engine {
         });
         Status {
             active: self.shared.active && !tasks.results.is_inheriting(),
-            caught_up: self.shared.active && whole && tasks.results.is_current(ledger),
+            caught_up: lacks.is_empty(),
+            lacks,
             sessions: open
                 .map(|session| self.open_status(clock, &outlook, session))
                 .chain(waiting)
@@ -49,6 +47,7 @@ impl Engine {
             inherited: tasks.heir.as_ref().and_then(|heir| heir.succession.clone()),
             damaged: tasks.results.damaged().cloned().collect(),
             liars: self.liars(),
+            debts: ledger.record.spoilage.debts.clone(),
             lag_ms: lag.iter().map(|lag| lag.as_millis() as u64).collect(),
             rejected_votes: self.rejected.clone(),
             handover: tasks.membership.status(ledger, self.shared.identity.me),
@@ -69,10 +68,16 @@ impl Engine {
             offence: Offence::FalseComplaint,
             evidence: format!("the log rejected its complaint about the dealing {dealing}"),
         });
-        convicts
-            .chain(complainers)
-            .chain(self.shared.io.reputation.accusations().iter().cloned())
-            .collect()
+        let reputation = &self.shared.io.reputation;
+        let blamed = record.blamed(self.shared.identity.committee());
+        let blamed = blamed - reputation.guilty_of(Offence::BadPreprocessing);
+        let blamed = blamed.iter().map(|party| Accusation {
+            party,
+            offence: Offence::BadPreprocessing,
+            evidence: "more than t members have logged that their audits proved it".to_owned(),
+        });
+        let own = reputation.accusations().iter().cloned();
+        convicts.chain(complainers).chain(blamed).chain(own).collect()
     }
 
     fn blank_status(&self, terms: &Terms) -> SessionStatus {

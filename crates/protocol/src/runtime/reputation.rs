@@ -2,7 +2,7 @@
 
 use crate::{Accusation, Offence};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 use tidewater_base::{Disk, Party, PartySet, Table};
 
 const SAVED: Table<(), Saved> = Table::public("reputation", 1);
@@ -12,12 +12,16 @@ const SAVED: Table<(), Saved> = Table::public("reputation", 1);
 struct Saved {
     /// The first proof of each offence by each party.
     accusations: Vec<Accusation>,
+    /// How often each party left one of this party's dealings unacked.
+    missed_acks: BTreeMap<Party, u32>,
+    /// In how many burnt lots this party, as king, lacked each party's answer.
+    absences: BTreeMap<Party, u32>,
+    /// The parties whose votes the log or the ledger has had to ration.
+    rationed: PartySet,
 }
 
 pub(crate) struct Reputation {
     saved: Saved,
-    /// How often each party left one of this party's dealings unacked.
-    pub missed_acks: Vec<u32>,
     /// The parties whose answers this party has corrected as king. That proves nothing.
     pub dissenters: PartySet,
     /// A decaying count of the openings that were decoded without each party.
@@ -33,7 +37,6 @@ impl Reputation {
         let saved = SAVED.get(disk, &()).unwrap_or_default();
         Self {
             saved,
-            missed_acks: vec![0; n],
             dissenters: PartySet::default(),
             late_shares: vec![0.0; n],
             data_wait: Duration::ZERO,
@@ -55,6 +58,46 @@ impl Reputation {
                 offence,
                 evidence: evidence.to_string(),
             });
+            SAVED.put(disk, &(), &self.saved);
+        }
+    }
+
+    pub fn missed_acks(&self, party: Party) -> u32 {
+        self.saved.missed_acks.get(&party).copied().unwrap_or(0)
+    }
+
+    pub fn note_missed_acks(&mut self, disk: &mut dyn Disk, parties: PartySet) {
+        self.count(disk, parties, |saved| &mut saved.missed_acks);
+    }
+
+    pub fn absences(&self, party: Party) -> u32 {
+        self.saved.absences.get(&party).copied().unwrap_or(0)
+    }
+
+    pub fn note_absences(&mut self, disk: &mut dyn Disk, parties: PartySet) {
+        self.count(disk, parties, |saved| &mut saved.absences);
+    }
+
+    fn count(
+        &mut self,
+        disk: &mut dyn Disk,
+        parties: PartySet,
+        counts: fn(&mut Saved) -> &mut BTreeMap<Party, u32>,
+    ) {
+        if !parties.is_empty() {
+            parties
+                .iter()
+                .for_each(|party| *counts(&mut self.saved).entry(party).or_default() += 1);
+            SAVED.put(disk, &(), &self.saved);
+        }
+    }
+
+    pub fn rationed(&self) -> PartySet {
+        self.saved.rationed
+    }
+
+    pub fn note_rationed(&mut self, disk: &mut dyn Disk, party: Party) {
+        if self.saved.rationed.insert(party) {
             SAVED.put(disk, &(), &self.saved);
         }
     }

@@ -78,6 +78,15 @@ waits! {
     Answers = 1.0;
     /// For the last digests, when a king's answers agree but a few liars could have faked that.
     Confirmation = 0.25;
+    /// For the last seeds of a burnt lot, before their dealings are exposed. That is dear.
+    Seeds = 1.5;
+    /// For an audit that stands still, before a king gives up the slices that it could have saved.
+    Audit = 10.0;
+    /// Before a party says that it cannot regain lost stock whose dealer is away. It may come back.
+    Stranded = 10.0;
+    /// The stock is not made anew this close to the cut-off, or twice as close as it took to make.
+    /// The result would come later for certain, to spare it a risk.
+    Restock = 60.0;
 
     // Opening.
     /// A peer that has sent no packet for this much longer than a quorum is not relied on for a
@@ -114,6 +123,6 @@ waits! {
     /// Before a session that stands still is reported as stalled.
     Report = 10.0;
     /// Before voting to replace a tainted first attempt that stands still. Each later one waits
-    /// twice as long.
+    /// twice as long, unless a conviction ended the one before.
     Stall = 20.0;
 }

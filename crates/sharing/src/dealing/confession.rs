@@ -1,23 +1,25 @@
-//! A dealing whose dealer has given up its seed, so that anyone can compute every party's shares.
+//! A dealing whose dealer has given up its seed, or whose holders have given up their shares, so that
+//! anyone can compute every party's shares.
 
 use super::{
     Header, Key, Shape,
     dealer::Ephemeral,
     shape::{Place, Span},
 };
+use bytes::Bytes;
 use rayon::prelude::*;
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 use tidewater_algebra::ring::{self, Column, Matrix, View};
-use tidewater_base::Roster;
+use tidewater_base::{Committee, Party, PartySet, Roster};
 
 /// The polynomials of a random dealing. Every party whose check passed has its shares on them.
 pub struct Confession(Vec<Section>);
 
 struct Section {
     span: Span,
-    /// The keys whose pads define it.
-    keys: Vec<Key>,
-    /// Takes those pads to every party's shares.
+    /// The keys and deltas of the parties whose shares define it.
+    holders: Vec<(Key, Bytes)>,
+    /// Takes those shares to every party's.
     weights: Matrix,
 }
 
@@ -43,11 +45,34 @@ impl Confession {
                 |key: &Key| check.apply(|place, range, to| key.read(&[], place, range, to));
             let found: Vec<_> = keys.par_iter().map(at_pad).collect();
             let weights = shape.weights(committee, seeded, &span, &crate::points(0..committee.n));
+            let holders = keys.into_iter().map(|key| (key, Bytes::new())).collect();
             (Column::concat(span.blinding.extent.modulus, &found).as_bytes()
                 == header.sections[index].checks)
-                .then_some(Section { span, keys, weights })
+                .then_some(Section { span, holders, weights })
         };
         spans.into_iter().enumerate().map(section).collect::<Option<_>>().map(Self)
+    }
+
+    /// The dealing that these parties hold, once there are enough of them: 2t if it has zeros.
+    ///
+    /// Each key and delta **must** have passed [`Header::matches`] and [`Key::verifies`]. All shares
+    /// that pass lie on the same polynomials, so it does not matter whose these are.
+    pub fn from_holders(
+        committee: Committee,
+        shape: &Shape,
+        holders: &BTreeMap<Party, (Key, Bytes)>,
+    ) -> Option<Self> {
+        let section = |span: Span| {
+            let basis: PartySet = holders.keys().copied().take(span.points(committee)).collect();
+            if !shape.random || basis.len() < span.points(committee) {
+                return None;
+            }
+            let everyone = crate::points(0..committee.n);
+            let weights = shape.weights_from(committee, basis, &span, &everyone);
+            let holders = basis.iter().map(|party| holders[&party].clone()).collect();
+            Some(Section { span, holders, weights })
+        };
+        shape.spans(committee).into_iter().map(section).collect::<Option<_>>().map(Self)
     }
 
     /// For each party, the linear function `map` of its shares of these elements of a column. The
@@ -61,10 +86,10 @@ impl Confession {
         let places =
             self.0.iter().flat_map(|own| own.span.secrets.iter().map(move |place| (own, place)));
         let (section, place): (_, &Place) = { places }.nth(column).expect("no such column");
-        let mapped = section.keys.par_iter().map(|key| {
-            let mut pad = Column::zeros(place.extent.modulus, range.len());
-            key.read(&[], place, range.clone(), &mut pad);
-            map(pad.view())
+        let mapped = section.holders.par_iter().map(|(key, delta)| {
+            let mut shares = Column::zeros(place.extent.modulus, range.len());
+            key.read(delta, place, range.clone(), &mut shares);
+            map(shares.view())
         });
         section.weights.apply(&ring::views(&mapped.collect::<Vec<_>>()))
     }

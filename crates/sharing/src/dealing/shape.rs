@@ -117,7 +117,18 @@ impl Shape {
         span: &Span,
         to: &[usize],
     ) -> Matrix {
-        let mut from = crate::points(self.padded(committee, seeded, span).iter());
+        self.weights_from(committee, self.padded(committee, seeded, span), span, to)
+    }
+
+    /// The same with other parties in place of the padded ones, and as many.
+    pub(super) fn weights_from(
+        &self,
+        committee: Committee,
+        basis: PartySet,
+        span: &Span,
+        to: &[usize],
+    ) -> Matrix {
+        let mut from = crate::points(basis.iter());
         from.extend((span.zeros || !self.random).then_some(0));
         let weights = Matrix::lagrange(span.blinding.extent.modulus, &from, to);
         if !span.zeros {

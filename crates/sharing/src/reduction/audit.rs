@@ -28,6 +28,25 @@ pub struct Audit {
     heard: Vec<(Question, BTreeMap<Party, Vec<Column>>)>,
 }
 
+/// An audit under way. It takes in one dealing at a time, and keeps about as much as one lot.
+pub struct Reckoning {
+    audit: Audit,
+    /// For each column of random sharings, each dealer's weight in each extracted row.
+    weights: Vec<Column>,
+    /// Every party's shares of the slice's random sharings, as far as the dealers so far make them.
+    randoms: Vec<Vec<Column>>,
+    /// The columns of each question that was heard.
+    columns: Vec<Vec<Masked>>,
+}
+
+/// One column of the answers to one question.
+struct Masked {
+    column: usize,
+    prints: Prints,
+    /// By the dealer's place, the fingerprints of every party's shares of its zeros.
+    dealt: BTreeMap<usize, Vec<Column>>,
+}
+
 /// Random forms on the pieces of one column of answers.
 struct Prints {
     /// The weights of each form. They are as long as a piece.
@@ -56,25 +75,30 @@ impl Audit {
         self.heard.push((question, taken.collect()));
     }
 
-    /// The parties that gave a wrong answer, given the confessions of all dealers in order.
-    pub fn liars(&self, confessions: &[&Confession]) -> PartySet {
-        let (mut liars, randoms) = (PartySet::default(), self.randoms(confessions));
-        for (question, heard) in &self.heard {
-            let prints = self.prints(*question);
-            let columns = question.columns(&self.layout).zip(&prints);
-            let masks: Vec<_> =
-                columns.map(|(column, prints)| self.masks(confessions, column, prints)).collect();
-            let has_lied = |(party, taken): &(&Party, &Vec<Column>)| {
-                let unmasked = question.unmasked(&self.layout, &ring::views(&randoms[**party]));
-                let mut due = of_answer(&prints, &unmasked);
-                due.iter_mut().zip(&masks).for_each(|(due, masks)| due.add(&masks[**party]));
-                due != **taken
+    /// Begins the audit of a lot that is burnt.
+    pub fn begin(self) -> Reckoning {
+        let Masks { committee, dealers } = self.masks;
+        let extents = self.layout.randoms();
+        // Extracting from unit vectors gives each dealer's weight in each row.
+        let weights = |slice: &Extent| {
+            let unit = |dealer| {
+                let entries = (0..dealers).map(|at| slice.modulus.scalar((at == dealer).into()));
+                Column::from_scalars(slice.modulus, entries)
             };
-            let found: Vec<_> =
-                heard.par_iter().filter(has_lied).map(|(party, _)| *party).collect();
-            liars = liars | found.into_iter().collect();
+            self.extract(&(0..dealers).map(unit).collect::<Vec<_>>())
+        };
+        let columns = |(question, _): &(Question, _)| {
+            let columns = question.columns(&self.layout).zip(self.prints(*question));
+            columns
+                .map(|(column, prints)| Masked { column, prints, dealt: BTreeMap::new() })
+                .collect()
+        };
+        Reckoning {
+            weights: extents.iter().map(weights).collect(),
+            randoms: vec![extents.iter().map(|extent| extent.zeros()).collect(); committee.n],
+            columns: self.heard.iter().map(columns).collect(),
+            audit: self,
         }
-        liars
     }
 
     fn prints(&self, question: Question) -> Vec<Prints> {
@@ -88,57 +112,12 @@ impl Audit {
         question.columns(&self.layout).map(prints).collect()
     }
 
-    /// Every party's shares of the slice's random sharings.
-    fn randoms(&self, confessions: &[&Confession]) -> Vec<Vec<Column>> {
-        let (Masks { committee, dealers }, extents) = (self.masks, self.layout.randoms());
-        let mut all =
-            vec![extents.iter().map(|extent| extent.zeros()).collect::<Vec<_>>(); committee.n];
-        for (column, (slice, dealt)) in extents.iter().zip(&self.dealt.randoms).enumerate() {
-            // Extracting from unit vectors gives each dealer's weight in each row.
-            let unit = |dealer| {
-                Column::from_scalars(
-                    slice.modulus,
-                    (0..dealers).map(|at| slice.modulus.scalar((at == dealer).into())),
-                )
-            };
-            let weights = self.extract(&(0..dealers).map(unit).collect::<Vec<_>>());
-            let (first, mut done) = (self.place * slice.len, 0);
-            while done < slice.len {
-                let (row, start) = ((first + done) / dealt.len, (first + done) % dealt.len);
-                let len = (slice.len - done).min(dealt.len - start);
-                for (dealer, confession) in confessions.iter().enumerate() {
-                    let weight = weights.get(row * dealers + dealer);
-                    if !weight.is_zero() {
-                        let shares =
-                            confession.shares(column, start..start + len, |pad| pad.to_column());
-                        all.par_iter_mut().zip(shares).for_each(|(own, shares)| {
-                            own[column].part_mut(done..done + len).add_scaled(&shares, weight);
-                        });
-                    }
-                }
-                done += len;
-            }
-        }
-        all
-    }
-
     /// The fingerprints of every party's mask of one column.
-    fn masks(&self, confessions: &[&Confession], column: usize, prints: &Prints) -> Vec<Column> {
-        let range = 0..self.dealt.zeros[column].len;
-        let dealt = |confession: &&Confession| {
-            confession.shares(self.dealt.randoms.len() + column, range.clone(), |pad| {
-                prints.of_dealt(pad)
-            })
-        };
-        let dealt: Vec<_> = confessions.iter().map(dealt).collect();
+    fn masks(&self, Masked { prints, dealt, .. }: &Masked) -> Vec<Column> {
         let mask = |party: Party| {
-            let extracted =
-                self.extract(&dealt.iter().map(|all| all[party].clone()).collect::<Vec<_>>());
-            let each = 2 * prints.forms.len();
-            prints.of_mask(
-                self.masks.of(extracted.view(), &[self.place], self.masks.pieces() * each)[0]
-                    .view(),
-            )
+            let own: Vec<_> = dealt.values().map(|all| all[party].clone()).collect();
+            let len = self.masks.pieces() * 2 * prints.forms.len();
+            prints.of_mask(self.masks.of(self.extract(&own).view(), &[self.place], len)[0].view())
         };
         (0..self.masks.committee.n).into_par_iter().map(mask).collect()
     }
@@ -152,9 +131,65 @@ impl Audit {
     }
 }
 
-fn of_answer(prints: &[Prints], answer: &Joined) -> Vec<Column> {
+impl Reckoning {
+    /// Takes in the dealing at this place among the lot's dealers. Each must be added once.
+    pub fn add(&mut self, dealer: usize, confession: &Confession) {
+        let Audit { layout, masks, dealt, place, .. } = &self.audit;
+        for (column, (slice, whole)) in layout.randoms().iter().zip(&dealt.randoms).enumerate() {
+            let first = place * slice.len;
+            let mut done = 0;
+            // A slice may begin and end in the middle of an extracted row.
+            while done < slice.len {
+                let row = (first + done) / whole.len;
+                let start = (first + done) % whole.len;
+                let len = (slice.len - done).min(whole.len - start);
+                let weight = self.weights[column].get(row * masks.dealers + dealer);
+                if !weight.is_zero() {
+                    let shares =
+                        confession.shares(column, start..start + len, |own| own.to_column());
+                    self.randoms.par_iter_mut().zip(shares).for_each(|(own, shares)| {
+                        own[column].part_mut(done..done + len).add_scaled(&shares, weight);
+                    });
+                }
+                done += len;
+            }
+        }
+        for masked in self.columns.iter_mut().flatten() {
+            let column = dealt.randoms.len() + masked.column;
+            let range = 0..dealt.zeros[masked.column].len;
+            let prints = confession.shares(column, range, |own| masked.prints.of_dealt(own));
+            let earlier = masked.dealt.insert(dealer, prints);
+            assert!(earlier.is_none(), "a dealing that counts twice would frame honest parties");
+        }
+    }
+
+    /// The parties that gave a wrong answer, once every dealing is in.
+    pub fn liars(&self) -> Option<PartySet> {
+        let audit = &self.audit;
+        if self.columns.iter().flatten().any(|masked| masked.dealt.len() < audit.masks.dealers) {
+            return None;
+        }
+        let mut liars = PartySet::default();
+        for ((question, heard), columns) in audit.heard.iter().zip(&self.columns) {
+            let masks: Vec<_> = columns.iter().map(|masked| audit.masks(masked)).collect();
+            let has_lied = |(party, taken): &(&Party, &Vec<Column>)| {
+                let unmasked =
+                    question.unmasked(&audit.layout, &ring::views(&self.randoms[**party]));
+                let mut due = of_answer(columns.iter().map(|masked| &masked.prints), &unmasked);
+                due.iter_mut().zip(&masks).for_each(|(due, masks)| due.add(&masks[**party]));
+                due != **taken
+            };
+            let found: Vec<_> =
+                heard.par_iter().filter(has_lied).map(|(party, _)| *party).collect();
+            liars = liars | found.into_iter().collect();
+        }
+        Some(liars)
+    }
+}
+
+fn of_answer<'a>(prints: impl IntoIterator<Item = &'a Prints>, answer: &Joined) -> Vec<Column> {
     let column = |(prints, column): (&Prints, View)| prints.of(&column.chunks(prints.width()));
-    prints.iter().zip(answer.views()).map(column).collect()
+    prints.into_iter().zip(answer.views()).map(column).collect()
 }
 
 impl Prints {

@@ -26,7 +26,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 
-pub use audit::Audit;
+pub use audit::{Audit, Reckoning};
 pub use candidates::Candidates;
 pub use check::{Check, Grade, Published};
 pub use dropped::Dropped;

@@ -32,6 +32,7 @@ pub(crate) struct Privacy {
     /// For each lot that was ever on a tape: the attempt, and its items' places.
     assigned: BTreeMap<LotId, (AttemptId, BTreeMap<Item, Range<u64>>)>,
     burnt: BTreeSet<LotId>,
+    burnt_dealings: BTreeSet<DealingId>,
     /// The lots that were seen with a slice that is never used.
     spoilt: BTreeSet<LotId>,
     /// For each repair lot, whom it serves and for which inputs.
@@ -56,6 +57,7 @@ impl Privacy {
             corrupt,
             assigned,
             burnt,
+            burnt_dealings: BTreeSet::new(),
             spoilt,
             repairs,
             retries,
@@ -96,6 +98,7 @@ impl Privacy {
     fn follow_lots(&mut self, session: &Session, tally: &mut Tally) -> Result<(), Breach> {
         for lot in session.preprocessing.lots.values() {
             if lot.is_burnt() && self.burnt.insert(lot.id) {
+                self.burnt_dealings.extend(lot.dealings.values());
                 tally.count(if matches!(lot.usage, LotUse::Trial(_)) {
                     "trials"
                 } else {
@@ -215,8 +218,10 @@ impl Privacy {
 
     fn may_answer(&self, topic: Topic, asker: Party) -> bool {
         match topic {
-            Topic::Avss(avss::Topic::Exposure(dealing))
-            | Topic::Avss(avss::Topic::Evidence(dealing)) => self.is_corrupt(dealing),
+            Topic::Avss(avss::Topic::Exposure(dealing)) => {
+                self.is_corrupt(dealing) || self.burnt_dealings.contains(&dealing)
+            }
+            Topic::Avss(avss::Topic::Evidence(dealing)) => self.is_corrupt(dealing),
             Topic::Avss(avss::Topic::Repair(lot)) => {
                 self.repairs.get(&lot).is_some_and(|(owner, _)| *owner == asker)
             }

@@ -48,21 +48,16 @@ fn private_chains_reach_the_honest_and_cost_a_night_little() -> Outcome {
     Ok(())
 }
 
-#[test]
-fn liars_that_take_turns_are_banned_one_by_one() -> Outcome {
-    let scenario = Scenario::calm(7, 1, &[Program { lanes: 2400, wide: true, ..PRODUCTS }]);
-    let mut world = World::new(with_liars(scenario, set([5, 6]), How::TakeTurns));
-    world.finish()?;
-    assert!(world.has_lied(5) && world.has_lied(6));
-    assert_eq!(*world.accused(), [5, 6].map(|liar| (liar, Offence::BadPreprocessing)).into());
-    Ok(())
-}
-
 /// One liar that is shut out and one that lies are within what a king of ten can correct.
 #[test]
 fn liars_that_kings_can_correct_spoil_nothing_and_the_first_is_named() -> Outcome {
     let scenario = Scenario::calm(10, 1, &[Program { lanes: 2400, wide: true, ..PRODUCTS }]);
-    let mut world = World::new(with_liars(scenario, set([5, 6]), How::TakeTurns));
+    let mut scenario = with_liars(scenario, set([5, 6]), How::BadPreprocessing);
+    scenario.plots = vec![vec![Step::Lie(set([5]))]];
+    let mut world = World::new(scenario);
+    let committee = world.identity(0).committee();
+    world.run_until(|world| world.ledger().record.blamed(committee).contains(5))?;
+    world.play([Step::Lie(set([6]))])?;
     world.finish()?;
     assert!(world.has_lied(5) && world.has_lied(6));
     assert_eq!(

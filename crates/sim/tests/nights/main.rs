@@ -18,6 +18,8 @@ mod privacy;
 mod recovery;
 mod seeds;
 mod sessions;
+mod spoiling;
+mod stranded;
 mod traps;
 
 use std::time::Duration;

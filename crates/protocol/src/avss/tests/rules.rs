@@ -114,6 +114,26 @@ fn repairs_take_turns_and_one_left_open_holds_up_nothing() {
 }
 
 #[test]
+fn a_party_that_has_had_its_repairs_in_earlier_sessions_waits_for_the_seal() {
+    let mut bench = Bench::open(0);
+    let inputs = [0, 1, 2, 3, 4].map(|bank| Input::honest(&bench, bank).post(&mut bench, 0..7));
+    bench.ledger.record.repairs.spend(6, 0, 20);
+    bench.ledger.record.repairs.spend(5, 0, 11);
+    assert_eq!(bench.cast([6], Motion::Repair(vec![inputs[0]])), None);
+    assert!(bench.session().repair_of(6).is_none());
+
+    let mut rationed = bench.ledger.clone();
+    bench.cast(0..5, crate::session::Motion::Seal);
+    assert!(bench.session().repair_of(6).is_some());
+
+    std::mem::swap(&mut bench.ledger, &mut rationed);
+    bench.cast([5], Motion::Repair(vec![inputs[0]]));
+    assert!(bench.session().repair_of(5).is_some());
+    let allows = |sealed| bench.ledger.record.repairs.allows(5, sealed, 1, 12);
+    assert_eq!([0, 1].map(allows), [false, true]);
+}
+
+#[test]
 fn junk_uses_up_only_its_own_authors_allowance() {
     let mut bench = Bench::open(0);
     let (id, allowance) = (bench.session().id, bench.limits.votes_per_party * 7);

@@ -143,6 +143,38 @@ fn a_king_that_cannot_correct_its_answers_gives_up_and_keeps_them_for_the_audit(
 }
 
 #[test]
+fn a_king_whose_audit_is_under_way_saves_its_slice_once_the_liars_are_named() {
+    let mut rig = Rig::new(0..7);
+    rig.king.awaits_audit = true;
+    rig.answer(set([2, 5]), set([]));
+    rig.run(60_000);
+    assert!(rig.station.io.votes.is_empty());
+    rig.bench.cast(0..3, Motion::Blame(2));
+    rig.bench.cast(0..3, Motion::Blame(5));
+    rig.run(0);
+    assert!(rig.has_the_truth());
+}
+
+/// Party 5 was silent while party 6 spoilt a lot. Now 6 is shut out, and it is the turn of 5.
+#[test]
+fn a_liar_that_was_silent_in_a_burnt_lot_cannot_spoil_the_next() {
+    let mut first = Rig::new(0..7);
+    for _ in 0..3 {
+        first.answer(set([6]), set([5]));
+        first.run(2000);
+    }
+    assert!(first.king.has_given_up && first.king.missed == set([5]));
+    for missed in [set([]), first.king.missed] {
+        let mut rig = Rig::new(0..7);
+        rig.station.io.reputation.note_absences(&mut rig.station.disk, missed);
+        rig.bench.cast(0..3, Motion::Blame(6));
+        rig.run(0);
+        rig.answer(set([5]), set([]));
+        assert_eq!(rig.has_the_truth(), !missed.is_empty());
+    }
+}
+
+#[test]
 fn parties_that_an_honest_king_blames_are_not_asked() {
     let mut rig = Rig::new(0..7);
     rig.bench.cast(5..7, Motion::Blame(1));

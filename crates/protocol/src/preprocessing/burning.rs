@@ -1,0 +1,163 @@
+//! When the ledger burns a lot to find who lied, and what it remembers of that across sessions.
+//!
+//! A slice fails only if its king cheats or is lied to. So once more than t kings have failed, some
+//! honest one was lied to, and an audit will name a liar.
+
+use super::{Cut, LotState, LotUse};
+use crate::{
+    BlobId, LotId, Rejected,
+    ledger::{Env, Session},
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tidewater_base::{Party, PartySet};
+use tidewater_sharing::reduction::Dropped;
+
+/// What liars have done to the lots of all of a roster's sessions.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Spoilage {
+    /// For each dealer, the burnt lots for which it owes a true seed. Once such a lot is gone, its
+    /// debt stays.
+    pub debts: BTreeMap<Party, u32>,
+    /// The kings whose slices have failed since the last lot was burnt.
+    failed: PartySet,
+    /// The rounds of thin lots since an audit last had a party blamed.
+    thin_rounds: u32,
+    /// How many parties were blamed at the last of those.
+    blamed: usize,
+}
+
+/// What a lot's check has found, or its closing if it needs none.
+pub(super) struct Grading {
+    pub cut: Cut,
+    /// The kings whose slices passed, each with the blob of its products.
+    pub good: BTreeMap<Party, Option<BlobId>>,
+    pub dropped: Dropped,
+    /// The kings that gave up, or whose slices did not pass. Those that were late are not among them.
+    pub failed: PartySet,
+}
+
+impl Spoilage {
+    /// Counts a round of thin lots, and says whether one of them is to be burnt.
+    ///
+    /// Liars can make a lot thin without a lie if an honest king is late. So the gap between such
+    /// burns doubles, up to `max_gap`, for as long as they get nobody blamed.
+    fn counts_a_burn(&mut self, blamed: usize, max_gap: u32) -> bool {
+        if blamed > self.blamed {
+            self.thin_rounds = 0;
+            self.blamed = blamed;
+        }
+        self.thin_rounds += 1;
+        self.thin_rounds.is_power_of_two() || self.thin_rounds.is_multiple_of(max_gap)
+    }
+
+    fn charge(&mut self, dealer: Party) {
+        *self.debts.entry(dealer).or_default() += 1;
+    }
+
+    fn credit(&mut self, dealer: Party) {
+        let debt = self.debts.get_mut(&dealer).expect("it was charged when the lot was burnt");
+        *debt -= 1;
+        self.debts.retain(|_, debt| *debt > 0);
+    }
+}
+
+impl Session {
+    /// Puts a graded lot on the tape, unless finding a liar is worth more than its good slices.
+    pub(super) fn decide(&mut self, env: &mut Env, id: LotId, grading: Grading) {
+        let Grading { cut, good, dropped, failed } = grading;
+        let t = env.committee.t();
+        let blamed = env.record.blamed(env.committee).len();
+        let record = &mut *env.record;
+        let setbacks = &mut self.online.attempt.setbacks;
+        let passed: PartySet = good.keys().copied().collect();
+        record.spoilage.failed = record.spoilage.failed | failed;
+        record.bad_kings = record.bad_kings - passed;
+        if failed.len() <= t {
+            record.bad_kings = record.bad_kings | failed;
+        }
+
+        // Late slices and earlier failures count too. Otherwise liars could spoil t slices of every
+        // lot, and keep their own back or turn to other kings.
+        let is_thin =
+            !failed.is_empty() && (record.spoilage.failed | (cut.kings - passed)).len() > t;
+        let is_ruined = failed.len() > t && good.len() <= t;
+        let mut is_due = false;
+        if is_thin && id >= setbacks.counted_at {
+            setbacks.count += 1;
+            setbacks.counted_at = record.next_id;
+            is_due = record.spoilage.counts_a_burn(blamed, env.limits.max_burn_gap);
+        }
+        if (is_ruined || is_due) && id >= setbacks.burnt_at {
+            setbacks.burnt_at = record.next_id;
+            record.spoilage.failed = PartySet::default();
+            let dealers = self.preprocessing.lots[&id].dealings.keys();
+            dealers.for_each(|dealer| record.spoilage.charge(*dealer));
+            self.burn(id);
+            self.online.attempt.moved();
+        } else {
+            self.put_on_tape(id, cut, good, dropped);
+        }
+    }
+
+    pub(super) fn burn(&mut self, id: LotId) {
+        self.enter(id, LotState::Burnt { seeds: BTreeMap::new(), refutations: BTreeMap::new() });
+        self.online.attempt.setbacks.burnt.push(id);
+    }
+
+    pub(super) fn confess(
+        &mut self,
+        env: &mut Env,
+        dealer: Party,
+        id: LotId,
+        seed: [u8; 32],
+    ) -> Result<(), Rejected> {
+        let lot = self.preprocessing.lots.get_mut(&id).ok_or(Rejected::NoLot)?;
+        let LotState::Burnt { seeds, .. } = &mut lot.state else {
+            return Err(Rejected::WrongPhase);
+        };
+        Rejected::WrongAuthor.unless(lot.dealings.contains_key(&dealer))?;
+        Rejected::Repeated.unless(!seeds.contains_key(&dealer))?;
+        seeds.insert(dealer, seed);
+        if let LotUse::Stock(_) = lot.usage {
+            env.record.spoilage.credit(dealer);
+        }
+        Ok(())
+    }
+
+    pub(super) fn refute(
+        &mut self,
+        env: &mut Env,
+        author: Party,
+        id: LotId,
+        dealer: Party,
+    ) -> Result<(), Rejected> {
+        let lot = self.preprocessing.lots.get_mut(&id).ok_or(Rejected::NoLot)?;
+        let LotState::Burnt { seeds, refutations } = &mut lot.state else {
+            return Err(Rejected::WrongPhase);
+        };
+        Rejected::WrongPhase.unless(seeds.contains_key(&dealer))?;
+        let refuters = refutations.entry(dealer).or_default();
+        Rejected::Repeated.unless(refuters.insert(author))?;
+        if refuters.len() == env.committee.t() + 1 && matches!(lot.usage, LotUse::Stock(_)) {
+            env.record.spoilage.charge(dealer);
+        }
+        Ok(())
+    }
+
+    pub(super) fn blame(
+        &mut self,
+        env: &mut Env,
+        king: Party,
+        liar: Party,
+    ) -> Result<(), Rejected> {
+        Rejected::Malformed.unless(liar < env.committee.n)?;
+        Rejected::Repeated.unless(env.record.blames.entry(liar).or_default().insert(king))?;
+        // Its slices were lost through no fault of its own.
+        if self.online.attempt.setbacks.count > 0 {
+            env.record.bad_kings.remove(king);
+            env.record.late_kings.remove(king);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,64 @@
+//! Stock that some honest party may never get its shares of, and when it is made anew.
+//!
+//! Such a party counts among the t until then. Nobody can tell a true loss from a false one, and new
+//! stock costs a whole night's work, so each party's word for it is rationed across sessions.
+
+use super::LotPhase;
+use crate::{
+    AttemptId, Rejected,
+    ledger::{Env, Record, Session},
+};
+use tidewater_base::Party;
+
+impl Session {
+    /// Whether the attempt should be replaced even if nothing waits for it yet.
+    pub fn needs_new_stock(&self) -> bool {
+        let setbacks = &self.online.attempt.setbacks;
+        setbacks.is_cheated || setbacks.is_stranding
+    }
+
+    /// The earlier attempts that no conviction ended. Each conviction costs the liars a member, so
+    /// only the others make the wait for a new attempt longer.
+    pub fn unexplained_attempts(&self) -> u32 {
+        let is_cheated = self.online.attempt.setbacks.is_cheated;
+        let explained = self.preprocessing.cheated_attempts - u32::from(is_cheated);
+        self.online.attempt.number.saturating_sub(explained)
+    }
+
+    /// Whether the ledger would now take this party's word that it is stranded.
+    pub fn check_stranded(
+        &self,
+        record: &Record,
+        limits: &crate::Limits,
+        party: Party,
+    ) -> Result<(), Rejected> {
+        let has_sealed_lot = self.lots_in_flight().any(|lot| lot.phase() != LotPhase::Dealing);
+        let has_stock = has_sealed_lot || !self.online.attempt.tape.is_empty();
+        Rejected::WrongPhase.unless(self.sequence.is_none() && has_stock)?;
+        Rejected::Repeated.unless(!self.needs_new_stock())?;
+        let cost = limits.sessions_per_restock;
+        let most = cost * limits.restocks_in_a_row;
+        Rejected::Rationed.unless(record.restocks.allows(party, record.sealed, cost, most))
+    }
+
+    pub(super) fn strand(
+        &mut self,
+        env: &mut Env,
+        party: Party,
+        attempt: AttemptId,
+    ) -> Result<(), Rejected> {
+        self.check_stranded(env.record, env.limits, party)?;
+        let attempt = self.online.attempt.named(attempt)?;
+        attempt.tainted = true;
+        attempt.setbacks.is_stranding = true;
+        env.record.restocks.spend(party, env.record.sealed, env.limits.sessions_per_restock);
+        Ok(())
+    }
+
+    pub(super) fn taint_by_conviction(&mut self) {
+        let attempt = &mut self.online.attempt;
+        self.preprocessing.cheated_attempts += u32::from(!attempt.setbacks.is_cheated);
+        attempt.setbacks.is_cheated = true;
+        attempt.tainted = true;
+    }
+}

@@ -1,0 +1,34 @@
+//! Why a party is not caught up.
+
+use crate::{Engine, Lack, Missing, ledger::Session};
+use tidewater_base::PartySet;
+
+impl Engine {
+    /// All that this party should hold and does not.
+    pub(super) fn lacks(&self) -> Vec<Lack> {
+        if !self.shared.active {
+            return vec![Lack::general(Missing::Log)];
+        }
+        let tasks = &self.tasks;
+        let open = self.ledger().sessions.values().filter(|session| {
+            !tasks.results.has_delivered(session) && tasks.desk.why_idle(session).is_none()
+        });
+        let mut lacks: Vec<_> = open.flat_map(|session| self.lacks_in(session)).collect();
+        if !tasks.results.is_current(self.ledger()) {
+            lacks.push(Lack::general(Missing::Results));
+        }
+        lacks
+    }
+
+    fn lacks_in(&self, session: &Session) -> Vec<Lack> {
+        let nobody = PartySet::default();
+        // The session is not delivered, so a vote that it is done means that the result was lost.
+        if session.done.contains(self.shared.identity.me) {
+            return vec![Lack::of(Missing::Results, session, nobody)];
+        }
+        match self.tasks.works.get(&session.id) {
+            Some(work) => work.progress().losses.lacks(session).collect(),
+            None => vec![Lack::of(Missing::InputShares, session, nobody)],
+        }
+    }
+}
