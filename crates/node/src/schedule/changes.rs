@@ -7,8 +7,8 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 use tidewater_program::{
-    Job,
-    library::{Disclosure, clearing_source},
+    FILER_AXIS, Job,
+    library::{Disclosure, clearing_source, clearing_source_with_filers},
 };
 use tidewater_tables::{Difference, differences};
 
@@ -25,7 +25,11 @@ fn level(job: &Job) -> Option<Disclosure> {
 
 /// The clearing program that fits a job's tables.
 fn source_at(level: Disclosure, job: &Job) -> String {
-    clearing_source(level, job.params.contains_key(GROUP_LIMIT))
+    let has_group_limit = job.params.contains_key(GROUP_LIMIT);
+    match job.axes.contains_key(FILER_AXIS) {
+        true => clearing_source_with_filers(level, has_group_limit),
+        false => clearing_source(level, has_group_limit),
+    }
 }
 
 /// Whether two jobs differ at most in their tables. A catalogue's optional columns change the text.
@@ -100,6 +104,8 @@ fn is_harmless(old: &Job, new: &Job) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tidewater_base::PublicKey;
+    use tidewater_program::{Filer, library::with_filers};
     use tidewater_tables::{Source, read_catalogue};
 
     const ROWS: &str = "swap,house,9\nbond,state,9\nloan,zenith,9\nfx,zenith,9\nlast,other,9\n";
@@ -130,6 +136,18 @@ mod tests {
         assert_eq!(need(&capped(5, Disclosure::Groups), &capped(6, Disclosure::Groups)), None);
         let too_much = need_backing(&job(ROWS), &job(without_zenith), &[], 10);
         assert_eq!(too_much.unwrap(), "have 4 changes to 5 rows, over 10%");
+    }
+
+    #[test]
+    fn one_member_may_change_limits_beside_a_register_but_never_a_key_or_the_register_itself() {
+        let with_key = |rows: &str, byte| {
+            let filer = Filer { name: "acorn".into(), key: PublicKey([byte; 32]) };
+            with_filers(job(rows), Disclosure::Groups, &[filer])
+        };
+        let old = with_key(ROWS, 1);
+        assert_eq!(need(&old, &with_key(&ROWS.replace(",9", ",8"), 1)), None);
+        assert!(need(&old, &with_key(ROWS, 2)).is_some_and(|cause| cause.contains("acorn")));
+        assert!(need(&job(ROWS), &old).is_some() && need(&old, &job(ROWS)).is_some());
     }
 
     #[test]

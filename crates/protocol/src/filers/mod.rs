@@ -30,6 +30,8 @@ pub(crate) mod packet;
 pub(crate) mod receipts;
 pub(crate) mod rules;
 pub(crate) mod state;
+#[cfg(test)]
+mod tests;
 
 pub use docket::{Docket, Entry, Posted};
 pub use form::{Form, Unfit};

@@ -8,6 +8,7 @@ mod checkers;
 mod cold;
 mod expiry;
 mod faults;
+mod filers;
 mod handover;
 mod idle;
 mod inputs;

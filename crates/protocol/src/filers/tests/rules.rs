@@ -1,0 +1,325 @@
+use super::*;
+use crate::{Cutoff, Terms, online, session};
+use tidewater_evidence::Status;
+
+/// Seat 0 has a folded book.
+fn with_base() -> (Rig, Packet, LotId) {
+    let mut rig = Rig::new();
+    let first = rig.book(0, 1);
+    rig.carry(0, &first, 0..7);
+    let lot = rig.fold();
+    (rig, first, lot)
+}
+
+fn base_lot(rig: &Rig) -> LotId {
+    rig.filers().base.unwrap().lot
+}
+
+#[test]
+fn a_book_counts_once_a_quorum_has_folded_it_alike_and_then_leaves_the_ledger() {
+    let mut rig = Rig::new();
+    let books = [0, 1].map(|seat| rig.book(seat, 1));
+    let good = rig.carry(0, &books[0], 0..6);
+    assert!(rig.filers().spare.is_none(), "party 6 has no Δ yet");
+    rig.ack(good, [6]);
+    let bad = rig.carry(1, &books[1], 0..7);
+    rig.cut();
+    rig.bench.cast([6], rig.folded(&[]));
+    rig.bench.cast(0..4, rig.folded(&[bad]));
+    assert!(rig.filers().seats.is_empty());
+    rig.bench.cast([4], rig.folded(&[bad]));
+
+    let seats = rig.filers().seats.values().map(|seat| (seat.book, seat.count, seat.status));
+    let [good, bad] = books.map(|book| book.docket.digest());
+    assert_eq!(Vec::from_iter(seats), [(good, 1, Status::Counted), (bad, 1, Status::OutOfRange)]);
+    assert!(rig.filers().books.is_empty() && rig.filers().spare.is_none());
+    assert_eq!(rig.bench.session().blobs[&rig.filers().base.unwrap().blob].holders, set(0..5));
+}
+
+#[test]
+fn of_two_books_of_one_seat_only_the_first_to_complete_is_folded() {
+    let mut rig = Rig::new();
+    let [draft, second, third] = [1, 2, 3].map(|figure| rig.book(0, figure));
+    let (slow, rival) = (rig.carry(0, &draft, 0..4), rig.carry(1, &second, 0..4));
+    assert_eq!(rig.post(0, third.docket.posted(), None), Err(Rejected::Repeated));
+    let first = rig.carry(2, &third, 0..7);
+    rig.ack(rival, 4..7);
+    assert_eq!(Vec::from_iter(rig.filers().books.keys().copied()), [slow, first]);
+    rig.fold();
+    assert!(rig.filers().books.is_empty());
+    assert_eq!(rig.filers().seats[&0].book, third.docket.digest());
+}
+
+#[test]
+fn a_correction_needs_the_counted_book_as_its_undo_and_completes_only_with_that() {
+    let (mut rig, first, _) = with_base();
+    let (second, other) = (rig.book(0, 2), rig.book(0, 3));
+    for undo in [None, Some(&other)] {
+        assert_eq!(rig.post(1, second.docket.posted(), undo), Err(Rejected::WrongPhase));
+    }
+    let id = rig.post(1, second.docket.posted(), Some(&first)).unwrap();
+    rig.ack(id, 0..7);
+    assert!(!rig.filers().is_complete(id));
+    rig.ack(DealingId(id.0 + 1), 0..7);
+    rig.cut();
+    rig.bench.cast(0..5, rig.folded(&[id]));
+
+    // A book that is out of range is in no total.
+    let third = rig.book(0, 4);
+    assert_eq!(rig.post(1, third.docket.posted(), Some(&second)), Err(Rejected::WrongPhase));
+    assert!(rig.post(1, third.docket.posted(), None).is_ok());
+}
+
+#[test]
+fn no_old_packet_replaces_a_correction_and_only_folds_use_up_a_seat() {
+    let mut rig = Rig::new();
+    let (mut made, mut counted) = (Vec::new(), None::<Packet>);
+    for figure in 1..=4 {
+        // Each time a draft is held back, and a liar posts books that nobody acks.
+        let (draft, book) = (rig.book(0, 9), rig.book(0, figure));
+        for carrier in 5..7 {
+            let forged = Posted { label: Digest::default(), ..draft.docket.posted() };
+            rig.post(carrier, forged, counted.as_ref()).unwrap();
+        }
+        let id = rig.post(0, book.docket.posted(), counted.as_ref()).unwrap();
+        rig.filers().books[&id].dealings(id).for_each(|id| rig.ack(id, 0..7));
+        rig.fold();
+        made.extend([draft, book.clone()].map(|packet| (packet, counted.clone())));
+        for (packet, undo) in &made {
+            for undo in [undo.as_ref(), Some(&book), None] {
+                assert!(rig.post(1, packet.docket.posted(), undo).is_err());
+            }
+        }
+        let seat = rig.filers().seats[&0];
+        assert_eq!((seat.book, i128::from(seat.count)), (book.docket.digest(), figure));
+        counted = Some(book);
+    }
+    let fifth = rig.book(0, 5).docket.posted();
+    assert_eq!(rig.post(0, fifth, counted.as_ref()), Err(Rejected::WrongPhase));
+}
+
+#[test]
+fn a_carrier_has_few_incomplete_books_and_few_live_ones_once_a_tranche_is_full() {
+    let mut rig = Rig::new();
+    let mut post = |seat| rig.post(0, rig.book(seat, 1).docket.posted(), None);
+    let (first, second) = (post(0).unwrap(), post(1).unwrap());
+    assert_eq!(post(2), Err(Rejected::Rationed));
+    [first, second].into_iter().for_each(|id| rig.ack(id, 0..7));
+    (2..4).for_each(|seat| _ = rig.carry(0, &rig.book(seat, 1), 0..7));
+    assert_eq!(rig.post(0, rig.book(4, 1).docket.posted(), None), Err(Rejected::Rationed));
+    assert!(rig.post(1, rig.book(4, 1).docket.posted(), None).is_ok());
+}
+
+#[test]
+fn a_cheat_is_struck_and_a_carrier_convicted_each_for_its_own_fault() {
+    let mut rig = Rig::new();
+    let (cheat, honest) = (rig.cheat(0, 6), rig.book(1, 1));
+    let (id, copy) = (rig.carry(0, &cheat, 0..3), rig.carry(1, &cheat, 0..3));
+    rig.condemn(id, &cheat, Fault::Dealer);
+    let record = &rig.bench.ledger.record;
+    assert!(record.convicts.is_empty() && record.struck.contains(&secrets(0).public_key()));
+    assert!(!rig.filers().books.contains_key(&copy));
+    assert_eq!(rig.post(2, rig.book(0, 1).docket.posted(), None), Err(Rejected::WrongPhase));
+
+    let id = rig.carry(5, &honest, 0..3);
+    rig.carry(5, &rig.book(2, 1), 0..7);
+    rig.condemn(id, &honest, Fault::Carrier);
+    let record = &rig.bench.ledger.record;
+    assert_eq!((record.struck.len(), Vec::from_iter(record.convicts.keys())), (1, vec![&5]));
+    assert!(rig.filers().books.is_empty());
+    assert!(rig.post(0, honest.docket.posted(), None).is_ok());
+}
+
+#[test]
+fn a_book_has_one_complaint_which_leaves_its_author_every_place() {
+    let mut rig = Rig::new();
+    for seat in 0..12 {
+        let cheat = rig.cheat(seat, 6);
+        let id = rig.carry(seat as Party / 2, &cheat, []);
+        assert_eq!(rig.bench.cast([6], rig.complaint(id, &cheat, 6)), None);
+        assert_eq!(rig.bench.cast([5], rig.complaint(id, &cheat, 5)), Some(Rejected::Repeated));
+    }
+    rig.deal(Purpose::Input { version: 1 });
+    let session = rig.bench.session();
+    assert_eq!(
+        session.check_complaint(&rig.bench.limits, 6, session.accepted_of(0).unwrap()),
+        Ok(())
+    );
+}
+
+#[test]
+fn a_complaint_without_a_key_names_an_available_blob_of_a_book() {
+    let mut rig = Rig::new();
+    let book = rig.book(0, 1);
+    let id = rig.carry(5, &book, 0..6);
+    let (blob, _) = rig.disperse(id, 6, &delta(&book, 5), 0..4);
+    let complaint = |blob| avss::Motion::Complain(id, Grounds::Blob(blob));
+    assert_eq!(rig.bench.cast([6], complaint(blob)), Some(Rejected::WrongPhase));
+    rig.bench.cast([4], avss::Motion::Hold(id, set([6]), blob));
+    assert_eq!(rig.bench.cast([6], complaint(BlobId(0))), Some(Rejected::NoBlob));
+    assert_eq!(rig.bench.cast([6], complaint(blob)), None);
+}
+
+/// A tranche of three books. Party 6 is cheated in the last two, and has not complained yet.
+fn with_two_cheats_cut() -> (Rig, [(DealingId, Packet); 3]) {
+    let mut rig = Rig::new();
+    let books = [rig.book(0, 1), rig.cheat(1, 6), rig.cheat(2, 6)].map(|book| {
+        let id = rig.carry(book.docket.entry.seat as Party, &book, 0..6);
+        rig.disperse(id, 6, &delta(&book, 6), 0..5);
+        (id, book)
+    });
+    rig.cut();
+    (rig, books)
+}
+
+#[test]
+fn a_condemned_book_in_the_tranche_stays_and_counts_if_that_folds() {
+    let (mut rig, [_, (id, cheat), _]) = with_two_cheats_cut();
+    rig.condemn(id, &cheat, Fault::Dealer);
+    assert_eq!(rig.bench.cast(0..5, rig.folded(&[])), None);
+    assert_eq!(rig.filers().seats.len(), 3);
+}
+
+#[test]
+fn a_spoilt_tranche_is_cut_again_under_a_new_mask_with_its_survivors_alone() {
+    let (mut rig, [(honest, _), first, second]) = with_two_cheats_cut();
+    let tranche = |rig: &Rig| rig.filers().tranche.clone().unwrap();
+    let fresh = rig.carry(3, &rig.book(3, 1), 0..7);
+    let before = tranche(&rig).next;
+    rig.cut();
+    assert_eq!(tranche(&rig).next, before, "a sound tranche is never voided");
+
+    rig.condemn(first.0, &first.1, Fault::Dealer);
+    assert_eq!(tranche(&rig).books, [honest, second.0].into());
+    assert!(!rig.bench.session().preprocessing.lots.contains_key(&before.lot));
+    rig.condemn(second.0, &second.1, Fault::Dealer);
+    rig.fold();
+    assert_eq!(Vec::from_iter(rig.filers().seats.keys()), [&0]);
+    assert_eq!(Vec::from_iter(rig.filers().books.keys()), [&fresh]);
+}
+
+#[test]
+fn the_seal_drops_the_live_books_and_their_tranche_and_keeps_the_base() {
+    let (mut rig, _, base) = with_base();
+    rig.carry(1, &rig.book(1, 1), 0..7);
+    rig.cut();
+    let (late, folded) = (rig.book(2, 1), rig.folded(&[]));
+    rig.carry(2, &late, 0..3);
+    rig.seal();
+    assert_eq!(rig.bench.cast(0..5, folded), Some(Rejected::NoLot));
+    assert_eq!(rig.post(0, late.docket.posted(), None), Err(Rejected::WrongPhase));
+    assert_eq!(
+        (rig.filers().seats.len(), Vec::from_iter(rig.filers().mask_lots())),
+        (1, vec![base])
+    );
+}
+
+fn replace_attempt(rig: &mut Rig) {
+    let attempt = rig.bench.session().online.attempt.clone();
+    assert!(attempt.tainted);
+    rig.bench.cast(0..5, online::Motion::Stalled(attempt.id, attempt.moves));
+    assert_eq!(rig.bench.session().online.attempt.number, attempt.number + 1);
+}
+
+#[test]
+fn the_base_outlasts_a_new_attempt_and_the_conviction_of_one_of_its_dealers() {
+    let (mut rig, book, base) = with_base();
+    rig.bench.cast([6], online::Motion::DiskLoss(rig.bench.session().online.attempt.id));
+    replace_attempt(&mut rig);
+    let dealing = rig.bench.session().preprocessing.lots[&base].dealings[&4];
+    rig.condemn(dealing, &book, Fault::Dealer);
+    assert!(rig.dealing(dealing).upheld);
+    assert_eq!(rig.bench.session().preprocessing.lots[&base].dealings.len(), 5);
+}
+
+#[test]
+fn a_session_with_only_a_filers_receipt_is_parked_with_its_base_and_never_lapses() {
+    let (mut rig, _, base) = with_base();
+    rig.bench.cast(0..5, session::Motion::Seal);
+    for later in 0..2 * crate::MAX_SESSIONS {
+        let name = format!("later {later}");
+        let terms = Terms {
+            name,
+            cutoff: Cutoff::At(9),
+            filers: None,
+            ..rig.bench.session().terms.clone()
+        };
+        rig.bench
+            .commit((0..5).map(|author| (author, session::Vote::Approve(terms.clone()).into())));
+    }
+    assert!(
+        rig.bench.session().parked && rig.bench.session().preprocessing.lots.contains_key(&base)
+    );
+    assert_eq!(rig.bench.ledger.sessions_with_receipts().count(), 1);
+}
+
+#[test]
+fn an_attempt_keeps_its_base_and_the_next_takes_the_newest() {
+    let (mut rig, _, first) = with_base();
+    rig.bench.cast([6], Motion::Lost(0));
+    let second = rig.fold();
+    assert!(second > first && !rig.bench.session().online.attempt.tainted);
+    rig.seal();
+    rig.bench.cast([6], Motion::Lost(1));
+    let third = rig.fold();
+    assert_eq!(rig.filers().evaluated_base().unwrap().lot, second);
+    assert_eq!(Vec::from_iter(rig.filers().mask_lots()), [second, third]);
+    replace_attempt(&mut rig);
+    assert_eq!(Vec::from_iter(rig.filers().mask_lots()), [third]);
+    assert!(!rig.bench.session().online.attempt.tainted);
+}
+
+#[test]
+fn a_loss_is_cured_only_by_a_lot_that_was_opened_after_it() {
+    let (mut rig, ..) = with_base();
+    rig.carry(1, &rig.book(1, 1), 0..7);
+    let older = rig.filers().spare.unwrap();
+    rig.bench.cast([6], Motion::Lost(0));
+    assert_eq!(rig.fold(), older);
+    assert!(rig.filers().is_refold_due());
+    rig.fold();
+    assert!(base_lot(&rig) > older && rig.filers().spare.is_none());
+}
+
+#[test]
+fn each_loss_counts_once_and_a_member_has_four() {
+    let mut rig = Rig::new();
+    for before in 0..4 {
+        assert_eq!(rig.bench.cast([6], Motion::Lost(before)), None);
+        assert_eq!(rig.bench.cast([6], Motion::Lost(before)), Some(Rejected::Repeated));
+    }
+    assert_eq!(rig.bench.cast([6], Motion::Lost(4)), Some(Rejected::Rationed));
+}
+
+#[test]
+fn a_loss_takes_its_authors_votes_off_the_incomplete_books_and_drops_its_own() {
+    let (mut rig, first, _) = with_base();
+    let (own, whole) = (rig.carry(2, &rig.book(1, 1), 0..3), rig.carry(2, &rig.book(2, 1), 0..7));
+    // The book is complete, and a liar holds its undo back.
+    let correction = rig.book(0, 2);
+    let pending = rig.post(5, correction.docket.posted(), Some(&first)).unwrap();
+    rig.ack(pending, 0..6);
+    let (blob, _) = rig.disperse(pending, 6, &delta(&correction, 6), 0..5);
+    assert!(rig.dealing(pending).complete);
+
+    rig.bench.cast([2], Motion::Lost(0));
+    assert!(!rig.filers().books.contains_key(&own) && rig.dealing(whole).acks.contains(2));
+    assert_eq!(rig.dealing(pending).acks, set([0, 1, 3, 4, 5]));
+    assert_eq!(rig.bench.session().blobs[&blob].holders, set([0, 1, 3, 4]));
+    rig.ack(DealingId(pending.0 + 1), 0..7);
+    assert!(!rig.filers().is_complete(pending));
+}
+
+/// Its author erased that fragment when the ack came.
+#[test]
+fn a_late_vote_for_a_cancelled_blob_does_not_count_for_the_one_after_a_loss() {
+    let mut rig = Rig::new();
+    let book = rig.book(0, 1);
+    let id = rig.carry(5, &book, 0..4);
+    let (cancelled, _) = rig.disperse(id, 6, &delta(&book, 6), 0..0);
+    rig.ack(id, [6]);
+    rig.bench.cast([6], Motion::Lost(0));
+    let (again, _) = rig.disperse(id, 6, &delta(&book, 6), 0..0);
+    rig.bench.cast([0], avss::Motion::Hold(id, set([6]), cancelled));
+    assert!(rig.bench.session().blobs[&again].holders.is_empty());
+}
