@@ -22,11 +22,14 @@ pub enum Lane {
     Bulk,
     /// Large transfers that start new work, and so yield even to those that finish older work.
     Spare,
+    /// Large transfers on behalf of outsiders, which take only what the members' own work leaves.
+    Carried,
 }
 
 impl Lane {
     /// Every lane, most urgent first.
-    pub const ALL: [Self; 5] = [Self::Log, Self::Prompt, Self::Filing, Self::Bulk, Self::Spare];
+    pub const ALL: [Self; 6] =
+        [Self::Log, Self::Prompt, Self::Filing, Self::Bulk, Self::Spare, Self::Carried];
 
     /// Whether a round of some protocol waits for it.
     pub(crate) fn is_urgent(self) -> bool {

@@ -22,12 +22,13 @@ use tidewater_base::{Committee, Party};
 /// The kinds of turn in order, with how far each may run ahead of the rates. The log and the
 /// acknowledgements are small, and should not wait for the debt of a bulk burst. Chores come last
 /// because most of them have left with the data by then.
-const CLASSES: [(Turn, Duration); 6] = [
+const CLASSES: [(Turn, Duration); 7] = [
     (Turn::Lane(Lane::Log), Duration::from_millis(10)),
     (Turn::Lane(Lane::Prompt), Duration::ZERO),
     (Turn::Lane(Lane::Filing), Duration::ZERO),
     (Turn::Lane(Lane::Bulk), Duration::ZERO),
     (Turn::Lane(Lane::Spare), Duration::ZERO),
+    (Turn::Lane(Lane::Carried), Duration::ZERO),
     (Turn::Chores, Duration::from_millis(10)),
 ];
 

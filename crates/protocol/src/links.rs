@@ -15,11 +15,14 @@ pub enum Urgency {
     Bulk,
     /// It is part of a lot's dealing. That starts new work, so it yields to what ends older lots.
     Dealing,
+    /// It is part of a filer's book. However many there are, they must not hold up the stock or the seal.
+    Carried,
 }
 
 impl Urgency {
     /// Every class, most urgent first.
-    pub const ALL: [Self; 4] = [Self::Prompt, Self::Filing, Self::Bulk, Self::Dealing];
+    pub const ALL: [Self; 5] =
+        [Self::Prompt, Self::Filing, Self::Bulk, Self::Dealing, Self::Carried];
 }
 
 /// The state of this party's links. The default is a network with room for everything.

@@ -20,6 +20,7 @@ pub(super) fn lane(urgency: Urgency) -> Lane {
         Urgency::Filing => Lane::Filing,
         Urgency::Bulk => Lane::Bulk,
         Urgency::Dealing => Lane::Spare,
+        Urgency::Carried => Lane::Carried,
     }
 }
 

@@ -200,7 +200,7 @@ impl Dispersal {
         let parties = self.blobs.keys().copied().collect::<PartySet>() - dealing.acks;
         if parties.iter().any(|party| !dealing.dispersed.contains_key(&party)) {
             let roots = self.blobs.iter().map(|(party, blob)| (*party, blob.root().digest));
-            cx.motion(session, Motion::Disperse(dealing.id, roots.collect()));
+            cx.motion_on(session, dealing, Motion::Disperse(dealing.id, roots.collect()));
         }
         if let Phase::Naming(timer) = &mut self.phase
             && (parties.is_subset(gone(cx)) || cx.after(timer, cx.wait(Wait::Cancellation)))

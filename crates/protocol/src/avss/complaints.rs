@@ -109,7 +109,7 @@ impl Complaints {
                 }
             };
             if is_ripe {
-                cx.motion(session, Motion::Complain(*id, grounds.clone()));
+                cx.motion_on(session, dealing, Motion::Complain(*id, grounds.clone()));
             }
         }
     }

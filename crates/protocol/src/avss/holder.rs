@@ -157,7 +157,11 @@ impl Consignment {
             self.vouched = (held, dealing.dispersed.values().copied().max().unwrap_or_default());
         }
         if !held.is_empty() {
-            cx.motion(session, Motion::Hold(dealing.id, self.vouched.0, self.vouched.1));
+            cx.motion_on(
+                session,
+                dealing,
+                Motion::Hold(dealing.id, self.vouched.0, self.vouched.1),
+            );
         }
         lacking
     }

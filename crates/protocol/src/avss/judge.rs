@@ -47,7 +47,8 @@ impl Judge {
                 *hearing = Hearing::Decided(fault);
             }
             if let Hearing::Decided(fault) = *hearing {
-                cx.motion(session, Motion::Judge { dealing, complainer, fault });
+                let about = &session.avss.dealings[&dealing];
+                cx.motion_on(session, about, Motion::Judge { dealing, complainer, fault });
                 refuted = if fault == Fault::Nobody { Some(complainer) } else { refuted };
             }
         }

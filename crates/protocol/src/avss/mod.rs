@@ -94,6 +94,7 @@ impl Topic {
     pub(crate) fn urgency(self) -> Urgency {
         match (self, self.slot()) {
             (_, Some(Slot::Input(_))) => Urgency::Filing,
+            (_, Some(Slot::Book(_))) | (Self::Carried(..), _) => Urgency::Carried,
             (Self::Delta(_), _) => Urgency::Dealing,
             _ => Urgency::Bulk,
         }

@@ -447,6 +447,6 @@ impl Inbox {
 fn ack(cx: &mut Cx, session: &Session, dealing: &Dealing) {
     let is_needless = dealing.complete && dealing.seeded.contains(cx.me);
     if !is_needless && !dealing.upheld && session.takes_ack(cx.me, dealing) {
-        cx.motion(session, Motion::Ack(dealing.id));
+        cx.motion_on(session, dealing, Motion::Ack(dealing.id));
     }
 }

@@ -144,7 +144,7 @@ impl Carrier {
     /// newest packet.
     fn post(&self, cx: &mut Cx, session: &Session) {
         let places = session.places_of(cx.limits, cx.me);
-        if places == 0 {
+        if places == 0 || !cx.has_ration_for_books() {
             return;
         }
         let mut newest = BTreeMap::<u32, &Load>::new();

@@ -60,7 +60,7 @@ pub struct Form {
 
 impl FilerTerms {
     /// Those of a plan, if it has filers.
-    pub(crate) fn of(plan: &Plan) -> Option<Self> {
+    pub fn of(plan: &Plan) -> Option<Self> {
         static REHEARSAL: LazyLock<Digest> = LazyLock::new(rehearse_book);
         let plan = plan.for_filers()?;
         Some(Self {

@@ -2,7 +2,8 @@
 
 use super::{asking::Asking, reputation::Reputation, view::View, waits::Wait};
 use crate::{
-    Clock, Halt, Ledger, Limits, Links, Motion, Offence, Request, Topic, Vote, ledger::Session,
+    Clock, Halt, Ledger, Limits, Links, Motion, Offence, Request, Topic, Vote,
+    ledger::{Dealing, Session},
 };
 use bytes::Bytes;
 use serde::Serialize;
@@ -24,6 +25,8 @@ pub(crate) struct Io {
     pub unordered: BTreeMap<Bytes, Duration>,
     /// How long this party's votes have lately taken to be ordered.
     pub log_delay: Duration,
+    /// How much of its ration of the log this party has used, in percent.
+    pub ration_used: u8,
     /// The peer that last served a document.
     pub source: Option<Party>,
     pub votes: Vec<Vote>,
@@ -72,6 +75,7 @@ impl Io {
             heard: vec![None; committee.n],
             unordered: BTreeMap::new(),
             log_delay: limits.tuning.grace,
+            ration_used: 0,
             source: None,
             votes: Vec::new(),
             wake: None,
@@ -136,6 +140,18 @@ impl Cx<'_> {
 
     pub fn motion(&mut self, session: &Session, motion: impl Into<Motion>) {
         self.vote(Vote::In(session.id, motion.into()));
+    }
+
+    /// [`Cx::motion`] about a dealing. Any number of filers can cause votes on books, so those leave
+    /// half of this party's ration of the log to the stock and the seal.
+    pub fn motion_on(&mut self, session: &Session, dealing: &Dealing, motion: impl Into<Motion>) {
+        if !dealing.is_book() || self.has_ration_for_books() {
+            self.motion(session, motion);
+        }
+    }
+
+    pub fn has_ration_for_books(&self) -> bool {
+        self.io.ration_used < 50
     }
 
     /// Whether this vote left on an earlier turn, and is still on its way. If it is only about to

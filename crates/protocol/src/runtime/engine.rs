@@ -245,6 +245,7 @@ impl Engine {
                 self.review = Review::default();
             }
             Event::Rations(rations) => {
+                io.ration_used = rations.own_percent;
                 rations.rationed.iter().for_each(|party| io.reputation.note_rationed(disk, party));
             }
             Event::DiskWasBehind => {}

@@ -121,6 +121,35 @@ fn seeded_and_unseeded_members_ack_a_book_that_passes() {
     }
 }
 
+#[test]
+fn votes_on_books_wait_while_half_of_the_logs_ration_is_used() {
+    let mut rig = Rig::new();
+    let (book, mut member) = (rig.book(0, 1), Member::new(&rig, 2));
+    let id = rig.carry(5, &book, []);
+    member.station.io.ration_used = 50;
+    upload(&mut member, &rig.book(1, 1));
+    assert!(member.receives(&mut rig, id, &book).is_empty());
+    member.station.io.ration_used = 40;
+    assert_eq!(member.run(&mut rig).len(), 2);
+    assert!(Topic::Delta(Slot::Book(id)).urgency() > Topic::Delta(Slot::Lot(LotId(0))).urgency());
+}
+
+/// It stays in the tranche as an upheld dealing, and its filer is honest.
+#[test]
+fn a_book_that_its_carrier_spoilt_is_never_exposed() {
+    let mut rig = Rig::new();
+    let (book, mut member) = (rig.book(0, 1), Member::new(&rig, 2));
+    let id = rig.carry(5, &book, [0, 1, 3, 4, 5]);
+    member.receives(&mut rig, id, &book);
+    rig.disperse(id, 6, &delta(&book, 4), 0..5);
+    rig.cut();
+    rig.condemn(id, &book, Fault::Carrier);
+    let answer = member.station.turn(&rig.bench, |cx, session| {
+        avss::recovery::serve_exposure(&mut cx.view(), session, &member.holdings, id)
+    });
+    assert!(rig.dealing(id).upheld && !matches!(answer, Serve::Now(_)));
+}
+
 /// Its key would give t liars the share that they lack of an honest book.
 #[test]
 fn a_member_that_finds_junk_dispersed_complains_without_its_key() {

@@ -1,0 +1,75 @@
+//! What one filer's book of the default clearing job costs its filer and each member.
+//!
+//! `cargo run --release -p tidewater-protocol --example book -- [MEMBERS] [CELLS]`
+
+use std::time::Instant;
+use tidewater_algebra::ring;
+use tidewater_base::{Entropy, Identity, Secrets};
+use tidewater_program::{
+    Filer, Totals,
+    library::{Disclosure, clearing, with_filers},
+};
+use tidewater_protocol::{
+    Attested, Cutoff, Limits, Proposal, Statement,
+    filers::{FilerTerms, Form, Opened},
+};
+use tidewater_sharing::dealing::Key;
+
+fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = work();
+    println!("{:>9.1?}  {what}", start.elapsed());
+    result
+}
+
+fn main() {
+    let argument =
+        |nth, default| std::env::args().nth(nth).map_or(default, |it| it.parse().unwrap());
+    let (members, cells) = (Identity::for_tests(argument(1, 100), 0), argument(2, 200_000));
+    let (roster, committee, limits) =
+        (&members[0].roster, members[0].committee(), Limits::default());
+    let labels = |count: usize| (0..count).map(|label| label.to_string()).collect();
+    let group_of = (0..cells as u32).map(|cell| cell / 100).collect();
+    let job = clearing(
+        Disclosure::Groups,
+        labels(cells),
+        labels(cells.div_ceil(100)),
+        group_of,
+        vec![1; cells],
+    );
+    let secrets = |seat: u32| Secrets::from_seed(tidewater_base::Digest::of("example", &seat).0);
+    let filer = |seat| Filer { name: format!("f{seat}"), key: secrets(seat).public_key() };
+    let job = with_filers(job, Disclosure::Groups, &Vec::from_iter((0..10_000).map(filer)));
+    let proposal =
+        Proposal { name: "night".into(), job: job.into(), cutoff: Cutoff::Manual, cold: false };
+    let method = FilerTerms::of(&limits.compile(&proposal, committee.n).unwrap()).unwrap().method;
+    let opened = Opened { session: "night".into(), proposal: proposal.digest(), id: 0, method };
+    let signatures = members.iter().map(|it| (it.me, it.sign(opened.digest()))).collect();
+    let opened = Attested::new(roster, opened, signatures);
+
+    let form = timed("the filer checks the terms", || {
+        Form::verify(roster.clone(), &limits, &opened, &proposal).unwrap()
+    });
+    let (figures, seeded) = (
+        Vec::from_iter((0..cells as i128).map(|cell| cell * 7 - 999)),
+        (0..committee.t()).collect(),
+    );
+    let deal = || form.deal(&secrets(0), &Entropy::new([0; 32]), None, seeded, &figures).unwrap().0;
+    let packet = timed("the filer deals and checks its book", deal);
+    let (plan, me, docket) = (form.plan(), &members[committee.n - 1], &packet.docket);
+    let (shape, delta) = (form.shape(&docket.entry), packet.deltas.read(me.me).unwrap());
+    timed("a member checks the docket", || form.check(docket).unwrap());
+    timed("a member hashes its Δ", || assert!(form.is_committed(docket, me.me, &delta)));
+    let key = Key::own(me, &shape, &docket.header);
+    timed("a member checks its shares", || {
+        assert!(key.verifies(committee, &shape, &docket.header, &delta))
+    });
+    let shares =
+        timed("a member reads them for the fold", || key.shares(committee, &shape, &delta));
+    timed("a member queries the proof", || plan.query(&shares, &docket.header.challenges(&shape)));
+    let mut totals = Totals::new(plan);
+    timed("a member adds the rows", || totals.add(0, &shares));
+    let docket = tidewater_base::codec::encode(docket).len();
+    let [queries, totals] = [plan.queries(), plan.totals()].map(|extents| ring::bytes(&extents));
+    println!("bytes: Δ {}, docket {docket}, queries {queries}, z {totals}", delta.len());
+}
