@@ -8,11 +8,12 @@
 #[path = "../tests/programs/stock.rs"]
 mod stock;
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 use tidewater_algebra::ring::{self, Column, Draws};
 use tidewater_program::library::{Disclosure, clearing, yardstick};
 use tidewater_program::{
-    Job, Machine, Outcome, Plan, Prover, Status, Step, Stock, Totals, compile,
+    Job, Machine, Outcome, Pace, Plan, Prover, Status, Step, Stock, Totals, compile,
 };
 
 #[global_allocator]
@@ -20,7 +21,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BANKS: usize = 100;
 const CELLS: u32 = 200_000;
-const STEP_BYTES: usize = 32 << 20;
+const PACE: Pace = Pace { step_bytes: 32 << 20, flight_bytes: 256 << 20, short_bytes: 256 << 10 };
 
 fn main() {
     let labels = |count: u32| (0..count).map(|label| label.to_string()).collect();
@@ -83,21 +84,25 @@ fn measure(name: &str, job: Job) {
 fn evaluate(plan: &Plan, totals: Totals) -> Outcome {
     let (mut draws, mut running, mut steps) = (Draws::new([0; 32]), Duration::ZERO, Vec::new());
     let statuses = vec![Status::Counted; BANKS];
-    let mut machine = timed(&mut running, || Machine::new(plan, totals, statuses, STEP_BYTES));
+    let mut machine = timed(&mut running, || Machine::new(plan, totals, statuses, PACE));
     let mut last = running;
+    let mut in_flight = VecDeque::<Vec<Column>>::new();
     let outcome = loop {
+        let Some(take) = machine.needs() else {
+            let values = in_flight.pop_front().expect("it waits for a step");
+            let kilobytes = ring::bytes(&ring::extents(&values)) / 1000;
+            timed(&mut running, || machine.resume(values));
+            steps.push(format!("{kilobytes} kB in {:.1?}", running - last));
+            last = running;
+            continue;
+        };
         let mut stock = Stock::default();
-        for (item, count) in machine.needs().iter() {
+        for (item, count) in take.count.iter() {
             stock.put(item, stock::items(item, count as usize, stock::Masks::Random, &mut draws));
         }
         match timed(&mut running, || machine.step(stock)) {
-            Step::Open(values) => {
-                let kilobytes = ring::bytes(&ring::extents(&values)) / 1000;
-                timed(&mut running, || machine.resume(values));
-                steps.push(format!("{kilobytes} kB in {:.1?}", running - last));
-                last = running;
-            }
-            Step::Drawn => {}
+            Step::Open { shares, .. } => in_flight.push_back(shares),
+            Step::Worked => {}
             Step::Done(outcome) => break outcome,
         }
     };

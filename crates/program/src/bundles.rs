@@ -16,7 +16,7 @@ use tidewater_algebra::ring::{Item, Modulus};
 #[derive(Clone, Copy, Debug, serde::Serialize)]
 pub struct Allowance {
     /// The most bytes of bundles that a machine holds at once. Beside a mask it may hold the value
-    /// opened under it.
+    /// opened under it. The next group is drawn as these are used up.
     pub held_bytes: usize,
     /// The fewest masks that they must save, to be worth lots of their own.
     pub least_saving: usize,

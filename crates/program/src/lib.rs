@@ -36,7 +36,6 @@ mod machine;
 mod netting;
 mod origin;
 mod outcome;
-mod outline;
 mod packing;
 mod plan;
 mod precision;
@@ -54,7 +53,7 @@ pub use declarations::{
 pub use error::Error;
 pub use footprint::Footprint;
 pub use job::{Cost, by_kind};
-pub use machine::{Machine, Step};
+pub use machine::{Machine, Outline, Pace, Sketch, Step, Take};
 pub use netting::nets_plain_amounts;
 pub use plan::{Plan, compile, compile_over, compile_within};
 pub use proof::Prover;

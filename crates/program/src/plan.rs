@@ -15,7 +15,7 @@ use tidewater_algebra::ring::{self, Modulus};
 use tidewater_base::{Digest, MAX_PARTIES};
 
 /// Raise this whenever the prover deals, or the machine opens, anything else for the same circuit.
-const REVISION: u32 = 3;
+const REVISION: u32 = 4;
 
 /// A job compiled for a number of banks. It is cheap to clone.
 ///

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use std::time::Duration;
 use tidewater_base::Digest;
-use tidewater_program::{Allowance, Plan, limits::MAX_SEATS};
+use tidewater_program::{Allowance, Pace, Plan, limits::MAX_SEATS};
 
 /// The longest session name, in bytes.
 pub const MAX_NAME: usize = 128;
@@ -50,7 +50,7 @@ pub struct Limits {
     pub window_bytes: u64,
     /// However many kinds of item a cold session has, they share this many windows.
     pub windows: u64,
-    /// The stock used, or the values opened, between two checkpoints, in bytes.
+    /// The values opened between two checkpoints, in bytes, or in a cold session the stock used.
     pub checkpoint_bytes: u64,
     /// The checkpoints that a restart replays at most. A cold session keeps only as many for
     /// laggards, because their fragments would grow with the program's length.
@@ -61,6 +61,10 @@ pub struct Limits {
     pub checkpoints_ahead: usize,
     /// The most that one step of an evaluation opens, in bytes.
     pub step_bytes: usize,
+    /// The full steps that are in flight at once. A cold session has one, to stay within its window.
+    pub steps_abreast: usize,
+    /// A step that opens at most this many bytes is expected to take one hop.
+    pub short_step_bytes: usize,
     /// Openings that cost a party at most this many bytes go in one hop.
     pub direct_bytes: usize,
     /// When products with a common operand share its mask. In a cold session they never do.
@@ -200,6 +204,8 @@ impl Default for Limits {
             replayed_growth: 4,
             checkpoints_ahead: 16,
             step_bytes: 32 << 20,
+            steps_abreast: 8,
+            short_step_bytes: 256 << 10,
             direct_bytes: 1 << 20,
             bundles: Allowance::default(),
             list_len: 512,
@@ -222,7 +228,17 @@ impl Limits {
     /// Names all that decides which gate gets which item of stock. A party that put one item on
     /// another gate than the rest would show t liars the difference of two secrets.
     pub fn method(&self, plan: &Plan) -> Digest {
-        Digest::of("tidewater 1 method", &(plan.fingerprint(), self.step_bytes))
+        Digest::of("tidewater 1 method", &(plan.fingerprint(), self.pace(false), self.pace(true)))
+    }
+
+    /// How an evaluation is cut into steps.
+    pub fn pace(&self, cold: bool) -> Pace {
+        let abreast = if cold { 1 } else { self.steps_abreast };
+        Pace {
+            step_bytes: self.step_bytes,
+            flight_bytes: abreast * self.step_bytes,
+            short_bytes: self.short_step_bytes,
+        }
     }
 
     /// All that parties must agree on, for the [`rulebook`](crate::rulebook).
@@ -242,6 +258,8 @@ impl Limits {
             checkpoint_bytes: 1 << 10,
             replayed_checkpoints: 16,
             step_bytes: 8 << 10,
+            steps_abreast: 3,
+            short_step_bytes: 256,
             direct_bytes: 1 << 10,
             bundles: Allowance { held_bytes: 64 << 10, least_saving: 0 },
             list_len: 16,

@@ -1,13 +1,11 @@
 //! Which nodes are there, and what that makes ready. Its work follows the nodes that change, so a
 //! step costs no more in a long program than in a short one.
 
+use crate::Plan;
 use crate::bundles::Bundles;
 use crate::circuit::{Node, NodeId};
 use crate::gates::Gate;
-use crate::outcome::{compute_joint, readers, release};
-use crate::wire::{Wire, Wires};
-use crate::{Outcome, Plan, Status};
-use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What waits for each node. Work is numbered: first the nodes, and then the gates.
@@ -15,6 +13,8 @@ pub(crate) struct Wiring {
     users: Vec<Vec<usize>>,
     /// How many operands each piece of work has. `None` is a node that is computed elsewhere.
     operands: Vec<Option<u32>>,
+    /// For each gate, the most rounds on any path from its start to an output.
+    pub(super) heights: Vec<usize>,
 }
 
 impl Wiring {
@@ -31,6 +31,7 @@ impl Wiring {
         let mut wiring = Self {
             users: vec![Vec::new(); nodes.len()],
             operands: vec![None; nodes.len() + gates.len()],
+            heights: heights(nodes, joint, gates, bundles),
         };
         for (work, operands) in linear.chain(gates_work) {
             wiring.operands[work] = Some(operands.len() as u32);
@@ -40,62 +41,62 @@ impl Wiring {
     }
 }
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct Flow {
-    statuses: Vec<Status>,
-    pub wires: Wires<'static>,
+    longest_first: bool,
     /// For each piece of work, how many of its operands are there.
     arrived: Vec<u32>,
-    /// For each node, how many readers have yet to finish.
-    readers: Vec<u32>,
     /// The nodes that can be computed without an opening.
-    due: BTreeSet<NodeId>,
+    pub due: BTreeSet<NodeId>,
     /// The gates that can run and have entries that are not under way, with the first such entry.
-    pub ready: BTreeMap<usize, usize>,
+    /// They are in the program's order, or else those with the most rounds ahead of them come first.
+    pub ready: BTreeMap<(Reverse<usize>, usize), usize>,
 }
 
 impl Flow {
-    /// `wires` holds the gathers.
-    pub fn new(plan: &Plan, wires: Wires<'static>, statuses: Vec<Status>) -> Self {
+    /// At the start, when only the gathers are there.
+    pub fn new(plan: &Plan, longest_first: bool) -> Self {
         let operands = &plan.wiring().operands;
         let due = (0..plan.nodes().len()).filter(|&id| operands[id] == Some(0)).collect();
-        let (arrived, ready) = (vec![0; operands.len()], BTreeMap::new());
-        let mut flow = Self { statuses, wires, arrived, readers: readers(plan), due, ready };
+        let mut flow =
+            Self { longest_first, arrived: vec![0; operands.len()], due, ready: BTreeMap::new() };
         plan.starting_nodes().for_each(|id| flow.announce(plan, id));
         flow
     }
 
     /// Takes note that a node's wire is whole.
-    pub fn complete(&mut self, plan: &Plan, id: NodeId) {
-        release(&plan.nodes()[id].op, &mut self.wires, &mut self.readers);
-        self.announce(plan, id);
-    }
-
-    fn announce(&mut self, plan: &Plan, id: NodeId) {
-        for &work in &plan.wiring().users[id] {
+    pub fn announce(&mut self, plan: &Plan, id: NodeId) {
+        let wiring = plan.wiring();
+        for &work in &wiring.users[id] {
             self.arrived[work] += 1;
-            if Some(self.arrived[work]) == plan.wiring().operands[work] {
+            if Some(self.arrived[work]) == wiring.operands[work] {
                 match work.checked_sub(plan.nodes().len()) {
-                    Some(gate) => self.ready.extend([(gate, 0)]),
+                    Some(gate) => {
+                        let height = if self.longest_first { wiring.heights[gate] } else { 0 };
+                        self.ready.insert((Reverse(height), gate), 0);
+                    }
                     None => self.due.extend([work]),
                 }
             }
         }
     }
+}
 
-    pub fn put(&mut self, plan: &Plan, id: NodeId, wire: Wire<'static>) {
-        self.wires[id] = wire;
-        self.complete(plan, id);
+fn heights(nodes: &[Node], joint: &[NodeId], gates: &[Gate], bundles: &Bundles) -> Vec<usize> {
+    let mut rounds = vec![0; nodes.len()];
+    bundles.places.keys().for_each(|&id| rounds[id] = 1);
+    for gate in gates {
+        gate.nodes.iter().for_each(|&id| rounds[id] = gate.prices.len());
     }
-
-    /// Computes all that needs no opening.
-    pub fn settle(&mut self, plan: &Plan) {
-        while let Some(id) = self.due.pop_first() {
-            self.put(plan, id, compute_joint(plan, id, &self.wires, &self.statuses));
+    let mut after = vec![0; nodes.len()];
+    for &id in joint.iter().rev() {
+        for operand in nodes[id].op.operands() {
+            after[operand] = after[operand].max(after[id] + rounds[id]);
         }
     }
-
-    pub fn outcome(&self, plan: &Plan) -> Outcome {
-        crate::outcome::read_outcome(plan, &self.wires, &self.statuses)
-    }
+    let height = |gate: &Gate| match gate.nodes.iter().map(|&id| after[id]).max() {
+        Some(after) => after + gate.prices.len(),
+        // It opens an operand of products in a bundle.
+        None => after[gate.operands[0]],
+    };
+    gates.iter().map(height).collect()
 }

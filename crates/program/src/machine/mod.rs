@@ -1,96 +1,221 @@
 //! Runs a plan on one party's shares.
 //!
-//! The machine is linear in its shares, and its steps depend only on the plan and their size. So
-//! every party runs the same steps, and their openings line up. Each step advances every gate that
-//! is ready, as far as the step's size allows.
+//! The machine is linear in its shares, and its moves depend only on the plan and the pace. So every
+//! party takes the same steps with the same items, and their openings line up.
 
+mod agenda;
+mod draws;
 mod flow;
 mod hands;
-mod schedule;
+mod outline;
+mod state;
 mod task;
 
 pub(crate) use flow::Wiring;
+pub use outline::{Outline, Sketch};
 
 use crate::{Outcome, Plan, Status, Totals};
-use schedule::Schedule;
+use agenda::{Agenda, Flight, Move};
+use serde::{Deserialize, Serialize};
+use state::State;
+use std::collections::VecDeque;
+use std::sync::Arc;
 use task::Sent;
 use tidewater_algebra::ring::{Column, Demand, Stock};
 use tidewater_base::{Digest, codec};
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 
-/// What the machine wants next.
+/// How work is cut into steps. All parties must have the same, or they would put one item of stock on
+/// different gates.
+///
+/// A step's *weight* is the bytes that it opens, or a quarter of its stock if that is more. A single
+/// entry of a gate is never cut, whatever it weighs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    /// The most that one step weighs.
+    pub step_bytes: usize,
+    /// The most that the steps in flight weigh together.
+    pub flight_bytes: usize,
+    /// A step that opens at most this is expected to take one hop, and any other two.
+    pub short_bytes: usize,
+}
+
+impl Pace {
+    /// Whether it is meant to save hops. If not, work is simply done in the program's order.
+    fn overlaps(self) -> bool {
+        self.flight_bytes > self.step_bytes
+    }
+}
+
+/// Some items of stock, by their places among those of each kind.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Take {
+    /// How many come before them.
+    pub after: Demand,
+    /// How many they are.
+    pub count: Demand,
+}
+
+impl Take {
+    /// How many of each kind are used once these are.
+    pub fn end(&self) -> Demand {
+        self.after.iter().chain(self.count.iter()).collect()
+    }
+}
+
+/// What a call of [`Machine::step`] gives.
 pub enum Step {
-    /// Open these shares, and pass their values to [`Machine::resume`]. There is one column for
-    /// each precision.
-    Open(Vec<Column>),
-    /// The machine only took bundles. Nothing is opened, and there is nothing to resume.
-    Drawn,
+    /// Open these shares, and pass their values to [`Machine::resume`].
+    Open {
+        /// Its number, from 0. Values are resumed in this order.
+        step: u64,
+        /// One column for each precision.
+        shares: Vec<Column>,
+    },
+    /// The machine took bundles, or computed a piece of what needs no opening.
+    Worked,
     /// The result, with private outputs still under their pads.
     Done(Outcome),
 }
 
-/// One party's evaluation. Call [`needs`](Self::needs), [`step`](Self::step) and
-/// [`resume`](Self::resume) in turn until a step is [`Step::Done`].
+/// One party's evaluation. Call [`step`](Self::step) while it [`needs`](Self::needs) stock, and
+/// otherwise [`resume`](Self::resume), until a step is [`Step::Done`].
 pub struct Machine {
     plan: Plan,
-    schedule: Schedule,
-    /// The opening that it waits for.
-    sent: Option<Sent>,
+    pace: Pace,
+    agenda: Agenda,
+    /// How many of the agenda's moves have been made, and the stock that they took.
+    moves: u64,
+    used: Demand,
+    state: State,
+    /// The steps whose values are awaited, oldest first.
+    in_flight: VecDeque<(Arc<Flight>, Sent)>,
+    /// The steps that were in flight when it was saved. They are sent again before any other move.
+    unsent: VecDeque<Arc<Flight>>,
 }
 
 impl Machine {
-    /// A machine whose steps open at most `step_bytes`, or one entry of a gate if that is more.
     /// `totals` must hold the inputs of just the banks that are counted.
-    pub fn new(plan: &Plan, totals: Totals, statuses: Vec<Status>, step_bytes: usize) -> Self {
+    pub fn new(plan: &Plan, totals: Totals, statuses: Vec<Status>, pace: Pace) -> Self {
         assert_eq!(statuses.len(), plan.banks(), "not one status for each bank");
-        let schedule = Schedule::new(plan, totals.finish(&statuses), statuses, step_bytes);
-        Self { plan: plan.clone(), schedule, sent: None }
+        let state = State::new(plan, totals.finish(&statuses), statuses);
+        let mut machine = Self::at_start(plan, pace, state);
+        machine.compute_next();
+        machine
     }
 
-    /// Exactly the stock that the next step takes. It fills at most four times `step_bytes`, unless
-    /// a single entry of a gate needs more.
-    pub fn needs(&self) -> Demand {
-        self.schedule.needs(&self.plan)
+    fn at_start(plan: &Plan, pace: Pace, state: State) -> Self {
+        Self {
+            plan: plan.clone(),
+            pace,
+            agenda: Agenda::new(plan, pace),
+            moves: 0,
+            used: Demand::default(),
+            state,
+            in_flight: VecDeque::new(),
+            unsent: VecDeque::new(),
+        }
     }
 
-    /// Takes the next step. Panics unless the stock is what it needs.
+    /// Exactly the stock that the next call of [`step`](Self::step) takes, which may be none. It is
+    /// `None` while the machine waits for the values of its oldest step.
+    pub fn needs(&self) -> Option<Take> {
+        if let Some(flight) = self.unsent.front() {
+            return Some(flight.take.clone());
+        }
+        match self.agenda.coming().next() {
+            Some(Move::Receive(_)) => None,
+            Some(Move::Send(flight)) => Some(flight.take.clone()),
+            Some(Move::Draw(_, take)) => Some(take.clone()),
+            Some(Move::Compute(_)) | None => {
+                Some(Take { after: self.used.clone(), count: Demand::default() })
+            }
+        }
+    }
+
+    /// The next stock that it will need, if that is known. The caller may read it while it waits.
+    pub fn will_need(&self) -> Option<&Take> {
+        let coming = self.agenda.coming().filter_map(Move::take);
+        self.unsent.iter().map(|flight| &flight.take).chain(coming).next()
+    }
+
+    /// The stock that a machine restored from here would not take again.
+    pub fn spent(&self) -> &Demand {
+        let oldest = self.in_flight.front().map(|(flight, _)| flight).or(self.unsent.front());
+        oldest.map_or(&self.used, |flight| &flight.take.after)
+    }
+
+    /// Makes the next move. Panics unless the stock is what it needs.
     pub fn step(&mut self, mut stock: Stock) -> Step {
-        assert!(self.sent.is_none(), "the last step's values have not come");
-        let needs = self.needs();
+        let needs = self.needs().expect("the oldest step's values have not come").count;
         assert_eq!(stock.counts(), needs, "not the stock that this step needs");
         let stock =
             needs.iter().map(|(item, count)| (item, stock.take(item, count as usize))).collect();
-        if self.schedule.is_drawing() {
-            self.schedule.draw(&self.plan, stock);
-            return Step::Drawn;
+        let next = self.unsent.pop_front().map(Move::Send).or_else(|| self.next_move());
+        match next {
+            Some(Move::Send(flight)) => {
+                let (shares, sent) = self.state.send(&self.plan, &flight, stock);
+                let step = flight.number;
+                self.in_flight.push_back((flight, sent));
+                return Step::Open { step, shares };
+            }
+            Some(Move::Draw(draw, _)) => self.state.draw(&self.plan, &draw, &stock),
+            Some(Move::Compute(nodes)) => self.state.compute(&self.plan, &nodes),
+            Some(Move::Receive(_)) => unreachable!("it needs stock"),
+            None => return Step::Done(self.state.outcome(&self.plan)),
         }
-        if let Some(outcome) = self.schedule.outcome(&self.plan) {
-            return Step::Done(outcome);
-        }
-        let (shares, sent) = self.schedule.send(&self.plan, stock);
-        self.sent = Some(sent);
-        Step::Open(shares)
+        Step::Worked
     }
 
-    /// Takes the values of the shares that the last step opened.
+    /// Takes the values of the oldest step in flight. Panics while it [`needs`](Self::needs) stock.
     pub fn resume(&mut self, opened: Vec<Column>) {
-        let sent = self.sent.take().expect("no step waits for values");
-        self.schedule.receive(&self.plan, sent, &opened);
+        assert!(self.needs().is_none(), "it does not wait for values");
+        let Some(Move::Receive(arrival)) = self.next_move() else { unreachable!("it waits") };
+        let (flight, sent) = self.in_flight.pop_front().expect("a step is in flight");
+        self.state.receive(&self.plan, &flight, sent, &opened);
+        self.state.complete(&self.plan, &arrival);
+        self.compute_next();
     }
 
-    /// The state after a `resume` and before the next step. It holds shares, so keep it private.
+    fn next_move(&mut self) -> Option<Move> {
+        let next = self.agenda.next()?;
+        self.moves += 1;
+        if let Some(take) = next.take() {
+            self.used = take.end();
+        }
+        Some(next)
+    }
+
+    /// Most programs compute little between two openings, and that is worth no call of its own.
+    fn compute_next(&mut self) {
+        if matches!(self.agenda.coming().next(), Some(Move::Compute(_))) {
+            self.step(Stock::default());
+        }
+    }
+
+    /// Its state, without the stock of the steps in flight. It holds shares, so keep it private.
     pub fn save(&self) -> Vec<u8> {
-        assert!(self.sent.is_none(), "the last step's values have not come");
-        codec::encode(&(FORMAT_VERSION, self.plan.fingerprint(), &self.schedule))
+        let header = (FORMAT_VERSION, self.plan.fingerprint());
+        codec::encode(&(header, self.pace, self.moves, &self.state))
     }
 
-    /// The machine that [`save`](Self::save) wrote for this plan, if these bytes are one.
+    /// The machine that [`save`](Self::save) wrote for this plan, if these bytes are one. It begins
+    /// by sending the steps that were in flight, with the same items and so with the same shares.
     pub fn restore(plan: &Plan, bytes: &[u8]) -> Option<Self> {
-        let (header, state) = codec::decode_prefix::<(u8, Digest)>(bytes)?;
+        let (header, rest) = codec::decode_prefix::<(u8, Digest)>(bytes)?;
         if header != (FORMAT_VERSION, plan.fingerprint()) {
             return None;
         }
-        Some(Self { plan: plan.clone(), schedule: codec::decode(state)?, sent: None })
+        let (pace, moves, state) = codec::decode::<(Pace, u64, State)>(rest)?;
+        let mut machine = Self::at_start(plan, pace, state);
+        while machine.moves < moves {
+            match machine.next_move()? {
+                Move::Send(flight) => machine.unsent.push_back(flight),
+                Move::Receive(_) => _ = machine.unsent.pop_front(),
+                Move::Compute(_) | Move::Draw(..) => {}
+            }
+        }
+        Some(machine)
     }
 }

@@ -6,18 +6,16 @@ use crate::compute::GRAIN;
 use crate::gates::{Price, Shelves, Turn};
 use crate::wire::Wires;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use tidewater_algebra::ring::{Column, Item, Modulus, View, ViewMut};
 
-#[derive(Serialize, Deserialize)]
+/// One round of a run of a gate's entries. The run stays the same in all its rounds.
+#[derive(Clone)]
 pub(super) struct Task {
     pub gate: usize,
     pub entries: Range<usize>,
-    round: usize,
-    /// What the last round left.
-    pub held: Vec<Column>,
+    pub round: usize,
 }
 
 /// A step whose values are awaited.
@@ -38,8 +36,9 @@ pub(super) struct Bench<'a> {
 }
 
 impl Task {
-    pub fn new(gate: usize, entries: Range<usize>) -> Self {
-        Self { gate, entries, round: 0, held: Vec::new() }
+    /// Names the run.
+    pub fn key(&self) -> (usize, usize) {
+        (self.gate, self.entries.start)
     }
 
     fn price<'a>(&self, plan: &'a Plan) -> &'a Price {
@@ -54,8 +53,18 @@ impl Task {
         self.price(plan).items.iter().map(|(&item, count)| (item, count * self.entries.len()))
     }
 
-    pub fn is_done(&self, plan: &Plan) -> bool {
-        self.round == plan.gates()[self.gate].prices.len()
+    /// The bytes that it opens.
+    pub fn bytes(&self, plan: &Plan) -> usize {
+        self.price(plan).opened_bytes * self.entries.len()
+    }
+
+    /// The most rounds on any path from its start to an output.
+    pub fn height(&self, plan: &Plan) -> usize {
+        plan.wiring().heights[self.gate] - self.round
+    }
+
+    pub fn is_last(&self, plan: &Plan) -> bool {
+        self.round + 1 == plan.gates()[self.gate].prices.len()
     }
 }
 
@@ -76,7 +85,8 @@ impl<'a> Bench<'a> {
                 wires: self.wires,
                 stock,
                 allotted: task.needs(self.plan).map(allot).collect(),
-                bundled: bundled.map(|place| self.hands.mask(place).part(task.entries.clone())),
+                bundled: bundled
+                    .map(|(group, mask)| self.hands.mask(group, mask).part(task.entries.clone())),
             }
         };
         tasks.iter().map(turn).collect()
@@ -88,14 +98,18 @@ impl<'a> Bench<'a> {
         (GRAIN * tasks.len()).div_ceil(weight)
     }
 
-    /// The shares that these tasks open, in one column for each precision.
-    pub fn send(self, tasks: &[Task], stock: Shelves) -> (Vec<Column>, Sent) {
+    /// The shares that these tasks open, in one column for each precision. `held` is what their
+    /// last rounds left.
+    pub fn send(self, tasks: &[Task], held: &[&[Column]], stock: Shelves) -> (Vec<Column>, Sent) {
         let turns = self.turns(tasks, &stock);
-        let send = |(task, mut turn): (&Task, Turn)| {
-            self.plan.gates()[task.gate].rounds.send(&mut turn, &task.held)
+        let send = |(task, mut turn, held): (&Task, Turn, &&[Column])| {
+            self.plan.gates()[task.gate].rounds.send(&mut turn, held)
         };
-        let parts: Vec<Vec<Column>> =
-            tasks.par_iter().zip(turns).with_min_len(self.grain(tasks)).map(send).collect();
+        let parts: Vec<Vec<Column>> = (tasks, turns, held)
+            .into_par_iter()
+            .with_min_len(self.grain(tasks))
+            .map(send)
+            .collect();
         let mut columns = BTreeMap::<Modulus, (usize, Vec<View>)>::new();
         let mut places = vec![Vec::new(); tasks.len()];
         for (parts, places) in parts.iter().zip(&mut places) {
@@ -115,22 +129,25 @@ impl<'a> Bench<'a> {
         (shares, Sent { stock, moduli: columns.into_keys().collect(), places })
     }
 
-    /// Hands the same tasks their values.
-    pub fn receive(self, tasks: &mut [Task], sent: Sent, opened: &[Column]) {
+    /// Hands the same tasks their values, and returns what each leaves.
+    pub fn receive(
+        self,
+        tasks: &[Task],
+        held: Vec<Vec<Column>>,
+        sent: Sent,
+        opened: &[Column],
+    ) -> Vec<Vec<Column>> {
         assert!(opened.iter().map(Column::modulus).eq(sent.moduli), "not what the step opened");
         let columns: BTreeMap<_, _> =
             opened.iter().map(|column| (column.modulus(), column)).collect();
         let turns = self.turns(tasks, &sent.stock);
-        let grain = self.grain(tasks);
-        (tasks, turns, sent.places).into_par_iter().with_min_len(grain).for_each(
-            |(task, mut turn, places)| {
-                let part = |(modulus, place)| columns[&modulus].part(place);
-                let values: Vec<View> = places.into_iter().map(part).collect();
-                let held = std::mem::take(&mut task.held);
-                task.held = self.plan.gates()[task.gate].rounds.receive(&mut turn, held, &values);
-                task.round += 1;
-            },
-        );
+        let all = (tasks, turns, held, sent.places).into_par_iter().with_min_len(self.grain(tasks));
+        all.map(|(task, mut turn, held, places)| {
+            let part = |(modulus, place)| columns[&modulus].part(place);
+            let values: Vec<View> = places.into_iter().map(part).collect();
+            self.plan.gates()[task.gate].rounds.receive(&mut turn, held, &values)
+        })
+        .collect()
     }
 }
 

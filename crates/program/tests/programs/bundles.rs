@@ -123,8 +123,9 @@ fn what_is_held_stays_within_the_allowance() {
     let held_bytes = 9 * LANES * 8;
     let saved = |held_bytes| checked(&plan(chain, held_bytes), &mut || 5, 8 * 37).most_saved;
     assert_eq!(bundles(&plan(chain, held_bytes)).unwrap().0.products(), 4);
-    // A chain also holds the opened values of two operands at a time.
-    let bound = saved(0) + held_bytes + 2 * LANES * 8;
+    // A chain also holds the opened values of two operands at a time. The next group's columns are
+    // saved whole, although they are filled, and take memory, only as those in hand are freed.
+    let bound = saved(0) + 2 * held_bytes + 2 * LANES * 8;
     assert!(saved(held_bytes) <= bound && saved(AMPLE) > 2 * bound);
 
     let side_by_side = "let p = x  let total = x
@@ -132,6 +133,15 @@ fn what_is_held_stays_within_the_allowance() {
         output o: field = sum(total)";
     let demand = triples_and_bundles(&plan(side_by_side, 3 * 5 * LANES * 8));
     assert_eq!(demand, [7 * 2 * LANES as u64, 3 * LANES as u64]);
+}
+
+#[test]
+fn only_the_first_group_is_drawn_while_no_step_is_in_flight() {
+    let chain = "let p = x  let q = y  repeat 12 { let r = p * q  q = p  p = r }
+                 output o: field = sum(p)";
+    let plan = plan(chain, 9 * LANES * 8);
+    assert_eq!(triples_and_bundles(&plan), [0, 3 * LANES as u64]);
+    assert_eq!(checked(&plan, &mut || 5, AMPLE).taken_at_rest, LANES as u64);
 }
 
 #[test]

@@ -269,14 +269,3 @@ fn exact_with_enough_groups_that_absolute_values_are_proved_by_squares() {
     }
     night.with_close_limits().check();
 }
-
-#[test]
-fn the_outline_gives_each_steps_size() {
-    let night = Night::random(5, 40, 4, 1);
-    for level in Disclosure::ALL {
-        let (plan, setup) = (night.plan(level), Setup::default());
-        let steps = run(&plan, &night.books, &setup).steps;
-        let sizes: Vec<_> = steps.iter().map(|step| ring::bytes(&ring::extents(step))).collect();
-        assert_eq!(plan.outline(setup.step_bytes), sizes);
-    }
-}

@@ -3,15 +3,18 @@
 use crate::stock::{Masks, items};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidewater_algebra::ring::{self, Column, Draws, Modulus};
+use std::collections::VecDeque;
+use tidewater_algebra::ring::{self, Column, Draws, Item, Modulus};
 use tidewater_base::Digest;
 use tidewater_program::{
-    Allowance, Demand, Job, Machine, Outcome, Plan, Prover, Status, Step, Stock, Totals, compile,
-    compile_over,
+    Allowance, Demand, Job, Machine, Outcome, Pace, Plan, Prover, Status, Step, Stock, Take,
+    Totals, compile, compile_over,
 };
 
 /// The parties that hold shares. The machine does not mind that there may be more banks.
 const HOLDERS: usize = 4;
+/// The holder that restarts, if one does.
+const RESTARTED: usize = 1;
 /// The most stock that one entry of a gate takes in a round. A step never splits an entry.
 const ENTRY_BYTES: usize = 96 << 10;
 
@@ -54,6 +57,9 @@ pub fn significant(value: i128, digits: usize) -> i128 {
 
 pub struct Setup {
     pub step_bytes: usize,
+    /// How many full steps may be in flight.
+    pub abreast: usize,
+    pub short_bytes: usize,
     /// Whether one holder saves and restores its machine after every step.
     pub restarts: bool,
     /// A bank that adds 1 to the element at this position of its dealing.
@@ -69,12 +75,21 @@ impl Default for Setup {
     fn default() -> Self {
         Self {
             step_bytes: 1 << 30,
+            abreast: 3,
+            short_bytes: 0,
             restarts: false,
             cheat: None,
             masks: Masks::Random,
             seed: 0,
             filed: Vec::new(),
         }
+    }
+}
+
+impl Setup {
+    pub fn pace(&self) -> Pace {
+        let Self { step_bytes, short_bytes, .. } = *self;
+        Pace { step_bytes, flight_bytes: self.abreast * step_bytes, short_bytes }
     }
 }
 
@@ -89,6 +104,8 @@ pub struct Run {
     pub most_stock: usize,
     /// With restarts, the most bytes that a machine saved.
     pub most_saved: usize,
+    /// The items that were taken with no step in flight, and for no step.
+    pub taken_at_rest: u64,
 }
 
 impl Run {
@@ -157,13 +174,42 @@ fn open(shares: &[Vec<Column>]) -> Vec<Column> {
     (0..shares[0].len()).map(column).collect()
 }
 
-fn stocks(needs: &Demand, masks: Masks, draws: &mut Draws) -> Vec<Stock> {
-    let mut stocks: Vec<_> = (0..HOLDERS).map(|_| Stock::default()).collect();
+/// One holder's shares of some items.
+type Items = Vec<(Item, Vec<Column>)>;
+
+fn deal_items(needs: &Demand, masks: Masks, draws: &mut Draws) -> Vec<Items> {
+    let mut holders = vec![Items::new(); HOLDERS];
     for (item, count) in needs.iter() {
-        let holders = shared(&items(item, count as usize, masks, draws), draws);
-        stocks.iter_mut().zip(holders).for_each(|(stock, columns)| stock.put(item, columns));
+        let shares = shared(&items(item, count as usize, masks, draws), draws);
+        holders.iter_mut().zip(shares).for_each(|(own, columns)| own.push((item, columns)));
     }
-    stocks
+    holders
+}
+
+fn stock(items: Items) -> Stock {
+    let mut stock = Stock::default();
+    items.into_iter().for_each(|(item, columns)| stock.put(item, columns));
+    stock
+}
+
+/// A step in flight: its values, and what the holder that restarts took for it and sent.
+struct Flight {
+    values: Vec<Column>,
+    take: Take,
+    items: Items,
+    shares: Vec<Column>,
+}
+
+/// The machine from its saved bytes, once it has sent again just what was in flight.
+fn restart(plan: &Plan, saved: &[u8], flights: &VecDeque<Flight>) -> Machine {
+    let mut machine = Machine::restore(plan, saved).unwrap();
+    for flight in flights {
+        assert_eq!(machine.spent(), &flights[0].take.after);
+        assert_eq!(machine.needs().as_ref(), Some(&flight.take));
+        let again = machine.step(stock(flight.items.clone()));
+        assert!(matches!(again, Step::Open { shares, .. } if shares == flight.shares));
+    }
+    machine
 }
 
 /// Each holder's machine, and what the banks' proofs opened.
@@ -180,7 +226,7 @@ fn intake(
         let joined = totals.into_iter().zip(pools);
         totals = joined.map(|(own, pools)| own.with_filers(pools.into_columns())).collect();
     }
-    let machine = |totals| Machine::new(plan, totals, statuses.clone(), setup.step_bytes);
+    let machine = |totals| Machine::new(plan, totals, statuses.clone(), setup.pace());
     (totals.into_iter().map(machine).collect(), proofs)
 }
 
@@ -217,46 +263,67 @@ fn sum_books(
 pub fn run(plan: &Plan, books: &Books, setup: &Setup) -> Run {
     let mut draws = Draws::new(Digest::of("test shares", &setup.seed).0);
     let (mut machines, proofs) = intake(plan, books, setup, &mut draws);
-    let (mut used, mut steps) = (Demand::default(), Vec::<Vec<Column>>::new());
-    let (mut most_stock, mut most_saved) = (0, 0);
-    loop {
-        let needs = machines[0].needs();
-        used.add_all(&needs, 1);
-        most_stock = most_stock.max(needs.bytes() as usize);
+    let mut used = Demand::default();
+    let mut steps = Vec::<Vec<Column>>::new();
+    let mut flights = VecDeque::<Flight>::new();
+    let mut outline = plan.outline(setup.pace());
+    let mut most_stock = 0;
+    let mut most_saved = 0;
+    let mut taken_at_rest = 0;
+    let outcome = loop {
+        let Some(take) = machines[0].needs() else {
+            let opened = flights.pop_front().unwrap().values;
+            machines.iter_mut().for_each(|machine| machine.resume(opened.clone()));
+            steps.push(opened);
+            if setup.restarts {
+                let saved = machines[RESTARTED].save();
+                most_saved = most_saved.max(saved.len());
+                machines[RESTARTED] = restart(plan, &saved, &flights);
+            }
+            continue;
+        };
+        assert_eq!(take.after, used, "each item is taken once, and none is skipped");
+        used.add_all(&take.count, 1);
+        most_stock = most_stock.max(take.count.bytes() as usize);
         assert!(most_stock <= (4 * setup.step_bytes).max(ENTRY_BYTES));
-        let (mut shares, mut outcomes) = (Vec::new(), Vec::new());
-        for (machine, stock) in machines.iter_mut().zip(stocks(&needs, setup.masks, &mut draws)) {
-            match machine.step(stock) {
-                Step::Open(own) => shares.push(own),
-                Step::Drawn => {}
+        let dealt = deal_items(&take.count, setup.masks, &mut draws);
+        let items = if setup.restarts { dealt[RESTARTED].clone() } else { Items::new() };
+        let mut shares = Vec::new();
+        let mut outcomes = Vec::new();
+        for (machine, own) in machines.iter_mut().zip(dealt) {
+            match machine.step(stock(own)) {
+                Step::Open { shares: own, .. } => shares.push(own),
+                Step::Worked => {}
                 Step::Done(outcome) => outcomes.push(outcome),
             }
         }
         if let Some(outcome) = outcomes.pop() {
             assert_eq!(outcomes, vec![outcome.clone(); HOLDERS - 1]);
-            assert_eq!(used, plan.cost().demand);
-            let opened = proofs.iter().chain(steps.iter().flatten()).map(Column::len);
-            assert!(opened.sum::<usize>() as u64 <= plan.cost().opened);
-            return Run {
-                outcome,
-                proofs,
-                layers: steps.len() as u64,
-                steps,
-                most_stock,
-                most_saved,
-            };
+            break outcome;
         }
-        if shares.is_empty() {
-            continue;
+        if shares.is_empty() && flights.is_empty() {
+            taken_at_rest += take.count.iter().map(|(_, count)| count).sum::<u64>();
         }
-        let opened = open(&shares);
-        assert!(ring::bytes(&ring::extents(&opened)) <= setup.step_bytes.max(ENTRY_BYTES / 4));
-        machines.iter_mut().for_each(|machine| machine.resume(opened.clone()));
-        steps.push(opened);
-        if setup.restarts {
-            let saved = machines[1].save();
-            most_saved = most_saved.max(saved.len());
-            machines[1] = Machine::restore(plan, &saved).unwrap();
+        if !shares.is_empty() {
+            let values = open(&shares);
+            let bytes = ring::bytes(&ring::extents(&values));
+            assert!(bytes <= setup.step_bytes.max(ENTRY_BYTES / 4));
+            let sketch = outline.next().unwrap();
+            assert_eq!((sketch.bytes, sketch.after), (bytes, steps.len() as u64));
+            flights.push_back(Flight { values, take, items, shares: shares.remove(RESTARTED) });
         }
+    };
+    assert!(flights.is_empty() && outline.next().is_none());
+    assert_eq!(used, plan.cost().demand);
+    let opened = proofs.iter().chain(steps.iter().flatten()).map(Column::len);
+    assert!(opened.sum::<usize>() as u64 <= plan.cost().opened);
+    Run {
+        outcome,
+        proofs,
+        layers: steps.len() as u64,
+        steps,
+        most_stock,
+        most_saved,
+        taken_at_rest,
     }
 }

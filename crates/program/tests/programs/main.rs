@@ -13,6 +13,7 @@ mod harness;
 mod matrices;
 mod operators;
 mod order;
+mod pace;
 mod privacy;
 mod ratios;
 mod refusals;

@@ -22,7 +22,9 @@ use tidewater_sharing::blob;
 /// Where an evaluation stands.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Position {
+    /// The steps whose values have been taken in.
     pub step: u64,
+    /// The stock that a restart from here would not need. That of the steps in flight lies after it.
     pub used: Demand,
     /// The checkpoints passed.
     pub passed: usize,

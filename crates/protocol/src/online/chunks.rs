@@ -8,17 +8,15 @@ use crate::{
     runtime::{context::Cx, serving::Serve},
 };
 use std::collections::VecDeque;
-use tidewater_algebra::ring::{self, Column};
+use tidewater_algebra::ring::{Column, MAX_DIGITS};
 use tidewater_base::Party;
-use tidewater_sharing::opening::{Hop, MAX_WHOLE};
+use tidewater_program::Sketch;
+use tidewater_sharing::opening::Hop;
 
 /// The most chunks of a step. Each costs a message per peer and hop.
 const CHUNKS: usize = 3;
 
 pub(crate) struct Chunks {
-    /// The attempt and the step.
-    step: (AttemptId, u64),
-    /// Peers are asked before the step's length is known, so at first their number is a guess.
     openers: Vec<Opener>,
     started: bool,
     queued: VecDeque<Vec<Column>>,
@@ -26,28 +24,22 @@ pub(crate) struct Chunks {
 }
 
 impl Chunks {
-    /// Prepares a step that probably opens `bytes`.
-    pub fn new(cx: &Cx, step: (AttemptId, u64), bytes: usize) -> Self {
-        let (openers, started, queued, opened) = Default::default();
-        let mut chunks = Self { step, openers, started, queued, opened };
-        chunks.arrange(cx, bytes);
-        chunks
-    }
-
-    /// Makes an opener for each chunk of a step of this size, and returns their number.
-    fn arrange(&mut self, cx: &Cx, bytes: usize) -> usize {
-        let count = (bytes / (cx.limits.step_bytes / 8)).clamp(1, CHUNKS);
-        self.openers.truncate(count);
-        self.openers.extend((self.openers.len()..count).map(|chunk| {
-            let batch = Batch::Step(self.step.0, self.step.1, chunk as u8);
-            Opener::expecting(
-                cx,
-                batch,
-                (count, bytes / count),
-                cx.limits.step_bytes.max(2 * MAX_WHOLE) / 2,
-            )
-        }));
-        count
+    /// Prepares a step, so that peers can be asked for it before this party has its shares.
+    pub fn new(cx: &Cx, attempt: AttemptId, sketch: Sketch) -> Self {
+        let count = (sketch.bytes / (cx.limits.step_bytes / 8)).clamp(1, CHUNKS);
+        // Each precision may round its part of a chunk up by one element.
+        let rounding = if count > 1 { MAX_DIGITS * (MAX_DIGITS + 1) } else { 0 };
+        let bytes = sketch.bytes / count;
+        let opener = |chunk: usize| {
+            let batch = Batch::Step(attempt, sketch.step, chunk as u8);
+            Opener::beside(cx, batch, bytes + rounding, sketch.beside + sketch.bytes - bytes)
+        };
+        Self {
+            openers: (0..count).map(opener).collect(),
+            started: false,
+            queued: VecDeque::new(),
+            opened: Vec::new(),
+        }
     }
 
     pub fn is_started(&self) -> bool {
@@ -61,8 +53,7 @@ impl Chunks {
 
     /// Starts the first chunk of a batch. The others follow, one a turn.
     pub fn start(&mut self, cx: &mut Cx, shares: Vec<Column>) {
-        let bytes = ring::bytes(&ring::extents(&shares));
-        let count = self.arrange(cx, bytes);
+        let count = self.openers.len();
         let piece = |column: &Column, chunk: usize| {
             column
                 .part(column.len() * chunk / count..column.len() * (chunk + 1) / count)
@@ -91,14 +82,18 @@ impl Chunks {
         self.openers.iter_mut().for_each(|opener| opener.subscribe(cx, session));
     }
 
-    /// Returns the opened values, once. Calls after that still catch late liars.
-    pub fn advance(&mut self, cx: &mut Cx, session: &Session) -> Option<Vec<Column>> {
+    /// Calls after the values are opened still catch late liars.
+    pub fn advance(&mut self, cx: &mut Cx, session: &Session) {
         self.start_next(cx);
         for (index, opener) in self.openers.iter_mut().enumerate() {
             if let Some(values) = opener.advance(cx, session) {
                 self.opened[index] = Some(values);
             }
         }
+    }
+
+    /// The opened values, once.
+    pub fn take(&mut self) -> Option<Vec<Column>> {
         let done = !self.opened.is_empty() && self.opened.iter().all(Option::is_some);
         let mut chunks: Vec<_> = done.then(|| self.opened.drain(..).flatten().collect())?;
         if chunks.len() == 1 {

@@ -31,7 +31,7 @@ impl Online {
 pub struct Checkpoint {
     /// The steps done.
     pub step: u64,
-    /// The stock used.
+    /// The stock used, without that of the steps that were in flight.
     pub used: Demand,
     /// The blob of the values opened since the checkpoint before.
     pub opened: Root,

@@ -7,10 +7,10 @@
 
 use super::{Breach, Promise, Tally};
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use tidewater_algebra::ring::{self, Column, Extent, Matrix, point};
 use tidewater_base::{Committee, Party};
-use tidewater_program::{Machine, Plan, Status, Step, Stock, Totals};
+use tidewater_program::{Machine, Pace, Plan, Status, Step, Stock, Totals};
 use tidewater_protocol::{AttemptId, LotId, SessionId};
 use tidewater_sharing::opening::Hop;
 
@@ -62,26 +62,29 @@ pub(super) struct Masks {
 }
 
 /// The columns that each step opens. They do not depend on any value, so zeros show them.
-pub(super) fn steps(plan: &Plan, step_bytes: usize) -> Vec<Vec<Extent>> {
+pub(super) fn steps(plan: &Plan, pace: Pace) -> Vec<Vec<Extent>> {
     let pools =
         plan.for_filers().map(|filers| Totals::new(&filers).into_columns()).unwrap_or_default();
     let statuses = vec![Status::Absent; plan.banks()];
-    let (mut machine, mut steps) = (
-        Machine::new(plan, Totals::new(plan).with_filers(pools), statuses, step_bytes),
-        Vec::new(),
-    );
+    let mut machine = Machine::new(plan, Totals::new(plan).with_filers(pools), statuses, pace);
+    let mut steps = Vec::new();
+    let mut in_flight = VecDeque::new();
     loop {
+        let Some(take) = machine.needs() else {
+            machine.resume(in_flight.pop_front().expect("it waits for a step"));
+            continue;
+        };
         let mut stock = Stock::default();
-        for (item, count) in machine.needs().iter() {
+        for (item, count) in take.count.iter() {
             let zeros = |modulus| Column::zeros(modulus, count as usize);
             stock.put(item, item.columns().into_iter().map(zeros).collect());
         }
         match machine.step(stock) {
-            Step::Open(shares) => {
+            Step::Open { shares, .. } => {
                 steps.push(ring::extents(&shares));
-                machine.resume(shares);
+                in_flight.push_back(shares);
             }
-            Step::Drawn => {}
+            Step::Worked => {}
             Step::Done(_) => return steps,
         }
     }

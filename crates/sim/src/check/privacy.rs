@@ -90,7 +90,7 @@ impl Privacy {
             let (limits, banks) = (Limits::tiny(), self.masks.committee.n);
             let proposal = self.proposals.iter().find(|night| night.name == session.terms.name);
             let plan = proposal.and_then(|proposal| limits.compile(proposal, banks).ok());
-            let steps = plan.map(|plan| masks::steps(&plan, limits.step_bytes));
+            let steps = plan.map(|plan| masks::steps(&plan, limits.pace(session.terms.cold)));
             self.masks.steps.insert(session.id, steps.unwrap_or_default());
         }
     }

@@ -69,21 +69,24 @@ fn no_lie_spoils_matrices() -> Outcome {
     Ok(())
 }
 
-/// Wires are saved at every eighth checkpoint. A restart from them must not draw again.
+/// A restart from saved wires must not draw again.
 #[test]
 fn all_restart_from_wires_that_hold_half_used_bundles() -> Outcome {
-    let mut world = World::new(Scenario::calm(4, 1, &[Program { lanes: 800, ..POWERS }]));
-    world.play([Step::Crash(set([3]))])?;
+    const LANES: u64 = 800;
+    let mut world =
+        World::new(Scenario::calm(4, 1, &[Program { lanes: LANES as usize, ..POWERS }]));
+    let saved = 8;
+    (0..4).for_each(|party| world.limits(party).replayed_checkpoints = saved);
+    world.play([Step::Crash(everyone(4)), Step::Restart(set(0..3))])?;
     world.run_until(|world| {
-        world.session(0).is_some_and(|s| s.online.attempt.checkpoints.len() > 8)
+        world.session(0).is_some_and(|s| s.online.attempt.checkpoints.len() > saved)
     })?;
+    // The second group is drawn as the first is used up, and both were under way.
     let session = world.session(0).unwrap();
-    // The second group is drawn as soon as the first is used up, which the ninth step had not seen.
-    assert_eq!(products(&session.terms.demand)[2], 1600);
-    assert_eq!(
-        [7, 8].map(|index| products(&session.online.attempt.checkpoints[index].used)[2]),
-        [800; 2]
-    );
+    assert_eq!(products(&session.terms.demand)[2], 2 * LANES);
+    let drawn = products(&session.online.attempt.checkpoints[saved - 1].used)[2];
+    assert!(LANES < drawn && drawn < 2 * LANES, "{drawn}");
+    assert!(has_saved_wires(&mut world, 0));
     world.play([Step::Crash(set(0..3)), Step::Wait(ms(500)), Step::Restart(set(0..3))])?;
     world.finish()?;
     assert_eq!(world.tally().of("new attempts"), 0);

@@ -1,6 +1,7 @@
 //! Whole nights in the simulator. `World::finish` checks every promise, so each test here asserts
 //! only that its own story took place.
 
+mod abreast;
 mod bundles;
 mod burdens;
 mod caps;
@@ -77,6 +78,12 @@ fn replace(party: Party, loss: Loss) -> [Step; 3] {
 fn hold(world: &mut World, party: Party, is_held: bool) {
     let held = is_held.then(|| Scenario::name(0)).into_iter().collect();
     world.tell(party, Input::Means(Means { held, ..Means::default() }));
+}
+
+/// Whether a party would resume the first night from saved wires: they and their place are on its disk.
+fn has_saved_wires(world: &mut World, party: Party) -> bool {
+    let id = world.session(0).expect("the night is open").id;
+    tidewater_protocol::SHARES.keys_under(world.disk(party), &(id.0, "wires".to_owned())).len() >= 2
 }
 
 fn await_receipts(world: &mut World, banks: PartySet) -> Outcome {

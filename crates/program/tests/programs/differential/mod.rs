@@ -45,6 +45,8 @@ fn setup(rng: &mut ChaCha8Rng, is_small: bool) -> Setup {
     Setup {
         filed: Vec::new(),
         step_bytes,
+        abreast: pick(rng, &[1, 2, 8]),
+        short_bytes: pick(rng, &[0, 32, 256]),
         restarts: is_small && step_bytes > 512,
         masks,
         cheat: None,

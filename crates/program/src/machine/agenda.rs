@@ -1,0 +1,298 @@
+//! Every move of the machine, in order, from the plan and the pace alone. It sees no share, no value
+//! and no clock, so all parties give each step the same number and each gate the same items.
+//!
+//! Several steps may be in flight, and their values are taken in the order of sending. After each,
+//! whatever is ready is sent. So a gate too wide for one step computes one while others travel.
+//! Tasks under way go first, which bounds the half-done comparisons in memory by a few steps' worth.
+
+use super::draws::{Draw, Draws};
+use super::flow::Flow;
+use super::task::Task;
+use super::{Pace, Take};
+use crate::Plan;
+use crate::circuit::NodeId;
+use crate::gates::Price;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use tidewater_algebra::ring::Demand;
+
+/// The most weight in one task. Its stock, of up to four times that, then stays in the cache.
+const TASK_BYTES: usize = 256 << 10;
+/// No step is begun while this many are in flight. Each keeps requests waiting at every peer.
+const MOST_IN_FLIGHT: usize = 12;
+/// A move computes no further node once it has this many entries, so that the caller is never held
+/// up for long.
+const MOVE_ENTRIES: usize = 1 << 24;
+
+pub(super) enum Move {
+    /// Computes nodes that need no opening.
+    Compute(Vec<NodeId>),
+    Draw(Draw, Take),
+    Send(Arc<Flight>),
+    /// Takes the values of the oldest step in flight.
+    Receive(Arrival),
+}
+
+impl Move {
+    pub fn take(&self) -> Option<&Take> {
+        match self {
+            Self::Draw(_, take) => Some(take),
+            Self::Send(flight) => Some(&flight.take),
+            Self::Compute(_) | Self::Receive(_) => None,
+        }
+    }
+}
+
+/// One step: a round of some tasks, all in one opening.
+pub(super) struct Flight {
+    pub number: u64,
+    pub tasks: Vec<Task>,
+    pub take: Take,
+    /// The bytes that it opens.
+    pub bytes: usize,
+    weight: usize,
+}
+
+/// What a step's values complete.
+#[derive(Default)]
+pub(super) struct Arrival {
+    pub gates: Vec<usize>,
+    /// Products in bundles, by group and pair, whose operands have now both been opened.
+    pub products: Vec<(usize, usize)>,
+}
+
+pub(super) struct Agenda {
+    plan: Plan,
+    pace: Pace,
+    flow: Flow,
+    draws: Draws,
+    /// The tasks that are between two rounds, oldest first.
+    waiting: VecDeque<Task>,
+    flights: VecDeque<Arc<Flight>>,
+    /// How many entries are done, of each gate that is partly done.
+    finished: BTreeMap<usize, usize>,
+    /// The stock that the moves so far take, and how many of them send.
+    used: Demand,
+    steps: u64,
+    /// The moves that have been worked out and not handed over.
+    moves: VecDeque<Move>,
+}
+
+impl Agenda {
+    pub fn new(plan: &Plan, pace: Pace) -> Self {
+        let mut agenda = Self {
+            plan: plan.clone(),
+            pace,
+            flow: Flow::new(plan, pace.overlaps()),
+            draws: Draws::new(plan.bundles(), pace.step_bytes),
+            waiting: VecDeque::new(),
+            flights: VecDeque::new(),
+            finished: BTreeMap::new(),
+            used: Demand::default(),
+            steps: 0,
+            moves: VecDeque::new(),
+        };
+        agenda.look_ahead();
+        agenda
+    }
+
+    /// The next moves. They reach as far as one that takes stock, if any is left.
+    pub fn coming(&self) -> impl Iterator<Item = &Move> {
+        self.moves.iter()
+    }
+
+    fn look_ahead(&mut self) {
+        while self.moves.iter().all(|next| next.take().is_none()) {
+            self.compute();
+            self.draw_due();
+            self.send();
+            if self.flights.is_empty() {
+                return;
+            }
+            self.draw_early();
+            self.receive();
+        }
+    }
+
+    fn compute(&mut self) {
+        let mut nodes = Vec::new();
+        let mut entries = 0;
+        while let Some(id) = self.flow.due.pop_first() {
+            self.flow.announce(&self.plan, id);
+            nodes.push(id);
+            entries += self.plan.nodes()[id].len;
+            if entries >= MOVE_ENTRIES || self.flow.due.is_empty() {
+                self.moves.push_back(Move::Compute(std::mem::take(&mut nodes)));
+                entries = 0;
+            }
+        }
+    }
+
+    fn draw_due(&mut self) {
+        while let Some(draw) = self.draws.due(self.plan.bundles()) {
+            self.draw(draw);
+        }
+    }
+
+    fn draw_early(&mut self) {
+        while let Some(draw) = self.draws.early(self.plan.bundles()) {
+            self.draw(draw);
+        }
+    }
+
+    fn draw(&mut self, draw: Draw) {
+        let count = Demand::from_iter([(self.plan.bundles().item(), draw.entries.len() as u64)]);
+        let take = self.take(count);
+        self.moves.push_back(Move::Draw(draw, take));
+    }
+
+    /// Gives out the next items of each kind. Nothing else does, so no item goes out twice.
+    fn take(&mut self, count: Demand) -> Take {
+        let after = self.used.clone();
+        self.used.add_all(&count, 1);
+        Take { after, count }
+    }
+
+    fn send(&mut self) {
+        while self.flights.len() < MOST_IN_FLIGHT {
+            let in_flight: usize = self.flights.iter().map(|flight| flight.weight).sum();
+            let room = self.pace.flight_bytes.saturating_sub(in_flight).min(self.pace.step_bytes);
+            // Filling every small gap would leave ever more and smaller steps.
+            if in_flight > 0 && 2 * room < self.pace.step_bytes {
+                return;
+            }
+            let mut tasks = self.fill(room);
+            if tasks.is_empty() {
+                return;
+            }
+            if let Some(least) = self.least_leading_height(&tasks) {
+                let leads = |task: &mut Task| task.height(&self.plan) >= least;
+                let leaders = tasks.extract_if(.., leads).collect();
+                self.launch(leaders);
+            }
+            self.launch(tasks);
+        }
+    }
+
+    /// The tasks of one step, of which the first may be heavier than `room`.
+    fn fill(&mut self, mut room: usize) -> Vec<Task> {
+        let plan = &self.plan;
+        let mut tasks = Vec::new();
+        while let Some(task) = self.waiting.front() {
+            if task.weight(plan) > room && !tasks.is_empty() {
+                return tasks;
+            }
+            room = room.saturating_sub(task.weight(plan));
+            tasks.extend(self.waiting.pop_front());
+        }
+        self.flow.ready.retain(|&(_, index), start| {
+            let gate = &plan.gates()[index];
+            // A task is sized for its heaviest round, so that each of its rounds fits a step.
+            let heaviest = gate.prices.iter().map(Price::weight).max().expect("a gate has a round");
+            while gate.bundled.is_none_or(|(group, _)| self.draws.holds(group)) {
+                let fitting = (room / heaviest).max(usize::from(tasks.is_empty()));
+                let len = fitting.min((TASK_BYTES / heaviest).max(1)).min(gate.len - *start);
+                if len == 0 {
+                    break;
+                }
+                let task = Task { gate: index, entries: *start..*start + len, round: 0 };
+                room = room.saturating_sub(task.weight(plan));
+                *start += len;
+                tasks.push(task);
+            }
+            *start < gate.len
+        });
+        tasks
+    }
+
+    /// A short step takes one hop, and a long one two. So if the tasks with the most rounds ahead of
+    /// them make a short step, and the others a long one, the former go apart and gain a round.
+    fn least_leading_height(&self, tasks: &[Task]) -> Option<usize> {
+        if !self.pace.overlaps() {
+            return None;
+        }
+        let mut bytes_by_height = BTreeMap::<Reverse<usize>, usize>::new();
+        for task in tasks {
+            *bytes_by_height.entry(Reverse(task.height(&self.plan))).or_default() +=
+                task.bytes(&self.plan);
+        }
+        let all: usize = bytes_by_height.values().sum();
+        let mut leading = 0;
+        let mut least = None;
+        for (Reverse(height), bytes) in bytes_by_height {
+            if leading + bytes > self.pace.short_bytes {
+                break;
+            }
+            leading += bytes;
+            least = Some(height);
+        }
+        least.filter(|_| all - leading > self.pace.short_bytes)
+    }
+
+    fn launch(&mut self, tasks: Vec<Task>) {
+        let needs = tasks.iter().flat_map(|task| task.needs(&self.plan));
+        let count = needs.map(|(item, count)| (item, count as u64)).collect();
+        let flight = Arc::new(Flight {
+            number: self.steps,
+            take: self.take(count),
+            bytes: tasks.iter().map(|task| task.bytes(&self.plan)).sum(),
+            weight: tasks.iter().map(|task| task.weight(&self.plan)).sum(),
+            tasks,
+        });
+        self.steps += 1;
+        self.flights.push_back(flight.clone());
+        self.moves.push_back(Move::Send(flight));
+    }
+
+    /// Short steps behind a long one end when it does, so what follows them all shares a step again.
+    fn receive(&mut self) {
+        let oldest = self.flights.pop_front().expect("a step is in flight");
+        self.land(&oldest);
+        let short_bytes = self.pace.short_bytes;
+        if oldest.bytes > short_bytes {
+            while let Some(short) = self.flights.pop_front_if(|next| next.bytes <= short_bytes) {
+                self.land(&short);
+            }
+        }
+    }
+
+    fn land(&mut self, flight: &Flight) {
+        let mut arrival = Arrival::default();
+        for task in &flight.tasks {
+            if !task.is_last(&self.plan) {
+                self.waiting.push_back(Task { round: task.round + 1, ..task.clone() });
+                continue;
+            }
+            let finished = self.finished.remove(&task.gate).unwrap_or(0) + task.entries.len();
+            if finished < self.plan.gates()[task.gate].len {
+                self.finished.insert(task.gate, finished);
+            } else {
+                self.complete(task.gate, &mut arrival);
+            }
+        }
+        self.moves.push_back(Move::Receive(arrival));
+    }
+
+    fn complete(&mut self, index: usize, arrival: &mut Arrival) {
+        let gate = &self.plan.gates()[index];
+        arrival.gates.push(index);
+        gate.nodes.iter().for_each(|&id| self.flow.announce(&self.plan, id));
+        let Some((group, mask)) = gate.bundled else { return };
+        let bundles = self.plan.bundles();
+        for pair in self.draws.opened(bundles, group, mask) {
+            arrival.products.push((group, pair));
+            self.flow.announce(&self.plan, bundles.groups[group].products[pair]);
+        }
+    }
+}
+
+impl Iterator for Agenda {
+    type Item = Move;
+
+    fn next(&mut self) -> Option<Move> {
+        let next = self.moves.pop_front();
+        self.look_ahead();
+        next
+    }
+}

@@ -1,0 +1,147 @@
+//! A party's shares as the machine works on them, which is all that it saves.
+
+use super::agenda::{Arrival, Flight};
+use super::draws::Draw;
+use super::hands::Hands;
+use super::task::{Bench, Sent, Task, copy_parts};
+use crate::circuit::{Class, Node, NodeId};
+use crate::compute::GRAIN;
+use crate::gates::Shelves;
+use crate::outcome::{compute_joint, read_outcome, readers, release};
+use crate::wire::{Wire, Wires};
+use crate::{Outcome, Plan, Status};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use tidewater_algebra::ring::{Column, View};
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct State {
+    statuses: Vec<Status>,
+    wires: Wires<'static>,
+    /// For each node, how many readers have yet to finish.
+    readers: Vec<u32>,
+    /// What each task's last round left, by its gate and first entry.
+    held: BTreeMap<(usize, usize), Vec<Column>>,
+    hands: Hands,
+}
+
+impl State {
+    /// `wires` holds the gathers.
+    pub fn new(plan: &Plan, wires: Wires<'static>, statuses: Vec<Status>) -> Self {
+        let readers = readers(plan);
+        Self { statuses, wires, readers, held: BTreeMap::new(), hands: Hands::default() }
+    }
+
+    pub fn compute(&mut self, plan: &Plan, nodes: &[NodeId]) {
+        for &id in nodes {
+            self.wires[id] = compute_joint(plan, id, &self.wires, &self.statuses);
+            self.release_operands(plan, id);
+        }
+    }
+
+    fn release_operands(&mut self, plan: &Plan, id: NodeId) {
+        release(&plan.nodes()[id].op, &mut self.wires, &mut self.readers);
+    }
+
+    pub fn draw(&mut self, plan: &Plan, draw: &Draw, stock: &Shelves) {
+        self.hands.draw(plan.bundles(), draw, &stock[&plan.bundles().item()]);
+    }
+
+    fn bench<'a>(&'a self, plan: &'a Plan) -> Bench<'a> {
+        Bench { plan, wires: &self.wires, hands: &self.hands }
+    }
+
+    /// It changes nothing, and nothing that it reads changes until the step's values come. So a
+    /// restored machine sends the same again.
+    pub fn send(&self, plan: &Plan, flight: &Flight, stock: Shelves) -> (Vec<Column>, Sent) {
+        let held = |task: &Task| self.held.get(&task.key()).map_or(&[][..], Vec::as_slice);
+        let held: Vec<_> = flight.tasks.iter().map(held).collect();
+        self.bench(plan).send(&flight.tasks, &held, stock)
+    }
+
+    pub fn receive(&mut self, plan: &Plan, flight: &Flight, sent: Sent, opened: &[Column]) {
+        let held =
+            flight.tasks.iter().map(|task| self.held.remove(&task.key()).unwrap_or_default());
+        let held = held.collect();
+        let left = self.bench(plan).receive(&flight.tasks, held, sent, opened);
+        let mut done = Vec::new();
+        for (task, left) in flight.tasks.iter().zip(left) {
+            if task.is_last(plan) {
+                done.push(Done { task, results: left });
+            } else {
+                self.held.insert(task.key(), left);
+            }
+        }
+        let follows = |a: &Done, b: &Done| (a.task.gate, a.task.entries.end) == b.task.key();
+        done.chunk_by(follows).for_each(|run| self.deliver(plan, run));
+    }
+
+    /// Puts the results of consecutive tasks in their wires.
+    fn deliver(&mut self, plan: &Plan, run: &[Done]) {
+        let first = &run[0];
+        let entries = first.task.entries.start..run[run.len() - 1].task.entries.end;
+        let gate = &plan.gates()[first.task.gate];
+        let parts = |result: usize| Vec::from_iter(run.iter().map(|it| it.results[result].view()));
+        if let Some((group, mask)) = gate.bundled {
+            copy_parts(self.hands.opened(group, mask).part_mut(entries.clone()), &parts(0));
+        }
+        let width = first.results[0].len() / first.task.entries.len();
+        let rows = |&id: &usize| {
+            (0..plan.nodes()[id].len).step_by(gate.len * width).map(move |row| (id, row))
+        };
+        for (result, (id, row)) in gate.nodes.iter().flat_map(rows).enumerate() {
+            let place = row + entries.start * width..row + entries.end * width;
+            write(&mut self.wires[id], &plan.nodes()[id], place, &parts(result));
+        }
+    }
+
+    pub fn complete(&mut self, plan: &Plan, arrival: &Arrival) {
+        for &index in &arrival.gates {
+            plan.gates()[index].nodes.iter().for_each(|&id| self.release_operands(plan, id));
+        }
+        for &(group, pair) in &arrival.products {
+            let id = plan.bundles().groups[group].products[pair];
+            self.wires[id] = Wire::Column(self.hands.multiply(plan.bundles(), group, pair));
+            self.release_operands(plan, id);
+        }
+    }
+
+    pub fn outcome(&self, plan: &Plan) -> Outcome {
+        read_outcome(plan, &self.wires, &self.statuses)
+    }
+}
+
+/// A task after its last round.
+struct Done<'a> {
+    task: &'a Task,
+    results: Vec<Column>,
+}
+
+/// Writes some of a node's entries.
+fn write(wire: &mut Wire, node: &Node, place: Range<usize>, parts: &[View]) {
+    if let Wire::Empty = wire {
+        *wire = match node.class {
+            Class::Shared => Wire::Column(Column::zeros(node.modulus, node.len)),
+            _ => Wire::Clear(vec![0; node.len]),
+        };
+    }
+    match wire {
+        Wire::Clear(values) => {
+            let blocks: Vec<View> = parts.iter().flat_map(|part| part.chunks(GRAIN)).collect();
+            let (place_len, mut rest) = (place.len(), &mut values[place]);
+            let places: Vec<_> =
+                blocks.iter().filter_map(|block| rest.split_off_mut(..block.len())).collect();
+            let grain = (GRAIN / 16 * blocks.len()).div_ceil(place_len);
+            (places, blocks).into_par_iter().with_min_len(grain).for_each(|(to, block)| {
+                to.copy_from_slice(&block.to_i128s().expect("an opening has few digits"));
+            });
+        }
+        Wire::Column(column) => copy_parts(column.part_mut(place), parts),
+        _ => unreachable!("a gate's wire is its own"),
+    }
+}
+
+#[cfg(test)]
+tidewater_golden::pin!(format::<State>("machine-state"));

@@ -1,0 +1,72 @@
+//! Nights with several steps in flight. A checkpoint then falls between a step's sending and its values.
+
+use crate::*;
+use tidewater_program::Sketch;
+use tidewater_sim::Milestone;
+
+const WIDE: Program = Program { lanes: 1200, powers: true, comparison: true, ..PRODUCTS };
+
+fn night(cold: bool) -> World {
+    let mut scenario = Scenario::calm(4, 1, &[WIDE]);
+    scenario.nights[0].cold = cold;
+    World::new(scenario)
+}
+
+fn outline(world: &mut World, cold: bool) -> Vec<Sketch> {
+    let limits = world.limits(0).clone();
+    let mut scenario = Scenario::calm(4, 1, &[WIDE]);
+    scenario.nights[0].cold = cold;
+    limits.compile(&scenario.proposal(0), 4).unwrap().outline(limits.pace(cold)).collect()
+}
+
+/// Runs until the checkpoint of this index is stable, and returns how many steps it cut in flight.
+fn pass_checkpoint(world: &mut World, index: usize, cold: bool) -> Result<usize, Breach> {
+    world.run_until(|world| {
+        world.session(0).is_some_and(|session| session.online.attempt.checkpoints.len() > index)
+    })?;
+    let step = world.session(0).unwrap().online.attempt.checkpoints[index].step;
+    let is_cut = |sketch: &&Sketch| sketch.after < step && step <= sketch.step;
+    Ok(outline(world, cold).iter().filter(is_cut).count())
+}
+
+#[test]
+fn all_restart_from_wires_that_were_saved_with_steps_in_flight() -> Outcome {
+    let mut world = night(false);
+    world.play([Step::Crash(set([3]))])?;
+    let saved = world.limits(0).replayed_checkpoints - 1;
+    assert!(pass_checkpoint(&mut world, saved, false)? >= 1);
+    world.run_until(|world| (0..3).all(|party| has_saved_wires(world, party)))?;
+    assert!(world.delivery(0, 0).is_none(), "the evaluation is under way");
+    world.play([Step::Crash(set(0..3)), Step::Wait(ms(500)), Step::Restart(set(0..3))])?;
+    assert_eq!(world.finish()?.tally.of("new attempts"), 0);
+    Ok(())
+}
+
+#[test]
+fn a_laggard_replays_steps_that_overlapped_and_then_stands_in() -> Outcome {
+    let mut world = night(false);
+    world.reach(0, Milestone::Sealed)?;
+    world.play([Step::Crash(set([3]))])?;
+    assert!(pass_checkpoint(&mut world, 4, false)? >= 2);
+    world.play([Step::Restart(set([3])), Step::Crash(set([2]))])?;
+    assert!(world.delivery(0, 0).is_none(), "the laggard is needed");
+    assert_eq!(world.finish()?.tally.of("new attempts"), 0);
+    Ok(())
+}
+
+#[test]
+fn a_cold_night_has_one_full_step_in_flight_and_resumes_at_any_checkpoint() -> Outcome {
+    let mut world = night(true);
+    let step_bytes = world.limits(0).step_bytes;
+    assert!(outline(&mut world, true).iter().all(|step| step.bytes + step.beside <= step_bytes));
+    for (index, party) in [(0, 1), (3, 2), (6, 3)] {
+        pass_checkpoint(&mut world, index, true)?;
+        world.play([
+            Step::Crash(set([party])),
+            Step::Wait(ms(200)),
+            Step::Restart(set([party])),
+        ])?;
+    }
+    assert_eq!(world.finish()?.tally.of("new attempts"), 0);
+    Ok(())
+}
