@@ -1,7 +1,11 @@
 //! Standing orders: what a follower takes, what all fall back on, and several orders side by side.
 
-use crate::harness::*;
-use tidewater_node::{Config, api::*};
+use crate::{
+    harness::*,
+    upgrade::{start, unpack},
+};
+use tidewater_node::{Config, api::*, check_upgrade};
+use tidewater_program::library::{Disclosure, clearing_source};
 
 /// Only one bank would hold `loan`. Forty rows leave room for four changes.
 fn catalogue() -> String {
@@ -178,4 +182,32 @@ fn each_prefix_has_its_own_order_and_an_order_may_have_several_cut_offs() {
     consortium.banks.iter().for_each(|bank| drop(bank.client().submit_csv(&name, &book(""), None)));
     consortium.banks[0].reach(&name, Milestone::Delivered);
     assert_eq!(missing(), None);
+}
+
+#[test]
+fn the_second_releases_orders_get_todays_text_and_keep_last_nights_catalogue() {
+    let mut consortium = unpack("second-settled");
+    assert!(check_upgrade(&consortium.banks[1].folder).unwrap().order_renewed);
+    start(&mut consortium, &[1, 2, 3]);
+    let source = clearing_source(Disclosure::Groups, false);
+    // Fourteen hours ahead, so that even on the day of the recording this is a later night.
+    let cutoff = format!("{} Pacific/Kiritimati", time_of_day(halfway_in(0) + 14 * 3600));
+    for bank in consortium.running() {
+        let stored = bank.client().schedule().unwrap().unwrap();
+        assert_eq!(stored.next.source, source);
+        assert_eq!(stored.timetable.follow.as_deref(), Some("alder"));
+        let timetable = Timetable {
+            cutoff: Some(cutoff.clone()),
+            cutoff_utc: None,
+            lead_minutes: Some(10),
+            ..stored.timetable
+        };
+        let catalogue = TextFile::new("first.csv", "cell,group,limit\nzen/fx,zen,250.00\n");
+        let program = Program::Clearing { catalogue, disclose: Disclosure::Groups };
+        bank.client().set_schedule(&ScheduleRequest { timetable, program, cold: false }).unwrap();
+    }
+    let name = scheduled(&consortium.banks[1]).name;
+    assert!(opened_on(&consortium, &name).contains("zen/fx,zen,275\n"));
+    let terms = consortium.banks[1].client().terms(&name, &TermsRequest::default()).unwrap();
+    assert_eq!(terms.preview.source, source);
 }
