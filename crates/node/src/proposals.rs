@@ -61,7 +61,7 @@ fn compile(proposal: &Proposal, banks: usize) -> Result<Plan, Problem> {
 
 /// Refuses a proposal that a node with these means would not approve.
 pub(crate) fn check_means(proposal: &Proposal, banks: usize, means: &Means) -> Result<(), Problem> {
-    match means.shortfall(&compile(proposal, banks)?.footprint()) {
+    match means.shortfall(&compile(proposal, banks)?.footprint().when(proposal.cold)) {
         Some(cause) => Err(Problem::invalid(format_args!("this node cannot run the job: {cause}"))),
         None => Ok(()),
     }
@@ -70,7 +70,7 @@ pub(crate) fn check_means(proposal: &Proposal, banks: usize, means: &Means) -> R
 /// Compiles a proposal, and says what it reveals and costs.
 pub(crate) fn preview(proposal: &Proposal, banks: usize) -> Result<Preview, Problem> {
     let plan = compile(proposal, banks)?;
-    let (cost, footprint) = (plan.cost(), plan.footprint());
+    let (cost, footprint) = (plan.cost(), plan.footprint().when(proposal.cold));
     Ok(Preview {
         name: proposal.name.clone(),
         proposal: proposal.digest(),

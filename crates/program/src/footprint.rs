@@ -25,12 +25,25 @@ pub struct Footprint {
     pub memory: u64,
     /// Its peak use of the disk.
     pub disk: u64,
+    /// The same in a cold session, which frees stock and opened values as it goes.
+    pub cold_disk: u64,
     /// All that it sends.
     pub sent: u64,
     /// The most that the encoded result can take.
     pub result: u64,
     /// The array entries that it computes. This alone is no count of bytes.
     pub work: u64,
+}
+
+impl Footprint {
+    /// The most stock and opened values that a cold session keeps: its windows, and the checkpoints
+    /// that a laggard may replay.
+    pub const MOST_KEPT_WHEN_COLD: u64 = 1120 << 20;
+
+    /// The needs of a session that is cold, or not.
+    pub fn when(self, cold: bool) -> Self {
+        Self { disk: if cold { self.cold_disk } else { self.disk }, ..self }
+    }
 }
 
 impl Plan {
@@ -57,14 +70,28 @@ impl Plan {
         let finishing = 2 * (entries * size_of::<Option<i128>>() as u64 + result);
         let working = MOST_WORKING_MEMORY.min(making * 5 / 2 + 4 * opened);
         let overhead = n * n * BYTES_FOR_EACH_PAIR;
+        // The job is held decoded, encoded, and indexed by its labels or beside the result.
+        let tables = 3 * self.job_bytes();
+        let lasting = overhead + inputs * 3 / 2 + 2 * wires + 2 * result;
+        let passing = making + opened;
         Footprint {
-            memory: LEAST_MEMORY + overhead + working + filing.max(2 * wires + finishing),
-            disk: overhead + inputs * 3 / 2 + making + opened + 2 * wires + 2 * result,
+            memory: LEAST_MEMORY + overhead + tables + working + filing.max(2 * wires + finishing),
+            disk: lasting + passing,
+            cold_disk: lasting + passing.min(Footprint::MOST_KEPT_WHEN_COLD),
             // An opened value goes through a relay, and the transport adds a tenth.
             sent: n * SENT_FOR_EACH_BANK + (inputs + making + 2 * opened) * 11 / 10,
             result,
             work: self.nodes().iter().map(|node| node.len as u64).sum(),
         }
+    }
+
+    /// What the job's labels, maps and parameters take in memory.
+    fn job_bytes(&self) -> u64 {
+        let job = self.job();
+        let labels = job.axes.values().flatten().map(|label| size_of::<String>() + label.len());
+        let maps = job.maps.values().map(|map| size_of_val(&map[..]));
+        let params = job.params.values().map(|param| size_of_val(&param[..]));
+        labels.chain(maps).chain(params).sum::<usize>() as u64
     }
 
     /// The most bytes of the encoded outcome, and its entries.

@@ -26,13 +26,20 @@ impl Plan {
     }
 
     fn describe_cost(&self) -> [String; 5] {
-        let (cost, Footprint { memory, disk, sent, result, .. }) = (self.cost(), self.footprint());
+        let cost = self.cost();
+        let Footprint { memory, disk, cold_disk, sent, result, .. } = self.footprint();
+        let if_cold = if cold_disk < disk {
+            format!(" ({} if cold)", size(cold_disk))
+        } else {
+            String::new()
+        };
         let dealt = ring::bytes(&self.sections().concat()) as u64;
         let [dealt, memory, disk, sent, result] = [dealt, memory, disk, sent, result].map(size);
         [
             "Estimated cost for each node:".into(),
             format!(
-                "  {memory} of memory, {disk} of disk, {sent} sent, and a result of at most {result}"
+                "  {memory} of memory, {disk} of disk{if_cold}, {sent} sent, and a result of at most \
+                 {result}"
             ),
             format!("  its input is {dealt} with its proof of {} products", cost.proved),
             format!("  preprocessing: {} multiplications", cost.multiplications()),

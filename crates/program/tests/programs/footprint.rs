@@ -47,3 +47,24 @@ fn no_result_is_larger_than_its_estimate() {
         assert!(actual <= estimate && estimate < 3 * actual, "{actual} {estimate}");
     }
 }
+
+#[test]
+fn a_cold_session_needs_only_the_disk_that_it_keeps() {
+    let source = "input x: field\naxis lane = 100000\nlet a = sum(x, bank) + index(lane)\n\
+                  repeat 1000 { a = a * a }\noutput o: field = sum(a)\n";
+    let plan = plan(job(source), 4);
+    let [warm, cold] = [false, true].map(|cold| plan.footprint().when(cold).disk >> 20);
+    // A run of it peaked at 790 MiB.
+    assert!(warm > 3000 && (790..1200).contains(&cold), "{warm} and {cold}");
+    assert!(plan.explain().contains("GB if cold"));
+}
+
+#[test]
+fn a_large_catalogue_counts_towards_the_memory() {
+    let memory = |length: usize| {
+        let mut job = job("axis cell\ninput x: field\noutput o: field = sum(x, bank)\n");
+        job.axes.insert("cell".into(), (0..10_000).map(|at| format!("{at:length$}")).collect());
+        plan(job, 4).footprint().memory
+    };
+    assert!(memory(110) - memory(10) >= 2_000_000);
+}

@@ -25,16 +25,40 @@ impl Means {
         let lacks = |need: u64, has: Option<u64>| {
             has.filter(|has| need > *has).map(|has| (need.div_ceil(1 << 20), has >> 20))
         };
+        // The estimate may be low by a third of the true peak, and a node that passes its limit dies.
+        let memory = needs.memory + needs.memory / 2;
         Some(if let Some((need, most)) = lacks(needs.result, Some(MAX_DOCUMENT as u64)) {
             format!("its result could take {need} MiB, and a node can fetch {most}; output less")
         } else if needs.work > MAX_WORK {
             let (work, most) = (needs.work as f64, MAX_WORK as f64);
             format!("it computes {work:.1e} array entries, and the limit is {most:.1e}")
-        } else if let Some((need, has)) = lacks(needs.memory, self.memory) {
+        } else if let Some((need, has)) = lacks(memory, self.memory) {
             format!("it needs up to {need} MiB of memory, and this node may use {has}")
         } else {
             let (need, has) = lacks(needs.disk, self.disk)?;
             format!("it needs about {need} MiB of disk, and this node has {has}; free some")
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Limits;
+
+    #[test]
+    fn a_job_may_be_estimated_at_two_thirds_of_the_memory() {
+        let means = Means { memory: Some(3000 << 20), ..Means::default() };
+        let needing = |mib: u64| Footprint { memory: mib << 20, ..Footprint::default() };
+        assert_eq!(means.shortfall(&needing(2000)), None);
+        assert!(means.shortfall(&needing(2002)).unwrap().contains("up to 3003 MiB of memory"));
+    }
+
+    #[test]
+    fn the_estimate_for_a_cold_session_has_the_ledgers_sizes() {
+        let limits = Limits::default();
+        let windows = limits.windows * limits.window_bytes;
+        let checkpoints = limits.replayed_checkpoints as u64 * limits.checkpoint_bytes;
+        assert_eq!(Footprint::MOST_KEPT_WHEN_COLD, windows + checkpoints);
     }
 }

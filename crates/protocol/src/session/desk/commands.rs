@@ -232,7 +232,7 @@ fn terms_of(cx: &Cx, means: &Means, proposal: &Proposal) -> Result<(Terms, Vec<u
     if plan.register().len() > cx.limits.filers.seats {
         return Err(Refusal::Invalid("this release runs no job with filers".into()));
     }
-    if let Some(cause) = means.shortfall(&plan.footprint()) {
+    if let Some(cause) = means.shortfall(&plan.footprint().when(proposal.cold)) {
         return Err(Refusal::Invalid(format!(
             "this node cannot run session {:?}: {cause}",
             proposal.name

@@ -91,7 +91,8 @@ impl Desk {
     pub fn weigh(&mut self, session: &Session, plan: &Plan) {
         if !self.affords.contains_key(&session.id) {
             let disk = self.means.disk.filter(|_| !self.approves(&session.terms));
-            let shortfall = Means { disk, ..self.means.clone() }.shortfall(&plan.footprint());
+            let needs = plan.footprint().when(session.terms.cold);
+            let shortfall = Means { disk, ..self.means.clone() }.shortfall(&needs);
             if let Some(cause) = &shortfall {
                 tracing::warn!(
                     session = session.terms.name,
