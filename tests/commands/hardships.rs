@@ -28,6 +28,13 @@ fn consortium(log: impl Into<Stdio>) -> Desk {
     desk
 }
 
+/// The most memory that the first node has had.
+fn peak_mib(desk: &Desk) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", desk.nodes[0].id())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+}
+
 /// The first node finishes the night, and then stops when asked.
 fn carries_on(mut desk: Desk) {
     desk.each("submit night book.csv --timeout 60");
@@ -36,10 +43,7 @@ fn carries_on(mut desk: Desk) {
         desk.json("-C a result night --wait --timeout 60")["cells"]["rows"][0]["net"],
         "6.00"
     );
-    let status = fs::read_to_string(format!("/proc/{}/status", desk.nodes[0].id())).unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    let peak_kib: u64 = peak.trim_end_matches("kB").trim().parse().unwrap();
-    assert!(peak_kib < 2 << 20, "{peak}");
+    assert!(peak_mib(&desk) < 2048, "{}", peak_mib(&desk));
     kill_process(Pid::from_child(&desk.nodes[0]), Signal::TERM).unwrap();
     let asked = Instant::now();
     while desk.nodes[0].try_wait().unwrap().is_none() {
@@ -56,6 +60,36 @@ fn idle_connections_shut_nobody_out() {
     let address = desk.read("a/endpoint").trim().to_owned();
     let _idle: Vec<_> = (0..1100).map(|_| TcpStream::connect(&address).unwrap()).collect();
     desk.ok(&format!("-C a --url http://{address} status"));
+    carries_on(desk);
+}
+
+#[test]
+fn readers_of_a_result_share_its_memory() {
+    let desk = consortium(Stdio::null());
+    let rows: String = (0..30_000).map(|cell| format!("c{cell:0200},g,1\n")).collect();
+    desk.write("wide.csv", &format!("cell,group,limit\nx,g,1\ny,g,1\n{rows}"));
+    desk.each("approve wide --catalogue wide.csv --disclose cells --yes");
+    desk.each("submit wide book.csv --timeout 60");
+    desk.vote("cutoff wide");
+    desk.ok("-C a report wide --wait --timeout 60");
+    let (address, token) = (desk.read("a/endpoint"), desk.read("a/token"));
+    let before = peak_mib(&desk);
+    for part in ["tables", "columns", "tables/cells", "evidence"] {
+        let ask = |_| {
+            let mut stream = TcpStream::connect(address.trim()).unwrap();
+            let head = format!("Authorization: Bearer {}\r\nConnection: close", token.trim());
+            write!(stream, "GET /v1/results/wide/{part} HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+            stream
+        };
+        let readers: Vec<_> = (0..64).map(ask).collect();
+        // All 64 answers are under way before any is read.
+        readers.iter().for_each(|reader| assert_eq!(reader.peek(&mut [0]).unwrap(), 1));
+        for mut reader in readers {
+            assert!(std::io::copy(&mut reader, &mut std::io::sink()).unwrap() > 6_000_000);
+        }
+    }
+    // A copy for each reader would take 400 MiB.
+    assert!(peak_mib(&desk) < before + 150, "from {before} to {}", peak_mib(&desk));
     carries_on(desk);
 }
 

@@ -1,5 +1,7 @@
 //! The command line as an operator meets it: its answers, its exit codes and its refusals.
 
+#[cfg(target_os = "linux")]
+mod clocks;
 mod desk;
 #[cfg(target_os = "linux")]
 mod hardships;
