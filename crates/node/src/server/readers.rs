@@ -20,12 +20,12 @@ use std::{
     collections::HashMap,
     io,
     pin::Pin,
-    sync::{Arc, Weak},
+    sync::{Arc, Mutex, Weak},
     task::{Context, Poll, ready},
     time::Duration,
 };
 use tokio::{
-    sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc},
+    sync::{OnceCell, OwnedSemaphorePermit, Semaphore, mpsc},
     time::timeout,
 };
 
@@ -41,13 +41,18 @@ const ROOM_PATIENCE: Duration = Duration::from_secs(120);
 /// What a node's readers share.
 pub(super) struct Readers {
     hub: Arc<Hub>,
-    /// The answers that are being sent. Whoever holds this may render another.
-    sending: Mutex<HashMap<Key, Weak<Answer>>>,
+    /// The answers that are awaited or being sent.
+    shared: Mutex<HashMap<Key, Weak<Slot>>>,
+    /// Held from the start of rendering until the budget has taken the answer.
+    turn: Semaphore,
     room: Arc<Semaphore>,
 }
 
 /// A request's path and query, and the number of results, on which `latest` depends.
 type Key = (String, usize);
+
+/// The first of its readers to get a turn fills it.
+type Slot = OnceCell<Answer>;
 
 struct Answer {
     status: StatusCode,
@@ -58,7 +63,27 @@ struct Answer {
 
 impl Readers {
     pub fn new(hub: Arc<Hub>) -> Arc<Self> {
-        Arc::new(Self { hub, sending: Mutex::default(), room: Arc::new(Semaphore::new(BUDGET)) })
+        let room = Arc::new(Semaphore::new(BUDGET));
+        Arc::new(Self { hub, shared: Mutex::default(), turn: Semaphore::new(1), room })
+    }
+
+    fn slot_for(&self, request: &Request) -> Arc<Slot> {
+        let key = (request.uri().to_string(), self.hub.view().results.len());
+        let mut shared = self.shared.lock().expect("the lock is not poisoned");
+        shared.retain(|_, slot| slot.strong_count() > 0);
+        let slot = shared.get(&key).and_then(Weak::upgrade).unwrap_or_default();
+        shared.insert(key, Arc::downgrade(&slot));
+        slot
+    }
+
+    /// Gives a large answer, or else a response that needs no budget.
+    async fn render(&self, request: Request, next: Next) -> Result<Answer, Response> {
+        let _turn = self.turn.acquire().await;
+        let response = next.run(request).await;
+        if response.body().size_hint().lower() <= PIECE as u64 {
+            return Err(response);
+        }
+        hold(&self.room, response).await.map_err(Problem::into_response)
     }
 }
 
@@ -75,27 +100,15 @@ pub(super) async fn ration(
     }
     // A correction changes a proof, so that is never shared.
     let is_shared = is_part && request.method() == Method::GET;
-    let mut sending = readers.sending.lock().await;
-    let key = is_shared.then(|| (request.uri().to_string(), readers.hub.view().results.len()));
-    sending.retain(|_, answer| answer.strong_count() > 0);
-    if let Some(answer) = key.as_ref().and_then(|key| sending.get(key)?.upgrade()) {
-        return send(answer);
-    }
-    let response = next.run(request).await;
-    if response.body().size_hint().lower() <= PIECE as u64 {
-        return response;
-    }
-    match hold(&readers.room, response).await {
-        Ok(answer) => {
-            sending.extend(key.map(|key| (key, Arc::downgrade(&answer))));
-            send(answer)
-        }
-        Err(problem) => problem.into_response(),
+    let slot = if is_shared { readers.slot_for(&request) } else { Arc::default() };
+    match slot.get_or_try_init(|| readers.render(request, next)).await {
+        Ok(_) => send(slot),
+        Err(response) => response,
     }
 }
 
 /// Waits until the budget has room for an answer.
-async fn hold(room: &Arc<Semaphore>, response: Response) -> Result<Arc<Answer>, Problem> {
+async fn hold(room: &Arc<Semaphore>, response: Response) -> Result<Answer, Problem> {
     let (head, body) = response.into_parts();
     let bytes = to_bytes(body, usize::MAX).await.map_err(|_| Problem::interrupted())?;
     let wanted = room.clone().acquire_many_owned(bytes.len().min(BUDGET) as u32);
@@ -103,16 +116,19 @@ async fn hold(room: &Arc<Semaphore>, response: Response) -> Result<Arc<Answer>, 
         let cause = "other large results are still being read; try again shortly";
         return Err(Problem::new(Code::Unavailable, cause));
     };
-    Ok(Arc::new(Answer { status: head.status, headers: head.headers, bytes, _room }))
+    Ok(Answer { status: head.status, headers: head.headers, bytes, _room })
 }
 
 /// The pieces are copies, so that a reader which has stopped holds only those.
-fn send(answer: Arc<Answer>) -> Response {
+fn send(slot: Arc<Slot>) -> Response {
+    let answer = slot.get().expect("the slot is filled");
     let (feed, pieces) = mpsc::channel(1);
     let body = Body::new(Pieces { pieces, left: answer.bytes.len() });
     let response = (answer.status, answer.headers.clone(), body).into_response();
+    let bytes = answer.bytes.clone();
     tokio::spawn(async move {
-        for piece in answer.bytes.chunks(PIECE) {
+        let _held = slot;
+        for piece in bytes.chunks(PIECE) {
             if feed.send_timeout(Bytes::copy_from_slice(piece), READER_PATIENCE).await.is_err() {
                 return;
             }
@@ -155,9 +171,9 @@ mod tests {
         let bytes: Vec<u8> = (0..10 * PIECE).map(|at| (at % 251) as u8).collect();
         let room = Arc::new(Semaphore::new(15 * PIECE));
         let answer = || hold(&room, bytes.clone().into_response());
-        let stopped = send(answer().await.unwrap());
+        let stopped = send(Arc::new(answer().await.unwrap().into()));
         let began = tokio::time::Instant::now();
-        let next = send(answer().await.unwrap());
+        let next = send(Arc::new(answer().await.unwrap().into()));
         assert!(began.elapsed() >= READER_PATIENCE);
         assert_eq!(to_bytes(next.into_body(), usize::MAX).await.unwrap(), bytes);
         assert!(to_bytes(stopped.into_body(), usize::MAX).await.is_err(), "it must not seem whole");
