@@ -148,9 +148,10 @@ impl<'a> Arbitrary<'a> {
                 complainer: self.party(),
                 fault: if self.flip() { avss::Fault::Dealer } else { avss::Fault::Nobody },
             }),
-            6 => Motion::Session(match self.below(4) {
+            6 => Motion::Session(match self.below(5) {
                 0 => session::Motion::Unseal,
                 1 => session::Motion::Abandon(session::Stance(self.number() as u32)),
+                2 => session::Motion::Cancel(session::Stance(self.number() as u32)),
                 _ => session::Motion::Seal,
             }),
             7 if self.flip() => Motion::Preprocessing(preprocessing::Motion::Foul(lot)),

@@ -139,7 +139,7 @@ pub enum Halt {
 /// A request from the bank's own client. Each is safe to repeat.
 pub enum Command {
     /// Approve a session. Replaces this bank's approval of another proposal of the same name, if
-    /// that has not opened.
+    /// that has not opened, and takes back its vote to cancel.
     Approve(Proposal),
     /// Submit or correct this bank's input to a session that it has approved. Figures that
     /// break the program's bounds are refused.
@@ -164,6 +164,8 @@ pub enum Command {
         session: String,
         /// Whether the vote is withdrawn.
         withdraw: bool,
+        /// Whether to vote although this party's disk may have lost its signature on the outcome.
+        force: bool,
     },
 }
 

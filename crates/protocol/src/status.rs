@@ -11,7 +11,8 @@ use tidewater_program::Demand;
 pub struct Status {
     /// The log has confirmed that this node is current, so it votes and answers.
     pub active: bool,
-    /// It is active, and holds every result, input share and fragment that it should.
+    /// It is active, and holds every result, input share and fragment that it should. After a
+    /// restore, the sessions that were sealed by then have their verdicts.
     pub caught_up: bool,
     /// What it has yet to get. This is empty exactly if it is caught up.
     pub lacks: Vec<Lack>,

@@ -17,7 +17,7 @@ impl Ledger {
             ensure!(session.preprocessing.lots.keys().all(|id| *id < self.record.next_id));
             ensure!(!self.lapsed.contains(&session.terms.name));
             ensure!(!session.parked || session.accepted().count() < committee.quorum());
-            ensure!(session.sequence.is_some() || session.stances.is_empty());
+            ensure!(session.sequence.is_some() || session.abandoners().is_empty());
             ensure!(session.abandoned == (session.abandoners().len() >= committee.quorum()));
             session.check_inputs(committee)?;
             session.avss.dealings.values().try_for_each(|d| session.check_dealing(committee, d))?;

@@ -8,7 +8,8 @@ use tidewater_base::{Committee, Party};
 /// A party's word on the roster, which replaces its last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Vote {
-    /// Counts the party's words from 0, so that a vote that is ordered twice undoes no withdrawal.
+    /// Rises with each of the party's words. The highest counts, so a vote that is ordered late or
+    /// twice undoes no withdrawal.
     pub serial: u64,
     /// What it approves, if anything.
     pub approval: Option<Approval>,
@@ -17,10 +18,11 @@ pub struct Vote {
 impl Ledger {
     pub(crate) fn apply_membership(&mut self, author: Party, vote: Vote) -> Result<(), Rejected> {
         Rejected::WrongPhase.unless(self.successor.is_none())?;
-        Rejected::Repeated.unless(vote.serial == self.handovers.of(author).0)?;
+        Rejected::Repeated.unless(vote.serial >= self.handovers.of(author).0)?;
         Rejected::Malformed
             .unless(vote.approval.is_none_or(|own| own.until <= self.record.sealed + LAPSE))?;
-        self.handovers.0.insert(author, (vote.serial + 1, vote.approval));
+        let next = vote.serial.checked_add(1).ok_or(Rejected::Malformed)?;
+        self.handovers.0.insert(author, (next, vote.approval));
         Ok(())
     }
 

@@ -13,12 +13,12 @@ pub struct Approval {
     pub until: u64,
 }
 
-/// Each party's standing approval, and the serial number of its next word.
+/// Each party's standing approval, and the least serial number of its next word.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Approvals(pub(super) BTreeMap<Party, (u64, Option<Approval>)>);
 
 impl Approvals {
-    /// The serial number of a party's next word, and its standing approval.
+    /// The least serial number of a party's next word, and its standing approval.
     pub fn of(&self, party: Party) -> (u64, Option<Approval>) {
         self.0.get(&party).copied().unwrap_or_default()
     }

@@ -7,51 +7,68 @@ use crate::{
     session::results::{Results, Signatures},
 };
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Digest, Disk, Party, Table};
+use tidewater_base::{Digest, Disk, Table};
 
-const PHASE: Table<(), Phase> = Table::public("membership", 1);
+const STATE: Table<(), State> = Table::public("membership", 1);
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
+struct State {
+    phase: Phase,
+    /// Every serial number that this party has used or set aside is below this. Each of the bank's
+    /// commands takes its numbers at once, so one from a backup never overtakes a later one.
+    serials: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
 enum Phase {
     #[default]
     Content,
     Founding(Approval),
     Voting(Approval),
+    /// The approval of this roster is taken back, and the log has yet to order that.
+    Withdrawing(Digest),
     Certified(Succession),
 }
 
 pub(crate) struct Membership {
-    phase: Phase,
+    state: State,
     signatures: Signatures,
 }
 
 impl Membership {
     pub fn load(disk: &mut dyn Disk) -> Self {
-        Self { phase: PHASE.get(disk, &()).unwrap_or_default(), signatures: Signatures::default() }
+        Self { state: STATE.get(disk, &()).unwrap_or_default(), signatures: Signatures::default() }
     }
 
     /// The roster that this party has approved, until a quorum has signed for one.
     pub fn approved(&self) -> Option<Digest> {
-        match &self.phase {
+        match &self.state.phase {
             Phase::Founding(own) | Phase::Voting(own) => Some(own.successor),
-            Phase::Content | Phase::Certified(_) => None,
+            Phase::Content | Phase::Withdrawing(_) | Phase::Certified(_) => None,
         }
     }
 
     pub fn succession(&self) -> Option<&Succession> {
-        match &self.phase {
+        match &self.state.phase {
             Phase::Certified(succession) => Some(succession),
-            Phase::Content | Phase::Founding(_) | Phase::Voting(_) => None,
+            Phase::Content | Phase::Founding(_) | Phase::Voting(_) | Phase::Withdrawing(_) => None,
         }
     }
 
     fn enter(&mut self, disk: &mut dyn Disk, phase: Phase) {
-        PHASE.put(disk, &(), &phase);
-        self.phase = phase;
+        self.state.phase = phase;
+        STATE.put(disk, &(), &self.state);
+    }
+
+    /// Enters a phase that casts this many new votes, one after the other.
+    fn begin(&mut self, cx: &mut Cx, phase: Phase, votes: u64) {
+        let (next, _) = cx.ledger.handovers.of(cx.me);
+        self.state.serials = self.state.serials.max(next).saturating_add(votes);
+        self.enter(cx.disk, phase);
     }
 
     pub fn command(&mut self, cx: &mut Cx, command: Command) -> Result<(), Refusal> {
-        let certified = match &self.phase {
+        let certified = match &self.state.phase {
             Phase::Certified(succession) => Some(succession.statement.successor),
             _ => None,
         };
@@ -65,46 +82,71 @@ impl Membership {
             };
         }
         let until = cx.ledger.record.sealed + LAPSE;
-        let phase = match (command, &self.phase) {
+        match (command, &self.state.phase) {
             (Command::Approve(successor), Phase::Voting(own)) if own.successor == successor => {
-                Phase::Voting(Approval { successor, until })
+                self.begin(cx, Phase::Voting(Approval { successor, until }), 1);
             }
-            (Command::Approve(successor), _) => Phase::Founding(Approval { successor, until }),
-            (Command::Founded(roster), Phase::Founding(own)) if own.successor == roster => {
-                Phase::Voting(*own)
+            // The first vote takes any earlier approval back, and the second waits for the charter.
+            (Command::Approve(successor), _) => {
+                self.begin(cx, Phase::Founding(Approval { successor, until }), 2);
             }
-            (Command::Founded(_), _) => return Ok(()),
-            (Command::Withdraw, _) => Phase::Content,
-        };
-        self.enter(cx.disk, phase);
+            (Command::Founded(roster), &Phase::Founding(own)) if own.successor == roster => {
+                self.enter(cx.disk, Phase::Voting(own));
+            }
+            // The approval may be on its way, so the withdrawal is cast whatever the ledger shows.
+            (Command::Withdraw, &(Phase::Founding(own) | Phase::Voting(own))) => {
+                self.begin(cx, Phase::Withdrawing(own.successor), 1);
+            }
+            (Command::Founded(_) | Command::Withdraw, _) => {}
+        }
         Ok(())
     }
 
     pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
-        match self.phase {
+        let (next, logged) = cx.ledger.handovers.of(cx.me);
+        let serials = self.state.serials;
+        match self.state.phase {
             Phase::Certified(_) => {}
             _ if cx.ledger.successor.is_some() => self.certify(cx, results),
             Phase::Founding(own) | Phase::Voting(own) if own.until <= cx.ledger.record.sealed => {
                 tracing::warn!(successor = %own.successor, "the approval of a roster has lapsed");
-                self.enter(cx.disk, Phase::Content);
+                self.give_up(cx);
             }
-            Phase::Voting(own) => Self::vote(cx, Some(own)),
-            Phase::Founding(_) | Phase::Content => Self::vote(cx, None),
+            Phase::Founding(_) if next + 1 < serials => {
+                cx.vote(Vote { serial: serials - 2, approval: None });
+            }
+            Phase::Founding(_) if next < serials => {}
+            Phase::Voting(own) if next < serials => {
+                cx.vote(Vote { serial: serials - 1, approval: Some(own) });
+            }
+            Phase::Founding(own) | Phase::Voting(own) => {
+                if logged.is_none_or(|logged| logged.successor != own.successor) {
+                    tracing::warn!(successor = %own.successor, "the log has a later word of this bank's on the roster, so the approval is dropped");
+                    self.give_up(cx);
+                }
+            }
+            Phase::Withdrawing(_) if next < serials => {
+                cx.vote(Vote { serial: serials - 1, approval: None });
+            }
+            Phase::Withdrawing(_) => self.give_up(cx),
+            Phase::Content if logged.is_some() => self.give_up(cx),
+            Phase::Content => {}
         }
     }
 
-    fn vote(cx: &mut Cx, approval: Option<Approval>) {
-        let (serial, logged) = cx.ledger.handovers.of(cx.me);
-        if logged != approval {
-            cx.vote(Vote { serial, approval });
+    /// Approves nothing, and takes back any approval of this party's that the ledger has.
+    fn give_up(&mut self, cx: &mut Cx) {
+        match cx.ledger.handovers.of(cx.me) {
+            (_, Some(logged)) => self.begin(cx, Phase::Withdrawing(logged.successor), 1),
+            (_, None) => self.enter(cx.disk, Phase::Content),
         }
+        cx.again();
     }
 
     fn certify(&mut self, cx: &mut Cx, results: &Results) {
-        if let Some(transfer) = Self::transfer(cx.ledger, results)
-            && let Some(succession) =
-                self.signatures.collect(cx, Request::Transfer.into(), transfer)
-        {
+        let Some(transfer) = Self::transfer(cx.ledger, results) else { return };
+        let succession = self.signatures.collect(cx, Request::Transfer.into(), transfer);
+        if let Some(succession) = succession {
             self.enter(cx.disk, Phase::Certified(succession));
         }
     }
@@ -115,22 +157,21 @@ impl Membership {
         Some(Transfer { successor, last: results.last_digest() })
     }
 
-    pub fn status(&self, ledger: &Ledger, me: Party) -> Option<Handover> {
+    pub fn status(&self, ledger: &Ledger) -> Option<Handover> {
         let blocking = || ledger.sessions_with_receipts().map(|it| it.terms.name.clone()).collect();
-        let (successor, stage) = match (&self.phase, ledger.successor) {
+        let (successor, stage) = match (&self.state.phase, ledger.successor) {
             (Phase::Certified(signed), _) => {
                 (signed.statement.successor, HandoverPhase::Certified(signed.clone()))
             }
             (_, Some(chosen)) => (chosen, HandoverPhase::Chosen),
             (Phase::Founding(own), None) => (own.successor, HandoverPhase::Founding),
             (Phase::Voting(own), None) => (own.successor, HandoverPhase::Proposed(blocking())),
-            (Phase::Content, None) => {
-                (ledger.handovers.of(me).1?.successor, HandoverPhase::Withdrawing)
-            }
+            (Phase::Withdrawing(successor), None) => (*successor, HandoverPhase::Withdrawing),
+            (Phase::Content, None) => return None,
         };
         Some(Handover { successor, stage, votes: ledger.handovers.voters(successor) })
     }
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(PHASE));
+tidewater_golden::pin!(table(STATE));

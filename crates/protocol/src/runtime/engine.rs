@@ -248,8 +248,11 @@ impl Engine {
                 io.ration_used = rations.own_percent;
                 rations.rationed.iter().for_each(|party| io.reputation.note_rationed(disk, party));
             }
-            Event::DiskWasBehind => {}
-            Event::CaughtUp => *active = true,
+            Event::DiskWasBehind => self.tasks.desk.start(disk, ledger, true),
+            Event::CaughtUp => {
+                *active = true;
+                self.tasks.desk.start(disk, ledger, false);
+            }
         }
     }
 

@@ -17,6 +17,9 @@ impl Engine {
         if !tasks.results.is_current(self.ledger()) {
             lacks.push(Lack::general(Missing::Results));
         }
+        if tasks.desk.may_have_forgotten(&tasks.results) {
+            lacks.push(Lack::general(Missing::Verdict));
+        }
         lacks
     }
 

@@ -50,7 +50,7 @@ impl Engine {
             debts: ledger.record.spoilage.debts.clone(),
             lag_ms: lag.iter().map(|lag| lag.as_millis() as u64).collect(),
             rejected_votes: self.rejected.clone(),
-            handover: tasks.membership.status(ledger, self.shared.identity.me),
+            handover: tasks.membership.status(ledger),
         }
     }
 
@@ -150,7 +150,7 @@ impl Engine {
             proposal: terms.proposal,
             cutoff: terms.cutoff,
             by: by.iter().collect(),
-            declined: self.tasks.desk.orders.cancels.contains(&terms.name),
+            declined: self.tasks.desk.cancels(&terms.name),
         };
         self.ledger().approvals.iter().map(approval).collect()
     }

@@ -4,49 +4,95 @@
 //! and may have signed it, never votes to abandon. One that has voted signs no outcome until its
 //! withdrawal is ordered. And the verdict of abandonment is signed only once the ledger has decided
 //! on it. Any quorum of signers then shares an honest member with any quorum of voters.
+//!
+//! Only its own disk tells a member what it has signed. So one whose disk may be old does not vote
+//! either, and does not report that it has caught up, until those sessions have their verdicts.
 
 use super::{Motion, Stance};
 use crate::{
-    Refusal, Rejected,
+    Ledger, Refusal,
     ledger::{Env, Session},
     runtime::context::Cx,
 };
+use serde::{Deserialize, Serialize};
 use tidewater_base::{Party, PartySet};
 
-impl Stance {
-    pub(super) fn abandons(self) -> bool {
-        self.0 % 2 == 1
+/// What a member knows of its own signature on a session's outcome.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Signed {
+    No,
+    /// It has the outcome.
+    Perhaps,
+    /// A disk that it has lost may have had the outcome.
+    Unknown,
+}
+
+/// How far a member can trust its disk to know what it has signed.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Recollection {
+    /// The seals that this disk has seen.
+    seals: u64,
+    /// An earlier disk may have signed the outcomes below this place in the delivery order.
+    doubted_below: u64,
+}
+
+impl Recollection {
+    /// What holds once the party has read the log up to now. A disk that has missed a seal cannot
+    /// tell a pause from a restore.
+    pub fn at_start(self, ledger: &Ledger, is_restored: bool) -> Self {
+        let seals = ledger.record.sealed;
+        let is_doubtful = is_restored || self.seals < seals;
+        Self { seals, doubted_below: if is_doubtful { seals } else { self.doubted_below } }
     }
 
+    pub fn running(self, ledger: &Ledger) -> Self {
+        Self { seals: ledger.record.sealed, ..self }
+    }
+
+    pub fn doubts(self, sequence: u64) -> bool {
+        sequence < self.doubted_below
+    }
+}
+
+impl Stance {
     /// The stance after the bank's own client has asked for `abandon`, or for its withdrawal.
     pub(super) fn told(
         self,
         session: &Session,
         me: Party,
-        has_outcome: bool,
+        signed: Signed,
         abandon: bool,
     ) -> Result<Self, Refusal> {
-        let (name, now) = (&session.terms.name, self.max(session.stance_of(me)));
-        let conflict = |why| Err(Refusal::Conflict(format!("session {name:?} {why}")));
-        match abandon {
-            _ if session.sequence.is_none() => conflict("is not sealed; cancel it instead"),
-            false if session.abandoned => conflict("has been abandoned by a quorum already"),
-            true if has_outcome && !now.abandons() => {
-                conflict("has its result on this node, which may have signed it")
+        let now = self.max(session.abandons.of(me));
+        let is_new_vote = abandon && !now.is_for();
+        let why = match signed {
+            _ if session.sequence.is_none() => "is not sealed; cancel it instead",
+            _ if session.abandoned && !abandon => "has been abandoned by a quorum already",
+            Signed::Perhaps if is_new_vote => {
+                "has its result on this node, which may have signed it"
             }
-            _ => Ok(Self(now.0.saturating_add((now.abandons() != abandon).into()))),
-        }
+            Signed::Unknown if is_new_vote => {
+                "may have a result that this node has signed and forgotten: its disk was restored, \
+                 or it was down at the seal. Force the vote if the disk was not restored. If it \
+                 was, a forced vote counts this member among the faulty ones"
+            }
+            Signed::No | Signed::Perhaps | Signed::Unknown => return Ok(now.turned(abandon)),
+        };
+        Err(Refusal::Conflict(format!("session {:?} {why}", session.terms.name)))
     }
 
     /// Votes until the ledger has this stance, and returns the one to keep. A member that has
     /// computed or fetched the outcome withdraws, as the session can finish after all.
     pub(super) fn follow(self, cx: &mut Cx, session: &Session, has_outcome: bool) -> Self {
-        let mut now = self.max(session.stance_of(cx.me));
+        let logged = session.abandons.of(cx.me);
+        let mut now = self.max(logged);
         if session.abandoned {
             return now;
         }
-        now.0 = now.0.saturating_add((has_outcome && now.abandons()).into());
-        if now != session.stance_of(cx.me) {
+        if has_outcome {
+            now = now.turned(false);
+        }
+        if now != logged {
             cx.motion(session, Motion::Abandon(now));
         }
         now
@@ -54,29 +100,14 @@ impl Stance {
 
     /// Whether a member with this stance may sign the session's outcome.
     pub(super) fn may_sign(self, session: &Session, me: Party) -> bool {
-        !session.abandoned && !self.abandons() && self == session.stance_of(me)
+        !session.abandoned && !self.is_for() && self == session.abandons.of(me)
     }
 }
 
 impl Session {
-    fn stance_of(&self, party: Party) -> Stance {
-        self.stances.get(&party).copied().unwrap_or_default()
-    }
-
     /// The members whose votes to abandon it stand.
     pub fn abandoners(&self) -> PartySet {
-        self.stances
-            .iter()
-            .filter(|(_, stance)| stance.abandons())
-            .map(|(party, _)| *party)
-            .collect()
-    }
-
-    pub(super) fn take_stance(&mut self, author: Party, stance: Stance) -> Result<(), Rejected> {
-        Rejected::WrongPhase.unless(self.sequence.is_some() && !self.abandoned)?;
-        Rejected::Repeated.unless(stance > self.stance_of(author))?;
-        self.stances.insert(author, stance);
-        Ok(())
+        self.abandons.voters()
     }
 
     pub(crate) fn settle_abandonment(&mut self, env: &mut Env) {

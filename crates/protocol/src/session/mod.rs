@@ -21,12 +21,13 @@ mod recent;
 pub(crate) mod results;
 pub(crate) mod rules;
 pub(crate) mod stalls;
+mod stance;
 pub(crate) mod state;
 #[cfg(test)]
 mod tests;
 
 pub use rules::{Motion, Vote};
-pub use state::Stance;
+pub use stance::{Stance, Stances};
 
 use archive::Place;
 use serde::{Deserialize, Serialize};

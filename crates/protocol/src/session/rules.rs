@@ -1,6 +1,9 @@
 //! The rules of a session: its approval, its inputs and its seal.
 
-use super::state::{Session, Stance, Terms};
+use super::{
+    Stance,
+    state::{Session, Terms},
+};
 use crate::{
     MAX_APPROVALS, MAX_NAME, Rejected,
     ledger::{Env, Ledger},
@@ -23,7 +26,7 @@ impl Terms {
 pub enum Vote {
     /// Open a session on these terms.
     Approve(Terms),
-    /// Withdraw the approval of this name, or cancel its session.
+    /// Cancel the author's approval of this name. It does nothing to a session that has opened.
     Cancel(String),
 }
 
@@ -38,11 +41,13 @@ pub enum Motion {
     Unseal,
     /// The author is for, or no longer for, abandoning the sealed session.
     Abandon(Stance),
+    /// The author is for, or no longer for, cancelling the session before its seal.
+    Cancel(Stance),
 }
 
 impl Session {
     pub(crate) fn is_over(&self, committee: Committee) -> bool {
-        let votes = if self.sequence.is_some() { self.done } else { self.cancels };
+        let votes = if self.sequence.is_some() { self.done } else { self.cancels.voters() };
         votes.len() >= committee.quorum()
     }
 
@@ -50,7 +55,14 @@ impl Session {
         match motion {
             Motion::Seal => _ = self.seals.insert(author),
             Motion::Unseal => self.seals.remove(author),
-            Motion::Abandon(stance) => self.take_stance(author, stance)?,
+            Motion::Abandon(stance) => {
+                Rejected::WrongPhase.unless(self.sequence.is_some() && !self.abandoned)?;
+                self.abandons.take(author, stance)?;
+            }
+            Motion::Cancel(stance) => {
+                Rejected::WrongPhase.unless(self.sequence.is_none())?;
+                self.cancels.take(author, stance)?;
+            }
             Motion::Done => _ = self.done.insert(author),
         }
         Ok(())
@@ -78,7 +90,7 @@ impl Ledger {
     pub(crate) fn apply_session(&mut self, author: Party, vote: Vote) -> Result<(), Rejected> {
         match vote {
             Vote::Approve(terms) => self.approve(author, terms)?,
-            Vote::Cancel(name) => self.cancel(author, &name),
+            Vote::Cancel(name) => self.withdraw(author, &name),
         }
         Ok(())
     }
@@ -106,12 +118,5 @@ impl Ledger {
             }
             !by.is_empty()
         });
-    }
-
-    fn cancel(&mut self, author: Party, name: &str) {
-        self.withdraw(author, name);
-        if let Some(session) = self.sessions.values_mut().find(|s| s.terms.name == name) {
-            session.cancels.insert(author);
-        }
     }
 }

@@ -1,5 +1,6 @@
 //! A session as the ledger has it.
 
+use super::Stances;
 use crate::{
     BlobId, Cutoff, DealingId, SessionId,
     filers::FilerTerms,
@@ -57,14 +58,14 @@ pub struct Session {
     pub online: Online,
     /// Its filers' books.
     pub filers: Filers,
-    /// Who wants it cancelled.
-    pub cancels: PartySet,
+    /// Where the members stand on cancelling it, which they can until it is sealed.
+    pub cancels: Stances,
     /// Who has delivered its result.
     pub done: PartySet,
     /// Whether it has given up its place, and its stock, until a quorum has filed.
     pub parked: bool,
-    /// Where each member that has voted on abandoning it stands.
-    pub stances: BTreeMap<Party, Stance>,
+    /// Where they stand on abandoning it, which they can once it is sealed.
+    pub abandons: Stances,
     /// Whether a quorum has abandoned it. That is final.
     pub abandoned: bool,
 }
@@ -82,11 +83,6 @@ pub struct Filing {
     pub repairs: BTreeMap<Party, u8>,
 }
 
-/// How often a member has changed its mind about a session: it is for abandoning it while the count
-/// is odd. The highest counts, so a vote that is ordered after its own withdrawal does nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stance(pub u32);
-
 impl Session {
     pub(crate) fn new(roster: &Roster, record: &mut Record, terms: Terms) -> Self {
         let id: SessionId = record.take_id();
@@ -102,10 +98,10 @@ impl Session {
             preprocessing: Preprocessing::new(id),
             online: Online::new(record),
             filers: Filers::default(),
-            cancels: PartySet::default(),
+            cancels: Stances::default(),
             done: PartySet::default(),
             parked: false,
-            stances: BTreeMap::new(),
+            abandons: Stances::default(),
             abandoned: false,
         }
     }

@@ -74,7 +74,7 @@ fn the_latest_cut_off_gives_way_and_gets_its_place_back() {
         open(&mut bench, &format!("day-{day}"), Cutoff::At(day));
     }
     assert_eq!(parked(&bench), [format!("day-{MAX_SESSIONS}")]);
-    bench.commit((0..5).map(|author| (author, Vote::Cancel("day-1".into()).into())));
+    cast_in(&mut bench, "day-1", 0..5, Motion::Cancel(Stance(1)));
     assert!(parked(&bench).is_empty() && bench.ledger.lapsed.is_empty());
 }
 
@@ -105,6 +105,15 @@ fn abandoning_takes_a_quorum_of_standing_votes_and_is_final() {
     assert!(bench.session().abandoned);
 }
 
+#[test]
+fn a_late_copy_of_a_withdrawn_approval_or_of_a_cancellation_cancels_nothing() {
+    let mut bench = Bench::open(0);
+    bench.commit((0..7).map(|author| (author, Vote::Cancel("night".into()).into())));
+    bench.cast(0..3, Motion::Cancel(Stance(2)));
+    assert_eq!(bench.cast(0..7, Motion::Cancel(Stance(1))), Some(Rejected::Repeated));
+    assert_eq!(bench.session().cancels.voters(), set(3..7));
+}
+
 /// Party 0's desk, as it is after a start.
 struct Clerk(Desk, Results, Proposals);
 
@@ -120,7 +129,7 @@ impl Clerk {
         station: &mut Station,
         withdraw: bool,
     ) -> Result<(), Refusal> {
-        let command = Command::Abandon { session: "night".into(), withdraw };
+        let command = Command::Abandon { session: "night".into(), withdraw, force: false };
         station.turn(bench, |cx, _| self.0.command(cx, &mut self.2, &self.1, command)).map(drop)
     }
 

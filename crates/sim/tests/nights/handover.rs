@@ -3,7 +3,7 @@
 use crate::*;
 use tidewater_base::Digest;
 use tidewater_protocol::membership::{Command, HandoverPhase, LAPSE};
-use tidewater_sim::{Milestone, Mix, campaign, handover::term};
+use tidewater_sim::{Milestone, Mix, Traffic, campaign, handover::term};
 
 const NEXT: Digest = Digest([7; 32]);
 
@@ -63,6 +63,47 @@ fn a_session_without_a_receipt_does_not_hold_a_handover_up_and_keeps_its_name_fr
     world.run_for(seconds(10))?;
     assert!(matches!(stage(&world, 3), Some(HandoverPhase::Certified(_))));
     assert!(world.ledger().sessions.is_empty() && world.ledger().names.is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_withdrawal_shows_until_it_is_ordered_although_the_approval_is_still_on_its_way() -> Outcome {
+    let mut world = World::new(long_night(4, SUMS, 60));
+    world.reach(0, Milestone::Filed(4))?;
+    world.play([Step::Starve(set([0]), Traffic::All)])?;
+    approve(&mut world, 0..3);
+    world.run_for(seconds(2))?;
+    world.command(0, Command::Withdraw.into()).unwrap();
+    world.run_for(seconds(5))?;
+    assert_eq!(stage(&world, 0), Some(HandoverPhase::Withdrawing));
+    world.play([Step::Feed(set([0]))])?;
+    world.run_until(|world| stage(world, 0).is_none())?;
+    world.finish()?;
+    assert_eq!(world.ledger().handovers.voters(NEXT), set(1..3));
+    Ok(())
+}
+
+/// The backup is taken before the charter is seen, or after.
+#[test]
+fn a_backup_does_not_bring_a_withdrawn_approval_back() -> Outcome {
+    for is_founded in [false, true] {
+        let mut world = World::new(Scenario::calm(4, 1, &[SUMS]));
+        world.finish()?;
+        world.command(0, Command::Approve(NEXT).into()).unwrap();
+        if is_founded {
+            world.command(0, Command::Founded(NEXT).into()).unwrap();
+        }
+        world.play([Step::Wait(seconds(2)), Step::Backup(0)])?;
+        world.command(0, Command::Founded(NEXT).into()).unwrap();
+        world.run_for(seconds(2))?;
+        world.command(0, Command::Withdraw.into()).unwrap();
+        world.run_until(|world| stage(world, 0).is_none())?;
+        world.play(replace(0, Loss::Old).into_iter().chain([Step::CaughtUp(0)]))?;
+        world.command(0, Command::Founded(NEXT).into()).unwrap();
+        approve(&mut world, 1..3);
+        world.run_for(seconds(20))?;
+        assert_eq!((stage(&world, 0), world.ledger().successor), (None, None));
+    }
     Ok(())
 }
 

@@ -7,6 +7,7 @@ mod burdens;
 mod caps;
 mod checkers;
 mod cold;
+mod endings;
 mod expiry;
 mod faults;
 mod filers;

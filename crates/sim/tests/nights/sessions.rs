@@ -28,7 +28,9 @@ fn reason(world: &World, party: Party, night: usize) -> Option<(String, Vec<Part
 }
 
 fn abandon(world: &mut World, party: Party, withdraw: bool) -> Result<(), Refusal> {
-    world.command(party, Command::Abandon { session: Scenario::name(0), withdraw }).map(drop)
+    world
+        .command(party, Command::Abandon { session: Scenario::name(0), withdraw, force: false })
+        .map(drop)
 }
 
 fn is_abandoned(world: &mut World, party: Party) -> bool {

@@ -5,7 +5,7 @@ use crate::{
     Command, Cutoff, MAX_APPROVALS, MAX_DOCUMENT, MAX_NAME, Means, Proposal, Refusal, Reply, Terms,
     filers::FilerTerms,
     runtime::context::Cx,
-    session::{filing::Filings, proposals::Proposals, results::Results},
+    session::{Stance, abandon::Signed, filing::Filings, proposals::Proposals, results::Results},
 };
 use tidewater_base::{Digest, Disk, codec};
 
@@ -32,8 +32,8 @@ impl Desk {
             }
             Command::Approve(proposal) => self.approve(cx, proposals, &proposal)?,
             Command::CutOff(name) => self.cut_off(cx, name)?,
-            Command::Abandon { session, withdraw } => {
-                self.abandon(cx, results, session, !withdraw)?
+            Command::Abandon { session, withdraw, force } => {
+                self.abandon(cx, results, session, !withdraw, force)?
             }
             Command::Cancel(name) => self.cancel(cx, name)?,
             Command::Membership(_) => unreachable!("the engine gives it to another task"),
@@ -80,8 +80,18 @@ impl Desk {
             filings.withdraw(cx.disk);
             self.orders.cutoffs.remove(name);
         }
-        self.orders.cancels.remove(name);
+        self.turn_cancellation(cx, name, false);
         Ok(())
+    }
+
+    /// Votes to cancel a session, or takes that back. The ledger may have a vote that this disk lacks.
+    fn turn_cancellation(&mut self, cx: &Cx, name: &str, cancels: bool) {
+        let logged = cx.ledger.session_named(name).map(|session| session.cancels.of(cx.me));
+        let own = self.orders.cancels.get(name).copied();
+        let stance = own.max(logged).unwrap_or_default().turned(cancels);
+        if stance != Stance::default() {
+            self.orders.cancels.insert(name.to_owned(), stance);
+        }
     }
 
     /// Makes sure that one more approval may await a quorum. If need be it drops the one whose
@@ -173,10 +183,10 @@ impl Desk {
             Some(session) if session.sequence.is_none() => {}
             _ if cx.ledger.names.contains(&name) => return Err(Refusal::Closed(name)),
             _ if self.orders.approvals.contains_key(&name) => self.forget(cx.disk, &name),
-            _ if self.orders.cancels.contains(&name) => {}
+            _ if self.cancels(&name) => {}
             _ => return Err(Refusal::Unknown(name)),
         }
-        self.orders.cancels.insert(name);
+        self.turn_cancellation(cx, &name, true);
         Ok(())
     }
 
@@ -186,16 +196,19 @@ impl Desk {
         results: &Results,
         name: String,
         abandon: bool,
+        force: bool,
     ) -> Result<(), Refusal> {
         match cx.ledger.session_named(&name).filter(|session| !results.has_delivered(session)) {
             Some(session) => {
-                let stance = self.stance(&name).told(
-                    session,
-                    cx.me,
-                    results.has_outcome(session),
-                    abandon,
-                )?;
-                self.orders.stances.insert(name, stance);
+                let recollection = self.orders.recollection;
+                let is_doubted = session.sequence.is_some_and(|place| recollection.doubts(place));
+                let signed = match results.has_outcome(session) {
+                    true => Signed::Perhaps,
+                    false if is_doubted && !force => Signed::Unknown,
+                    false => Signed::No,
+                };
+                let stance = self.stance(&name).told(session, cx.me, signed, abandon)?;
+                self.orders.abandons.insert(name, stance);
                 Ok(())
             }
             None if cx.ledger.names.contains(&name) => Err(Refusal::Closed(name)),

@@ -3,8 +3,8 @@
 mod commands;
 mod votes;
 
-use super::{Stance, filing::Filings, results::Results};
-use crate::{Means, SessionId, Terms, ledger::Session, runtime::context::Cx};
+use super::{Stance, abandon::Recollection, filing::Filings, results::Results};
+use crate::{Ledger, Means, SessionId, Terms, ledger::Session, runtime::context::Cx};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,14 +20,15 @@ const ORDERS: Table<(), Orders> = Table::public("desk", 1);
 pub(crate) struct Orders {
     pub approvals: BTreeMap<String, Terms>,
     cutoffs: BTreeSet<String>,
-    pub cancels: BTreeSet<String>,
-    stances: BTreeMap<String, Stance>,
+    cancels: BTreeMap<String, Stance>,
+    abandons: BTreeMap<String, Stance>,
+    recollection: Recollection,
 }
 
 impl Orders {
     /// The orders that name a session.
     fn count(&self) -> usize {
-        self.approvals.len() + self.cutoffs.len() + self.cancels.len() + self.stances.len()
+        self.approvals.len() + self.cutoffs.len() + self.cancels.len() + self.abandons.len()
     }
 }
 
@@ -58,9 +59,10 @@ impl Desk {
 
     /// The approvals that the bank has neither voted to cancel nor got a receipt under.
     pub fn without_receipt(&self) -> impl Iterator<Item = &Terms> {
-        self.orders.approvals.values().filter(|Terms { name, .. }| {
-            !self.orders.cancels.contains(name) && !self.filings[name].has_receipt()
-        })
+        self.orders
+            .approvals
+            .values()
+            .filter(|Terms { name, .. }| !self.cancels(name) && !self.filings[name].has_receipt())
     }
 
     /// The bank's submissions to a session. A bank deals only to a session that it approved.
@@ -79,7 +81,29 @@ impl Desk {
     }
 
     fn stance(&self, name: &str) -> Stance {
-        self.orders.stances.get(name).copied().unwrap_or_default()
+        self.orders.abandons.get(name).copied().unwrap_or_default()
+    }
+
+    /// Whether the bank's last word on a session was to cancel it.
+    pub fn cancels(&self, name: &str) -> bool {
+        self.orders.cancels.get(name).is_some_and(|stance| stance.is_for())
+    }
+
+    /// Takes note that the party has read the log up to now, on a disk that may have been restored.
+    pub fn start(&mut self, disk: &mut dyn Disk, ledger: &Ledger, is_restored: bool) {
+        self.recollect(disk, self.orders.recollection.at_start(ledger, is_restored));
+    }
+
+    fn recollect(&mut self, disk: &mut dyn Disk, recollection: Recollection) {
+        if recollection != self.orders.recollection {
+            self.orders.recollection = recollection;
+            ORDERS.put(disk, &(), &self.orders);
+        }
+    }
+
+    /// Whether this party may have forgotten that it signed an outcome which still has no verdict.
+    pub fn may_have_forgotten(&self, results: &Results) -> bool {
+        self.orders.recollection.doubts(results.count())
     }
 
     pub fn set_means(&mut self, means: Means) {
@@ -129,8 +153,8 @@ impl Desk {
         });
         self.orders.approvals.retain(|name, _| self.filings.contains_key(name));
         self.orders.cutoffs.retain(live);
-        self.orders.cancels.retain(live);
-        self.orders.stances.retain(|name, _| live(name));
+        self.orders.cancels.retain(|name, _| live(name));
+        self.orders.abandons.retain(|name, _| live(name));
         if before != self.orders.count() {
             ORDERS.put(cx.disk, &(), &self.orders);
         }

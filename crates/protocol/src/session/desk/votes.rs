@@ -2,7 +2,7 @@
 
 use super::{Desk, ORDERS};
 use crate::{
-    Cutoff, MAX_APPROVALS, Vote,
+    Cutoff, MAX_APPROVALS,
     runtime::context::Cx,
     session::{self, Motion, results::Results},
 };
@@ -14,7 +14,9 @@ const CLOCK_POLL: Duration = Duration::from_secs(10);
 impl Desk {
     /// Casts the votes that the standing orders call for, and follows submissions.
     pub fn advance(&mut self, cx: &mut Cx, results: &mut Results) {
+        self.recollect(cx.disk, self.orders.recollection.running(cx.ledger));
         self.follow_approvals(cx);
+        self.follow_cancellations(cx);
         self.follow_cutoffs(cx);
         self.follow_stances(cx, results);
         self.filings.values_mut().for_each(|filings| filings.advance(cx, results));
@@ -38,12 +40,21 @@ impl Desk {
                 });
             }
         }
-        for name in &self.orders.cancels {
-            let open = ledger
-                .session_named(name)
-                .is_some_and(|s| s.sequence.is_none() && !s.cancels.contains(cx.me));
-            if open || logged.iter().any(|terms| terms.name == *name) {
-                cx.vote(Vote::Session(session::Vote::Cancel(name.clone())));
+        for terms in logged.iter().filter(|terms| self.cancels(&terms.name)) {
+            cx.vote(session::Vote::Cancel(terms.name.clone()));
+        }
+    }
+
+    fn follow_cancellations(&mut self, cx: &mut Cx) {
+        for session in cx.ledger.sessions.values().filter(|session| session.sequence.is_none()) {
+            let Some(own) = self.orders.cancels.get_mut(&session.terms.name) else { continue };
+            let logged = session.cancels.of(cx.me);
+            if *own > logged {
+                cx.motion(session, Motion::Cancel(*own));
+            } else if *own < logged {
+                // This disk is older than the bank's last word.
+                *own = logged;
+                ORDERS.put(cx.disk, &(), &self.orders);
             }
         }
     }
@@ -88,7 +99,7 @@ impl Desk {
             if !results.has_delivered(session) {
                 let stance = before.follow(cx, session, results.has_outcome(session));
                 if stance != before {
-                    self.orders.stances.insert(name.clone(), stance);
+                    self.orders.abandons.insert(name.clone(), stance);
                     ORDERS.put(cx.disk, &(), &self.orders);
                 }
             }

@@ -1,0 +1,94 @@
+//! Cancellations and abandonments that meet a change of mind, or a restored disk.
+
+use crate::*;
+use tidewater_protocol::{
+    Command, Refusal, Vote,
+    session::{Motion, Stance},
+};
+use tidewater_sim::{Machine, Milestone, Traffic};
+
+fn abandon(world: &mut World, party: Party, force: bool) -> Result<(), Refusal> {
+    let session = Scenario::name(0);
+    world.command(party, Command::Abandon { session, withdraw: false, force }).map(drop)
+}
+
+/// Parties 0, 1 and 2 sign the outcome, and only 0 gets the signatures. From then on its log runs,
+/// and all that its engine says is late, as are all openings. Parties 1 and 2 have backups.
+fn signed_in_vain() -> Result<World, Breach> {
+    let mut world = World::new(long_night(4, Program { lanes: 3, ..PRODUCTS }, 20));
+    world.run_for(seconds(15))?;
+    world.play([Step::Backup(1), Step::Backup(2), Step::Deafen(set([3]), Traffic::Steps)])?;
+    world.set_snare(|packet| packet.to != 0 && Traffic::Documents.includes(packet));
+    world.run_until(|world| world.delivery(0, 0).is_some())?;
+    world.set_snare(|packet| {
+        let is_late = Traffic::Documents.includes(packet) || Traffic::Steps.includes(packet);
+        is_late || packet.from == 0 && packet.machine == Machine::Engine
+    });
+    Ok(world)
+}
+
+/// Nobody lies. A restored party must not let its operator think that the next may be restored.
+#[test]
+fn restored_signers_do_not_give_one_place_two_verdicts() -> Outcome {
+    let mut world = signed_in_vain()?;
+    for party in [1, 2] {
+        world.play(replace(party, Loss::Old))?;
+        world.run_for(seconds(60))?;
+        // Another start does not end the doubt.
+        world.play([Step::Crash(set([party])), Step::Restart(set([party]))])?;
+        world.run_for(seconds(60))?;
+        let status = world.status(party).unwrap();
+        assert!(status.active && !status.caught_up, "party {party} says that it has caught up");
+        assert!(matches!(abandon(&mut world, party, false), Err(Refusal::Conflict(_))));
+    }
+    abandon(&mut world, 3, false).unwrap();
+    world.run_for(seconds(20))?;
+    assert_eq!(world.session(0).unwrap().abandoners(), set([3]));
+    world.set_snare(|_| false);
+    world.play([Step::Feed(set([3]))])?;
+    world.finish()?;
+    assert_eq!(tags(&mut world, 0), [1; 4]);
+    Ok(())
+}
+
+#[test]
+fn a_restored_party_can_be_forced_to_abandon_a_session_that_cannot_finish() -> Outcome {
+    let mut world = World::new(Scenario::calm(4, 1, &[PRODUCTS]));
+    world.set_snare(|packet| Traffic::Steps.includes(packet));
+    world.reach(0, Milestone::Sealed)?;
+    world.play(replace(2, Loss::Empty))?;
+    world.run_for(seconds(60))?;
+    assert!(abandon(&mut world, 2, false).is_err());
+    for (party, force) in [(0, false), (1, false), (2, true)] {
+        abandon(&mut world, party, force).unwrap();
+    }
+    assert_eq!(world.finish()?.tally.of("nights abandoned"), 1);
+    Ok(())
+}
+
+/// Banks 0 and 1 cancel, think better of it, approve again and file. Party 3 lies.
+#[test]
+fn a_cancellation_that_was_taken_back_does_not_count() -> Outcome {
+    let mut scenario = long_night(4, SUMS, 300);
+    scenario.corrupt = set([3]);
+    scenario.nights[0].banks.iter_mut().for_each(|bank| bank.books[0].0 = seconds(100));
+    let proposal = scenario.proposal(0);
+    let mut world = World::new(scenario);
+    world.reach(0, Milestone::Opened)?;
+    for party in [0, 1] {
+        world.run_for(seconds(10))?;
+        world.command(party, Command::Cancel(Scenario::name(0))).unwrap();
+        world.play([Step::Wait(seconds(10)), Step::Backup(party)])?;
+        assert_eq!(world.session(0).unwrap().cancels.voters(), set([party]));
+        world.command(party, Command::Approve(proposal.clone())).unwrap();
+    }
+    await_receipts(&mut world, set(0..3))?;
+    let session = world.session(0).unwrap().id;
+    world.cast(3, &Vote::In(session, Motion::Cancel(Stance(1)).into()));
+    // The backup has the vote, and not its withdrawal.
+    world.play(replace(0, Loss::Old))?;
+    world.run_for(seconds(30))?;
+    let session = world.session(0).expect("one liar's vote has discarded three honest receipts");
+    assert_eq!(session.cancels.voters(), set([3]));
+    world.finish().map(drop)
+}
