@@ -172,6 +172,30 @@ impl Named {
     }
 }
 
+/// The arguments of `extend`.
+#[derive(Args)]
+pub struct Extend {
+    /// The session's name
+    session: String,
+    /// The new cut-off, such as 2030-01-31T23:00Z
+    #[arg(long, value_name = "TIME", value_parser = moment)]
+    to: u64,
+}
+
+impl Extend {
+    /// Gives this bank's vote for a later cut-off.
+    pub fn run(self, context: &Context) -> Result<()> {
+        let Self { session, to } = self;
+        context.ask(|node| node.extend(&session, to))?;
+        let text = format!(
+            "Voted to extend {session} to {}. It takes a quorum of such votes before the seal; \
+             `tidewater status` shows the cut-off in force.",
+            utc(to)
+        );
+        context.print(&json!({ "session": session, "vote": "extend", "cutoff_unix_s": to }), text)
+    }
+}
+
 /// The arguments of `abandon`.
 #[derive(Args)]
 pub struct Abandon {

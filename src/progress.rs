@@ -109,18 +109,23 @@ fn describe_refused_votes(Peer { refused_votes, .. }: &Peer) -> Option<String> {
 fn describe_session(session: &Session) -> String {
     let (filed, made) = (session.filed.len(), session.stock.towards(&session.demand));
     let stock = (100 * made).checked_div(session.demand.total()).unwrap_or(100);
-    let state = match session.phase {
+    let mut state = match session.phase {
         Phase::Approving => "awaits a quorum of approvals".into(),
         Phase::Open if session.parked => format!("parked until a quorum has filed, {filed} filed"),
+        Phase::Open if session.late => format!("open and late, {filed} filed, stock {stock}%"),
         Phase::Open => format!("open, {filed} filed, stock {stock}%"),
         Phase::Evaluating => format!("evaluating, step {}, stock {stock}%", session.step),
         Phase::Certifying => "awaits a quorum of signatures".into(),
     };
-    let votes = Some(&session.abandoning).filter(|banks| !banks.is_empty());
-    let state = state
-        + &votes
-            .map(|banks| format!("; {} voted to abandon it", listed(banks)))
-            .unwrap_or_default();
+    if let Some(cutoff) = session.extended_from_unix_s.and(session.cutoff_unix_s) {
+        state += &format!("; extended to {}", utc(cutoff));
+    }
+    if session.phase == Phase::Open && !session.extending.is_empty() {
+        state += &format!("; {} voted to extend it", listed(&session.extending));
+    }
+    if !session.abandoning.is_empty() {
+        state += &format!("; {} voted to abandon it", listed(&session.abandoning));
+    }
     let stall = session.stall.as_ref().map(|stall| format!("; {}", describe_stall(stall)));
     format!("{}: {state}{}", session.name, stall.unwrap_or_default())
 }

@@ -148,11 +148,13 @@ impl<'a> Arbitrary<'a> {
                 complainer: self.party(),
                 fault: if self.flip() { avss::Fault::Dealer } else { avss::Fault::Nobody },
             }),
-            6 => Motion::Session(match self.below(5) {
-                0 => session::Motion::Unseal,
+            6 => Motion::Session(match self.below(7) {
+                0 => session::Motion::Unseal(session.closing.cutoff),
                 1 => session::Motion::Abandon(session::Stance(self.number() as u32)),
                 2 => session::Motion::Cancel(session::Stance(self.number() as u32)),
-                _ => session::Motion::Seal,
+                3 => session::Motion::Close(session.closing.cutoff),
+                4 => session::Motion::Extend(self.number() as u64),
+                _ => session::Motion::Seal(session.closing.cutoff),
             }),
             7 if self.flip() => Motion::Preprocessing(preprocessing::Motion::Foul(lot)),
             7 if self.flip() => Motion::Preprocessing(preprocessing::Motion::Doubt),

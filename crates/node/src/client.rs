@@ -207,6 +207,12 @@ impl Client {
         self.act(Method::POST, &session(name, "/cutoff"))
     }
 
+    /// Votes to move a session's timed cut-off to this many seconds since the Unix epoch.
+    pub fn extend(&self, name: &str, cutoff_unix_s: u64) -> Result<()> {
+        let request = self.request(Method::POST, &session(name, "/extend"));
+        self.send_as_json(request, &ExtendRequest { cutoff_unix_s }).map(drop)
+    }
+
     /// Votes to cancel a session that is not sealed.
     pub fn cancel(&self, name: &str) -> Result<()> {
         self.act(Method::POST, &session(name, "/cancel"))
@@ -378,9 +384,12 @@ impl Client {
     }
 
     fn send_json<T: DeserializeOwned>(&self, request: Builder, body: &impl Serialize) -> Result<T> {
+        parse(&self.send_as_json(request, body)?)
+    }
+
+    fn send_as_json(&self, request: Builder, body: &impl Serialize) -> Result<Vec<u8>> {
         let body = serde_json::to_vec(body).expect("requests have text keys");
-        let request = request.header("content-type", "application/json");
-        parse(&self.send(request, &body, Duration::ZERO)?)
+        self.send(request.header("content-type", "application/json"), &body, Duration::ZERO)
     }
 
     fn send_csv<T: DeserializeOwned>(&self, request: Builder, csv: &[u8]) -> Result<T> {

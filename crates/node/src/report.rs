@@ -78,7 +78,10 @@ pub(crate) fn session(service: &Service, status: &SessionStatus) -> Session {
     Session {
         name: status.name.clone(),
         proposal: status.proposal,
-        cutoff_unix_s: cutoff_unix_s(status.cutoff),
+        cutoff_unix_s: status.extended_to.or(cutoff_unix_s(status.cutoff)),
+        extended_from_unix_s: status.extended_to.and(cutoff_unix_s(status.cutoff)),
+        extending: names(service, status.extending.iter().copied()),
+        late: status.late,
         phase: match status.phase {
             protocol::Phase::Approving => Phase::Approving,
             protocol::Phase::Open => Phase::Open,

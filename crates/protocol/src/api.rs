@@ -152,8 +152,16 @@ pub enum Command {
         /// The figures.
         figures: Vec<i128>,
     },
-    /// This bank's word that a session's manual cut-off has come.
+    /// This bank's word that a session's manual cut-off has come, or that a late session is to wait
+    /// for no more books.
     CutOff(String),
+    /// Vote to move the timed cut-off of a session that is not sealed.
+    Extend {
+        /// The session's name.
+        session: String,
+        /// The new cut-off, in seconds since the Unix epoch.
+        until: u64,
+    },
     /// Vote to cancel a session that is not sealed.
     Cancel(String),
     /// Something about the next roster.

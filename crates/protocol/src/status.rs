@@ -104,8 +104,14 @@ pub struct SessionStatus {
     pub name: String,
     /// The digest of its proposal.
     pub proposal: Digest,
-    /// When its inputs close.
+    /// When its inputs close, by its terms.
     pub cutoff: Cutoff,
+    /// The time to which a quorum has moved that, in seconds since the Unix epoch.
+    pub extended_to: Option<u64>,
+    /// The members that have asked for a later cut-off still.
+    pub extending: Vec<Party>,
+    /// Whether its cut-off came before a quorum of books.
+    pub late: bool,
     /// How far it has come.
     pub phase: Phase,
     /// Whether this bank approved it.

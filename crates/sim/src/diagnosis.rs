@@ -24,12 +24,12 @@ pub(crate) fn diagnose(world: &mut World) -> String {
 }
 
 fn session(session: &Session) -> Vec<String> {
-    let Session { id, terms, sequence, seals, cancels, done, .. } = session;
+    let Session { id, terms, sequence, closing, cancels, done, .. } = session;
     let losses = &session.online.losses;
     let Attempt { number, stock, checkpoints, tainted, stalls, setbacks, needs, .. } =
         &session.online.attempt;
     let mut lines = vec![
-        format!("session {id} {}: sequence {sequence:?}, seals {seals:?}", terms.name),
+        format!("session {id} {}: sequence {sequence:?}, {closing:?}", terms.name),
         format!("  cancels {cancels:?}, done {done:?}, losses {losses:?}"),
         format!("  attempt {number}: stock {stock:?} of {:?}, needs {needs:?}", terms.demand),
         format!(

@@ -211,8 +211,12 @@ class Client:
         return dict(self._line.ask("GET", f"{_session(session)}/book"))
 
     def cut_off(self, session: str) -> None:
-        """Gives this bank's word that a session's manual cut-off has come."""
+        """Says that a manual cut-off has come, or that a late session has waited enough."""
         self._line.ask("POST", f"{_session(session)}/cutoff")
+
+    def extend(self, session: str, to: datetime) -> None:
+        """Votes to move a session's timed cut-off. Its receipts stand."""
+        self._line.ask("POST", f"{_session(session)}/extend", {"cutoff_unix_s": _unix_s(to)})
 
     def cancel(self, session: str) -> None:
         """Votes to cancel a session that is not sealed."""
@@ -342,10 +346,14 @@ def _result(name: str) -> str:
     return f"/v1/results/{quote(name, safe='')}"
 
 
-def _request(session: str, program: Json, cutoff: datetime | None, cold: bool) -> Json:
-    if cutoff is not None and cutoff.utcoffset() is None:
+def _unix_s(cutoff: datetime) -> int:
+    if cutoff.utcoffset() is None:
         raise InvalidError("the cut-off has no time zone; give it one, such as datetime.UTC")
-    unix_s = None if cutoff is None else int(cutoff.timestamp())
+    return int(cutoff.timestamp())
+
+
+def _request(session: str, program: Json, cutoff: datetime | None, cold: bool) -> Json:
+    unix_s = None if cutoff is None else _unix_s(cutoff)
     return {"name": session, "program": program, "cutoff_unix_s": unix_s, "cold": cold}
 
 

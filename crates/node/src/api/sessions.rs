@@ -58,6 +58,14 @@ pub struct SessionRequest {
     pub cold: bool,
 }
 
+/// A vote to move a session's timed cut-off.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExtendRequest {
+    /// The new cut-off, in seconds since the Unix epoch.
+    pub cutoff_unix_s: u64,
+}
+
 /// What a session reveals and costs.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Preview {
@@ -192,6 +200,16 @@ pub struct Session {
     pub proposal: Digest,
     /// When inputs close, in seconds since the Unix epoch, unless the cut-off is manual.
     pub cutoff_unix_s: Option<u64>,
+    /// The cut-off of its terms, if a quorum has moved it to the one above.
+    #[serde(default)]
+    pub extended_from_unix_s: Option<u64>,
+    /// The banks that have voted for a later cut-off still.
+    #[serde(default)]
+    pub extending: Vec<String>,
+    /// Whether its cut-off came before a quorum of books. It then seals once every member has
+    /// filed, or five minutes after a quorum has.
+    #[serde(default)]
+    pub late: bool,
     /// How far it has come.
     pub phase: Phase,
     /// Whether this bank approved it.

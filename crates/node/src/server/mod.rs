@@ -56,6 +56,7 @@ fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
         .routes(routes!(sessions::progress))
         .routes(routes!(sessions::terms))
         .routes(routes!(sessions::cut_off))
+        .routes(routes!(sessions::extend))
         .routes(routes!(sessions::cancel))
         .routes(routes!(sessions::abandon, sessions::resume))
         .routes(routes!(schedule::schedule, schedule::set_schedule, schedule::clear_schedule))

@@ -20,7 +20,7 @@ use axum::{
 use bytes::Bytes;
 use serde::Deserialize;
 use std::sync::Arc;
-use tidewater_protocol::{Command, Cutoff, Proposal};
+use tidewater_protocol::{Command, Cutoff, Proposal, Refusal};
 use utoipa::IntoParams;
 
 /// A later cut-off is almost surely in milliseconds by mistake.
@@ -89,11 +89,8 @@ async fn propose(
         let known = view.session(&name).is_some()
             || view.result(&name).is_some()
             || view.engine.approvals.iter().any(|other| other.name == name);
-        let now = unix_ms() / 1000;
-        if !known && cutoff_unix_s.is_some_and(|at| at <= now || at - now > FARTHEST_CUTOFF_S) {
-            return Err(Problem::invalid(format_args!(
-                "the cut-off must be within the next year, in seconds since 1970; it is now {now}"
-            )));
+        if let Some(cutoff) = cutoff_unix_s.filter(|_| !known) {
+            check_cutoff(cutoff)?;
         }
         let banks = view.service()?.banks();
         let cutoff = cutoff_unix_s.map_or(Cutoff::Manual, Cutoff::At);
@@ -111,6 +108,16 @@ async fn propose(
     })
     .await
     .map_err(blame)
+}
+
+fn check_cutoff(unix_s: u64) -> Result<(), Problem> {
+    let now = unix_ms() / 1000;
+    if unix_s <= now || unix_s - now > FARTHEST_CUTOFF_S {
+        return Err(Problem::invalid(format_args!(
+            "the cut-off must be within the next year, in seconds since 1970; it is now {now}"
+        )));
+    }
+    Ok(())
 }
 
 /// Fetch the terms that members have approved for a session, and say how they differ from others.
@@ -167,7 +174,7 @@ pub(super) async fn progress(
     find(&view).map(Json).ok_or_else(|| view.missing(&name))
 }
 
-/// Give this bank's word that a session's manual cut-off has come.
+/// Give this bank's word that a manual cut-off has come, or that a late session has waited enough.
 #[utoipa::path(post, path = "/v1/sessions/{name}/cutoff", params(("name" = String, Path)),
     responses((status = NO_CONTENT, description = "The word is on disk.")))]
 pub(super) async fn cut_off(
@@ -176,6 +183,29 @@ pub(super) async fn cut_off(
 ) -> Result<StatusCode, Problem> {
     hub.view().service()?.command(Command::CutOff(name)).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Vote to move a session's timed cut-off. Its terms do not change, so its receipts stand.
+#[utoipa::path(post, path = "/v1/sessions/{name}/extend", params(("name" = String, Path)),
+    request_body = ExtendRequest,
+    responses((status = NO_CONTENT, description = "The vote is on disk.")))]
+pub(super) async fn extend(
+    State(hub): State<Arc<Hub>>,
+    Path(session): Path<String>,
+    body: Bytes,
+) -> Result<(Extension<Detail>, StatusCode), Problem> {
+    let ExtendRequest { cutoff_unix_s: until } = parsing(move || parse(&body)).await?;
+    let view = hub.view();
+    // A session that has closed is refused for that, whatever the time.
+    if view.session(&session).is_some_and(|open| open.phase <= tidewater_protocol::Phase::Open) {
+        check_cutoff(until)?;
+    } else if view.result(&session).is_some() {
+        return Err(Refusal::Closed(session).into());
+    } else if view.session(&session).is_none() {
+        return Err(view.missing(&session));
+    }
+    view.service()?.command(Command::Extend { session, until }).await?;
+    Ok((detail(format_args!("to {until}")), StatusCode::NO_CONTENT))
 }
 
 /// Vote to cancel a session that is not sealed.

@@ -30,6 +30,11 @@ fn banks_that_were_away_until_after_the_cut_off_join_the_night_that_still_waits(
     eventually("the approval", || {
         late.client().submit_csv(&name, &book("acme-fx,1\n"), None).is_ok()
     });
+    // The night is late, and would wait five minutes for the fourth book.
+    eventually("the fourth book", || {
+        let filed = consortium.banks[3].client().submit_csv(&name, &book(""), None);
+        filed.is_ok() || code(filed) == Code::Closed
+    });
     late.reach(&name, Milestone::Delivered);
     assert!(late.table(&name, "cells").contains("acme-fx,0,3.00"));
 }
@@ -61,4 +66,30 @@ fn a_session_that_nodes_hold_is_abandoned_with_a_certificate_and_the_next_one_ru
         let evidence = client.evidence("stuck").unwrap();
         assert!(evidence.verify().is_ok() && evidence.outcome.statuses.is_empty());
     }
+}
+
+#[test]
+fn a_night_is_extended_and_then_late_and_counts_every_book() {
+    let consortium = Consortium::found(4);
+    let now = tidewater_clock::unix().as_secs();
+    let agreed = now + 2;
+    consortium
+        .approve(&SessionRequest { cutoff_unix_s: Some(agreed), ..clearing("night", CATALOGUE) });
+    let first = consortium.banks[0].file("night", "acme-fx,1\n");
+    let client = consortium.banks[0].client();
+    let session = || client.status().unwrap().sessions.remove(0);
+    eventually("it is late", || session().late);
+    assert_eq!(code(client.extend("night", agreed * 1000)), Code::Invalid);
+    assert_eq!(code(client.extend("other", agreed + 60)), Code::NotFound);
+
+    let extended = tidewater_clock::unix().as_secs() + 5;
+    consortium.running().take(3).for_each(|bank| bank.client().extend("night", extended).unwrap());
+    eventually("the extension", || session().extended_from_unix_s == Some(agreed));
+    assert_eq!(session().cutoff_unix_s, Some(extended));
+    eventually("it is late again", || session().late);
+    consortium.banks[1..].iter().for_each(|bank| drop(bank.file("night", "acme-fx,1\n")));
+    consortium.banks[0].reach("night", Milestone::Delivered);
+    assert!(consortium.banks[0].table("night", "cells").contains("acme-fx,0,4.00"));
+    assert_eq!(client.own_book("night").unwrap().counted, Some(first));
+    assert_eq!(code(client.extend("night", extended + 60)), Code::Closed);
 }

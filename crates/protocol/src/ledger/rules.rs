@@ -69,7 +69,7 @@ impl Session {
             Motion::Preprocessing(motion) => self.apply_preprocessing(env, author, motion),
             Motion::Filers(motion) => self.apply_filers(env, author, motion),
             Motion::Online(motion) => self.apply_online(env, author, motion),
-            Motion::Session(motion) => self.apply_session(author, motion),
+            Motion::Session(motion) => self.apply_session(env, author, motion),
         }
     }
 

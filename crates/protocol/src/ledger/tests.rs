@@ -96,7 +96,7 @@ impl Bench {
 fn the_seal_takes_every_accepted_input_and_none_after() {
     let mut bench = Bench::open(0);
     (0..4).for_each(|bank| _ = bench.file(bank, 1));
-    bench.motion(0..7, Motion::Session(session::Motion::Seal));
+    bench.motion(0..7, Motion::Session(session::Motion::Seal(Cutoff::Manual)));
     assert_eq!(bench.session().sequence, None);
     let late = bench.post(6, Purpose::Input { version: 1 });
     bench.file(4, 1);
@@ -201,8 +201,8 @@ fn an_ignored_vote_has_a_named_reason() {
     let votes = [
         vec![0xff].into(),
         Vote::from(session::Vote::Approve(terms("night", 1))).encode(),
-        Vote::In(SessionId(id.0 + 1), session::Motion::Seal.into()).encode(),
-        Vote::In(id, session::Motion::Seal.into()).encode(),
+        Vote::In(SessionId(id.0 + 1), session::Motion::Seal(Cutoff::Manual).into()).encode(),
+        Vote::In(id, session::Motion::Seal(Cutoff::Manual).into()).encode(),
         Vote::In(id, avss::Motion::Ack(DealingId(id.0)).into()).encode(),
     ];
     let votes: Vec<_> = votes.into_iter().enumerate().collect();

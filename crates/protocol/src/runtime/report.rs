@@ -2,7 +2,8 @@
 
 use super::waits::Wait;
 use crate::{
-    Accusation, Clock, Engine, Offence, Phase, SessionStatus, Stall, Status, Terms, Unopened,
+    Accusation, Clock, Cutoff, Engine, Offence, Phase, SessionStatus, Stall, Status, Terms,
+    Unopened,
     ledger::Session,
     session::stalls::{Holdup, Outlook},
 };
@@ -85,6 +86,9 @@ impl Engine {
             name: terms.name.clone(),
             proposal: terms.proposal,
             cutoff: terms.cutoff,
+            extended_to: None,
+            extending: Vec::new(),
+            late: false,
             phase: Phase::Approving,
             approved: self.tasks.desk.approves(terms),
             filed: Vec::new(),
@@ -107,8 +111,16 @@ impl Engine {
             Some(_) if self.tasks.results.has_outcome(session) => Phase::Certifying,
             Some(_) => Phase::Evaluating,
         };
+        let closing = &session.closing;
+        let extended_to = match closing.cutoff {
+            Cutoff::At(time) if closing.cutoff != session.terms.cutoff => Some(time),
+            Cutoff::At(_) | Cutoff::Manual => None,
+        };
         SessionStatus {
             phase,
+            extended_to,
+            extending: closing.extensions.keys().copied().collect(),
+            late: closing.is_late,
             filed: session.accepted().map(|input| input.dealer).collect(),
             stock: session.online.attempt.stock.clone(),
             lots: session.lots_in_flight().count(),

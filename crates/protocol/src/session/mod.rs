@@ -11,6 +11,7 @@
 
 mod abandon;
 pub mod archive;
+mod closing;
 pub(crate) mod desk;
 pub(crate) mod filing;
 pub(crate) mod means;
@@ -26,6 +27,8 @@ pub(crate) mod state;
 #[cfg(test)]
 mod tests;
 
+pub use closing::Closing;
+pub(crate) use desk::has_reached_cutoff;
 pub use rules::{Motion, Vote};
 pub use stance::{Stance, Stances};
 

@@ -12,12 +12,12 @@ use std::cmp::Reverse;
 use tidewater_base::{Committee, Roster};
 
 impl Session {
-    fn has_books(&self, committee: Committee) -> bool {
+    pub(crate) fn has_books(&self, committee: Committee) -> bool {
         self.sequence.is_some() || self.accepted().count() >= committee.quorum()
     }
 
     fn is_overdue(&self, committee: Committee) -> bool {
-        !self.has_books(committee) && self.seals.len() >= committee.quorum()
+        !self.has_books(committee) && self.closing.seals.len() >= committee.quorum()
     }
 
     /// Whether it should have stock made.
@@ -72,14 +72,15 @@ impl Ledger {
     fn share_places(&mut self, committee: Committee, has_newcomer: bool) {
         let mut claimants: Vec<_> = self.sessions.values_mut().collect();
         claimants.sort_by_key(|session| {
-            let cutoff = if let Cutoff::At(time) = session.terms.cutoff { time } else { u64::MAX };
+            let cutoff =
+                if let Cutoff::At(time) = session.closing.cutoff { time } else { u64::MAX };
             (!session.has_books(committee), cutoff, Reverse(session.id))
         });
         let mut taken = 0;
         for session in claimants {
             // Only a cut-off that is still to come wins a place back, or a forgotten session would
             // make its stock anew after every night.
-            let is_expected = match (session.is_overdue(committee), session.terms.cutoff) {
+            let is_expected = match (session.is_overdue(committee), session.closing.cutoff) {
                 (true, _) => !session.parked && !has_newcomer,
                 (false, Cutoff::Manual) => !session.parked,
                 (false, Cutoff::At(_)) => true,

@@ -5,7 +5,7 @@ use super::{
     state::{Session, Terms},
 };
 use crate::{
-    MAX_APPROVALS, MAX_NAME, Rejected,
+    Cutoff, MAX_APPROVALS, MAX_NAME, Rejected,
     ledger::{Env, Ledger},
     limits::{MAX_SECTIONS, MAX_TERMS},
 };
@@ -33,16 +33,20 @@ pub enum Vote {
 /// A vote on a session itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Motion {
-    /// The cut-off has come.
-    Seal,
+    /// This cut-off has come.
+    Seal(Cutoff),
     /// The author has delivered the certified result.
     Done,
-    /// The author's clock was wrong: the cut-off has not come.
-    Unseal,
+    /// The author's clock was wrong: this cut-off has not come.
+    Unseal(Cutoff),
     /// The author is for, or no longer for, abandoning the sealed session.
     Abandon(Stance),
     /// The author is for, or no longer for, cancelling the session before its seal.
     Cancel(Stance),
+    /// The session is late for this cut-off, and the remaining books have had their time.
+    Close(Cutoff),
+    /// Move the cut-off to this many seconds since the Unix epoch, or to any earlier time.
+    Extend(u64),
 }
 
 impl Session {
@@ -51,10 +55,20 @@ impl Session {
         votes.len() >= committee.quorum()
     }
 
-    pub(crate) fn apply_session(&mut self, author: Party, motion: Motion) -> Result<(), Rejected> {
+    pub(crate) fn apply_session(
+        &mut self,
+        env: &Env,
+        author: Party,
+        motion: Motion,
+    ) -> Result<(), Rejected> {
         match motion {
-            Motion::Seal => _ = self.seals.insert(author),
-            Motion::Unseal => self.seals.remove(author),
+            Motion::Seal(cutoff) => _ = self.closing.about(cutoff)?.seals.insert(author),
+            Motion::Unseal(cutoff) => self.closing.about(cutoff)?.seals.remove(author),
+            Motion::Close(cutoff) => _ = self.closing.about(cutoff)?.closes.insert(author),
+            Motion::Extend(time) => {
+                Rejected::WrongPhase.unless(self.sequence.is_none())?;
+                self.closing.extend(env.committee, author, time)?;
+            }
             Motion::Abandon(stance) => {
                 Rejected::WrongPhase.unless(self.sequence.is_some() && !self.abandoned)?;
                 self.abandons.take(author, stance)?;
@@ -70,10 +84,15 @@ impl Session {
 
     /// The common subset: a quorum of seal votes, and every input complete by then.
     pub(crate) fn seal(&mut self, env: &mut Env) {
-        let quorum = env.committee.quorum();
-        let has_books = self.accepted().count() >= quorum;
-        self.parked &= !has_books;
-        if self.sequence.is_some() || self.seals.len() < quorum || !has_books {
+        if self.sequence.is_some() {
+            return;
+        }
+        let books = self.accepted().count();
+        self.parked &= books < env.committee.quorum();
+        self.closing.note_lateness(env.committee, books);
+        // A convict can file no book.
+        let expected = env.committee.n - env.record.convicts.len();
+        if !self.closing.is_due(env.committee, books, expected) {
             return;
         }
         self.sequence = Some(env.record.sealed);

@@ -34,7 +34,8 @@ impl Outlook<'_> {
             votes.fold(PartySet::default(), |all, (_, by)| all | *by)
         };
         let (approvers, dissenters) = (voters(true), voters(false));
-        let (approved, due) = self.desk.times(&terms.name);
+        let times = self.desk.times(&terms.name);
+        let approved = times.known;
         let nobody = PartySet::default();
         let (reason, parties, since) = if self.unreachable.len() > self.committee.t() {
             (NO_QUORUM, self.unreachable, approved)
@@ -43,7 +44,11 @@ impl Outlook<'_> {
         } else if dissenters.len() > self.committee.t() {
             ("too many banks have approved other terms under this name", dissenters, approved)
         } else if approvers.len() < self.committee.quorum() {
-            ("fewer than a quorum of banks have approved", self.committee.all() - approvers, due)
+            (
+                "fewer than a quorum of banks have approved",
+                self.committee.all() - approvers,
+                times.due,
+            )
         } else if !self.ledger.has_place(self.committee) {
             ("every place is taken by a session with a quorum of books", nobody, approved)
         } else {
@@ -56,7 +61,7 @@ impl Outlook<'_> {
     pub fn of_session(&self, session: &Session, phase: Phase, moved: Duration) -> Option<Holdup> {
         let (committee, ledger) = (self.committee, self.ledger);
         let filed: PartySet = session.accepted().map(|input| input.dealer).collect();
-        let cutoff = self.desk.times(&session.terms.name).1.filter(|_| phase == Phase::Open);
+        let cutoff = self.desk.times(&session.terms.name).due.filter(|_| phase == Phase::Open);
         let is_queued = (ledger.sessions.values()).any(|other| {
             other.sequence.is_some() && other.sequence < session.sequence && other.done.is_empty()
         });
@@ -66,9 +71,13 @@ impl Outlook<'_> {
             Phase::Open if cutoff.is_some() && filed.len() < committee.quorum() => {
                 ("fewer than a quorum of banks have filed", committee.all() - filed)
             }
+            Phase::Open if cutoff.is_some() && session.closing.is_late => (
+                "it is late, and gives the remaining banks five minutes to file",
+                committee.all() - filed,
+            ),
             Phase::Open if cutoff.is_some() => (
                 "fewer than a quorum of banks have reached the cut-off",
-                committee.all() - session.seals,
+                committee.all() - session.closing.seals,
             ),
             _ if is_queued && (phase == Phase::Certifying || session.abandoned) => {
                 ("an earlier session must be delivered first", PartySet::default())

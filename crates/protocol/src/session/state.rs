@@ -1,6 +1,6 @@
 //! A session as the ledger has it.
 
-use super::Stances;
+use super::{Closing, Stances};
 use crate::{
     BlobId, Cutoff, DealingId, SessionId,
     filers::FilerTerms,
@@ -44,8 +44,8 @@ pub struct Session {
     pub context: Digest,
     /// Each bank's inputs.
     pub filings: BTreeMap<Party, Filing>,
-    /// Who says that the cut-off has come.
-    pub seals: PartySet,
+    /// Its cut-off, and the votes on that.
+    pub closing: Closing,
     /// Its place in the delivery order, once sealed. The accepted inputs never change after that.
     pub sequence: Option<u64>,
     /// Its dealings, complaints and repairs.
@@ -89,9 +89,9 @@ impl Session {
         Self {
             id,
             context: Self::context_of(roster, terms.proposal, id),
+            closing: Closing::new(terms.cutoff),
             terms,
             filings: BTreeMap::new(),
-            seals: PartySet::default(),
             sequence: None,
             avss: Avss::default(),
             blobs: BTreeMap::new(),

@@ -36,7 +36,7 @@ fn parked(bench: &Bench) -> Vec<&str> {
 fn sealed() -> Bench {
     let mut bench = Bench::open(0);
     file(&mut bench, "night", 0..5);
-    bench.cast(0..5, Motion::Seal);
+    bench.cast(0..5, Motion::Seal(Cutoff::Manual));
     bench
 }
 
@@ -44,20 +44,73 @@ fn sealed() -> Bench {
 fn a_withdrawn_vote_to_seal_does_not_count_and_none_undoes_the_seal() {
     let mut bench = Bench::open(0);
     file(&mut bench, "night", 0..5);
-    bench.cast(0..4, Motion::Seal);
-    bench.cast([0], Motion::Unseal);
-    bench.cast([4], Motion::Seal);
+    bench.cast(0..4, Motion::Seal(Cutoff::Manual));
+    bench.cast([0], Motion::Unseal(Cutoff::Manual));
+    bench.cast([4], Motion::Seal(Cutoff::Manual));
     assert_eq!(bench.session().sequence, None);
-    bench.cast([0], Motion::Seal);
-    bench.cast(0..7, Motion::Unseal);
+    bench.cast([0], Motion::Seal(Cutoff::Manual));
+    bench.cast(0..7, Motion::Unseal(Cutoff::Manual));
     assert_eq!(bench.session().sequence, Some(0));
+}
+
+const NOON: Cutoff = Cutoff::At(12);
+
+/// A timed session with this many books, whose cut-off has come.
+fn timed(books: usize) -> Bench {
+    let mut bench = Bench::open(0);
+    open(&mut bench, "timed", NOON);
+    file(&mut bench, "timed", 0..books);
+    cast_in(&mut bench, "timed", 0..5, Motion::Seal(NOON));
+    bench
+}
+
+fn is_sealed(bench: &Bench) -> bool {
+    bench.ledger.session_named("timed").unwrap().sequence.is_some()
+}
+
+#[test]
+fn a_late_session_seals_with_the_last_book_or_on_a_quorum_of_second_votes() {
+    assert!(is_sealed(&timed(5)), "a punctual session waits for nothing");
+    let mut bench = timed(4);
+    // A liar takes its vote back while the quorum of books comes.
+    cast_in(&mut bench, "timed", 4..5, Motion::Unseal(NOON));
+    file(&mut bench, "timed", 4..6);
+    cast_in(&mut bench, "timed", 4..5, Motion::Seal(NOON));
+    cast_in(&mut bench, "timed", 0..4, Motion::Close(NOON));
+    assert!(!is_sealed(&bench));
+    let waiting = bench.ledger.clone();
+    file(&mut bench, "timed", 6..7);
+    assert!(is_sealed(&bench));
+    bench.ledger = waiting;
+    cast_in(&mut bench, "timed", 4..5, Motion::Close(NOON));
+    assert!(is_sealed(&bench));
+}
+
+#[test]
+fn an_extension_goes_as_far_as_a_quorum_asked_and_voids_the_votes_on_the_old_cut_off() {
+    let mut bench = timed(4);
+    let id = bench.ledger.session_named("timed").unwrap().id;
+    let vote = |author, motion: Motion| (author, crate::Vote::In(id, motion.into()));
+    cast_in(&mut bench, "timed", 0..5, Motion::Close(NOON));
+    let asked = [(0, 14), (1, 14), (2, 15), (5, u64::MAX), (6, u64::MAX)];
+    bench.commit(asked.map(|(author, time)| vote(author, Motion::Extend(time))));
+    let closing = &bench.ledger.sessions[&id].closing;
+    assert_eq!((closing.cutoff, closing.is_late), (Cutoff::At(14), false));
+    assert_eq!(Vec::from_iter(closing.extensions.keys()), [&2, &5, &6]);
+
+    file(&mut bench, "timed", 4..5);
+    let on_their_way = bench.commit((0..7).map(|author| vote(author, Motion::Seal(NOON))));
+    assert!(on_their_way == [Rejected::WrongPhase; 7] && !is_sealed(&bench));
+    cast_in(&mut bench, "timed", 0..5, Motion::Seal(Cutoff::At(14)));
+    assert!(is_sealed(&bench));
+    assert_eq!(bench.commit([vote(0, Motion::Extend(20))]), [Rejected::WrongPhase]);
 }
 
 #[test]
 fn an_overdue_session_is_parked_by_the_next_and_runs_again_with_a_quorum_of_books() {
     let mut bench = Bench::open(10);
     file(&mut bench, "night", 0..4);
-    bench.cast(0..5, Motion::Seal);
+    bench.cast(0..5, Motion::Seal(Cutoff::Manual));
     assert!(parked(&bench).is_empty() && !bench.session().preprocessing.lots.is_empty());
     open(&mut bench, "next", Cutoff::Manual);
     assert!(parked(&bench) == ["night"] && bench.session().preprocessing.lots.is_empty());
@@ -82,11 +135,11 @@ fn the_latest_cut_off_gives_way_and_gets_its_place_back() {
 fn only_sessions_that_are_overdue_with_no_book_lapse() {
     let mut bench = Bench::open(0);
     file(&mut bench, "night", 0..1);
-    bench.cast(0..5, Motion::Seal);
+    bench.cast(0..5, Motion::Seal(Cutoff::Manual));
     open(&mut bench, "not-due", Cutoff::Manual);
     for day in 0..MAX_SESSIONS {
         open(&mut bench, &format!("day-{day}"), Cutoff::At(0));
-        cast_in(&mut bench, &format!("day-{day}"), 0..5, Motion::Seal);
+        cast_in(&mut bench, &format!("day-{day}"), 0..5, Motion::Seal(Cutoff::At(0)));
     }
     assert_eq!(Vec::from_iter(&bench.ledger.lapsed), ["day-0", "day-1"]);
     assert!(bench.session().accepted_of(0).is_some());

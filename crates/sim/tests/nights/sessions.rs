@@ -90,7 +90,7 @@ fn passing_clock_errors_do_not_add_up_to_a_cut_off() -> Outcome {
         for party in 0..4 {
             world.set_clock(party, seconds(3600));
             world.run_for(seconds(error_s))?;
-            assert_eq!(world.session(0).expect("it is still open").seals.len(), votes);
+            assert_eq!(world.session(0).expect("it is still open").closing.seals.len(), votes);
             world.set_clock(party, Duration::ZERO);
             world.run_for(seconds(error_s.min(35)))?;
         }

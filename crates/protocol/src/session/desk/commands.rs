@@ -32,6 +32,7 @@ impl Desk {
             }
             Command::Approve(proposal) => self.approve(cx, proposals, &proposal)?,
             Command::CutOff(name) => self.cut_off(cx, name)?,
+            Command::Extend { session, until } => self.extend(cx, session, until)?,
             Command::Abandon { session, withdraw, force } => {
                 self.abandon(cx, results, session, !withdraw, force)?
             }
@@ -79,6 +80,7 @@ impl Desk {
         if earlier.is_some_and(|earlier| earlier != terms) {
             filings.withdraw(cx.disk);
             self.orders.cutoffs.remove(name);
+            self.orders.extensions.remove(name);
         }
         self.turn_cancellation(cx, name, false);
         Ok(())
@@ -120,6 +122,7 @@ impl Desk {
     /// Drops the approval of a session that has not opened, with its figures.
     fn forget(&mut self, disk: &mut dyn Disk, name: &str) {
         self.orders.approvals.remove(name);
+        self.orders.extensions.remove(name);
         if let Some(mut filings) = self.filings.remove(name) {
             filings.withdraw(disk);
         }
@@ -163,21 +166,6 @@ impl Desk {
         filings.submit(cx, terms, key, figures)
     }
 
-    fn cut_off(&mut self, cx: &Cx, name: String) -> Result<(), Refusal> {
-        let opened = cx.ledger.session_named(&name).map(|session| &session.terms);
-        match opened.or(self.orders.approvals.get(&name)) {
-            Some(Terms { cutoff: Cutoff::Manual, .. }) => _ = self.orders.cutoffs.insert(name),
-            Some(_) => {
-                return Err(Refusal::Conflict(format!(
-                    "session {name:?} closes at its agreed time"
-                )));
-            }
-            None if cx.ledger.names.contains(&name) => {}
-            None => return Err(Refusal::Unknown(name)),
-        }
-        Ok(())
-    }
-
     fn cancel(&mut self, cx: &mut Cx, name: String) -> Result<(), Refusal> {
         match cx.ledger.session_named(&name) {
             Some(session) if session.sequence.is_none() => {}
@@ -218,7 +206,7 @@ impl Desk {
 }
 
 /// Whether a session of this name has opened, and takes no more books.
-fn is_closed(cx: &Cx, name: &str) -> bool {
+pub(super) fn is_closed(cx: &Cx, name: &str) -> bool {
     let session = cx.ledger.session_named(name);
     cx.ledger.names.contains(name) && session.is_none_or(|session| session.sequence.is_some())
 }

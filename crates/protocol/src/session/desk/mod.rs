@@ -1,15 +1,16 @@
 //! The bank's own instructions: what it approved, submitted, cut off and cancelled.
 
 mod commands;
+mod cutoffs;
 mod votes;
 
+pub(crate) use cutoffs::has_reached_cutoff;
+
 use super::{Stance, abandon::Recollection, filing::Filings, results::Results};
-use crate::{Ledger, Means, SessionId, Terms, ledger::Session, runtime::context::Cx};
+use crate::{Cutoff, Ledger, Means, SessionId, Terms, ledger::Session, runtime::context::Cx};
+use cutoffs::Times;
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::BTreeMap;
 use tidewater_base::{Disk, Party, Table};
 use tidewater_program::Plan;
 
@@ -19,7 +20,10 @@ const ORDERS: Table<(), Orders> = Table::public("desk", 1);
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Orders {
     pub approvals: BTreeMap<String, Terms>,
-    cutoffs: BTreeSet<String>,
+    /// The cut-off for which the bank has given its word.
+    cutoffs: BTreeMap<String, Cutoff>,
+    /// The later cut-off that it has asked for.
+    extensions: BTreeMap<String, u64>,
     cancels: BTreeMap<String, Stance>,
     abandons: BTreeMap<String, Stance>,
     recollection: Recollection,
@@ -28,7 +32,11 @@ pub(crate) struct Orders {
 impl Orders {
     /// The orders that name a session.
     fn count(&self) -> usize {
-        self.approvals.len() + self.cutoffs.len() + self.cancels.len() + self.abandons.len()
+        self.approvals.len()
+            + self.cutoffs.len()
+            + self.extensions.len()
+            + self.cancels.len()
+            + self.abandons.len()
     }
 }
 
@@ -38,8 +46,8 @@ pub(crate) struct Desk {
     means: Means,
     /// Whether this party can afford each open session whose plan it has.
     affords: BTreeMap<SessionId, bool>,
-    /// For each unsealed session: since when this party has known of it, and that its books are due.
-    times: BTreeMap<String, (Duration, Option<Duration>)>,
+    /// For each session that is not sealed.
+    times: BTreeMap<String, Times>,
     /// Only for liars: figures need not keep their bounds.
     pub unchecked: bool,
 }
@@ -70,9 +78,9 @@ impl Desk {
         self.approves(&session.terms).then(|| self.filings.get_mut(&session.terms.name))?
     }
 
-    /// Since when this party has known of an unsealed session, and that its books are due.
-    pub fn times(&self, name: &str) -> (Option<Duration>, Option<Duration>) {
-        self.times.get(name).map_or((None, None), |(known, due)| (Some(*known), *due))
+    /// How long an unsealed session has been waiting.
+    pub fn times(&self, name: &str) -> Times {
+        self.times.get(name).copied().unwrap_or_default()
     }
 
     /// Whether this party may sign a session's outcome.
@@ -152,7 +160,8 @@ impl Desk {
             live(name) || filings.awaits_receipt()
         });
         self.orders.approvals.retain(|name, _| self.filings.contains_key(name));
-        self.orders.cutoffs.retain(live);
+        self.orders.cutoffs.retain(|name, _| live(name));
+        self.orders.extensions.retain(|name, _| live(name));
         self.orders.cancels.retain(|name, _| live(name));
         self.orders.abandons.retain(|name, _| live(name));
         if before != self.orders.count() {

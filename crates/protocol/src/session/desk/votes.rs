@@ -2,14 +2,10 @@
 
 use super::{Desk, ORDERS};
 use crate::{
-    Cutoff, MAX_APPROVALS,
+    MAX_APPROVALS,
     runtime::context::Cx,
     session::{self, Motion, results::Results},
 };
-use std::{collections::BTreeMap, time::Duration};
-
-/// The longest that a party waits before it reads the wall clock again for a cut-off.
-const CLOCK_POLL: Duration = Duration::from_secs(10);
 
 impl Desk {
     /// Casts the votes that the standing orders call for, and follows submissions.
@@ -57,39 +53,6 @@ impl Desk {
                 ORDERS.put(cx.disk, &(), &self.orders);
             }
         }
-    }
-
-    /// Votes to seal the sessions whose cut-off has come. A vote that a wrong clock cast is
-    /// withdrawn, or passing errors at different banks would add up to a quorum.
-    fn follow_cutoffs(&mut self, cx: &mut Cx) {
-        let (ledger, unix, mut times) = (cx.ledger, cx.clock.unix, BTreeMap::new());
-        let open = ledger.sessions.values().filter(|session| session.sequence.is_none());
-        let waiting =
-            self.orders.approvals.values().filter(|own| !ledger.names.contains(&own.name));
-        let open = open.map(|session| (&session.terms, Some(session)));
-        for (terms, session) in open.chain(waiting.map(|terms| (terms, None))) {
-            let has_voted = session.is_some_and(|session| session.seals.contains(cx.me));
-            let is_due = match terms.cutoff {
-                Cutoff::Manual => has_voted || self.orders.cutoffs.contains(&terms.name),
-                Cutoff::At(time) => {
-                    let left = Duration::from_secs(time).saturating_sub(unix);
-                    if !left.is_zero() {
-                        // Look again soon in any case, as the wall clock may be set.
-                        cx.wake_at(cx.now() + left.min(CLOCK_POLL));
-                    }
-                    left.is_zero()
-                }
-            };
-            if let Some(session) = session.filter(|_| is_due != has_voted) {
-                cx.motion(session, if is_due { Motion::Seal } else { Motion::Unseal });
-            }
-            // A book that waits for its session to open is due as well.
-            let is_waiting = session.is_none() && self.filings[&terms.name].awaits_receipt();
-            let (known, due) = self.times(&terms.name);
-            let due = (is_due || is_waiting).then(|| due.unwrap_or(cx.now()));
-            times.insert(terms.name.clone(), (known.unwrap_or(cx.now()), due));
-        }
-        self.times = times;
     }
 
     fn follow_stances(&mut self, cx: &mut Cx, results: &mut Results) {

@@ -1,0 +1,86 @@
+//! When a session stops taking books.
+//!
+//! A punctual session seals on a quorum of votes that its cut-off has come. If those votes are
+//! ordered before a quorum of books, a timed session is *late*. To seal it with the book that
+//! completes the quorum would shut out up to t banks that are seconds behind. So it waits for every
+//! member's book, or for a quorum of a second vote.
+//!
+//! A quorum can also move a timed cut-off. Each vote names the cut-off that it is about, so the move
+//! voids those on the earlier one, even if they are ordered after it.
+
+use crate::{Cutoff, Rejected};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tidewater_base::{Committee, Party, PartySet};
+
+/// The cut-off in force, and the votes on it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Closing {
+    /// That of the terms, unless a quorum has extended it.
+    pub cutoff: Cutoff,
+    /// Who says that it has come.
+    pub seals: PartySet,
+    /// Whether a quorum said so before a quorum had filed.
+    pub is_late: bool,
+    /// Who would wait no longer for the remaining books of a late session.
+    pub closes: PartySet,
+    /// The later cut-off that each member has asked for, in seconds since the Unix epoch.
+    pub extensions: BTreeMap<Party, u64>,
+}
+
+impl Closing {
+    pub(super) fn new(cutoff: Cutoff) -> Self {
+        Self {
+            cutoff,
+            seals: PartySet::default(),
+            is_late: false,
+            closes: PartySet::default(),
+            extensions: BTreeMap::new(),
+        }
+    }
+
+    /// The votes so far, if a vote that names this cut-off may join them.
+    pub(super) fn about(&mut self, cutoff: Cutoff) -> Result<&mut Self, Rejected> {
+        Rejected::WrongPhase.unless(cutoff == self.cutoff)?;
+        Ok(self)
+    }
+
+    /// Whether a member's vote for this time would be news.
+    pub(super) fn takes_extension(&self, author: Party, time: u64) -> bool {
+        let is_later = matches!(self.cutoff, Cutoff::At(present) if present < time);
+        is_later && self.extensions.get(&author).is_none_or(|asked| *asked < time)
+    }
+
+    /// A vote for a time is also one for any earlier time. So the cut-off moves to the earliest that
+    /// a quorum has asked for, which no liar can put past an honest member's.
+    pub(super) fn extend(
+        &mut self,
+        committee: Committee,
+        author: Party,
+        time: u64,
+    ) -> Result<(), Rejected> {
+        Rejected::Repeated.unless(self.takes_extension(author, time))?;
+        self.extensions.insert(author, time);
+        if self.extensions.len() >= committee.quorum() {
+            let mut extensions = std::mem::take(&mut self.extensions);
+            let agreed = extensions.values().copied().fold(time, u64::min);
+            extensions.retain(|_, asked| *asked > agreed);
+            *self = Self { extensions, ..Self::new(Cutoff::At(agreed)) };
+        }
+        Ok(())
+    }
+
+    /// Notes whether the session is late. A withdrawn vote does not undo that, or a liar could.
+    pub(super) fn note_lateness(&mut self, committee: Committee, books: usize) {
+        let is_timed = self.cutoff != Cutoff::Manual;
+        let has_come = self.seals.len() >= committee.quorum();
+        self.is_late |= is_timed && has_come && books < committee.quorum();
+    }
+
+    /// Whether it is time to seal, with this many members' books of the `expected`.
+    pub(super) fn is_due(&self, committee: Committee, books: usize, expected: usize) -> bool {
+        let quorum = committee.quorum();
+        let waits = self.is_late && books < expected && self.closes.len() < quorum;
+        self.seals.len() >= quorum && books >= quorum && !waits
+    }
+}

@@ -1,0 +1,144 @@
+//! The bank's part in closing a session: its words on the cut-off, and the votes that time calls for.
+
+use super::{Desk, commands::is_closed};
+use crate::{
+    Cutoff, Refusal,
+    ledger::Session,
+    runtime::{
+        context::{Cx, Timer},
+        waits::Wait,
+    },
+    session::Motion,
+};
+use std::{collections::BTreeMap, time::Duration};
+
+/// The longest that a party waits before it reads the wall clock again for a cut-off.
+const CLOCK_POLL: Duration = Duration::from_secs(10);
+
+/// How long a session has been waiting, by this party's monotonic clock.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Times {
+    /// Since when this party has known of it.
+    pub known: Option<Duration>,
+    /// Since when its books have been due.
+    pub due: Option<Duration>,
+    /// Runs while it is late, and has a quorum of books.
+    latecomers: Timer,
+}
+
+impl Times {
+    fn next(self, now: Duration, is_due: bool) -> Self {
+        let due = is_due.then(|| self.due.unwrap_or(now));
+        Self { known: self.known.or(Some(now)), due, ..self }
+    }
+}
+
+/// Whether this party's vote to seal is in the ledger, or on its way.
+pub(crate) fn has_reached_cutoff(cx: &mut Cx, session: &Session) -> bool {
+    session.closing.seals.contains(cx.me)
+        || cx.has_cast(session, Motion::Seal(session.closing.cutoff))
+}
+
+impl Desk {
+    /// The cut-off in force of a session that is open, or that the bank has approved.
+    fn cutoff_of(&self, cx: &Cx, name: &str) -> Result<Cutoff, Refusal> {
+        let open = cx.ledger.session_named(name).map(|session| session.closing.cutoff);
+        let approved = self.orders.approvals.get(name).map(|terms| terms.cutoff);
+        open.or(approved).ok_or_else(|| Refusal::Unknown(name.to_owned()))
+    }
+
+    /// Takes the bank's word that a manual cut-off has come, or that a late session has waited enough.
+    pub(super) fn cut_off(&mut self, cx: &Cx, name: String) -> Result<(), Refusal> {
+        if is_closed(cx, &name) {
+            return Ok(());
+        }
+        let cutoff = self.cutoff_of(cx, &name)?;
+        let is_late = cx.ledger.session_named(&name).is_some_and(|open| open.closing.is_late);
+        if cutoff != Cutoff::Manual && !is_late {
+            return Err(Refusal::Conflict(format!("session {name:?} closes at its agreed time")));
+        }
+        self.orders.cutoffs.insert(name, cutoff);
+        Ok(())
+    }
+
+    /// Takes the bank's vote to move a timed cut-off.
+    pub(super) fn extend(&mut self, cx: &Cx, name: String, until: u64) -> Result<(), Refusal> {
+        if is_closed(cx, &name) {
+            return Err(Refusal::Closed(name));
+        }
+        let why = match self.cutoff_of(cx, &name)? {
+            Cutoff::Manual => "has a manual cut-off, which comes only when a quorum says so",
+            Cutoff::At(present) if until < present => "has a later cut-off already",
+            Cutoff::At(_) => {
+                let asked = self.orders.extensions.entry(name).or_default();
+                *asked = until.max(*asked);
+                return Ok(());
+            }
+        };
+        Err(Refusal::Conflict(format!("session {name:?} {why}")))
+    }
+
+    /// Casts the votes on each open session's cut-off, and notes how long each session has waited.
+    pub(super) fn follow_cutoffs(&mut self, cx: &mut Cx) {
+        let ledger = cx.ledger;
+        let mut times = BTreeMap::new();
+        for session in ledger.sessions.values().filter(|session| session.sequence.is_none()) {
+            times.insert(session.terms.name.clone(), self.follow_cutoff(cx, session));
+        }
+        let approvals = self.orders.approvals.values();
+        for terms in approvals.filter(|own| !ledger.names.contains(&own.name)) {
+            let has_come = self.has_come(cx, &terms.name, terms.cutoff);
+            // A book that waits for its session to open is due as well.
+            let is_due = has_come || self.filings[&terms.name].awaits_receipt();
+            times.insert(terms.name.clone(), self.times(&terms.name).next(cx.now(), is_due));
+        }
+        self.times = times;
+    }
+
+    fn follow_cutoff(&self, cx: &mut Cx, session: &Session) -> Times {
+        let name = &session.terms.name;
+        let closing = &session.closing;
+        if let Some(&until) = self.orders.extensions.get(name)
+            && closing.takes_extension(cx.me, until)
+        {
+            cx.motion(session, Motion::Extend(until));
+        }
+
+        let has_voted = closing.seals.contains(cx.me);
+        let has_come = self.has_come(cx, name, closing.cutoff);
+        // A disk may have lost the bank's word, which stands all the same.
+        let is_due = has_come || (has_voted && closing.cutoff == Cutoff::Manual);
+        match (is_due, has_voted) {
+            (true, false) => cx.motion(session, Motion::Seal(closing.cutoff)),
+            // A wrong clock cast it. Passing errors at different banks must not add up to a quorum.
+            (false, true) => cx.motion(session, Motion::Unseal(closing.cutoff)),
+            (true, true) | (false, false) => {}
+        }
+
+        let mut times = self.times(name).next(cx.now(), is_due);
+        let has_waited = if closing.is_late && session.has_books(cx.committee) {
+            cx.after(&mut times.latecomers, cx.wait(Wait::Latecomers))
+        } else {
+            times.latecomers = Timer::default();
+            false
+        };
+        let is_told = self.orders.cutoffs.get(name) == Some(&closing.cutoff);
+        if closing.is_late && (has_waited || is_told) && !closing.closes.contains(cx.me) {
+            cx.motion(session, Motion::Close(closing.cutoff));
+        }
+        times
+    }
+
+    /// Whether a cut-off has come for this bank. There is another turn when a timed one does.
+    fn has_come(&self, cx: &mut Cx, name: &str, cutoff: Cutoff) -> bool {
+        let Cutoff::At(time) = cutoff else {
+            return self.orders.cutoffs.get(name) == Some(&cutoff);
+        };
+        let left = Duration::from_secs(time).saturating_sub(cx.clock.unix);
+        if !left.is_zero() {
+            // Look again soon in any case, as the wall clock may be set.
+            cx.wake_at(cx.now() + left.min(CLOCK_POLL));
+        }
+        left.is_zero()
+    }
+}
