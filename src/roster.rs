@@ -239,7 +239,8 @@ fn hand_over(context: &Context, next: &Term) -> Result<()> {
             "Approved",
             format!(
                 "This node {then} once a quorum of each roster is ready and no open session holds \
-                 a receipt.\nThe approval lapses after {LAPSE} sessions; `tidewater roster \
+                 a receipt.\nThe approval also gives up any session that lacks a quorum of books after \
+                 its cut-off: at once if it does now, and otherwise after an hour.\nThe approval lapses after {LAPSE} sessions; `tidewater roster \
                  withdraw` takes it back."
             ),
         ),

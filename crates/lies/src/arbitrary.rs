@@ -46,9 +46,10 @@ impl<'a> Arbitrary<'a> {
         let in_session = self.session().filter(|_| self.below(8) != 7);
         match in_session.and_then(|session| Some((session.id, self.motion(session)?))) {
             Some((session, motion)) => Vote::In(session, motion),
-            None => match self.below(3) {
+            None => match self.below(4) {
                 0 => Vote::Session(session::Vote::Approve(self.terms())),
                 1 => Vote::Session(session::Vote::Cancel(self.name())),
+                2 => Vote::Session(session::Vote::Recall(self.name(), session::Ending::Cancelled)),
                 _ => Vote::Membership(membership::Vote {
                     serial: 0,
                     approval: Some(membership::Approval {
@@ -148,12 +149,13 @@ impl<'a> Arbitrary<'a> {
                 complainer: self.party(),
                 fault: if self.flip() { avss::Fault::Dealer } else { avss::Fault::Nobody },
             }),
-            6 => Motion::Session(match self.below(7) {
+            6 => Motion::Session(match self.below(8) {
                 0 => session::Motion::Unseal(session.closing.cutoff),
                 1 => session::Motion::Abandon(session::Stance(self.number() as u32)),
                 2 => session::Motion::Cancel(session::Stance(self.number() as u32)),
                 3 => session::Motion::Close(session.closing.cutoff),
                 4 => session::Motion::Extend(self.number() as u64),
+                5 => session::Motion::GiveUp(session.closing.cutoff),
                 _ => session::Motion::Seal(session.closing.cutoff),
             }),
             7 if self.flip() => Motion::Preprocessing(preprocessing::Motion::Foul(lot)),

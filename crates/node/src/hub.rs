@@ -19,7 +19,7 @@ use std::{
 use tidewater_base::{Digest, Disk, DiskError, Roster};
 pub(crate) use tidewater_clock::unix_ms;
 use tidewater_program::Plan;
-use tidewater_protocol::{Accusation, Means, Refusal, SessionStatus, Status};
+use tidewater_protocol::{Accusation, Ending, Means, Refusal, SessionStatus, Status};
 use tokio::sync::{Semaphore, watch};
 
 /// The published state of the node. It holds only what is durable, and is cheap to clone.
@@ -93,10 +93,10 @@ impl View {
         (self.rosters.iter().rposition(|roster| *roster == result.roster), result.sequence)
     }
 
-    /// Whether a session opened, and ended without a result.
-    pub fn is_cancelled(&self, name: &str) -> bool {
-        let here = self.session(name).is_some() || self.result(name).is_some();
-        self.engine.caught_up && self.opened.contains(name) && !here
+    /// How a session ended, if it did before its seal.
+    pub fn ending(&self, name: &str) -> Option<Ending> {
+        let is_here = self.session(name).is_some() || self.result(name).is_some();
+        self.engine.ended.get(name).copied().filter(|_| !is_here)
     }
 
     /// The interrupted sessions that await this bank's word. None is sure to be so until every
@@ -129,12 +129,8 @@ impl View {
         if let Some(refusal) = self.interruption(name) {
             return refusal;
         }
-        if self.engine.lapsed.iter().any(|lapsed| lapsed == name) {
-            let why = "no bank had filed for it when later sessions needed its place";
-            return Problem::new(Code::Closed, format_args!("session {name:?} lapsed: {why}"));
-        }
-        if self.is_cancelled(name) {
-            return Problem::new(Code::Closed, format_args!("a quorum cancelled session {name:?}"));
+        if let Some(ending) = self.ending(name) {
+            return Refusal::Ended(name.to_owned(), ending).into();
         }
         if !self.engine.active || (self.opened.contains(name) && self.session(name).is_none()) {
             return Refusal::CatchingUp.into();

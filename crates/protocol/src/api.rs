@@ -1,7 +1,7 @@
 //! What goes into the [`Engine`](crate::Engine) and what comes out.
 
 use crate::{
-    Means, Message, Proposal, Receipt, Vote,
+    Ending, Means, Message, Proposal, Receipt, Vote,
     archive::Place,
     filers::{FilerReceipt, Upload},
     membership,
@@ -197,9 +197,12 @@ pub enum Refusal {
     /// The bank has approved no such session.
     #[error("this bank has approved no session named {0:?}; approve it first")]
     Unknown(String),
-    /// The session is sealed, cancelled or finished.
-    #[error("session {0:?} is closed: its cut-off has passed or it was cancelled")]
+    /// The session is sealed, and perhaps finished.
+    #[error("session {0:?} is closed: its cut-off has passed")]
     Closed(String),
+    /// The session ended before its seal.
+    #[error("session {0:?} is closed: {1}")]
+    Ended(String, Ending),
     /// The request clashes with what is already recorded.
     #[error("{0}")]
     Conflict(String),

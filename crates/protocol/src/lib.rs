@@ -69,6 +69,7 @@ pub use runtime::{
     storage::{PUBLIC as BLOBS, SECRET as SHARES},
 };
 pub use session::{
+    Ending,
     archive::{self, Delivery},
     filing::name_digest,
     means::Means,

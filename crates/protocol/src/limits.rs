@@ -75,6 +75,8 @@ pub struct Limits {
     pub votes_per_party: usize,
     /// The complaints that one party may have open in a session.
     pub complaints_at_once: usize,
+    /// The names from earlier rosters that one party may have recalled, and that await t+1 witnesses.
+    pub recalls_at_once: usize,
     /// The repair lots that one session deals at once.
     pub repairs_at_once: usize,
     /// The inputs of one repair take at most this part of a lot.
@@ -211,6 +213,7 @@ impl Default for Limits {
             list_len: 512,
             votes_per_party: 32,
             complaints_at_once: 64,
+            recalls_at_once: 16,
             repairs_at_once: 2,
             repaired_one_in: 8,
             filers: FilerLimits {
@@ -265,6 +268,7 @@ impl Limits {
             list_len: 16,
             votes_per_party: 12,
             complaints_at_once: 2,
+            recalls_at_once: 2,
             repairs_at_once: 1,
             filers: FilerLimits {
                 seats: MAX_SEATS,

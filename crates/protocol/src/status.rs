@@ -1,6 +1,6 @@
 //! What a party can say about itself. None of it is secret.
 
-use crate::{Cutoff, Rejected, Succession, ledger::Session, membership::Handover};
+use crate::{Cutoff, Ending, Rejected, Succession, ledger::Session, membership::Handover};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Digest, Party, PartySet};
@@ -22,8 +22,8 @@ pub struct Status {
     pub delivered: Vec<String>,
     /// Every proposal that some member has approved, and that has not opened.
     pub approvals: Vec<Unopened>,
-    /// The sessions that lapsed, as no bank filed for them.
-    pub lapsed: Vec<String>,
+    /// The sessions that ended before their seals, under any roster.
+    pub ended: BTreeMap<String, Ending>,
     /// The earlier rosters whose results this bank is still fetching.
     pub awaited: Vec<Digest>,
     /// The proof that the roster before an upgrade has ended, until the driver has taken it up.

@@ -210,16 +210,22 @@ impl Client {
         let diary = &mut self.diaries[night];
         match (task, &reply) {
             (_, Err(Refusal::CatchingUp)) => {}
-            (Task::Approve, Ok(_) | Err(Refusal::Closed(_))) => diary.told.approved = true,
+            (Task::Approve, Ok(_) | Err(Refusal::Closed(_) | Refusal::Ended(..))) => {
+                diary.told.approved = true
+            }
             (Task::Submit(tag), Ok(Reply::Submitted(version))) => {
                 let key = diary.key(&scenario.nights[night].banks[self.me], tag);
                 diary.told.versions.insert(*version, (tag, key));
             }
-            (Task::Submit(tag), Err(Refusal::Closed(_))) => diary.settled = tag,
+            (Task::Submit(tag), Err(Refusal::Closed(_) | Refusal::Ended(..))) => {
+                diary.settled = tag
+            }
             (Task::Repeat(version), Ok(Reply::Submitted(again))) if version == *again => {}
-            (Task::Repeat(_), Err(Refusal::Closed(_))) => {}
+            (Task::Repeat(_), Err(Refusal::Closed(_) | Refusal::Ended(..))) => {}
             (Task::CutOff, Ok(_)) => diary.told.cut_off = true,
-            (Task::Cancel, Ok(_) | Err(Refusal::Closed(_))) => diary.told.cancelled = true,
+            (Task::Cancel, Ok(_) | Err(Refusal::Closed(_) | Refusal::Ended(..))) => {
+                diary.told.cancelled = true
+            }
             _ => return Err(format!("{task:?} in night {night} was answered with {reply:?}")),
         }
         Ok(())

@@ -12,14 +12,14 @@ const LOOK_BACK_S: u64 = 31 * 86_400;
 impl Standing {
     /// [`Standing::next`], but for sessions that a quorum has cancelled, whose names are used up.
     pub fn upcoming(&self, view: &View, unix_s: u64) -> Scheduled {
-        self.first(unix_s, |name| !view.is_cancelled(name))
+        self.first(unix_s, |name| view.ending(name).is_none())
     }
 
     /// The first night after this order's last result, if its cut-off has passed.
     fn missing(&self, view: &View, next: &Scheduled, now_s: u64) -> Option<MissingNight> {
         let last = self.results_before(view, &next.name).map(|result| &*result.name).max();
         let since_s = (self.since_unix_ms / 1000).max(now_s.saturating_sub(LOOK_BACK_S));
-        let night = self.first(since_s, |name| Some(name) > last && !view.is_cancelled(name));
+        let night = self.first(since_s, |name| Some(name) > last && view.ending(name).is_none());
         let Scheduled { name, cutoff_unix_s, .. } = night;
         (cutoff_unix_s <= now_s).then_some(MissingNight { name, cutoff_unix_s })
     }

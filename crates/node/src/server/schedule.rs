@@ -186,7 +186,7 @@ fn describe(order: &Standing, view: &View) -> Result<Schedule, Problem> {
     }
     fixed.sort();
     let is_open_to_change = |name: &str| !fixed.iter().any(|other| other == name);
-    let night = order.first(now_s, |name| is_open_to_change(name) && !view.is_cancelled(name));
+    let night = order.first(now_s, |name| is_open_to_change(name) && view.ending(name).is_none());
     let next = proposals::preview(&order.proposal(&night), view.service()?.banks().len())?;
     let unchanged = fixed.first().filter(|first| **first < night.name).cloned();
     Ok(Schedule { timetable: order.timetable.clone(), next, unchanged, all_unchanged: fixed })

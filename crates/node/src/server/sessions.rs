@@ -88,8 +88,15 @@ async fn propose(
         // A session that exists may be approved late, and a lost answer asked for again.
         let known = view.session(&name).is_some()
             || view.result(&name).is_some()
+            || view.opened.contains(&name)
+            || view.ending(&name).is_some()
             || view.engine.approvals.iter().any(|other| other.name == name);
         if let Some(cutoff) = cutoff_unix_s.filter(|_| !known) {
+            // A node that is catching up may yet learn of a session whose cut-off has passed.
+            let may_learn = !view.engine.caught_up && cutoff <= unix_ms() / 1000;
+            if may_learn {
+                return Err(Refusal::CatchingUp.into());
+            }
             check_cutoff(cutoff)?;
         }
         let banks = view.service()?.banks();
@@ -165,7 +172,7 @@ pub(super) async fn progress(
         // An opened session also vanishes between its certification and this node's fetching of
         // the result, and the wait must outlast that. One that never opened was withdrawn.
         None => {
-            view.is_cancelled(&name)
+            view.ending(&name).is_some()
                 || view.interruption(&name).is_some_and(|it| it.code == Code::Closed)
                 || (seen && !view.opened.contains(&name))
         }

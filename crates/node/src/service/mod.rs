@@ -125,7 +125,7 @@ impl From<Refusal> for Problem {
         let code = match refusal {
             Refusal::CatchingUp => Code::Unavailable,
             Refusal::Unknown(_) => Code::NotFound,
-            Refusal::Closed(_) => Code::Closed,
+            Refusal::Closed(_) | Refusal::Ended(..) => Code::Closed,
             Refusal::Conflict(_) => Code::Conflict,
             Refusal::Invalid(_) => Code::Invalid,
         };

@@ -93,3 +93,32 @@ fn a_night_is_extended_and_then_late_and_counts_every_book() {
     assert_eq!(client.own_book("night").unwrap().counted, Some(first));
     assert_eq!(code(client.extend("night", extended + 60)), Code::Closed);
 }
+
+/// The last bank is away, and never sees the cancellations under the roster that made them.
+#[test]
+fn a_cancelled_session_stays_cancelled_under_later_rosters() {
+    let mut consortium = Consortium::found(4);
+    let soon = tidewater_clock::unix().as_secs() + 3;
+    let timed = SessionRequest { cutoff_unix_s: Some(soon), ..clearing("timed", CATALOGUE) };
+    let requests = [timed, clearing("filed", CATALOGUE)];
+    requests.iter().for_each(|request| consortium.approve(request));
+    consortium.banks[3].file("filed", "acme-fx,1\n");
+    consortium.banks[3].stop();
+    for SessionRequest { name, .. } in &requests {
+        consortium.running().for_each(|bank| drop(bank.reach(name, Milestone::Open)));
+        consortium.running().for_each(|bank| bank.client().cancel(name).unwrap());
+    }
+    consortium.rotate(0);
+    consortium.rotate(0);
+    consortium.banks[3].start();
+    consortium.await_switch(&consortium.roster.clone());
+    eventually("the cut-off", || tidewater_clock::unix().as_secs() > soon);
+    for client in consortium.running().map(Bank::client) {
+        eventually("no session is left", || client.status().unwrap().sessions.is_empty());
+        for request in &requests {
+            let refused = refusal(client.approve(request));
+            assert!(refused.message.contains("a quorum cancelled it"), "{}", refused.message);
+        }
+        assert_eq!(code(client.own_book("filed")), Code::Closed);
+    }
+}

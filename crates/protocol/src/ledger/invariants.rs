@@ -10,12 +10,14 @@ use tidewater_base::Committee;
 impl Ledger {
     /// The first invariant that is broken, if any. It visits everything, so only tests call it.
     pub fn check(&self, committee: Committee, limits: &Limits) -> Result<(), &'static str> {
+        ensure!(self.ended.keys().all(|name| self.names.contains(name)));
+        ensure!(self.recalls.len() <= committee.n * limits.recalls_at_once);
         for (id, session) in &self.sessions {
             ensure!(session.id == *id && self.names.contains(&session.terms.name));
             ensure!(session.avss.dealings.keys().all(|id| *id < self.record.next_id));
             ensure!(session.blobs.keys().all(|id| *id < self.record.next_id));
             ensure!(session.preprocessing.lots.keys().all(|id| *id < self.record.next_id));
-            ensure!(!self.lapsed.contains(&session.terms.name));
+            ensure!(!self.ended.contains_key(&session.terms.name));
             ensure!(!session.parked || session.accepted().count() < committee.quorum());
             ensure!(session.sequence.is_some() || session.abandoners().is_empty());
             ensure!(session.abandoned == (session.abandoners().len() >= committee.quorum()));

@@ -24,7 +24,7 @@ impl Ledger {
                 ))
             })
             .collect();
-        self.sessions.retain(|_, session| !session.is_over(committee));
+        self.end_sessions(committee);
         self.open_sessions(roster);
         let mut env = Env { committee, limits, record: &mut self.record };
         self.sessions.values_mut().for_each(|session| session.settle(&mut env));
@@ -49,7 +49,7 @@ impl Ledger {
             *allowance = allowance.saturating_sub(committee.n);
         }
         match vote {
-            Vote::Session(vote) => self.apply_session(author, vote),
+            Vote::Session(vote) => self.apply_session(committee, limits, author, vote),
             Vote::Membership(vote) => self.apply_membership(author, vote),
             Vote::Inherit(vote) => self.heritage.apply(roster, author, vote),
             Vote::In(id, motion) => {

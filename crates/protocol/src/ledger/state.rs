@@ -1,7 +1,7 @@
 //! The ledger as a whole, and its snapshots.
 
 use super::{Record, Session};
-use crate::{SessionId, Terms, inheritance::Heritage, membership};
+use crate::{Ending, SessionId, Terms, inheritance::Heritage, membership};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,10 +15,12 @@ const FORMAT: u32 = 2;
 pub struct Ledger {
     /// Proposals that have not opened, oldest first, with their approvers.
     pub approvals: Vec<(Terms, PartySet)>,
-    /// The name of every session that ever opened.
+    /// The name of every session that has opened, and of those in `ended`.
     pub names: BTreeSet<String>,
-    /// The names of those that lapsed, as no bank filed for them.
-    pub lapsed: BTreeSet<String>,
+    /// The sessions that ended before their seals, under this roster or an earlier one.
+    pub ended: BTreeMap<String, Ending>,
+    /// Who says that a session ended so under an earlier roster, until t+1 do.
+    pub recalls: BTreeMap<(String, Ending), PartySet>,
     /// The sessions that a quorum has neither delivered nor cancelled.
     pub sessions: BTreeMap<SessionId, Session>,
     /// What outlives sessions.
@@ -37,7 +39,8 @@ impl Ledger {
         Self {
             approvals: Vec::new(),
             names: BTreeSet::new(),
-            lapsed: BTreeSet::new(),
+            ended: BTreeMap::new(),
+            recalls: BTreeMap::new(),
             sessions: BTreeMap::new(),
             record: Record { dealers: committee.n, ..Record::default() },
             handovers: Default::default(),

@@ -1,7 +1,8 @@
 //! Membership: handing the consortium over to another roster.
 //!
 //! **Guarantee.** At most one successor is chosen, and only while a quorum's approvals of it stand,
-//! it is founded, and no open session holds a receipt. Until then sessions go on. The old roster
+//! it is founded, and no open session holds a receipt, but for overdue ones that a quorum of its voters
+//! gives up. Until then sessions go on. The old roster
 //! opens no session once it has chosen, and signs the transfer only after its last result.
 //!
 //! **Source.** Reconfiguration by stopping one replicated state machine and starting another.
@@ -10,6 +11,7 @@
 //! that: a member votes only once its node has seen the successor's charter, and a quorum of votes
 //! includes an honest one. Nothing passes over but the digest of the last verdict.
 
+mod overdue;
 mod rules;
 mod state;
 mod task;

@@ -1,9 +1,9 @@
 //! The choice of a successor roster in the ledger.
 
 use super::Approval;
-use crate::{Ledger, Rejected, ledger::Session, limits::LAPSE};
+use crate::{Ending, Ledger, Rejected, ledger::Session, limits::LAPSE};
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Committee, Party};
+use tidewater_base::{Committee, Digest, Party};
 
 /// A party's word on the roster, which replaces its last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,10 +26,20 @@ impl Ledger {
         Ok(())
     }
 
-    /// The sessions that a handover waits for. Only a quorum's `cancel` discards a receipt.
-    pub(crate) fn sessions_with_receipts(&self) -> impl Iterator<Item = &Session> {
+    /// The sessions that a handover to this roster waits for. Only a quorum's word discards a
+    /// receipt: that of the roster's voters, on a session that is overdue.
+    pub(crate) fn sessions_awaited(
+        &self,
+        committee: Committee,
+        successor: Digest,
+    ) -> impl Iterator<Item = &Session> {
+        let voters = self.handovers.voters(successor);
+        let is_given_up = move |session: &Session| {
+            let against = (session.closing.given_up & voters) | session.cancels.voters();
+            session.is_overdue(committee) && against.len() >= committee.quorum()
+        };
         let open = self.sessions.values().filter(|session| session.sequence.is_none());
-        open.filter(|session| session.has_receipts())
+        open.filter(move |session| session.has_receipts() && !is_given_up(session))
     }
 
     /// Lets approvals lapse, and chooses the successor if it is time to.
@@ -40,14 +50,16 @@ impl Ledger {
         for (_, approval) in self.handovers.0.values_mut() {
             approval.take_if(|own| own.until <= self.record.sealed);
         }
-        // A quorum's choice is among that of any t+1.
-        let mut candidates = self.handovers.standing().take(committee.t() + 1).map(|(_, of)| of);
-        let chosen = candidates.find(|of| self.handovers.voters(*of).len() >= committee.quorum());
-        drop(candidates);
-        if chosen.is_some() && self.sessions_with_receipts().next().is_none() {
-            self.successor = chosen;
-            // They have revealed nothing, and may open again under the successor.
-            for (_, session) in self.sessions.extract_if(.., |_, open| open.sequence.is_none()) {
+        let Some(chosen) = self.handovers.choice(committee) else { return };
+        if self.sessions_awaited(committee, chosen).next().is_some() {
+            return;
+        }
+        self.successor = Some(chosen);
+        for (_, session) in self.sessions.extract_if(.., |_, open| open.sequence.is_none()) {
+            if session.has_receipts() {
+                self.ended.insert(session.terms.name, Ending::GivenUp);
+            } else {
+                // It has promised nothing, and may open again under the successor.
                 self.names.remove(&session.terms.name);
             }
         }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tidewater_base::{Digest, Party, PartySet};
+use tidewater_base::{Committee, Digest, Party, PartySet};
 
 /// One party's approval of a successor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +28,14 @@ impl Approvals {
         self.standing().filter(|(_, of)| *of == successor).map(|(party, _)| party).collect()
     }
 
-    pub(super) fn standing(&self) -> impl Iterator<Item = (Party, Digest)> {
+    /// The roster that a quorum approves, if any.
+    pub(super) fn choice(&self, committee: Committee) -> Option<Digest> {
+        // At most t parties are outside a quorum, so its choice is among that of any t+1.
+        let mut candidates = self.standing().take(committee.t() + 1).map(|(_, roster)| roster);
+        candidates.find(|roster| self.voters(*roster).len() >= committee.quorum())
+    }
+
+    fn standing(&self) -> impl Iterator<Item = (Party, Digest)> {
         self.0.iter().filter_map(|(party, (_, own))| Some((*party, own.as_ref()?.successor)))
     }
 }

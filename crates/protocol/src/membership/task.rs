@@ -1,13 +1,13 @@
 //! One party's part in a handover: its approval, its vote, and the signatures on the transfer.
 
-use super::{Approval, Command, Handover, HandoverPhase, LAPSE, Request, Vote};
+use super::{Approval, Command, Handover, HandoverPhase, LAPSE, Request, Vote, overdue::Overdue};
 use crate::{
     Ledger, Refusal, Succession, Transfer,
     runtime::context::Cx,
     session::results::{Results, Signatures},
 };
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Digest, Disk, Table};
+use tidewater_base::{Committee, Digest, Disk, Table};
 
 const STATE: Table<(), State> = Table::public("membership", 1);
 
@@ -17,6 +17,7 @@ struct State {
     /// Every serial number that this party has used or set aside is below this. Each of the bank's
     /// commands takes its numbers at once, so one from a backup never overtakes a later one.
     serials: u64,
+    overdue: Overdue,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -82,6 +83,9 @@ impl Membership {
             };
         }
         let until = cx.ledger.record.sealed + LAPSE;
+        if let Command::Approve(_) = command {
+            self.state.overdue = Overdue::now(cx);
+        }
         match (command, &self.state.phase) {
             (Command::Approve(successor), Phase::Voting(own)) if own.successor == successor => {
                 self.begin(cx, Phase::Voting(Approval { successor, until }), 1);
@@ -105,6 +109,9 @@ impl Membership {
     pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
         let (next, logged) = cx.ledger.handovers.of(cx.me);
         let serials = self.state.serials;
+        if let Phase::Voting(_) = self.state.phase {
+            self.state.overdue.advance(cx);
+        }
         match self.state.phase {
             Phase::Certified(_) => {}
             _ if cx.ledger.successor.is_some() => self.certify(cx, results),
@@ -157,15 +164,20 @@ impl Membership {
         Some(Transfer { successor, last: results.last_digest() })
     }
 
-    pub fn status(&self, ledger: &Ledger) -> Option<Handover> {
-        let blocking = || ledger.sessions_with_receipts().map(|it| it.terms.name.clone()).collect();
+    pub fn status(&self, ledger: &Ledger, committee: Committee) -> Option<Handover> {
+        let awaited = |successor| {
+            let sessions = ledger.sessions_awaited(committee, successor);
+            sessions.map(|session| session.terms.name.clone()).collect()
+        };
         let (successor, stage) = match (&self.state.phase, ledger.successor) {
             (Phase::Certified(signed), _) => {
                 (signed.statement.successor, HandoverPhase::Certified(signed.clone()))
             }
             (_, Some(chosen)) => (chosen, HandoverPhase::Chosen),
             (Phase::Founding(own), None) => (own.successor, HandoverPhase::Founding),
-            (Phase::Voting(own), None) => (own.successor, HandoverPhase::Proposed(blocking())),
+            (Phase::Voting(own), None) => {
+                (own.successor, HandoverPhase::Proposed(awaited(own.successor)))
+            }
             (Phase::Withdrawing(successor), None) => (*successor, HandoverPhase::Withdrawing),
             (Phase::Content, None) => return None,
         };

@@ -43,7 +43,7 @@ impl Engine {
                 .map(|verdict| verdict.session.clone())
                 .collect(),
             approvals: self.approvals(),
-            lapsed: ledger.lapsed.iter().cloned().collect(),
+            ended: tasks.desk.endings.known.clone(),
             awaited: tasks.results.awaited(),
             inherited: tasks.heir.as_ref().and_then(|heir| heir.succession.clone()),
             damaged: tasks.results.damaged().cloned().collect(),
@@ -51,7 +51,7 @@ impl Engine {
             debts: ledger.record.spoilage.debts.clone(),
             lag_ms: lag.iter().map(|lag| lag.as_millis() as u64).collect(),
             rejected_votes: self.rejected.clone(),
-            handover: tasks.membership.status(ledger),
+            handover: tasks.membership.status(ledger, self.shared.identity.committee()),
         }
     }
 

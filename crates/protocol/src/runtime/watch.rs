@@ -141,10 +141,10 @@ impl Watch {
     /// Whether new stock would be ready well before the cut-off.
     fn has_time(&self, cx: &Cx, session: &Session) -> bool {
         let margin = cx.wait(Wait::Restock).max(2 * self.making);
-        let is_far = match session.terms.cutoff {
+        let is_far = match session.closing.cutoff {
             Cutoff::Manual => true,
             Cutoff::At(time) => cx.clock.unix + margin < Duration::from_secs(time),
         };
-        is_far && !session.seals.contains(cx.me)
+        is_far && !session.closing.seals.contains(cx.me)
     }
 }

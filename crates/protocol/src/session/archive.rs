@@ -4,7 +4,7 @@
 //! those before it. It must then commit their new entries before, and their removals after, the
 //! engine's other changes.
 
-use crate::{Certificate, Posting, Proposal};
+use crate::{Certificate, Ending, Posting, Proposal};
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Disk, Key, Party, SECRET_PREFIX, Table};
 use tidewater_evidence::{Outcome, OwnRows};
@@ -26,6 +26,8 @@ pub const EXPIRED: Table<Place, ()> = Table::public("archive/expired", 1);
 pub const LISTING: Table<u64, Listed> = Table::public("archive/listing", 1);
 /// What opens the label of each of this bank's dealt inputs, by the input's digest.
 pub const OPENINGS: Table<Digest, Opening> = Table::public("archive/opening", 1);
+/// The sessions that ended before their seals, by the digests of their names.
+pub const ENDED: Table<Digest, (String, Ending)> = Table::public("archive/ended", 1);
 
 /// An input with the secrets behind its label.
 #[derive(Clone, Serialize, Deserialize)]
@@ -122,5 +124,6 @@ tidewater_golden::pin!(
     table(CERTIFICATES),
     table(EXPIRED),
     table(LISTING),
-    table(OPENINGS)
+    table(OPENINGS),
+    table(ENDED)
 );

@@ -24,6 +24,8 @@ pub struct Closing {
     pub is_late: bool,
     /// Who would wait no longer for the remaining books of a late session.
     pub closes: PartySet,
+    /// Who would give the session up for a change of roster, while it lacks a quorum of books.
+    pub given_up: PartySet,
     /// The later cut-off that each member has asked for, in seconds since the Unix epoch.
     pub extensions: BTreeMap<Party, u64>,
 }
@@ -35,6 +37,7 @@ impl Closing {
             seals: PartySet::default(),
             is_late: false,
             closes: PartySet::default(),
+            given_up: PartySet::default(),
             extensions: BTreeMap::new(),
         }
     }

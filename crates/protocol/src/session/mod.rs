@@ -15,6 +15,7 @@ mod closing;
 pub(crate) mod desk;
 pub(crate) mod filing;
 pub(crate) mod means;
+mod names;
 mod places;
 pub(crate) mod proposals;
 mod pursuit;
@@ -29,6 +30,7 @@ mod tests;
 
 pub use closing::Closing;
 pub(crate) use desk::has_reached_cutoff;
+pub use names::Ending;
 pub use rules::{Motion, Vote};
 pub use stance::{Stance, Stances};
 
@@ -62,7 +64,7 @@ pub enum Request {
     Results(Place),
     /// A signature on the verdict that the session at this place in the delivery order is abandoned.
     Abandonment(u64),
-    /// The place in this one's roster from which on the peer has discarded no result.
+    /// Which results of this one's roster the peer has, and which of those it has discarded.
     Horizon(Place),
 }
 

@@ -5,7 +5,7 @@
 //! filed. A parked session that is past its cut-off and has no book at all *lapses* in the end.
 
 use crate::{
-    Cutoff, MAX_SESSIONS, SessionId,
+    Cutoff, Ending, MAX_SESSIONS, SessionId,
     ledger::{Attempt, Ledger, Record, Session},
 };
 use std::cmp::Reverse;
@@ -16,7 +16,8 @@ impl Session {
         self.sequence.is_some() || self.accepted().count() >= committee.quorum()
     }
 
-    fn is_overdue(&self, committee: Committee) -> bool {
+    /// Whether its cut-off has come, and it lacks a quorum of books.
+    pub(crate) fn is_overdue(&self, committee: Committee) -> bool {
         !self.has_books(committee) && self.closing.seals.len() >= committee.quorum()
     }
 
@@ -42,8 +43,7 @@ impl Ledger {
                 self.approvals.iter().find(|(_, by)| by.len() >= committee.quorum())
         {
             let session = Session::new(roster, &mut self.record, terms.clone());
-            self.approvals.retain(|(other, _)| other.name != session.terms.name);
-            self.names.insert(session.terms.name.clone());
+            self.take_name(&session.terms.name);
             self.sessions.insert(session.id, session);
         }
         if self.record.next_id > first_new {
@@ -66,7 +66,7 @@ impl Ledger {
                 && !session.has_receipts()
         };
         let lapsed = self.sessions.extract_if(.., is_empty).take(excess);
-        self.lapsed.extend(lapsed.map(|(_, session)| session.terms.name));
+        self.ended.extend(lapsed.map(|(_, session)| (session.terms.name, Ending::Lapsed)));
     }
 
     fn share_places(&mut self, committee: Committee, has_newcomer: bool) {

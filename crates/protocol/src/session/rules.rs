@@ -1,11 +1,11 @@
 //! The rules of a session: its approval, its inputs and its seal.
 
 use super::{
-    Stance,
+    Ending, Stance,
     state::{Session, Terms},
 };
 use crate::{
-    Cutoff, MAX_APPROVALS, MAX_NAME, Rejected,
+    Cutoff, Limits, MAX_APPROVALS, MAX_NAME, Rejected,
     ledger::{Env, Ledger},
     limits::{MAX_SECTIONS, MAX_TERMS},
 };
@@ -28,6 +28,8 @@ pub enum Vote {
     Approve(Terms),
     /// Cancel the author's approval of this name. It does nothing to a session that has opened.
     Cancel(String),
+    /// A session of this name ended so under an earlier roster.
+    Recall(String, Ending),
 }
 
 /// A vote on a session itself.
@@ -47,10 +49,13 @@ pub enum Motion {
     Close(Cutoff),
     /// Move the cut-off to this many seconds since the Unix epoch, or to any earlier time.
     Extend(u64),
+    /// The author's vote for a successor roster need not wait for this session, which lacks a quorum
+    /// of books after this cut-off.
+    GiveUp(Cutoff),
 }
 
 impl Session {
-    pub(crate) fn is_over(&self, committee: Committee) -> bool {
+    fn is_over(&self, committee: Committee) -> bool {
         let votes = if self.sequence.is_some() { self.done } else { self.cancels.voters() };
         votes.len() >= committee.quorum()
     }
@@ -65,6 +70,7 @@ impl Session {
             Motion::Seal(cutoff) => _ = self.closing.about(cutoff)?.seals.insert(author),
             Motion::Unseal(cutoff) => self.closing.about(cutoff)?.seals.remove(author),
             Motion::Close(cutoff) => _ = self.closing.about(cutoff)?.closes.insert(author),
+            Motion::GiveUp(cutoff) => _ = self.closing.about(cutoff)?.given_up.insert(author),
             Motion::Extend(time) => {
                 Rejected::WrongPhase.unless(self.sequence.is_none())?;
                 self.closing.extend(env.committee, author, time)?;
@@ -106,12 +112,28 @@ impl Session {
 }
 
 impl Ledger {
-    pub(crate) fn apply_session(&mut self, author: Party, vote: Vote) -> Result<(), Rejected> {
+    pub(crate) fn apply_session(
+        &mut self,
+        committee: Committee,
+        limits: &Limits,
+        author: Party,
+        vote: Vote,
+    ) -> Result<(), Rejected> {
         match vote {
             Vote::Approve(terms) => self.approve(author, terms)?,
             Vote::Cancel(name) => self.withdraw(author, &name),
+            Vote::Recall(name, ending) => self.recall(committee, limits, author, name, ending)?,
         }
         Ok(())
+    }
+
+    /// Drops the sessions that a quorum has delivered or cancelled.
+    pub(crate) fn end_sessions(&mut self, committee: Committee) {
+        for (_, session) in self.sessions.extract_if(.., |_, session| session.is_over(committee)) {
+            if session.sequence.is_none() {
+                self.ended.insert(session.terms.name, Ending::Cancelled);
+            }
+        }
     }
 
     fn approve(&mut self, author: Party, terms: Terms) -> Result<(), Rejected> {

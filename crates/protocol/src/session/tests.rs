@@ -1,9 +1,10 @@
 //! The rules and the desk, on a [`Bench`] of seven parties: t is 2 and a quorum is 5.
 
-use super::{Motion, Stance, Vote, desk::Desk, proposals::Proposals, results::Results};
+use super::{Ending, Motion, Stance, Vote, desk::Desk, proposals::Proposals, results::Results};
 use crate::{
     Command, Cutoff, MAX_APPROVALS, MAX_SESSIONS, Purpose, Refusal, Rejected, Terms, avss,
     bench::{Bench, Station, set},
+    membership::{self, Approval},
 };
 use std::ops::Range;
 use tidewater_base::{Digest, Disk, Party};
@@ -128,7 +129,10 @@ fn the_latest_cut_off_gives_way_and_gets_its_place_back() {
     }
     assert_eq!(parked(&bench), [format!("day-{MAX_SESSIONS}")]);
     cast_in(&mut bench, "day-1", 0..5, Motion::Cancel(Stance(1)));
-    assert!(parked(&bench).is_empty() && bench.ledger.lapsed.is_empty());
+    assert!(
+        parked(&bench).is_empty()
+            && Vec::from_iter(bench.ledger.ended.values()) == [&Ending::Cancelled]
+    );
 }
 
 #[test]
@@ -141,7 +145,7 @@ fn only_sessions_that_are_overdue_with_no_book_lapse() {
         open(&mut bench, &format!("day-{day}"), Cutoff::At(0));
         cast_in(&mut bench, &format!("day-{day}"), 0..5, Motion::Seal(Cutoff::At(0)));
     }
-    assert_eq!(Vec::from_iter(&bench.ledger.lapsed), ["day-0", "day-1"]);
+    assert_eq!(Vec::from_iter(bench.ledger.ended.keys()), ["day-0", "day-1"]);
     assert!(bench.session().accepted_of(0).is_some());
 }
 
@@ -165,6 +169,35 @@ fn a_late_copy_of_a_withdrawn_approval_or_of_a_cancellation_cancels_nothing() {
     bench.cast(0..3, Motion::Cancel(Stance(2)));
     assert_eq!(bench.cast(0..7, Motion::Cancel(Stance(1))), Some(Rejected::Repeated));
     assert_eq!(bench.session().cancels.voters(), set(3..7));
+}
+
+#[test]
+fn a_name_from_an_earlier_roster_is_taken_on_the_word_of_t_plus_one() {
+    let mut bench = Bench::open(0);
+    let recall = |author, name: &str| (author, Vote::Recall(name.into(), Ending::Cancelled).into());
+    let lies = bench.commit(["night", "a", "b", "c"].map(|name| recall(6, name)));
+    assert_eq!(lies, [Rejected::NameTaken, Rejected::Rationed]);
+    bench.commit([recall(5, "a"), recall(5, "b"), recall(0, "b")]);
+    open(&mut bench, "a", Cutoff::Manual);
+    open(&mut bench, "b", Cutoff::Manual);
+    assert!(bench.ledger.session_named("a").is_some() && bench.ledger.session_named("b").is_none());
+    assert!(bench.ledger.recalls.is_empty());
+}
+
+#[test]
+fn a_successor_waits_for_a_receipt_unless_its_voters_give_the_overdue_session_up() {
+    let approval = Some(Approval { successor: Digest([7; 32]), until: 1 });
+    let vote = |author| (author, membership::Vote { serial: 0, approval }.into());
+    for books in [1, 5] {
+        let mut bench = timed(1);
+        file(&mut bench, "timed", 1..books);
+        bench.commit((0..5).map(vote));
+        cast_in(&mut bench, "timed", 1..7, Motion::GiveUp(NOON));
+        assert_eq!(bench.ledger.successor, None, "only four of its voters have given up");
+        cast_in(&mut bench, "timed", 0..1, Motion::GiveUp(NOON));
+        let is_given_up = bench.ledger.ended.get("timed") == Some(&Ending::GivenUp);
+        assert_eq!((bench.ledger.successor.is_some(), is_given_up), (books == 1, books == 1));
+    }
 }
 
 /// Party 0's desk, as it is after a start.

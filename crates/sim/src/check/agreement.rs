@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Digest, Party, PartySet, Roster};
 use tidewater_log::Event;
 use tidewater_protocol::{
-    Ledger, Limits, LotId, Motion, SessionId, Vote, ledger::LotPhase, preprocessing,
+    Ending, Ledger, Limits, LotId, Motion, SessionId, Vote, ledger::LotPhase, preprocessing,
 };
 
 pub(crate) struct Agreement {
@@ -55,7 +55,12 @@ impl Agreement {
         if is_new {
             self.commits.push(digest);
             self.votes.push(votes.clone());
+            let filed = self.filed_sessions();
             self.apply(votes);
+            let is_lost = |name: &&String| self.ledger.ended.get(*name) == Some(&Ending::GivenUp);
+            if let Some(name) = filed.iter().find(is_lost) {
+                return Err(Promise::Acceptance.breach(format!("a handover has dropped {name}")));
+            }
             let sound = self.ledger.check(self.roster.committee(), &Limits::tiny());
             sound.map_err(|rule| {
                 Promise::Robustness.breach(format!("commit {index} breaks {rule}"))
@@ -66,6 +71,14 @@ impl Agreement {
         let same = self.commits.get(index as usize - 1) == Some(&digest);
         Promise::Agreement.require(same, || format!("party {party} has another commit {index}"))?;
         Ok(is_new)
+    }
+
+    /// The sessions that no handover may drop. A conviction can void a book in any commit, so only
+    /// those with a book to spare are sure to have a quorum after the next.
+    fn filed_sessions(&self) -> Vec<String> {
+        let quorum = self.roster.committee().quorum();
+        let filed = self.ledger.sessions.values().filter(|open| open.accepted().count() > quorum);
+        filed.map(|session| session.terms.name.clone()).collect()
     }
 
     fn apply(&mut self, votes: &[(Party, Bytes)]) {

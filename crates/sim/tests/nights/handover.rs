@@ -2,7 +2,10 @@
 
 use crate::*;
 use tidewater_base::Digest;
-use tidewater_protocol::membership::{Command, HandoverPhase, LAPSE};
+use tidewater_protocol::{
+    Ending,
+    membership::{Command, HandoverPhase, LAPSE},
+};
 use tidewater_sim::{Milestone, Mix, Traffic, campaign, handover::term};
 
 const NEXT: Digest = Digest([7; 32]);
@@ -103,6 +106,26 @@ fn a_backup_does_not_bring_a_withdrawn_approval_back() -> Outcome {
         approve(&mut world, 1..3);
         world.run_for(seconds(20))?;
         assert_eq!((stage(&world, 0), world.ledger().successor), (None, None));
+    }
+    Ok(())
+}
+
+/// Only the liar files. The banks approve the roster after the cut-off, or before it.
+#[test]
+fn a_liars_book_does_not_hold_a_handover_up() -> Outcome {
+    for (approved_s, chosen_s) in [(40, 40..45), (10, 3620..3625)] {
+        let mut scenario = long_night(4, SUMS, 20);
+        scenario.corrupt = set([3]);
+        scenario.nights[0].banks[..3].iter_mut().for_each(|bank| bank.books.clear());
+        let mut world = World::new(scenario);
+        world.run_for(seconds(approved_s))?;
+        approve(&mut world, 0..3);
+        while world.ledger().successor.is_none() {
+            // A run in which nothing happens for this long would count as stalled.
+            world.play([Step::Wait(seconds(1))])?;
+        }
+        assert!(chosen_s.contains(&world.now().as_secs()), "{:?}", world.now());
+        assert_eq!(world.ledger().ended[&Scenario::name(0)], Ending::GivenUp);
     }
     Ok(())
 }

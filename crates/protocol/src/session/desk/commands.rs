@@ -22,7 +22,7 @@ impl Desk {
                 let me = cx.me;
                 let accepted = results.accepted_input(&mut cx.view(), &session, me);
                 let accepted = accepted.map(|(_, input)| input);
-                let closed = is_closed(cx, &session);
+                let closed = self.closure(cx, &session).is_some();
                 let filings = Filings::load(cx.disk, &session);
                 let version = match filings.repeat_of(accepted, &key, &figures, closed)? {
                     Some(earlier) => earlier,
@@ -64,7 +64,7 @@ impl Desk {
                 )));
             }
             Some(_) => {}
-            None if cx.ledger.names.contains(name) => return Err(Refusal::Closed(name.clone())),
+            None if let Some(refusal) = self.closure(cx, name) => return Err(refusal),
             None if cx.ledger.successor.is_some() => {
                 return Err(Refusal::Conflict(
                     "the roster is being replaced; approve it once the new one serves".into(),
@@ -137,8 +137,8 @@ impl Desk {
         figures: Vec<i128>,
     ) -> Result<u32, Refusal> {
         let session = cx.ledger.session_named(&name);
-        if is_closed(cx, &name) {
-            return Err(Refusal::Closed(name));
+        if let Some(refusal) = self.closure(cx, &name) {
+            return Err(refusal);
         }
         let terms = self
             .orders
@@ -169,7 +169,7 @@ impl Desk {
     fn cancel(&mut self, cx: &mut Cx, name: String) -> Result<(), Refusal> {
         match cx.ledger.session_named(&name) {
             Some(session) if session.sequence.is_none() => {}
-            _ if cx.ledger.names.contains(&name) => return Err(Refusal::Closed(name)),
+            _ if let Some(refusal) = self.closure(cx, &name) => return Err(refusal),
             _ if self.orders.approvals.contains_key(&name) => self.forget(cx.disk, &name),
             _ if self.cancels(&name) => {}
             _ => return Err(Refusal::Unknown(name)),
@@ -199,16 +199,9 @@ impl Desk {
                 self.orders.abandons.insert(name, stance);
                 Ok(())
             }
-            None if cx.ledger.names.contains(&name) => Err(Refusal::Closed(name)),
-            None => Err(Refusal::Unknown(name)),
+            None => Err(self.closure(cx, &name).unwrap_or(Refusal::Unknown(name))),
         }
     }
-}
-
-/// Whether a session of this name has opened, and takes no more books.
-pub(super) fn is_closed(cx: &Cx, name: &str) -> bool {
-    let session = cx.ledger.session_named(name);
-    cx.ledger.names.contains(name) && session.is_none_or(|session| session.sequence.is_some())
 }
 
 /// Checks a proposal, and returns its terms and its encoding.

@@ -1,6 +1,6 @@
 //! The bank's part in closing a session: its words on the cut-off, and the votes that time calls for.
 
-use super::{Desk, commands::is_closed};
+use super::Desk;
 use crate::{
     Cutoff, Refusal,
     ledger::Session,
@@ -49,7 +49,7 @@ impl Desk {
 
     /// Takes the bank's word that a manual cut-off has come, or that a late session has waited enough.
     pub(super) fn cut_off(&mut self, cx: &Cx, name: String) -> Result<(), Refusal> {
-        if is_closed(cx, &name) {
+        if self.closure(cx, &name).is_some() {
             return Ok(());
         }
         let cutoff = self.cutoff_of(cx, &name)?;
@@ -63,8 +63,8 @@ impl Desk {
 
     /// Takes the bank's vote to move a timed cut-off.
     pub(super) fn extend(&mut self, cx: &Cx, name: String, until: u64) -> Result<(), Refusal> {
-        if is_closed(cx, &name) {
-            return Err(Refusal::Closed(name));
+        if let Some(refusal) = self.closure(cx, &name) {
+            return Err(refusal);
         }
         let why = match self.cutoff_of(cx, &name)? {
             Cutoff::Manual => "has a manual cut-off, which comes only when a quorum says so",

@@ -6,8 +6,10 @@ mod votes;
 
 pub(crate) use cutoffs::has_reached_cutoff;
 
-use super::{Stance, abandon::Recollection, filing::Filings, results::Results};
-use crate::{Cutoff, Ledger, Means, SessionId, Terms, ledger::Session, runtime::context::Cx};
+use super::{Stance, abandon::Recollection, filing::Filings, names::Endings, results::Results};
+use crate::{
+    Cutoff, Ledger, Means, Refusal, SessionId, Terms, ledger::Session, runtime::context::Cx,
+};
 use cutoffs::Times;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -42,6 +44,7 @@ impl Orders {
 
 pub(crate) struct Desk {
     pub orders: Orders,
+    pub endings: Endings,
     filings: BTreeMap<String, Filings>,
     means: Means,
     /// Whether this party can afford each open session whose plan it has.
@@ -58,7 +61,15 @@ impl Desk {
         let filings =
             orders.approvals.keys().map(|name| (name.clone(), Filings::load(disk, name))).collect();
         let (means, affords, times) = Default::default();
-        Self { orders, filings, means, affords, times, unchecked: false }
+        Self {
+            orders,
+            endings: Endings::load(disk),
+            filings,
+            means,
+            affords,
+            times,
+            unchecked: false,
+        }
     }
 
     pub fn approves(&self, terms: &Terms) -> bool {
@@ -90,6 +101,18 @@ impl Desk {
 
     fn stance(&self, name: &str) -> Stance {
         self.orders.abandons.get(name).copied().unwrap_or_default()
+    }
+
+    /// The refusal for a session that takes no more books, if this is one.
+    fn closure(&self, cx: &Cx, name: &str) -> Option<Refusal> {
+        let ending = cx.ledger.ended.get(name).or(self.endings.known.get(name));
+        match (cx.ledger.session_named(name), ending) {
+            (Some(session), _) => session.sequence.map(|_| Refusal::Closed(name.to_owned())),
+            (None, Some(ending)) => Some(Refusal::Ended(name.to_owned(), *ending)),
+            (None, None) => {
+                cx.ledger.names.contains(name).then(|| Refusal::Closed(name.to_owned()))
+            }
+        }
     }
 
     /// Whether the bank's last word on a session was to cancel it.

@@ -11,6 +11,7 @@ impl Desk {
     /// Casts the votes that the standing orders call for, and follows submissions.
     pub fn advance(&mut self, cx: &mut Cx, results: &mut Results) {
         self.recollect(cx.disk, self.orders.recollection.running(cx.ledger));
+        self.endings.advance(cx);
         self.follow_approvals(cx);
         self.follow_cancellations(cx);
         self.follow_cutoffs(cx);
