@@ -51,6 +51,9 @@ fn describe_status(status: &Status) -> String {
     facts.extend(
         status.damaged.iter().map(|name| ("Damaged", format!("{name}: being fetched again"))),
     );
+    facts.extend(
+        status.awaited_rosters.iter().map(|id| ("Awaited", format!("results of roster {id}"))),
+    );
     facts.extend(status.proposals.iter().map(|terms| {
         (
             "Proposed",

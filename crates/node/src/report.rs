@@ -57,6 +57,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         results: view.results.len() as u64,
         last_result: view.latest().cloned(),
         interrupted: view.interrupted_sessions().cloned().collect(),
+        awaited_rosters: view.engine.awaited.clone(),
         damaged: view.engine.damaged.clone(),
         last_contribution: view.last_brief().map(|brief| brief.own),
         scheduled: orders.first().cloned(),

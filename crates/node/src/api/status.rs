@@ -53,6 +53,10 @@ pub struct Status {
     pub results: u64,
     /// The newest of them.
     pub last_result: Option<ResultSummary>,
+    /// The fingerprints of the earlier rosters whose results this node lacks, and some member may have.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub awaited_rosters: Vec<Digest>,
     /// The sessions whose results are damaged on this disk, and being fetched again from peers.
     pub damaged: Vec<String>,
     /// What became of this bank's input to it.

@@ -64,8 +64,10 @@ struct Serving {
     /// Gives the engine the news of that charter.
     telling: Option<JoinHandle<()>>,
     next: Option<Next>,
-    /// Whether the keys and approvals of earlier rosters have been dealt with.
+    /// Whether the keys of earlier rosters have been erased.
     is_tidy: bool,
+    /// Whether the sessions that the last roster never ran have been approved again.
+    has_renewed: bool,
 }
 
 /// A successor that the old quorum has signed for.
@@ -156,9 +158,18 @@ impl Shared {
         let (throttle, ear) =
             (Throttle::new(&identity, &Default::default()), self.ear(roster.id()));
         let running = Running::start(&self.hub, &mut self.host, identity, ear)?;
-        let (began, (approved, charter, telling, next, is_tidy)) =
-            (Instant::now(), Default::default());
-        Ok(Serving { lineage, running, began, throttle, approved, charter, telling, next, is_tidy })
+        Ok(Serving {
+            lineage,
+            running,
+            began: Instant::now(),
+            throttle,
+            approved: None,
+            charter: None,
+            telling: None,
+            next: None,
+            is_tidy: false,
+            has_renewed: false,
+        })
     }
 
     fn hear(&self, roster: Digest, news: &News) {
@@ -258,6 +269,10 @@ impl Serving {
         if !self.is_tidy && view.engine.active && view.engine.awaited.is_empty() {
             self.is_tidy = true;
             retired::erase_keys(&node.hub, &self.lineage, &self.service().identity)?;
+        }
+        // Those results show which sessions ran, unless they are long in coming.
+        if !self.has_renewed && (self.is_tidy || view.engine.caught_up) {
+            self.has_renewed = true;
             node.runtime.spawn(approve_again(node.hub.clone()));
         }
         Ok(None)

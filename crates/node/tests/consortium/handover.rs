@@ -273,6 +273,38 @@ fn the_old_roster_serves_while_its_successor_cannot_and_the_plan_can_be_changed(
 }
 
 #[test]
+fn results_that_no_member_has_hold_up_neither_new_ones_nor_the_erasure_of_a_key() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("first", CATALOGUE), "acme-fx,1\n");
+    let mut cards = consortium.roster.cards()[..1].to_vec();
+    let newcomers = (4..7).map(|i| Bank::create(&consortium.root, &format!("bank-00{i}")));
+    consortium.banks.extend(newcomers);
+    cards.extend(consortium.banks[4..].iter().map(|bank| bank.folder.card().unwrap()));
+    let new = consortium.successor(cards);
+    for bank in &mut consortium.banks[4..] {
+        bank.folder.set_roster(&new).unwrap();
+        bank.start();
+    }
+    (0..3).for_each(|bank| consortium.approve_at(bank, &new));
+    for mut leaver in consortium.banks.drain(1..4).collect::<Vec<_>>() {
+        assert_eq!(leaver.node.take().unwrap().wait().unwrap(), Exit::Removed);
+    }
+    consortium.await_switch(&new);
+
+    consortium.banks[0].stop();
+    fs::remove_dir_all(consortium.banks[0].folder.data_path()).unwrap();
+    consortium.banks[0].start();
+    consortium.banks[0].ready();
+    consortium.approve(&clearing("open", CATALOGUE));
+    consortium.rotate(0);
+    let founder = &consortium.banks[0];
+    eventually("the old key is erased", || keys(founder) == 1);
+    eventually("it approves again", || {
+        founder.client().status().unwrap().sessions.iter().any(|own| own.approved)
+    });
+}
+
+#[test]
 fn rosters_change_under_random_stops_with_one_member_dead() {
     let (mut consortium, mut dice) = (Consortium::found(4), ChaCha8Rng::seed_from_u64(1));
     consortium.banks[3].stop();

@@ -118,9 +118,11 @@ waits! {
     /// For this party's own evaluation, which is usually about to finish, before it fetches an outcome
     /// that t+1 have signed. A certified one it fetches at once.
     OwnOutcome = 0.5;
-    /// For an earlier roster's next result, before newer ones are shown ahead of it. Its members may
-    /// all have left.
-    PastResult = 20.0;
+    /// With no more of an earlier roster's next result, before newer ones are shown ahead of it, if
+    /// at most t members may have it. They may all be dead.
+    PastResult = 60.0;
+    /// The same if more may have it. Only copies that are damaged everywhere use this wait up.
+    SureResult = 3600.0;
     /// For members that may still have a result which more than t have discarded, before doing without.
     Discarded = 60.0;
 

@@ -3,7 +3,6 @@
 use super::chain::Chain;
 use crate::{
     Verdict,
-    runtime::context::Timer,
     session::archive::{LISTING, Listed},
 };
 use std::collections::BTreeMap;
@@ -15,7 +14,6 @@ pub(super) struct Listing {
     pub entries: Vec<Listed>,
     /// How many of them each roster certified.
     counts: BTreeMap<Digest, usize>,
-    pub patience: Timer,
     /// Whether newer results are being held back for an earlier roster's.
     pub is_held: bool,
 }
@@ -27,8 +25,8 @@ impl Listing {
         Self { entries, counts, ..Self::default() }
     }
 
-    /// Lists what is new in a chain, and says whether there was any.
-    pub fn extend(&mut self, disk: &mut dyn Disk, chain: &Chain) -> bool {
+    /// Lists what is new in a chain.
+    pub fn extend(&mut self, disk: &mut dyn Disk, chain: &Chain) {
         let count = self.counts.entry(chain.end().roster).or_default();
         let new = chain.verdicts.get(*count..).unwrap_or_default();
         for verdict in new {
@@ -41,6 +39,5 @@ impl Listing {
             self.entries.push(listed);
         }
         *count += new.len();
-        !new.is_empty()
     }
 }

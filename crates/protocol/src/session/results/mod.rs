@@ -8,8 +8,11 @@ mod chain;
 mod expiry;
 mod listing;
 mod past;
+mod prospect;
 mod serve;
 mod signatures;
+#[cfg(test)]
+mod tests;
 
 pub use chain::pad_seed;
 pub(crate) use signatures::Signatures;
@@ -40,6 +43,8 @@ pub(crate) struct Results {
     past: Vec<Term>,
     /// Their results, and any others on the disk.
     earlier: BTreeMap<Digest, Chain>,
+    /// Those of them that lack a result which no member has.
+    lost: BTreeSet<Digest>,
     listing: Listing,
     /// The places whose outcomes this party must not sign, as it has voted to abandon them.
     pub withheld: BTreeSet<u64>,
@@ -58,6 +63,7 @@ impl Results {
             signing: Signing::default(),
             past: Vec::new(),
             earlier,
+            lost: BTreeSet::new(),
             listing: Listing::new(archive::listing(disk)),
             withheld: BTreeSet::new(),
         }

@@ -1,12 +1,9 @@
 //! The results of earlier rosters: fetching them, and holding newer ones back for them.
 
-use super::{Results, chain::Chain};
+use super::{Results, chain::Chain, prospect::Prospect};
 use crate::{
     Certificate, Ledger, Term,
-    runtime::{
-        context::{Cx, Timer},
-        waits::Wait,
-    },
+    runtime::context::Cx,
     session::{
         archive::{CERTIFICATES, EXPIRED, Place},
         proposals::Proposals,
@@ -20,16 +17,17 @@ impl Results {
         for roster in terms.iter().map(|term| term.roster.id()) {
             self.earlier.entry(roster).or_insert_with(|| Chain::load(disk, roster));
         }
-        (self.past, self.listing.patience) = (terms, Timer::default());
+        self.past = terms;
         self.listing.is_held = !self.awaited().is_empty();
     }
 
-    /// The earlier rosters whose results are not all here.
+    /// The earlier rosters whose results are not all here, and may yet come.
     pub fn awaited(&self) -> Vec<Digest> {
         let lacks = |term: &&Term| {
             term.last.is_none_or(|last| !self.earlier[&term.roster.id()].reaches(last))
         };
-        self.past.iter().filter(lacks).map(|term| term.roster.id()).collect()
+        let lacking = self.past.iter().filter(lacks).map(|term| term.roster.id());
+        lacking.filter(|roster| !self.lost.contains(roster)).collect()
     }
 
     /// Whether the roster before this one has yet to be ended, as after an upgrade.
@@ -89,13 +87,22 @@ impl Results {
             if let Some(last) = term.last.filter(|last| !chain.reaches(*last)) {
                 chain.catch_up(cx, term, proposals, |chain| chain.last_digest() != last);
             }
-            if !is_held && self.listing.extend(cx.disk, chain) {
-                self.listing.patience = Timer::default();
+            let prospect = match term.last {
+                None => Prospect::Coming,
+                Some(last) if chain.reaches(last) => Prospect::Complete,
+                Some(_) => chain.prospect(cx, term, proposals),
+            };
+            let roster = term.roster.id();
+            if prospect != Prospect::Lost {
+                self.lost.remove(&roster);
+            } else if !self.lost.contains(&roster) {
+                tracing::warn!(%roster, "no member has the remaining results of an earlier roster");
+                self.lost.insert(roster);
             }
-            is_held |= term.last.is_none_or(|last| {
-                !chain.reaches(last)
-                    && !cx.after(&mut self.listing.patience, cx.wait(Wait::PastResult))
-            });
+            if !is_held {
+                self.listing.extend(cx.disk, chain);
+            }
+            is_held |= prospect == Prospect::Coming;
         }
         if !is_held {
             self.listing.extend(cx.disk, &self.chain);

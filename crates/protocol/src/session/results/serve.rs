@@ -34,10 +34,8 @@ impl Results {
                 }
             }
             Request::Session(session::Request::Horizon(place)) => {
-                match self.chain_for(view, place.roster, asker) {
-                    Some(chain) => Serve::Now(codec::encode(&chain.horizon).into()),
-                    None => Serve::NotYou,
-                }
+                let horizon = self.chain_for(view, place.roster, asker).map(Chain::horizon);
+                Serve::Now(codec::encode(&horizon.unwrap_or_default()).into())
             }
             Request::Session(session::Request::Certificate(sequence)) => {
                 let place = (sequence < self.count()).then(|| self.chain.place(sequence));

@@ -1,0 +1,65 @@
+//! A party that lacks an earlier roster's results, among seven: t is 2.
+
+use super::{Results, expiry::Horizon};
+use crate::{
+    Term,
+    archive::Place,
+    bench::{Bench, Station},
+    session::{Request, proposals::Proposals},
+};
+use std::{ops::Range, sync::Arc, time::Duration};
+use tidewater_base::{Digest, Party, Roster, codec};
+
+struct Absentee {
+    bench: Bench,
+    station: Station,
+    results: Results,
+    first: Place,
+}
+
+impl Absentee {
+    fn new() -> Self {
+        let bench = Bench::open(0);
+        let mut station = Station::new(&bench, 0);
+        let cards = bench.members[0].roster.cards().to_vec();
+        let roster = Arc::new(Roster::new("earlier", None, cards).unwrap());
+        let first = Place { roster: roster.id(), sequence: 0 };
+        let term = Term { roster, me: 0, secrets: None, last: Some(Digest([7; 32])), unpad: None };
+        let mut results = Results::load(&mut station.disk, &bench.members[0]);
+        results.set_past(&mut station.disk, vec![term]);
+        Self { bench, station, results, first }
+    }
+
+    fn holds_back_at(&mut self, seconds: u64) -> bool {
+        self.station.now = Duration::from_secs(seconds);
+        let mut proposals = Proposals::open(&mut self.station.disk);
+        self.station.turn(&self.bench, |cx, _| self.results.follow_past(cx, &mut proposals));
+        !self.results.is_current(&self.bench.ledger)
+    }
+
+    fn hear_that_they_lack_it(&mut self, peers: Range<Party>) {
+        for peer in peers {
+            let nothing = codec::encode(&Horizon::default());
+            self.station.hear_on(peer, Request::Horizon(self.first), nothing);
+        }
+    }
+}
+
+#[test]
+fn newer_results_wait_while_an_honest_member_may_have_an_older_one() {
+    let mut absentee = Absentee::new();
+    assert!(absentee.holds_back_at(0));
+    absentee.hear_that_they_lack_it(1..4);
+    assert!(absentee.holds_back_at(1000));
+    absentee.hear_that_they_lack_it(4..5);
+    assert!(!absentee.holds_back_at(1001), "the other two may be dead");
+    assert_eq!(absentee.results.awaited(), [absentee.first.roster]);
+}
+
+#[test]
+fn a_roster_is_given_up_at_once_when_every_member_lacks_its_results() {
+    let mut absentee = Absentee::new();
+    assert!(absentee.holds_back_at(0));
+    absentee.hear_that_they_lack_it(1..7);
+    assert!(!absentee.holds_back_at(0) && absentee.results.awaited().is_empty());
+}
