@@ -6,11 +6,14 @@ use crate::{
 };
 use anyhow::Result;
 use clap::Args;
+use serde_json::json;
 use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
-use tidewater_node::api::{Alerts, Contribution, Milestone, Overview, ResultSummary, word};
+use tidewater_node::api::{
+    Alerts, Contribution, Milestone, Overview, Progress, ResultSummary, word,
+};
 use tidewater_tables::Readers;
 
 /// How many raised alerts of each kind the summary names.
@@ -48,6 +51,16 @@ impl Fetch {
             write_out(&context.ask(|node| node.tables_json(name))?)?;
             return write_out(b"\n");
         }
+        if let Some(folder) = &self.out
+            && let Some(abandoned) = abandonment(context, name)
+        {
+            save_evidence(context, &abandoned.name, folder)?;
+            let text = format!(
+                "A quorum abandoned {}, so only its certificate and evidence are saved.",
+                abandoned.name
+            );
+            return context.print(&json!({ "summary": abandoned }), text);
+        }
         let overview = context.ask(|node| node.overview(name))?;
         if let Some(folder) = &self.out {
             save(context, &overview, folder)?;
@@ -77,6 +90,21 @@ fn save(context: &Context, overview: &Overview, folder: &Path) -> Result<()> {
         let readers = if private { Readers::Owner } else { Readers::Usual };
         write_file(&folder.join(format!("{table}.csv")), &csv, readers)?;
     }
+    save_evidence(context, name, folder)
+}
+
+/// The session's summary, if its verdict is that it was abandoned.
+fn abandonment(context: &Context, name: &str) -> Option<ResultSummary> {
+    let progress =
+        context.ask(|node| node.wait_session(name, Milestone::Delivered, Duration::ZERO));
+    // Whatever is wrong, the request for the result says it better.
+    match progress {
+        Ok(Progress::Delivered(summary)) if summary.abandoned => Some(summary),
+        Ok(_) | Err(_) => None,
+    }
+}
+
+fn save_evidence(context: &Context, name: &str, folder: &Path) -> Result<()> {
     write_json(&folder.join(CERTIFICATE), &context.ask(|node| node.certificate(name))?)?;
     let evidence = context.ask(|node| node.evidence_json(name))?;
     write_file(&folder.join(EVIDENCE), &evidence, Readers::Usual)

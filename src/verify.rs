@@ -1,6 +1,7 @@
 //! Checking receipts, certificates and results with nothing but a roster.
 
 use crate::{
+    chain::{self, Link},
     context::{Context, listed, names, parse_json},
     failure::Kind,
     job::BookFormat,
@@ -34,7 +35,11 @@ pub const PRIVATE: &str = "private.json";
 #[derive(Args)]
 pub struct Verify {
     /// A receipt, a certificate, an evidence file, or a folder that `result --out` wrote
-    path: PathBuf,
+    #[arg(required_unless_present = "chain")]
+    path: Option<PathBuf>,
+    /// Check these results, or folders of results, and that none between them is missing or replaced
+    #[arg(long, value_name = "PATH", num_args = 1.., conflicts_with_all = ["path", "book"])]
+    chain: Vec<PathBuf>,
     /// The roster to trust [default: the roster in service, and those before it]
     #[arg(long, value_name = "FILE")]
     roster: Option<PathBuf>,
@@ -74,52 +79,69 @@ impl Verify {
             (None, None) => ancestors(context.folder().history()?, &trusted),
             (None, Some(_)) => Vec::new(),
         };
-        let rosters = terms.iter().flat_map(|term| term.roster.roster()).chain([trusted]).collect();
-        let ends = terms.iter().filter_map(|term| Some(term.succession.as_ref()?.statement.last));
-        let judge = Judge {
-            context,
-            rosters,
-            ends: ends.collect(),
-            path: &self.path,
-            partial: self.certified_only,
+        let earlier = terms.iter().flat_map(|term| term.roster.roster());
+        let rosters: Vec<_> = earlier.chain([trusted]).collect();
+        let successions = terms.iter().filter_map(|term| term.succession.as_ref());
+        let ends: Vec<_> = successions.map(|signed| signed.statement.last).collect();
+        let judge =
+            |path| Judge { rosters: &rosters, ends: &ends, path, partial: self.certified_only };
+        let Some(path) = &self.path else {
+            let paths = chain::results_under(&self.chain)?;
+            let links = paths.iter().map(|path| judge(path).link()).collect::<Result<_>>()?;
+            return chain::check(context, &terms, links);
         };
-        if !self.book.is_empty() {
-            return judge.book(&Source::open(&self.path)?, &self.format.open_all(&self.book)?);
-        }
-        if self.path.is_dir() {
-            return judge.result(&Source::open(&self.path.join(EVIDENCE))?, Some(&self.path));
-        }
-        let file = Source::open(&self.path)?;
-        match parse_json(&file, "a receipt, a certificate or an evidence file")? {
-            Shape { posting: Some(_), .. } => {
-                Err(Kind::Invalid.because("name the book with --book"))
-            }
-            Shape { certificate: Some(_), .. } => judge.result(&file, None),
-            Shape { statement: Some(StatementShape { bank: Some(_) }), .. } => judge.receipt(&file),
-            _ => judge.certificate(&file),
-        }
+        let finding = match self.book.is_empty() {
+            true => judge(path).any()?,
+            false => judge(path).book(&Source::open(path)?, &self.format.open_all(&self.book)?)?,
+        };
+        context.print(&finding.facts, finding.text)
     }
 }
 
-/// The terms that lead to `trusted`. Each fingerprint covers the one before, so they need no proof.
+/// The terms that lead to `trusted`, oldest first. Each fingerprint covers the one before, so they
+/// need no proof.
 fn ancestors(terms: Vec<Term>, trusted: &Roster) -> Vec<Term> {
     let mut wanted = Some(trusted.id());
     let is_next = |term: &Term| {
         let roster = term.roster.roster().ok().filter(|roster| Some(roster.id()) == wanted);
         roster.inspect(|roster| wanted = roster.predecessor()).is_some()
     };
-    terms.into_iter().rev().filter(is_next).collect()
+    let mut ancestors: Vec<_> = terms.into_iter().rev().filter(is_next).collect();
+    ancestors.reverse();
+    ancestors
 }
 
 struct Judge<'a> {
-    context: &'a Context,
     /// The trusted rosters.
-    rosters: Vec<Roster>,
+    rosters: &'a [Roster],
     /// The last verdict of each that has been handed over.
-    ends: Vec<Digest>,
+    ends: &'a [Digest],
     path: &'a Path,
     /// Whether a folder may hold files that cannot be checked.
     partial: bool,
+}
+
+/// What a file or a folder proves.
+struct Finding {
+    text: String,
+    facts: Value,
+    /// Its certificate, unless it is about a receipt.
+    certificate: Option<Certificate>,
+}
+
+impl Finding {
+    fn of<S: Statement>(kind: &str, attested: &Attested<S>, text: &str, mut facts: Value) -> Self {
+        let signers = attested.signatures.len();
+        facts["kind"] = json!(kind);
+        facts["roster"] = json!(attested.roster);
+        facts["signers"] = json!(signers);
+        facts["statement"] = json!(attested.statement);
+        Self {
+            text: format!("Valid, with {signers} signatures: {text}."),
+            facts,
+            certificate: None,
+        }
+    }
 }
 
 /// The files of a result's folder.
@@ -132,19 +154,48 @@ struct Files {
 }
 
 impl Judge<'_> {
-    fn receipt(&self, file: &Source) -> Result<()> {
-        let receipt: Receipt = parse_json(file, "a receipt")?;
-        self.print("receipt", &receipt, &self.accepted(&receipt)?, json!({}))
+    /// Checks whatever the path holds.
+    fn any(&self) -> Result<Finding> {
+        if self.path.is_dir() {
+            return self.result(&Source::open(&self.path.join(EVIDENCE))?, Some(self.path));
+        }
+        let file = Source::open(self.path)?;
+        match parse_json(&file, "a receipt, a certificate or an evidence file")? {
+            Shape { posting: Some(_), .. } => {
+                Err(Kind::Invalid.because("name the book with --book"))
+            }
+            Shape { certificate: Some(_), .. } => self.result(&file, None),
+            Shape { statement: Some(StatementShape { bank: Some(_) }), .. } => self.receipt(&file),
+            _ => self.certificate(&file),
+        }
     }
 
-    fn book(&self, file: &Source, book: &[Source]) -> Result<()> {
+    /// Checks one result of a chain.
+    fn link(&self) -> Result<Link> {
+        let receipt = || format!("{} is a receipt, and no result", self.path.display());
+        let certificate =
+            self.any()?.certificate.ok_or_else(|| Kind::Invalid.because(receipt()))?;
+        Ok(Link { path: self.path.to_owned(), certificate })
+    }
+
+    fn receipt(&self, file: &Source) -> Result<Finding> {
+        let receipt: Receipt = parse_json(file, "a receipt")?;
+        Ok(Finding::of("receipt", &receipt, &self.accepted(&receipt)?, json!({})))
+    }
+
+    fn book(&self, file: &Source, book: &[Source]) -> Result<Finding> {
         let proof: BookProof = parse_json(file, "what `receipt --proof` saves")?;
         let (text, banks) = (self.accepted(&proof.receipt)?, names(self.signers(&proof.receipt)?));
         let plan = compile(proof.proposal.job.clone(), banks.len())?;
         if !proof.is_for(&read_book(&plan, &banks, book)?.figures) {
             return Err(self.unsound("the receipt is for other figures than this book has"));
         }
-        self.print("book", &proof.receipt, &format!("{text}, with this book's figures"), json!({}))
+        Ok(Finding::of(
+            "book",
+            &proof.receipt,
+            &format!("{text}, with this book's figures"),
+            json!({}),
+        ))
     }
 
     fn accepted(&self, receipt: &Receipt) -> Result<String> {
@@ -155,7 +206,7 @@ impl Judge<'_> {
         Ok(format!("version {version} of the book of {bank} was accepted for {session}"))
     }
 
-    fn certificate(&self, file: &Source) -> Result<()> {
+    fn certificate(&self, file: &Source) -> Result<Finding> {
         let certificate: Certificate = parse_json(file, "a certificate")?;
         self.signers(&certificate)?;
         if certificate.statement.outcome == Verdict::abandoned() {
@@ -166,19 +217,19 @@ impl Judge<'_> {
              for that, verify the folder that `tidewater result --out` writes",
             certificate.statement.session, certificate.statement.outcome
         );
-        self.print_verdict("certificate", &certificate, text, json!({}))
+        self.verdict("certificate", &certificate, text, json!({}))
     }
 
-    fn abandonment(&self, certificate: &Certificate) -> Result<()> {
+    fn abandonment(&self, certificate: &Certificate) -> Result<Finding> {
         let text = format!(
             "{} was abandoned after its cut-off, and has no result.\nMembers may have seen its \
              outputs all the same",
             certificate.statement.session
         );
-        self.print("abandonment", certificate, &text, json!({}))
+        self.verdict("abandonment", certificate, text, json!({}))
     }
 
-    fn result(&self, file: &Source, folder: Option<&Path>) -> Result<()> {
+    fn result(&self, file: &Source, folder: Option<&Path>) -> Result<Finding> {
         let evidence: Evidence = parse_json(file, "an evidence file")?;
         let roster = evidence.verify().map_err(|cause| self.unsound(&cause))?;
         // A fingerprint covers its predecessor's, so a trusted roster vouches for the one before.
@@ -186,10 +237,15 @@ impl Judge<'_> {
             self.trusted(roster.id())?;
         }
         if evidence.certificate.statement.outcome == Verdict::abandoned() {
-            return match folder {
-                Some(_) => Err(self.unsound("its session was abandoned, and has no tables")),
-                None => self.abandonment(&evidence.certificate),
-            };
+            let mut files = Files::default();
+            if let Some(folder) = folder {
+                self.compare_certificate(&evidence, folder)?;
+                self.look_for_strays(&evidence, folder, &mut files)?;
+            }
+            if !files.unchecked.is_empty() {
+                return Err(self.unsound("its session was abandoned, and has no tables"));
+            }
+            return self.abandonment(&evidence.certificate);
         }
         let banks = names(&roster).into_iter().zip(&evidence.outcome.statuses);
         let counted: Vec<_> =
@@ -213,7 +269,15 @@ impl Judge<'_> {
         }
         let Files { checked, vouched, unchecked } = files;
         let more = json!({ "counted": counted, "checked": checked, "vouched": vouched, "unchecked": unchecked });
-        self.print_verdict("result", &evidence.certificate, text, more)
+        self.verdict("result", &evidence.certificate, text, more)
+    }
+
+    fn compare_certificate(&self, evidence: &Evidence, folder: &Path) -> Result<()> {
+        let certificate: Option<Certificate> = read_if_there(folder, CERTIFICATE)?;
+        if certificate.is_some_and(|certificate| certificate != evidence.certificate) {
+            return Err(self.unsound(&format!("{CERTIFICATE} is not the one in {EVIDENCE}")));
+        }
+        Ok(())
     }
 
     /// Writes the certified outcome again, and compares that with the files in the folder.
@@ -225,10 +289,7 @@ impl Judge<'_> {
         files: &mut Files,
         text: &mut String,
     ) -> Result<()> {
-        let certificate: Option<Certificate> = read_if_there(folder, CERTIFICATE)?;
-        if certificate.is_some_and(|certificate| certificate != evidence.certificate) {
-            return Err(self.unsound(&format!("{CERTIFICATE} is not the one in {EVIDENCE}")));
-        }
+        self.compare_certificate(evidence, folder)?;
         let proof: Option<PrivateProof> =
             if self.partial { None } else { read_if_there(folder, PRIVATE)? };
         if let Some(proof) = &proof {
@@ -251,7 +312,13 @@ impl Judge<'_> {
                 Some(proof)
                     if own.iter().any(|own| own.name == table.name && own.to_csv() == saved()) =>
                 {
-                    (true, format!("the certified result, without the pads of {}", proof.bank))
+                    // No peer has checked that the pads which it dealt are those of its commitment.
+                    let what = format!(
+                        "{}'s own statement: the certified rows, less the pads that its node \
+                         committed to. No other member vouches for those pads",
+                        proof.bank
+                    );
+                    (true, what)
                 }
                 Some(proof) if folder.join(&name).exists() => {
                     files.vouched.push(name.clone());
@@ -314,32 +381,22 @@ impl Judge<'_> {
         })
     }
 
-    fn print_verdict(
+    fn verdict(
         &self,
         kind: &str,
         certificate: &Certificate,
         mut text: String,
         mut facts: Value,
-    ) -> Result<()> {
+    ) -> Result<Finding> {
         let late = self.ends.contains(&certificate.statement.previous);
         if late {
             text += ".\nIt is late: it came after the last result that an upgrade took over, so other banks may not have it";
         }
         facts["late"] = json!(late);
-        self.print(kind, certificate, &text, facts)
-    }
-
-    fn print<S: Statement>(
-        &self,
-        kind: &str,
-        Attested { roster, statement, signatures, .. }: &Attested<S>,
-        text: &str,
-        mut facts: Value,
-    ) -> Result<()> {
-        let signers = signatures.len();
-        (facts["kind"], facts["roster"]) = (json!(kind), json!(roster));
-        (facts["signers"], facts["statement"]) = (json!(signers), json!(statement));
-        self.context.print(&facts, format!("Valid, with {signers} signatures: {text}."))
+        Ok(Finding {
+            certificate: Some(certificate.clone()),
+            ..Finding::of(kind, certificate, &text, facts)
+        })
     }
 
     fn unsound(&self, cause: &str) -> anyhow::Error {

@@ -2,6 +2,7 @@
 
 #[cfg(target_os = "linux")]
 mod clocks;
+mod chain;
 mod desk;
 #[cfg(target_os = "linux")]
 mod hardships;
@@ -177,9 +178,7 @@ fn private_tables_are_kept_private_and_are_verified() {
     desk.write("out/evidence.json", &format!("{evidence:#}"));
     desk.ok("-C a receipt night --out out/receipt.json");
     let verify = "verify out --roster roster.json";
-    assert!(
-        desk.ok(verify).contains("own.csv matches the certified result, without the pads of a")
-    );
+    assert!(desk.ok(verify).contains("own.csv matches a's own statement"));
     let mut proof: Value = serde_json::from_str(&desk.read("out/private.json")).unwrap();
     proof["pads"]["seed"] = "00".repeat(32).into();
     desk.write("out/private.json", &proof.to_string());

@@ -280,14 +280,21 @@ class Client:
         )
 
     def save_result(self, session: str, folder: StrPath) -> None:
-        """Saves a delivered result's tables with their evidence, which `verify` takes."""
-        summary = self.summary(session)
-        path, private = _result(summary["summary"]["name"]), summary["private_tables"]
-        # The first file makes the folder, which is private if that file is.
-        parts = [("private.json", "private", True)] if private else []
-        for table in summary["tables"]:
-            parts.append((f"{table}.csv", f"tables/{quote(table)}", table in private))
+        """Saves a delivered result's tables with their evidence, which `verify` takes.
+
+        An abandoned session has only its certificate and its evidence.
+        """
+        result = self._line.ask("GET", _session(session)).get("delivered")
+        parts = []
+        if not (result and result["abandoned"]):
+            summary = self.summary(session)
+            result, private = summary["summary"], summary["private_tables"]
+            # The first file makes the folder, which is private if that file is.
+            parts = [("private.json", "private", True)] if private else []
+            for table in summary["tables"]:
+                parts.append((f"{table}.csv", f"tables/{quote(table)}", table in private))
         parts += [(f"{name}.json", name, False) for name in ("certificate", "evidence")]
+        path = _result(result["name"])
         for name, part, secret in parts:
             save(Path(folder, name), self._line.fetch("GET", f"{path}/{part}"), private=secret)
 

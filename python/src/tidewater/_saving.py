@@ -42,14 +42,17 @@ def verify(
     roster: StrPath,
     history: StrPath | None = None,
     book: StrPath | None = None,
+    chain: bool = False,
 ) -> dict[str, Any]:
     """Verifies a receipt, a book's proof, a certificate or a result's folder, offline.
 
     It runs `tidewater verify`, with any further `options`, so that program must be on `PATH`.
+    With `chain`, the path is a folder of results, of which none may be missing or replaced.
     """
     named = {"--roster": roster, "--history": history, "--book": book}
     given = [f"{name}={os.fspath(file)}" for name, file in named.items() if file is not None]
-    command = ["tidewater", "--json", "verify", *given, *options, "--", os.fspath(path)]
+    subject = [f"--chain={os.fspath(path)}"] if chain else ["--", os.fspath(path)]
+    command = ["tidewater", "--json", "verify", *given, *options, *subject]
     try:
         done = subprocess.run(command, capture_output=True, check=False, encoding="utf-8")
     except FileNotFoundError:

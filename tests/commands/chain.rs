@@ -1,0 +1,80 @@
+//! An auditor checks many nights at once, across changes of roster.
+
+use crate::desk::{BANKS, Desk};
+use serde_json::json;
+use std::fs;
+
+fn night(desk: &Desk, name: &str) {
+    desk.each(&format!("approve {name} --catalogue catalogue.csv --yes"));
+    desk.each(&format!("submit {name} book.csv --timeout 60"));
+    desk.vote(&format!("cutoff {name}"));
+    desk.ok(&format!("-C a result {name} --wait --timeout 60 --out quarter/{name}"));
+}
+
+/// Rotates b's key.
+fn hand_over(desk: &Desk, roster: &str) {
+    desk.ok("-C b rotate-key");
+    desk.ok(&format!("-C a roster change --replace b/card.json --out {roster}"));
+    let fingerprint = desk.ok(&format!("roster fingerprint {roster}"));
+    desk.vote(&format!("roster approve {roster} --fingerprint {fingerprint}"));
+    desk.each(&format!("roster wait {roster} --timeout 60"));
+}
+
+#[test]
+fn every_gap_and_altered_table_in_a_quarter_is_found() {
+    let desk = Desk::running();
+    ["n1", "n2", "n3"].iter().for_each(|name| night(&desk, name));
+    desk.ok("-C c rotate-key");
+    desk.ok("-C a roster change --replace c/card.json --out rival.json");
+    hand_over(&desk, "idle.json");
+    hand_over(&desk, "third.json");
+    ["n4", "n5"].iter().for_each(|name| night(&desk, name));
+    hand_over(&desk, "fourth.json");
+    night(&desk, "n6");
+    assert!(desk.ok("-C a roster wait idle.json --timeout 5").contains("has passed"));
+    desk.fails("-C a roster wait rival.json --timeout 5", 4, "will never serve");
+
+    desk.ok("-C a roster history --out history.json");
+    let verify = "verify --roster roster.json --history history.json --chain";
+    let whole = desk.json(&format!("{verify} quarter quarter/n2/certificate.json"));
+    assert_eq!(whole["sessions"], json!(["n1", "n2", "n3", "n4", "n5", "n6"]));
+    desk.ok("-C a verify --chain quarter/n4 quarter/n3");
+    for (nights, fault) in [
+        (["n1", "n3"], "1 result is missing between n1"),
+        (["n2", "n4"], "did not end with n2"),
+        (["n3", "n5"], "the first 1 of roster"),
+        (["n3", "n6"], "a whole roster's results are missing"),
+    ] {
+        let paths = nights.map(|night| format!("quarter/{night}")).join(" ");
+        desk.fails(&format!("{verify} {paths}"), 6, fault);
+    }
+    fs::copy(desk.path("book.csv"), desk.path("quarter/n5/cells.csv")).unwrap();
+    desk.fails(&format!("{verify} quarter"), 6, "cells.csv differs");
+}
+
+#[test]
+fn an_abandoned_night_is_saved_and_keeps_the_chain_whole() {
+    let mut desk = Desk::running();
+    night(&desk, "before");
+    desk.each("approve stuck --catalogue catalogue.csv --yes");
+    desk.each("submit stuck book.csv --timeout 60");
+    for mut node in std::mem::take(&mut desk.nodes) {
+        node.kill().and_then(|()| node.wait()).unwrap();
+    }
+    for bank in BANKS {
+        let path = format!("{bank}/node.toml");
+        let settings = desk.read(&path).replace("hold = []", "");
+        desk.write(&path, &format!("hold = [\"stuck\"]\n{settings}"));
+        desk.start(bank, "roster.json");
+    }
+    desk.each("status --wait --timeout 60");
+    desk.vote("cutoff stuck");
+    desk.each("watch stuck --until evaluating --timeout 60");
+    desk.vote("abandon stuck");
+    desk.ok("-C a result stuck --wait --timeout 60 --out quarter/stuck");
+    assert!(desk.ok("-C a verify quarter/stuck").contains("was abandoned"));
+    night(&desk, "after");
+    assert_eq!(desk.json("-C a verify --chain quarter")["abandoned"], json!(["stuck"]));
+    desk.write("quarter/stuck/cells.csv", "invented\n");
+    desk.fails("-C a verify quarter/stuck", 6, "has no tables");
+}
