@@ -90,6 +90,16 @@ pub enum Step {
     Throttle(PartySet, u64),
     /// Every link of these parties breaks, and is made anew.
     Reset(PartySet),
+    /// This party votes to cancel this night, once it sees that open.
+    Cancel(usize, Party),
+    /// It approves the night again, once the log has that vote.
+    Relent(usize, Party),
+    /// Waits until the log has ordered that too. All three end when the night is sealed.
+    Relented(usize, Party),
+    /// These parties vote to abandon this night, as far as their nodes are up and willing.
+    Abandon(usize, PartySet),
+    /// They withdraw those votes.
+    Resume(usize, PartySet),
 }
 
 /// Holds back some messages.
@@ -145,6 +155,11 @@ impl Step {
                 }
                 world.crash(party);
             }
+            Self::Cancel(night, party) => return world.cancel(night, party),
+            Self::Relent(night, party) => return world.relent(night, party),
+            Self::Relented(night, party) => return world.has_relented(night, party),
+            Self::Abandon(night, by) => by.iter().for_each(|it| world.abandon(night, it, false)),
+            Self::Resume(night, by) => by.iter().for_each(|it| world.abandon(night, it, true)),
             Self::Lie(liars) => liars.iter().for_each(|liar| world.nodes[liar].switch.turn_on()),
             Self::Crash(parties) => parties.iter().for_each(|party| world.crash(party)),
             Self::Restart(parties) => parties.iter().for_each(|party| world.restart(party)),

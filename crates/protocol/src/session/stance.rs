@@ -11,7 +11,8 @@ use tidewater_base::{Party, PartySet};
 pub struct Stance(pub u32);
 
 impl Stance {
-    pub(crate) fn is_for(self) -> bool {
+    /// Whether the member's vote stands.
+    pub fn is_for(self) -> bool {
         self.0 % 2 == 1
     }
 
@@ -31,7 +32,8 @@ impl Stances {
         self.0.iter().filter(|(_, stance)| stance.is_for()).map(|(party, _)| *party).collect()
     }
 
-    pub(super) fn of(&self, party: Party) -> Stance {
+    /// Where one member stands.
+    pub fn of(&self, party: Party) -> Stance {
         self.0.get(&party).copied().unwrap_or_default()
     }
 

@@ -4,6 +4,7 @@
 //! has lost its disk until it reports that it has caught up. Crashes and delays are free.
 
 mod filers;
+mod endings;
 mod plots;
 
 use crate::{
@@ -43,6 +44,10 @@ enum Theme {
     Backups,
     /// As soon as a restored party has caught up, another dies, so that it is needed.
     Attrition,
+    /// Banks cancel a night one after another, and each approves it again.
+    Remorse,
+    /// Parties that have signed an outcome are restored in turn, and then asked to abandon it.
+    Amnesia,
 }
 
 struct Draw {
@@ -66,12 +71,14 @@ impl Scenario {
         let n = *sizes.choose_weighted(&mut dice, weight).expect("a size");
         let nights = *[1, 1, 1, 1, 1, 2, 2, 3].choose(&mut dice).expect("a choice");
         let themes: &[Theme] = match mix {
-            Mix::Honest => &[],
-            Mix::Liars => &[Theme::Ambush],
-            Mix::Crashes => &[Theme::Backups, Theme::Attrition],
-            Mix::All | Mix::Filers => &[Theme::Ambush, Theme::Backups, Theme::Attrition],
+            Mix::Honest => &[Theme::Remorse],
+            Mix::Liars => &[Theme::Ambush, Theme::Remorse],
+            Mix::Crashes => &[Theme::Backups, Theme::Attrition, Theme::Remorse, Theme::Amnesia],
+            Mix::All | Mix::Filers => {
+                &[Theme::Ambush, Theme::Backups, Theme::Attrition, Theme::Remorse, Theme::Amnesia]
+            }
         };
-        let theme = themes.get(dice.random_range(0..6)).copied().unwrap_or(Theme::None);
+        let theme = themes.get(dice.random_range(0..8)).copied().unwrap_or(Theme::None);
         let mut draw = Draw { theme, dice, committee: Committee { n }, nights };
         let mut scenario = draw.scenario(seed, mix);
         if has_filers {
@@ -119,7 +126,9 @@ impl Draw {
         let starved = self.some_of(living, t);
         let (lies, mut plots) = self.lies(corrupt);
         plots.extend(dead.iter().map(|party| self.death(party)));
-        if crashes {
+        if self.theme == Theme::Amnesia {
+            plots.extend(self.forgotten_signatures(living));
+        } else if crashes {
             plots.extend(self.crashes(living, spare));
             plots.extend(corrupt.iter().take(1).map(|liar| self.relapse(liar)));
         }
@@ -140,6 +149,13 @@ impl Draw {
             weather: self.weather(corrupt),
             plots,
         };
+        if self.theme == Theme::Remorse {
+            scenario.nights[0].fate = Fate::Wanted;
+            scenario.plots.extend(self.remorse(living, corrupt));
+        }
+        if self.one_in(6) {
+            scenario.plots.push(self.abandonment());
+        }
         if self.one_in(6) {
             let thin = self.some_of(living, t);
             scenario.plots.push(vec![Step::Throttle(thin, self.pick(&[32 << 10, 256 << 10]))]);
@@ -184,6 +200,7 @@ impl Draw {
         let is_long = self.one_in(3);
         let window = match self.theme {
             Theme::Backups => ms(120_000),
+            Theme::Remorse => ms(40_000),
             Theme::None | Theme::Attrition if is_long => up_to(&mut self.dice, ms(90_000)),
             _ => Duration::ZERO,
         };

@@ -3,6 +3,7 @@
 pub(crate) mod filers;
 mod hosts;
 mod links;
+mod operators;
 mod script;
 
 use crate::{
