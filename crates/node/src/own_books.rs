@@ -5,16 +5,13 @@
 //! names, or the ledger until there is one.
 
 use crate::{
-    api::{Code, OwnBook, Problem, ResultSummary, Submission, SubmissionState},
+    api::{Code, OwnBook, Problem, Submission, SubmissionState},
     hub::{Hub, View, blocking},
-    results,
+    results::{self, Counted},
 };
 use std::sync::Arc;
 use tidewater_base::Digest;
-use tidewater_protocol::{
-    Command, Label, Refusal, Reply,
-    archive::{OPENINGS, Opening},
-};
+use tidewater_protocol::{Command, Refusal, Reply};
 use tidewater_tables::is_clearing;
 
 /// Files a book, keeps a copy for the report, and returns its version. The book that counts may be
@@ -59,43 +56,6 @@ pub(crate) struct OwnBooks {
     counted: Option<Counted>,
     /// Whether this node is current enough to know what counts.
     is_sure: bool,
-}
-
-/// The input of this bank's that counts.
-pub(crate) struct Counted {
-    input: Digest,
-    /// What opens its commitment, unless this disk has lost that.
-    opening: Option<Opening>,
-}
-
-impl Counted {
-    /// This bank's input to a result, if it had one.
-    pub fn in_result(hub: &Hub, result: &ResultSummary) -> Result<Option<Self>, Problem> {
-        let view = hub.view();
-        let bank = view.service()?.bank();
-        let Some(certificate) = results::certificate(hub, result)? else { return Ok(None) };
-        let terms = hub.archive.terms().map_err(|cause| hub.disk_failed(cause))?;
-        let mut rosters = terms.iter().rev().filter_map(|term| term.roster.roster().ok());
-        let signers = rosters.find(|roster| roster.id() == result.roster);
-        let party = signers.and_then(|all| all.cards().iter().position(|card| card.name == bank));
-        let input = party.and_then(|party| *certificate.statement.inputs.get(party)?);
-        input.map(|input| Self::read(hub, input)).transpose()
-    }
-
-    fn read(hub: &Hub, input: Digest) -> Result<Self, Problem> {
-        let opening = hub.transact(|disk| OPENINGS.salvage(disk, &input))?;
-        Ok(Self { input, opening })
-    }
-
-    /// Whether the input is known to have these figures.
-    pub fn has(&self, figures: &[i128]) -> bool {
-        let opens = |own: &Opening| own.posting.label.book == Label::of_book(own.salt, figures);
-        self.opening.as_ref().is_some_and(opens)
-    }
-
-    fn is_named_by(&self, submission: &Submission) -> bool {
-        submission.receipt.as_ref().is_some_and(|receipt| receipt.statement.input == self.input)
-    }
 }
 
 impl OwnBooks {

@@ -5,13 +5,13 @@
 
 use super::{
     brief::{brief, night_before},
+    counted::Counted,
     read::{has_expired, load, read},
 };
 use crate::{
     api::*,
     hub::Hub,
     loaded::{Brief, Loaded},
-    own_books::Counted,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;

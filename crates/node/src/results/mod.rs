@@ -1,12 +1,14 @@
 //! Reading results, and what the node works out from them for its own bank.
 
 mod brief;
+mod counted;
 mod expiry;
 mod member;
 mod read;
 
 pub(crate) use self::{
     brief::{brief, night_before},
+    counted::Counted,
     expiry::{certificate, discard_old},
     member::{keep_book, report},
     read::load,
