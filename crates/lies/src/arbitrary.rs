@@ -154,7 +154,7 @@ impl<'a> Arbitrary<'a> {
                 1 => session::Motion::Abandon(session::Stance(self.number() as u32)),
                 2 => session::Motion::Cancel(session::Stance(self.number() as u32)),
                 3 => session::Motion::Close(session.closing.cutoff),
-                4 => session::Motion::Extend(self.number() as u64),
+                4 => session::Motion::Extend(self.number()),
                 5 => session::Motion::GiveUp(session.closing.cutoff),
                 _ => session::Motion::Seal(session.closing.cutoff),
             }),

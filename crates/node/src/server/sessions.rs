@@ -95,7 +95,9 @@ async fn propose(
             // A node that is catching up may yet learn of a session whose cut-off has passed.
             let may_learn = !view.engine.caught_up && cutoff <= unix_ms() / 1000;
             if may_learn {
-                return Err(Refusal::CatchingUp.into());
+                let message = "that cut-off has passed, and this node is still catching up, so it \
+                               cannot tell whether the session exists; try again shortly";
+                return Err(Problem::new(Code::Unavailable, message));
             }
             check_cutoff(cutoff)?;
         }

@@ -71,8 +71,11 @@ impl Draw {
 
         // An honest party does not catch up before the verdict, so the network relents by itself.
         let mut network =
-            vec![Step::Deafen(behind, Traffic::Steps), Step::Deafen(others, Traffic::Documents)];
-        network.extend([Step::Until(0, Milestone::Sealed), Step::Until(0, Milestone::Delivered)]);
+            vec![Step::Deafen(behind, Traffic::Steps), Step::Until(0, Milestone::Sealed)];
+        network.extend([
+            Step::Deafen(others, Traffic::Documents),
+            Step::Until(0, Milestone::Delivered),
+        ]);
         network.push(Step::Wait(ms(180_000)));
         network.extend([behind, others, holder, all].map(Step::Feed));
         vec![operators, network]

@@ -3,8 +3,8 @@
 //! At most t parties are faulty at once. The corrupt count, and so do the dead, and a party that
 //! has lost its disk until it reports that it has caught up. Crashes and delays are free.
 
-mod filers;
 mod endings;
+mod filers;
 mod plots;
 
 use crate::{
