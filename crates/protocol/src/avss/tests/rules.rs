@@ -123,7 +123,7 @@ fn a_party_that_has_had_its_repairs_in_earlier_sessions_waits_for_the_seal() {
     assert!(bench.session().repair_of(6).is_none());
 
     let mut rationed = bench.ledger.clone();
-    bench.cast(0..5, crate::session::Motion::Seal);
+    bench.cast(0..5, crate::session::Motion::Seal(crate::Cutoff::Manual));
     assert!(bench.session().repair_of(6).is_some());
 
     std::mem::swap(&mut bench.ledger, &mut rationed);

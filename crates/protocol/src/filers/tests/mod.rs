@@ -182,7 +182,10 @@ impl Rig {
     /// Has a quorum of banks file, and seals the session.
     fn seal(&mut self) {
         self.deal(Purpose::Input { version: 1 });
-        assert_eq!(self.bench.cast(0..5, crate::session::Motion::Seal), None);
+        assert_eq!(
+            self.bench.cast(0..5, crate::session::Motion::Seal(crate::Cutoff::Manual)),
+            None
+        );
         assert!(self.bench.session().sequence.is_some());
     }
 }

@@ -235,7 +235,7 @@ fn the_base_outlasts_a_new_attempt_and_the_conviction_of_one_of_its_dealers() {
 #[test]
 fn a_session_with_only_a_filers_receipt_is_parked_with_its_base_and_never_lapses() {
     let (mut rig, _, base) = with_base();
-    rig.bench.cast(0..5, session::Motion::Seal);
+    rig.bench.cast(0..5, session::Motion::Seal(crate::Cutoff::Manual));
     for later in 0..2 * crate::MAX_SESSIONS {
         let name = format!("later {later}");
         let terms = Terms {
@@ -250,7 +250,10 @@ fn a_session_with_only_a_filers_receipt_is_parked_with_its_base_and_never_lapses
     assert!(
         rig.bench.session().parked && rig.bench.session().preprocessing.lots.contains_key(&base)
     );
-    assert_eq!(rig.bench.ledger.sessions_with_receipts().count(), 1);
+    assert_eq!(
+        rig.bench.ledger.sessions_awaited(rig.bench.committee, Default::default()).count(),
+        1
+    );
 }
 
 #[test]
