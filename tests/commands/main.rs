@@ -1,8 +1,8 @@
 //! The command line as an operator meets it: its answers, its exit codes and its refusals.
 
+mod chain;
 #[cfg(target_os = "linux")]
 mod clocks;
-mod chain;
 mod desk;
 #[cfg(target_os = "linux")]
 mod hardships;
