@@ -23,6 +23,9 @@ struct BookArgs {
     /// Save the rows that are set aside in this CSV file
     #[arg(long, value_name = "FILE", requires = "unknown", help_heading = READING)]
     rejects: Option<PathBuf>,
+    /// Take the book although it is very unlike this bank's last counted one
+    #[arg(long, help_heading = READING)]
+    unusual: bool,
 }
 
 impl BookArgs {
@@ -35,6 +38,7 @@ impl BookArgs {
         }
         for file in &mut files {
             file.reading.rejects = self.rejects.is_some();
+            file.reading.unusual = self.unusual;
         }
         Ok(files)
     }

@@ -170,7 +170,7 @@ def test_a_book_of_several_tables_sets_unknown_rows_aside(node: Client, tmp_path
     rejects = tmp_path / "rejects.csv"
     for tables in [(desk,), (desk[:1], desk[1:])]:
         (totals,) = node.check("draft", *tables, rejects=rejects, **options)
-        assert (totals.net, totals.set_aside) == (7, SetAside(1, Decimal(-7), Decimal(7)))
+        assert (totals.net, totals.set_aside) == (Decimal(7), SetAside(1, Decimal(-7), Decimal(7)))
         assert rejects.read_text().startswith("cell,amount,file,line\nnew,-7.00,the frame,")
     with pytest.raises(InvalidError, match="net differs"):
         node.check("draft", desk[1:], **options)

@@ -87,7 +87,8 @@ fn declare(source: &str) -> Result<Declarations, Error> {
 
 fn read(source: String, banks: &[String], texts: &[Text], kind: Kind) -> Result<Job, Error> {
     if let Some(text) = texts.iter().find(|text| text.source.reading.is_for_a_book()) {
-        let cause = "is public data, and only a book takes negate, unknown or control totals";
+        let cause =
+            "is public data, and only a book takes negate, unknown, unusual or control totals";
         return Err(text.source.error(cause));
     }
     let declared = declare(&source)?;

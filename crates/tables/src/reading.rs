@@ -44,6 +44,9 @@ pub struct Reading {
     /// What the whole book's net must be, with a decimal point.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expect_net: Option<String>,
+    /// Lets a node take the book although it is very unlike the bank's last counted one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unusual: bool,
 }
 
 /// What becomes of a book's row whose cell the catalogue lacks.
@@ -93,6 +96,7 @@ impl Reading {
             "negate" => pair(&mut self.negate, "side=Short")?,
             "unknown" => self.unknown = Some(value.parse()?),
             "rejects" => self.rejects = value.parse().map_err(|_| "`rejects` is true or false")?,
+            "unusual" => self.unusual = value.parse().map_err(|_| "`unusual` is true or false")?,
             "expect_rows" | "expect-rows" => {
                 self.expect_rows = Some(value.parse().map_err(|_| "`expect_rows` is a count")?);
             }
@@ -115,6 +119,7 @@ impl Reading {
             .chain(self.negate.iter().map(|side| ("negate", pair(side))))
             .chain(self.unknown.iter().map(|way| ("unknown", way.to_string())))
             .chain(self.rejects.then(|| ("rejects", "true".into())))
+            .chain(self.unusual.then(|| ("unusual", "true".into())))
             .chain(self.expect_rows.iter().map(|rows| ("expect_rows", rows.to_string())))
             .chain(self.expect_net.iter().map(|net| ("expect_net", net.clone())))
             .collect()
@@ -129,6 +134,10 @@ impl Reading {
     /// Whether it has an option that means nothing for public data.
     pub(crate) fn is_for_a_book(&self) -> bool {
         let has_totals = self.expect_rows.is_some() || self.expect_net.is_some();
-        has_totals || !self.negate.is_empty() || self.unknown.is_some() || self.rejects
+        has_totals
+            || self.unusual
+            || !self.negate.is_empty()
+            || self.unknown.is_some()
+            || self.rejects
     }
 }

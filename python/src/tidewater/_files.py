@@ -34,7 +34,7 @@ class Reading(TypedDict, total=False):
     where: Mapping[str, str] | None
     """Keeps only the rows that have these values."""
     ignore: Sequence[str] | None
-    """Columns that look like a currency, a reporting date or a side, and may differ all the same."""
+    """Columns that look like a currency, a reporting date or a side, and may differ anyway."""
     round: Literal["half_even", "half_up", "floor", "ceiling"] | None
     """Allows floats, exponents and extra places, and rounds each entry once."""
     decimal: Literal["point", "comma"] | None
@@ -53,6 +53,8 @@ class BookReading(Reading, total=False):
     """Refuses the book unless it has this many rows."""
     expect_net: Decimal | int | str | None
     """Refuses the book unless its amounts add up to this."""
+    unusual: bool
+    """Files the book although it is very unlike the bank's last counted one."""
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,8 @@ mod counted;
 mod expiry;
 mod member;
 mod read;
+mod series;
+pub(crate) mod usual;
 
 pub(crate) use self::{
     brief::{brief, night_before},

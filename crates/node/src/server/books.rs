@@ -10,7 +10,11 @@ use crate::{
     api::*,
     hub::{Hub, blocking, parsing},
     own_books::{self, OwnBooks},
-    proposals, results,
+    proposals,
+    results::{
+        self,
+        usual::{self, Sketch},
+    },
 };
 use axum::{
     Extension, Json,
@@ -62,6 +66,8 @@ struct Upload {
     expect_rows: Option<u64>,
     /// What its net must be.
     expect_net: Option<String>,
+    /// Takes the book although it is very unlike the last counted one. It also goes with JSON.
+    unusual: Option<bool>,
 }
 
 type Pairs = Vec<(String, String)>;
@@ -88,7 +94,7 @@ pub(super) async fn check(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Json<BookCheck>, Problem> {
-    let book = read(&hub, &name, options, &headers, body).await?;
+    let Read { book, .. } = read(&hub, &name, options, &headers, body).await?;
     Ok(Json(BookCheck::of(&book)))
 }
 
@@ -106,9 +112,11 @@ pub(super) async fn submit(
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Submitted>), Problem> {
     let key = idempotency_key(&headers)?;
-    let book = read(&hub, &session, options, &headers, body).await?;
+    let Read { book, sketch } = read(&hub, &session, options, &headers, body).await?;
     let found = BookCheck::of(&book);
+    let roster = hub.view().service()?.identity.roster.id();
     let version = own_books::submit(&hub, session, key, book.figures).await?;
+    usual::note(&hub, sketch, roster, version).await?;
     Ok((detail(format_args!("version {version}")), Json(Submitted { version, book: found })))
 }
 
@@ -196,42 +204,71 @@ fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
     }
 }
 
-/// Parses and checks a book, on a thread of its own.
+/// A book that has been read.
+struct Read {
+    book: tables::Book,
+    sketch: Sketch,
+}
+
+/// Parses and checks a book, on a thread of its own, and compares it with the last counted one.
 async fn read(
     hub: &Arc<Hub>,
     name: &str,
     options: Pairs,
     headers: &HeaderMap,
     body: Bytes,
-) -> Result<tables::Book, Problem> {
+) -> Result<Read, Problem> {
     let (plan, banks) = plan(hub, name).await?;
     let kind = headers.get(CONTENT_TYPE).map(|kind| kind.as_bytes().to_ascii_lowercase());
     let is_json = kind.is_some_and(|kind| kind.starts_with(b"application/json"));
-    parsing(move || {
-        let files = if is_json {
-            if options.iter().any(|(option, _)| !matches!(&**option, "file" | "decimal")) {
-                return Err(Problem::invalid("with a JSON body, each file has its own options"));
-            }
-            let most = plan.input_len() + 1024;
-            measure(&body, most, most)?;
-            let book = parse_secret(&body)?;
-            drop(body);
-            match book {
-                Book::Files(files) => {
-                    files.into_iter().map(Source::try_from).collect::<Result<_, _>>()?
-                }
-                Book::Figures(figures) => {
-                    let refuse = |cause| Problem::invalid(format_args!("the program, {cause}"));
-                    plan.check_figures(&figures).map_err(refuse)?;
-                    return Ok(tables::Book { figures, ..tables::Book::default() });
-                }
-            }
-        } else {
-            vec![upload(options, body)?]
+    let session = name.to_owned();
+    let (read, is_unusual) = parsing(move || {
+        let mut is_unusual = options.contains(&("unusual".into(), "true".into()));
+        let given = match is_json {
+            true => parse_json(&plan, &options, body)?,
+            false => Given::Files(vec![upload(options, body)?]),
         };
-        Ok(read_book(&plan, &banks, &files)?)
+        let book = match given {
+            Given::Files(files) => {
+                is_unusual |= files.iter().any(|file| file.reading.unusual);
+                read_book(&plan, &banks, &files)?
+            }
+            Given::Figures(figures) => {
+                let refuse = |cause| Problem::invalid(format_args!("the program, {cause}"));
+                plan.check_figures(&figures).map_err(refuse)?;
+                tables::Book { figures, ..tables::Book::default() }
+            }
+        };
+        let sketch = Sketch::of(&session, &plan, &book);
+        Ok((Read { book, sketch }, is_unusual))
     })
-    .await
+    .await?;
+    if !is_unusual {
+        usual::check(hub, &read.sketch).await?;
+    }
+    Ok(read)
+}
+
+/// A request's body, decoded.
+enum Given {
+    Files(Vec<Source>),
+    Figures(Vec<i128>),
+}
+
+fn parse_json(plan: &Plan, options: &Pairs, body: Bytes) -> Result<Given, Problem> {
+    if options.iter().any(|(option, _)| !matches!(&**option, "file" | "decimal" | "unusual")) {
+        return Err(Problem::invalid("with a JSON body, each file has its own options"));
+    }
+    let most = plan.input_len() + 1024;
+    measure(&body, most, most)?;
+    let book = parse_secret(&body)?;
+    drop(body);
+    Ok(match book {
+        Book::Files(files) => {
+            Given::Files(files.into_iter().map(Source::try_from).collect::<Result<_, _>>()?)
+        }
+        Book::Figures(figures) => Given::Figures(figures),
+    })
 }
 
 /// The plan that a session's books are read by, and the names of its banks.

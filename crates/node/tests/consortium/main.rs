@@ -14,4 +14,5 @@ mod releases;
 mod reports;
 mod sessions;
 mod terms;
+mod unusual;
 mod upgrade;

@@ -1,0 +1,67 @@
+//! A book that is unlike the bank's last counted one.
+
+use crate::harness::*;
+use tidewater_node::{Config, api::*};
+use tidewater_tables::Source;
+
+fn dated(date: &str, currency: &str, amount: &str) -> Source {
+    Source::new("book.csv", format!("cell,as_of,ccy,amount\nbolt-fx,{date},{currency},{amount}\n"))
+}
+
+#[test]
+fn a_book_in_other_units_or_of_the_same_date_needs_the_banks_word() {
+    let mut consortium = Consortium::create(4);
+    let wary = &consortium.banks[0].folder;
+    wary.set_config(&Config { keep_positions: false, ..wary.config().unwrap() }).unwrap();
+    consortium.banks.iter_mut().for_each(Bank::start);
+    consortium.banks.iter().for_each(Bank::ready);
+    let night = |consortium: &Consortium, session: &str, own: &Source| {
+        let client = consortium.banks[0].client();
+        let version = client.submit_csv(session, own, None).unwrap().version;
+        client.wait_submission(session, version, WAIT).unwrap().receipt.unwrap();
+        consortium.banks[1..].iter().for_each(|bank| drop(bank.file(session, "")));
+        consortium.finish(session);
+    };
+
+    // The measure is the correction that counted, and a nil return does not replace it.
+    consortium.approve(&clearing("n-2030-01-01", CATALOGUE));
+    consortium.banks[0].file("n-2030-01-01", "bolt-fx,7000000\n");
+    night(&consortium, "n-2030-01-01", &dated("2030-01-01", "USD", "-1000"));
+    consortium.approve(&clearing("n-2030-01-02", CATALOGUE));
+    night(&consortium, "n-2030-01-02", &book(""));
+    consortium.banks[0].stop();
+    consortium.banks[0].start();
+    consortium.banks[0].ready();
+
+    let (session, client) = ("n-2030-01-03", consortium.banks[0].client());
+    consortium.approve(&clearing(session, &format!("{CATALOGUE}new,bolt,1\n")));
+    for (book, cause) in [
+        (dated("2030-01-03", "USD", "20010"), "times as large"),
+        (dated("2030-01-03", "USD", "49.99"), "times as small"),
+        (dated("2030-01-03", "JPY", "1000"), "another currency"),
+        (dated("2030-01-01", "USD", "1000"), "same reporting date"),
+    ] {
+        let message = refusal(client.submit_csv(session, &book, None)).message;
+        assert!(message.contains(cause) && message.contains("n-2030-01-01"), "{message}");
+        assert_eq!(code(client.check_csv(session, &book)), Code::Invalid);
+    }
+    let figures = Book::Figures(vec![0, 0, 100_000_000, 0]);
+    assert_eq!(code(client.submit(session, &figures, None)), Code::Invalid);
+    assert_eq!(client.submissions(session).unwrap(), []);
+    for amount in ["20000", "50"] {
+        client.check_csv(session, &dated("2030-01-03", "usd", amount)).unwrap();
+    }
+
+    // A book that was filed all the same is the next one's measure.
+    let mut large = dated("2030-01-03", "USD", "1000000");
+    large.reading.unusual = true;
+    night(&consortium, session, &large);
+    let checks = |session: &str, catalogue: &str, book: Source| {
+        client.approve(&clearing(session, catalogue)).unwrap();
+        client.check_csv(session, &book).is_ok()
+    };
+    assert!(checks("n-2030-01-03-1700", CATALOGUE, dated("2030-01-03", "USD", "1000000")));
+    assert!(!checks("n-2030-01-04", CATALOGUE, book("bolt-fx,1000\n")));
+    assert!(!checks("by-hand", &format!("{CATALOGUE}new,bolt,9\n"), book("bolt-fx,1000\n")));
+    assert!(checks("side-job", "cell,group,limit\nbolt-fx,g,1\n", book("bolt-fx,1\n")));
+}
