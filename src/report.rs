@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::Args;
 use serde_json::json;
 use std::path::PathBuf;
-use tidewater_node::api::{Report, ReportRow, Selection, Show, Tally, word};
+use tidewater_node::api::{Elsewhere, Report, ReportRow, Selection, Show, Sort, Tally, word};
 use tidewater_tables::Readers;
 
 /// How many rows a terminal gets, unless more are asked for.
@@ -28,6 +28,10 @@ pub struct ShowReport {
     /// Only rows whose cell or group has this text
     #[arg(long, value_name = "TEXT")]
     search: Option<String>,
+    /// Their order [default: breaches first, and among them the largest own positions]
+    #[arg(long, value_name = "COLUMN")]
+    #[arg(value_parser = word_parser::<Sort>(&["name", "limit", "own", "use", "net"]))]
+    sort: Option<Sort>,
     /// The most rows [default: 30, and all with --json or --out]
     #[arg(long, value_name = "N")]
     limit: Option<usize>,
@@ -45,8 +49,13 @@ impl ShowReport {
     /// Prints or saves the report.
     pub fn run(self, context: &Context) -> Result<()> {
         let name = &self.session;
-        let mut wanted =
-            Selection { show: self.show, search: self.search, offset: None, limit: self.limit };
+        let mut wanted = Selection {
+            show: self.show,
+            search: self.search,
+            sort: self.sort,
+            offset: None,
+            limit: self.limit,
+        };
         if self.wait {
             wait_for(context, &self.patience, name)?;
         }
@@ -67,18 +76,30 @@ impl ShowReport {
 }
 
 fn describe(report: &Report) -> String {
-    let Tally { groups, cells, own, new, cured, unconfirmed } = report.tally;
     let mut facts = vec![
         vec!["Session".into(), report.summary.name.clone()],
         vec!["Bank".into(), format!("{}: {}", report.bank, word(report.contribution))],
-        vec!["Breaches".into(), format!("{groups} groups and {cells} cells; a position in {own}")],
     ];
-    facts.extend(report.previous.iter().map(|previous| {
-        vec![
-            "Changes".into(),
-            format!("since {previous}: {new} new, {cured} cured, {unconfirmed} unconfirmed"),
-        ]
-    }));
+    if let Some(tally) = report.tally {
+        let Tally { groups, cells, own, new, cured, unconfirmed, limit_raised, removed } = tally;
+        let own = own.map_or("own positions unknown".into(), |own| format!("a position in {own}"));
+        facts.push(vec!["Breaches".into(), format!("{groups} groups and {cells} cells; {own}")]);
+        if let Some(previous) = &report.previous {
+            let changes = format!(
+                "since {previous}: {new} new, {cured} cured, {unconfirmed} unconfirmed, \
+                 {limit_raised} limit-raised, {removed} removed"
+            );
+            facts.push(vec!["Changes".into(), changes]);
+        }
+    }
+    if let Some(Elsewhere { other_rows, cells_within_limit }) = report.elsewhere {
+        let found = format!(
+            "{} rows, {other_rows} more under --show all, and {cells_within_limit} cells within \
+             their limits",
+            report.matching
+        );
+        facts.push(vec!["Found".into(), found]);
+    }
     let mut text = aligned(&facts) + "\n";
     text.extend(report.notes.iter().map(|note| format!("{note}\n")));
     if !report.rows.is_empty() {

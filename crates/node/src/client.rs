@@ -476,10 +476,12 @@ fn result(name: &str, rest: impl Display) -> String {
     format!("/v1/results/{}{rest}", escape(name))
 }
 
-fn report(name: &str, kind: &str, Selection { show, search, offset, limit }: &Selection) -> String {
+fn report(name: &str, kind: &str, wanted: &Selection) -> String {
+    let Selection { show, search, sort, offset, limit } = wanted;
     let pairs = [
         show.map(|show| format!("show={}", word(show))),
         search.as_ref().map(|search| format!("search={}", escape(search))),
+        sort.map(|sort| format!("sort={}", word(sort))),
         offset.map(|offset| format!("offset={offset}")),
         limit.map(|limit| format!("limit={limit}")),
     ];

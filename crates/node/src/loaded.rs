@@ -66,6 +66,7 @@ impl Brief {
             counted: self.banks_that_are(Status::Counted),
             out_of_range: self.banks_that_are(Status::OutOfRange),
             absent: self.banks_that_are(Status::Absent),
+            has_report: self.is_clearing,
             alerts: self.alerts,
         }
     }

@@ -262,10 +262,12 @@ class Client:
         *,
         show: Show = "breaches",
         search: str = "",
+        sort: Literal["name", "limit", "own", "use", "net"] | None = None,
         timeout: float | None = None,
     ) -> Report:
         """Waits for a session's result, and returns what it means for this bank."""
-        path, query = _result(self._delivered(session, timeout)), {"show": show, "search": search}
+        path = _result(self._delivered(session, timeout))
+        query = {"show": show, "search": search} | ({"sort": sort} if sort else {})
         return read_report(self._patiently(f"{path}/report?{urlencode(query)}", timeout))
 
     def save_report(

@@ -87,7 +87,8 @@ class Report:
     """The night that it is compared with."""
     notes: list[str]
     """Who was not counted, and why values are blank."""
-    tally: dict[str, int] = field(repr=False)
+    tally: dict[str, int | None] | None = field(repr=False)
+    """The counts of breaches, in a clearing job. Its `own` is None if positions are unknown."""
     table: Table = field(repr=False)
 
 

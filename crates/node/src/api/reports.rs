@@ -18,14 +18,29 @@ pub struct Report {
     pub previous: Option<String>,
     /// The banks that counted on that night, and do not count on this one.
     pub missing_since_previous: Vec<String>,
+    /// The banks that count on this night, and did not on that one.
+    #[serde(default)]
+    pub joined_since_previous: Vec<String>,
     /// What a reader must know, in words: who was left out, and why values are blank.
     pub notes: Vec<String>,
-    /// The whole night in numbers, whatever is asked for.
-    pub tally: Tally,
+    /// The whole night in numbers, whatever is asked for. It is null if this is no clearing job.
+    pub tally: Option<Tally>,
     /// How many rows match what was asked for.
     pub matching: u64,
     /// Those of them from `offset` on.
     pub rows: Vec<ReportRow>,
+    /// What else a search has found.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub elsewhere: Option<Elsewhere>,
+}
+
+/// What has a search's text, and is not among the matching rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Elsewhere {
+    /// Rows that `show` leaves out.
+    pub other_rows: u64,
+    /// Cells of the catalogue that have no row, since they are within their limits.
+    pub cells_within_limit: u64,
 }
 
 /// A night's breaches, counted.
@@ -35,14 +50,20 @@ pub struct Tally {
     pub groups: u64,
     /// Cells in breach.
     pub cells: u64,
-    /// Breaches in which this bank has a position.
-    pub own: u64,
+    /// Breaches in which this bank has a position. It is null if its positions are unknown.
+    pub own: Option<u64>,
     /// Breaches that are new.
     pub new: u64,
     /// Breaches that have ended.
     pub cured: u64,
     /// Breaches that do not show, while a bank is missing.
     pub unconfirmed: u64,
+    /// Breaches that do not show, under a higher limit.
+    #[serde(default)]
+    pub limit_raised: u64,
+    /// Breaches that have left the catalogue.
+    #[serde(default)]
+    pub removed: u64,
 }
 
 /// A group, or a cell that is or was in breach.
@@ -91,6 +112,22 @@ pub enum Show {
     All,
 }
 
+/// An order of a report's rows. Amounts go by their size, the largest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Sort {
+    /// By group, and then by cell.
+    Name,
+    /// By the limit.
+    Limit,
+    /// By this bank's position.
+    Own,
+    /// By how much of the limit that position uses.
+    Use,
+    /// By the net.
+    Net,
+}
+
 /// A part of a report.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -100,6 +137,8 @@ pub struct Selection {
     pub show: Option<Show>,
     /// Only rows whose cell or group has this text, in any letter case.
     pub search: Option<String>,
+    /// Their order. By default breaches come first, and among them this bank's largest positions.
+    pub sort: Option<Sort>,
     /// How many matching rows to skip.
     pub offset: Option<usize>,
     /// The most rows to give: all by default.

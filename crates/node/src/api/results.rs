@@ -60,6 +60,9 @@ pub struct Overview {
     pub absent: Vec<String>,
     /// Its outputs that are named `alert` or `concentrated`.
     pub alerts: Vec<Alerts>,
+    /// Whether it is a clearing job, and so has a report with rows.
+    #[serde(default)]
+    pub has_report: bool,
 }
 
 /// The alerts that a result raised, in brief.

@@ -1,6 +1,9 @@
 //! A result in brief. It is saved, so that a summary never waits for a large result to be read.
 
-use super::read::{has_expired, load};
+use super::{
+    read::{has_expired, load},
+    series::Series,
+};
 use crate::{
     api::{Alerts, Contribution, Problem, ResultSummary},
     hub::Hub,
@@ -55,22 +58,52 @@ fn alerts<'a>(table: &'a Table) -> impl Iterator<Item = Alerts> + 'a {
     })
 }
 
-/// The latest earlier result whose name differs from this one only in its date or number, or else
-/// the latest of all. `before` is an index, and `fits` looks at a result in brief.
+/// The result of the last cut-off before this session's, among those with its prefix. Where the
+/// names have no dates, the seals give the order. `fits` looks at a result in brief.
+pub(super) fn previous_cutoff(
+    hub: &Hub,
+    name: &str,
+    fits: impl Fn(&Brief) -> bool,
+) -> Result<Option<ResultSummary>, Problem> {
+    let view = hub.view();
+    let results = view.in_seal_order();
+    let own = Series::of(name);
+    let own_seal = results.iter().rposition(|result| result.name == name).unwrap_or(usize::MAX);
+    let mut earlier = Vec::new();
+    for (seal, result) in results.into_iter().enumerate() {
+        let other = Series::of(&result.name);
+        if own.is_with(other) && (other.cutoff(), seal) < (own.cutoff(), own_seal) {
+            earlier.push(result);
+        }
+    }
+    earlier.sort_by_key(|result| Series::of(&result.name).cutoff());
+    last_fitting(hub, &earlier, fits)
+}
+
+/// [`previous_cutoff`], or else the last result of all. `before` is an index.
 pub(crate) fn night_before(
     hub: &Hub,
     name: &str,
     before: usize,
     fits: impl Fn(&Brief) -> bool,
 ) -> Result<Option<ResultSummary>, Problem> {
-    let series = |name: &str| name.trim_end_matches(|c: char| !c.is_alphabetic()).to_owned();
-    let results = hub.view().results;
-    let earlier = results.iter().take(before).rev().take(LOOK_BACK);
-    let mut earlier: Vec<_> = earlier.filter(|other| !other.abandoned).collect();
-    earlier.sort_by_key(|other| series(&other.name) != series(name));
-    for other in earlier {
-        if !has_expired(hub, other)? && fits(&brief(hub, other)?) {
-            return Ok(Some(other.clone()));
+    if let Some(previous) = previous_cutoff(hub, name, &fits)? {
+        return Ok(Some(previous));
+    }
+    let view = hub.view();
+    let mut earlier = view.in_seal_order();
+    earlier.retain(|result| (result.index as usize) < before);
+    last_fitting(hub, &earlier, fits)
+}
+
+fn last_fitting(
+    hub: &Hub,
+    results: &[&ResultSummary],
+    fits: impl Fn(&Brief) -> bool,
+) -> Result<Option<ResultSummary>, Problem> {
+    for &result in results.iter().rev().filter(|result| !result.abandoned).take(LOOK_BACK) {
+        if !has_expired(hub, result)? && fits(&brief(hub, result)?) {
+            return Ok(Some(result.clone()));
         }
     }
     Ok(None)

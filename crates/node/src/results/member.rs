@@ -4,7 +4,7 @@
 //! until the result is here, takes from it the positions that the report shows, and erases it.
 
 use super::{
-    brief::{brief, night_before},
+    brief::{brief, previous_cutoff},
     counted::Counted,
     read::{has_expired, load, read},
 };
@@ -15,10 +15,10 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use tidewater_base::{Committee, Digest, Table};
-use tidewater_program::Status;
+use tidewater_base::{Digest, Table};
+use tidewater_program::{Status, nets_plain_amounts};
 use tidewater_protocol::name_digest;
-use tidewater_tables::{Line, Lines, Night, format_decimal};
+use tidewater_tables::{Line, Night};
 
 /// This bank's figures, by the digest of the session's name and a number for each submission.
 const BOOKS: Table<(Digest, u64), Vec<i128>> = Table::secret("report-book", 1);
@@ -27,18 +27,22 @@ pub(super) const REPORTS: Table<u64, Kept> = Table::secret("report", 1);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Kept {
-    previous: Option<String>,
-    missing: Vec<String>,
-    has_positions: bool,
-    lines: Vec<Line>,
+    pub previous: Option<String>,
+    pub missing: Vec<String>,
+    pub has_positions: bool,
+    pub lines: Vec<Line>,
 }
 
 /// A report, before a part of it is chosen.
 pub(crate) struct Whole {
-    summary: ResultSummary,
-    bank: String,
-    brief: Brief,
-    kept: Kept,
+    pub summary: ResultSummary,
+    pub bank: String,
+    pub brief: Brief,
+    pub kept: Kept,
+    /// The banks that count now, and did not on the night before.
+    pub joined: Vec<String>,
+    /// Whether positions are unknown because the program changes the amounts before it nets them.
+    pub is_converted: bool,
 }
 
 /// Keeps a submitted book. A repeated key may come with other figures, so the first copy stands.
@@ -93,16 +97,37 @@ pub(crate) fn report(hub: &Arc<Hub>, summary: ResultSummary) -> Result<Whole, Pr
         }
         None => Kept::default(),
     };
-    Ok(Whole { summary, bank, brief, kept })
+    let joined = joined_since(hub, &brief, kept.previous.as_deref())?;
+    let is_converted = brief.is_clearing
+        && !kept.has_positions
+        && !nets_plain_amounts(&load(hub, &summary)?.record.proposal.job.source);
+    Ok(Whole { summary, bank, brief, kept, joined, is_converted })
+}
+
+fn joined_since(
+    hub: &Hub,
+    tonight: &Brief,
+    previous: Option<&str>,
+) -> Result<Vec<String>, Problem> {
+    let view = hub.view();
+    let Some(previous) = previous.and_then(|name| view.result(name)) else { return Ok(Vec::new()) };
+    if has_expired(hub, previous)? {
+        return Ok(Vec::new());
+    }
+    let before = brief(hub, previous)?.banks_that_are(Status::Counted);
+    let mut joined = tonight.banks_that_are(Status::Counted);
+    joined.retain(|bank| !before.contains(bank));
+    Ok(joined)
 }
 
 fn work_out(hub: &Arc<Hub>, summary: &ResultSummary) -> Result<Kept, Problem> {
     fn night(loaded: &Loaded) -> Option<Night<'_>> {
         Night::new(&loaded.record.proposal.job, &loaded.record.outcome, &loaded.banks)
     }
-    let previous = night_before(hub, &summary.name, summary.index as usize, |it| it.is_clearing)?;
+    let previous = previous_cutoff(hub, &summary.name, |it| it.is_clearing)?;
     let loaded = load(hub, summary)?;
-    let book = counted_book(hub, summary, &loaded)?;
+    let is_plain = nets_plain_amounts(&loaded.record.proposal.job.source);
+    let book = if is_plain { counted_book(hub, summary, &loaded)? } else { None };
     let earlier = previous.as_ref().map(|previous| read(hub, previous)).transpose()?;
     let (Some(tonight), before) = (night(&loaded), earlier.as_ref().and_then(night)) else {
         return Ok(Kept::default());
@@ -132,143 +157,6 @@ fn counted_book(
         }
     }
     Ok(None)
-}
-
-impl Whole {
-    /// The lines that match, and those of them that are asked for.
-    pub fn select(&self, wanted: &Selection) -> (usize, Lines<'_>) {
-        let search = wanted.search.as_deref().unwrap_or_default().trim().to_lowercase();
-        let found = |label: &String| search.is_empty() || label.to_lowercase().contains(&search);
-        let shown = |line: &&Line| match wanted.show.unwrap_or_default() {
-            Show::Breaches => line.breach || line.change.is_some(),
-            Show::Own => (line.breach || line.change.is_some()) && is_own(line),
-            Show::Changes => line.change.is_some_and(|change| change != Change::Continuing),
-            Show::Groups => line.level() == Level::Group,
-            Show::All => true,
-        };
-        let lines = self.kept.lines.iter().filter(shown);
-        let lines: Vec<_> =
-            lines.filter(|line| line.cell.iter().chain([&line.group]).any(found)).collect();
-        let part =
-            lines.iter().skip(wanted.offset.unwrap_or(0)).take(wanted.limit.unwrap_or(usize::MAX));
-        (lines.len(), Lines(part.copied().collect()))
-    }
-
-    pub fn part(&self, wanted: &Selection) -> Report {
-        let (matching, Lines(lines)) = self.select(wanted);
-        let count =
-            |is: &dyn Fn(&Line) -> bool| self.kept.lines.iter().filter(|l| is(l)).count() as u64;
-        let changed = |change| count(&|line| line.change == Some(change));
-        Report {
-            summary: self.summary.clone(),
-            bank: self.bank.clone(),
-            contribution: self.brief.own,
-            previous: self.kept.previous.clone(),
-            missing_since_previous: self.kept.missing.clone(),
-            notes: self.notes(),
-            tally: Tally {
-                groups: count(&|line| line.breach && line.level() == Level::Group),
-                cells: count(&|line| line.breach && line.level() == Level::Cell),
-                own: count(&|line| line.breach && is_own(line)),
-                new: changed(Change::New),
-                cured: changed(Change::Cured),
-                unconfirmed: changed(Change::Unconfirmed),
-            },
-            matching: matching as u64,
-            rows: lines.into_iter().map(row).collect(),
-        }
-    }
-
-    pub fn notes(&self) -> Vec<String> {
-        let Self { summary, bank, brief, kept } = self;
-        if summary.abandoned {
-            return vec!["A quorum abandoned this session, so it has no result.".into()];
-        }
-        let mut notes = Vec::new();
-        let left_out =
-            |why| format!("{bank} was NOT counted: {why}. No figure here includes its book.");
-        match brief.own {
-            Contribution::Counted => {}
-            Contribution::Absent => notes.push(left_out("it had no accepted book at the cut-off")),
-            Contribution::OutOfRange => {
-                notes.push(left_out("its book failed the proof of its bounds"))
-            }
-        }
-        let mut others =
-            [Status::Absent, Status::OutOfRange].map(|s| brief.banks_that_are(s)).concat();
-        others.retain(|other| other != bank);
-        if !others.is_empty() {
-            notes.push(format!("These banks were not counted: {}.", others.join(", ")));
-        }
-        if !brief.is_clearing {
-            notes.push("This is not the clearing job, so its tables are the whole result.".into());
-            return notes;
-        }
-        if let Some(previous) = kept.previous.as_ref().filter(|_| !kept.missing.is_empty()) {
-            notes.push(format!(
-                "{} counted in {previous} and not here, so a breach that no longer shows is \
-                 unconfirmed, not cured.",
-                kept.missing.join(", ")
-            ));
-        }
-        if brief.own == Contribution::Counted && !kept.has_positions {
-            notes.push(
-                "Own positions are blank: this node has no copy of the book, as after a lost disk \
-                 or with keep_positions = false."
-                    .into(),
-            );
-        }
-        notes.extend(self.blank_nets());
-        notes.push(
-            "A group is concentrated if the Herfindahl index of the banks' positions in it is \
-             above 1/4, as it always is with one to three holders."
-                .into(),
-        );
-        notes
-    }
-
-    fn blank_nets(&self) -> Vec<String> {
-        let hidden = |level, why| {
-            let present = self.kept.lines.iter().filter(|l| l.change != Some(Change::Removed));
-            present.filter(|line| line.level() == level && line.net == Err(why)).count()
-        };
-        let mut notes = Vec::new();
-        if let few @ 1.. = hidden(Level::Group, Hidden::FewHolders) {
-            let holders = Committee { n: self.brief.members() }.t() + 3;
-            notes.push(format!(
-                "A group's net is published only if enough banks hold it, {holders} in the standard \
-                 job, and none of them dominates it. So it is blank for {few} of the groups."
-            ));
-        }
-        for (level, what) in [(Level::Group, "group"), (Level::Cell, "cell")] {
-            if hidden(level, Hidden::NotDisclosed) > 0 {
-                notes.push(format!("This session's disclosure level publishes no {what}'s net."));
-            }
-        }
-        notes
-    }
-}
-
-fn is_own(line: &Line) -> bool {
-    line.own.is_some_and(|own| own != 0)
-}
-
-fn row(line: &Line) -> ReportRow {
-    let (money, percent) = (|cents| format_decimal(cents, 2), |tenths| format_decimal(tenths, 1));
-    ReportRow {
-        level: line.level(),
-        group: line.group.clone(),
-        cell: line.cell.clone(),
-        breach: line.breach,
-        change: line.change,
-        concentrated: line.concentrated,
-        limit: money(line.limit),
-        own: line.own.map(money),
-        use_percent: line.limit_use().map(percent),
-        net: line.net.ok().map(money),
-        share_percent: line.share().map(percent),
-        net_hidden: line.net.err(),
-    }
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ mod expiry;
 mod member;
 mod read;
 mod series;
+mod showing;
 pub(crate) mod usual;
 
 pub(crate) use self::{

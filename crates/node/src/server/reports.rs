@@ -21,7 +21,7 @@ pub(super) async fn report(
     Query(wanted): Query<Selection>,
 ) -> Result<Response, Problem> {
     results::with(&hub, &name, move |hub, summary| {
-        Ok(json(&results::report(hub, summary)?.part(&wanted)))
+        Ok(json(&results::report(hub, summary)?.part(hub, &wanted)?))
     })
     .await
 }

@@ -2,6 +2,7 @@
 
 use crate::harness::*;
 use tidewater_node::{Config, api::*};
+use tidewater_program::library::{Disclosure, clearing_source};
 
 fn rows(bank: &Bank, session: &str, show: Show) -> String {
     let wanted = Selection { show: Some(show), ..Selection::default() };
@@ -39,11 +40,22 @@ fn each_bank_gets_its_own_report_and_an_absent_bank_cures_nothing() {
     assert_eq!(report.missing_since_previous, ["bank-003"]);
     assert_eq!(
         report.tally,
-        Tally { groups: 0, cells: 1, own: 1, new: 1, cured: 0, unconfirmed: 2 }
+        Some(Tally { cells: 1, own: Some(1), new: 1, unconfirmed: 2, ..Tally::default() })
     );
     let search = Selection { search: Some("BOLT".into()), offset: Some(1), ..Selection::default() };
     let found = consortium.banks[0].client().report("latest", &search).unwrap();
     assert_eq!((found.matching, found.rows.len()), (2, 1));
+
+    let elsewhere = |text: &str| {
+        let search = Selection { search: Some(text.into()), ..Selection::default() };
+        consortium.banks[0].client().report("latest", &search).unwrap().elsewhere.unwrap()
+    };
+    assert_eq!(elsewhere("acme"), Elsewhere { other_rows: 1, cells_within_limit: 1 });
+    assert_eq!(elsewhere("acme-rtes"), Elsewhere { other_rows: 0, cells_within_limit: 0 });
+    for unknowing in &consortium.banks[2..] {
+        let report = unknowing.client().report("latest", &Selection::default()).unwrap();
+        assert_eq!(report.tally.unwrap().own, None);
+    }
 
     let absent = consortium.banks[3].client();
     let report = absent.report("latest", &Selection::default()).unwrap();
@@ -51,4 +63,42 @@ fn each_bank_gets_its_own_report_and_an_absent_bank_cures_nothing() {
     eventually("a metric says so", || {
         absent.metrics().unwrap().contains("\ntidewater_last_result_counted 0\n")
     });
+}
+
+#[test]
+fn a_night_is_compared_with_the_previous_cutoff_of_its_prefix() {
+    let consortium = Consortium::found(4);
+    let client = consortium.banks[0].client();
+    let night = |name: &str| {
+        consortium.night(&clearing(name, CATALOGUE), "bolt-fx,5\n");
+        client.report(name, &Selection::default()).unwrap()
+    };
+    let first = "n-2030-03-30-rerun";
+    consortium.approve(&clearing(first, CATALOGUE));
+    consortium.banks[..3].iter().for_each(|bank| drop(bank.file(first, "")));
+    consortium.finish(first);
+    let second = night("n-2030-04-01");
+    assert_eq!(second.previous.as_deref(), Some(first));
+    assert_eq!(second.joined_since_previous, ["bank-003"]);
+    assert_eq!(night("n-2030-03-31").previous.as_deref(), Some(first));
+    assert_eq!(night("one-off").previous, None);
+    assert_eq!(night("n-2030-04-02").previous.as_deref(), Some("n-2030-04-01"));
+}
+
+#[test]
+fn other_programs_get_no_false_figures() {
+    let consortium = Consortium::found(4);
+    let report = |name: &str, source: String| {
+        let source = TextFile::new("job.tw", source);
+        let tables = vec![TextFile::new("catalogue.csv", CATALOGUE)];
+        let program = Program::Custom { source, tables };
+        consortium.night(&SessionRequest { program, ..clearing(name, "") }, "bolt-fx,5\n");
+        consortium.banks[0].client().report(name, &Selection::default()).unwrap()
+    };
+    let source = clearing_source(Disclosure::Cells, false);
+    let converted = report("converted", source.replace("sum(amount, ", "sum(150 * amount, "));
+    assert_eq!(converted.tally.map(|tally| (tally.cells, tally.own)), Some((1, None)));
+    assert!(converted.rows.iter().all(|row| row.own.is_none() && row.share_percent.is_none()));
+    assert!(converted.notes[0].contains("does not net the amounts as they are filed"));
+    assert_eq!(report("renamed", source.replace("cells.alert", "cells.over")).tally, None);
 }
