@@ -1,111 +1,192 @@
 // The member's report. The node searches and pages it, so its size does not matter here.
 
-import { ask, byId, capital, count, fill, make, request } from "./shared.js";
+import { ask, onSignOut, request, resultPath } from "./api.js";
+import { findings, summary } from "./findings.js";
+import { byId, count, fill, make } from "./shared.js";
 
-const PAGE_ROWS = 15;
 const TYPING_MS = 150;
-const HIDDEN = { "few-holders": "too few holders, or a dominant one", "not-disclosed": "not disclosed" };
-const CHANGE_TONES = { "new": "bad", "cured": "good", "unconfirmed": "warn", "limit-raised": "warn" };
+const RETRY_MS = 1000;
+const DOWNLOAD_MS = 120_000;
+// How many of the newest results are looked at for one that has a report.
+const LOOK_BACK = 10;
+// The controls that a reload keeps, with their defaults.
+const CHOICES = { show: "breaches", sort: "", search: "", size: "15" };
 
+// How many results are listed, and the newest that has a report.
 let known = 0;
+let newest = null;
 let offset = 0;
+let matching = 0;
+// Answers to earlier asks are dropped.
 let newestAsk = 0;
 let typing;
 
-// Amounts stay text, since a float would lose their cents.
-const money = (text) => text.replace(/\B(?=(\d{3})+\.)/g, ",");
-const percent = (text) => text === null ? "–" : `${money(text)}%`;
-const path = (kind) => `v1/results/${encodeURIComponent(byId("night").value)}/report${kind}`;
-const filters = () => ({ show: byId("show").value, search: byId("search").value });
+const pageRows = () => Number(byId("size").value);
+const path = (kind) => `${resultPath(byId("night").value)}/report${kind}`;
 
-function row(line) {
-  const flags = [
-    line.breach && make("li.bad", "Breach"),
-    line.change && make(`li.${CHANGE_TONES[line.change] ?? "faint"}`, capital(line.change)),
-    line.concentrated && make("li.faint", "Concentrated"),
-  ];
-  return make("tr",
-    make("td", line.group),
-    line.cell === null ? make("td.faint", "whole group") : make("td", line.cell),
-    make("td", make("ul.chips", flags)),
-    make("td", money(line.limit)),
-    make("td", line.own === null ? "–" : money(line.own)),
-    make("td", percent(line.use_percent)),
-    line.net === null ? make("td.faint", HIDDEN[line.net_hidden]) : make("td", money(line.net)),
-    make("td", percent(line.share_percent)));
+function filters() {
+  const sort = byId("sort").value;
+  return { show: byId("show").value, search: byId("search").value, ...(sort && { sort }) };
 }
 
-function draw({ contribution, notes, tally, previous, matching, rows }) {
-  const [warning, others] = contribution === "counted" ? [null, notes] : [notes[0], notes.slice(1)];
-  const changes = previous && ` Since ${previous}: ${count(tally.new)} new, ${count(tally.cured)} cured, ` +
-    `${count(tally.unconfirmed)} unconfirmed.`;
-  const head = ["Group", "Cell", "State", "Limit", "Own position", "Of limit", "Net", "Share"];
-  fill("findings", [
-    warning && make("p.notice.bad", warning),
-    make("p", make("strong", `${count(tally.groups)} groups and ${count(tally.cells)} cells are in breach`),
-      `, and this bank has a position in ${count(tally.own)} of them.`, changes),
-    rows.length > 0 && make("table",
-      make("thead", make("tr", head.map((title) => make("th", title)))), make("tbody", rows.map(row))),
-  ]);
-  fill("notes", others.map((note) => make("li", note)));
-  fill("rows", [rows.length ? `${count(offset + 1)} to ${count(offset + rows.length)} of ${count(matching)}` : "No rows"]);
-  byId("earlier").disabled = offset === 0;
-  byId("later").disabled = offset + rows.length >= matching;
+// Unlike a disabled button, this one keeps the keyboard's focus.
+function enable(button, isEnabled) {
+  button.ariaDisabled = String(!isEnabled);
 }
 
-function complain(error) {
-  fill("findings", [make("p.notice.warn", `No report: ${error.message}.`)]);
+function onClick(id, act) {
+  byId(id).addEventListener("click", () => byId(id).ariaDisabled !== "true" && act(byId(id)));
+}
+
+function draw(report) {
+  const [warning, notes] = report.contribution === "counted" ? [null, report.notes] : [report.notes[0], report.notes.slice(1)];
+  matching = report.matching;
+  fill("summary", [warning && make("p.notice.bad", warning), summary(report)]);
+  fill("notes", notes.map((note) => make("li", note)));
+  fill("findings", findings(report, byId("show").value));
+  fill("rows", [`${count(offset + 1)} to ${count(offset + report.rows.length)} of ${count(matching)}`]);
+  Object.assign(byId("page"), { value: offset / pageRows() + 1, max: Math.ceil(matching / pageRows()) });
+  byId("paging").hidden = matching === 0;
+  enable(byId("earlier"), offset > 0);
+  enable(byId("later"), offset + report.rows.length < matching);
+}
+
+// Nothing of one night may stay under another's name.
+function drawOnly(message) {
+  fill("summary", [message]);
+  ["notes", "findings", "rows", "download"].forEach((id) => fill(id, []));
+  byId("paging").hidden = true;
 }
 
 async function load(from) {
   const mine = ++newestAsk;
+  byId("findings").ariaBusy = "true";
   try {
-    const query = new URLSearchParams({ ...filters(), offset: from, limit: PAGE_ROWS });
+    const query = new URLSearchParams({ ...filters(), offset: from, limit: pageRows() });
     const report = await ask(`${path("")}?${query}`);
     if (mine !== newestAsk) return;
     offset = from;
     draw(report);
   } catch (error) {
     if (mine !== newestAsk) return;
-    complain(error);
-    if (!error.lasting) setTimeout(() => mine === newestAsk && load(from), 1000);
+    drawOnly(make("p.notice.warn", error.lasting ? `No report: ${error.message}.` : `No report from the node: ${error.message}.`));
+    if (!error.lasting) setTimeout(() => mine === newestAsk && load(from), RETRY_MS);
   }
+  byId("findings").ariaBusy = "false";
+}
+
+function openNight(name) {
+  byId("night").value = name;
+  if (name === newest) byId("newer").hidden = true;
+  drawOnly(make("p.faint", `Loading ${name}…`));
+  load(0);
+}
+
+// A reader who has chosen a night, or has begun to work through one, stays with it.
+function remember() {
+  const choices = Object.fromEntries(Object.keys(CHOICES).map((id) => [id, byId(id).value]));
+  const isAtWork = byId("night").value !== newest || choices.search !== "";
+  sessionStorage.setItem("report", JSON.stringify({ ...choices, night: isAtWork ? byId("night").value : null }));
+}
+
+const remembered = () => JSON.parse(sessionStorage.getItem("report") ?? "{}");
+
+function restoreChoices() {
+  Object.entries(CHOICES).forEach(([id, usual]) => { byId(id).value = remembered()[id] ?? usual; });
 }
 
 // A link cannot carry the token, so the file is fetched and then handed to the browser.
 async function download(button, kind, query) {
   const download = `${byId("night").value}-report${kind}`;
-  button.disabled = true;
+  enable(button, false);
+  fill("download", []);
   try {
-    const href = URL.createObjectURL(await (await request(`${path(kind)}?${new URLSearchParams(query)}`)).blob());
+    const file = await request(`${path(kind)}?${new URLSearchParams(query)}`, (response) => response.blob(), DOWNLOAD_MS);
+    const href = URL.createObjectURL(file);
     Object.assign(make("a"), { href, download }).click();
     setTimeout(() => URL.revokeObjectURL(href), 60_000);
   } catch (error) {
-    complain(error);
+    fill("download", [make("p.notice.warn", `No file from the node: ${error.message}.`)]);
   }
-  button.disabled = false;
+  enable(button, true);
 }
 
-// Lists new nights. A reader who has chosen an earlier one stays with it.
+// The node lists results as they arrived, and one can arrive after a later one.
+function newestFirst(results) {
+  const rosters = [...new Set(results.map(({ roster }) => roster))];
+  return results.toSorted((a, b) => rosters.indexOf(b.roster) - rosters.indexOf(a.roster) || b.sequence - a.sequence);
+}
+
+// A side job must not hide the clearing night before it.
+async function newestWithReport(results) {
+  for (const { name } of results.slice(0, LOOK_BACK)) {
+    const overview = await ask(resultPath(name)).catch((error) => error.lasting ? {} : Promise.reject(error));
+    if (overview.has_report) return name;
+  }
+  return results[0].name;
+}
+
 export async function followResults(total) {
   if (total === known) return;
   known = total;
-  const results = await ask("v1/results").catch((error) => { known = error.lasting ? known : 0; });
-  if (!results?.length) return;
-  const night = byId("night");
-  const chosen = night.selectedIndex > 0 && night.value;
-  night.replaceChildren(...results.reverse().map(({ name }) => new Option(name, name, false, name === chosen)));
+  let results, found;
+  try {
+    results = newestFirst(await ask("v1/results"));
+    found = results.length > 0 && await newestWithReport(results);
+  } catch (error) {
+    if (!error.lasting) known = 0;
+    return;
+  }
+  if (!found || total !== known) return;
+  const shown = byId("night").value;
+  const wanted = offset > 0 ? shown : remembered().night;
+  const night = results.some(({ name }) => name === wanted) ? wanted : found;
+  if (shown && found !== newest && night !== found) {
+    fill("newer-night", [`A newer night has a report: ${found}.`]);
+    byId("newer").hidden = false;
+  }
+  newest = found;
+  byId("night").replaceChildren(...results.map(({ name, abandoned }) =>
+    new Option(abandoned ? `${name} (abandoned)` : name, name, false, name === night)));
   byId("report").hidden = false;
-  if (!chosen) load(0);
+  if (night !== shown) openNight(night);
 }
 
-byId("night").addEventListener("change", () => load(0));
-byId("show").addEventListener("change", () => load(0));
+onSignOut(() => {
+  [known, newest, offset, matching] = [0, null, 0, 0];
+  newestAsk++;
+  clearTimeout(typing);
+  ["report", "newer", "paging"].forEach((id) => { byId(id).hidden = true; });
+  ["csv", "workbook"].forEach((id) => enable(byId(id), true));
+  restoreChoices();
+});
+
+restoreChoices();
+byId("night").addEventListener("change", () => {
+  remember();
+  openNight(byId("night").value);
+});
+for (const id of ["show", "sort", "size"]) {
+  byId(id).addEventListener("change", () => {
+    remember();
+    load(0);
+  });
+}
 byId("search").addEventListener("input", () => {
+  remember();
   clearTimeout(typing);
   typing = setTimeout(() => load(0), TYPING_MS);
 });
-byId("earlier").addEventListener("click", () => load(Math.max(offset - PAGE_ROWS, 0)));
-byId("later").addEventListener("click", () => load(offset + PAGE_ROWS));
-byId("csv").addEventListener("click", ({ target }) => download(target, ".csv", filters()));
-byId("workbook").addEventListener("click", ({ target }) => download(target, ".xlsx", {}));
+byId("page").addEventListener("change", () => {
+  const page = Math.min(Math.floor(byId("page").valueAsNumber) || 1, Math.ceil(matching / pageRows()));
+  load(Math.max(page - 1, 0) * pageRows());
+});
+onClick("show-newer", () => {
+  openNight(newest);
+  remember();
+  byId("night").focus();
+});
+onClick("earlier", () => load(Math.max(offset - pageRows(), 0)));
+onClick("later", () => load(offset + pageRows()));
+onClick("csv", (button) => download(button, ".csv", filters()));
+onClick("workbook", (button) => download(button, ".xlsx", {}));

@@ -14,22 +14,21 @@ export function make(name, ...children) {
   return element;
 }
 
-// Leaves an unchanged part alone, so that text in it can be selected and copied.
+// Leaves an unchanged part alone, so that text in it can be selected and copied. The part itself
+// always stays, and so keeps its focus and how far it is scrolled.
 export function fill(id, children, otherwise) {
   const [target, present] = [byId(id), children.filter(Boolean)];
   const fresh = target.cloneNode();
   fresh.append(...(present.length || !otherwise ? present : [make("p.card.faint", otherwise)]));
-  if (!fresh.isEqualNode(target)) target.replaceWith(fresh);
+  if (!fresh.isEqualNode(target)) target.replaceChildren(...fresh.childNodes);
 }
 
-export async function request(path) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(120_000) });
-  if (response.ok) return response;
-  if (response.status === 401) sessionStorage.removeItem("token");
-  const problem = await response.json().catch(() => ({ message: `a proxy answered ${response.status}` }));
-  const message = response.status === 401 ? "the token is wrong" : problem.message;
-  throw Object.assign(new Error(message), { lasting: response.status < 500 });
+export function tile(label, figure, tone, note) {
+  return make("div.card", make("p.faint", label), make(`p.figure.${tone}`, figure), make("p.faint", note));
 }
 
-export const ask = async (path) => (await request(path)).json();
+export function span(ms) {
+  if (ms < 1000) return `${ms.toFixed(ms < 10 ? 1 : 0)} ms`;
+  if (ms < 120_000) return `${Math.round(ms / 1000)} s`;
+  return ms < 7_200_000 ? `${Math.round(ms / 60_000)} min` : `${Math.round(ms / 3_600_000)} h`;
+}

@@ -2,12 +2,18 @@
 
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 
-const FILES: [(&str, &str, &str); 5] = [
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../../page/index.html")),
     ("/page.css", "text/css; charset=utf-8", include_str!("../../page/page.css")),
-    ("/page.js", "text/javascript; charset=utf-8", include_str!("../../page/page.js")),
-    ("/report.js", "text/javascript; charset=utf-8", include_str!("../../page/report.js")),
-    ("/shared.js", "text/javascript; charset=utf-8", include_str!("../../page/shared.js")),
+    ("/api.js", SCRIPT, include_str!("../../page/api.js")),
+    ("/details.js", SCRIPT, include_str!("../../page/details.js")),
+    ("/findings.js", SCRIPT, include_str!("../../page/findings.js")),
+    ("/page.js", SCRIPT, include_str!("../../page/page.js")),
+    ("/report.js", SCRIPT, include_str!("../../page/report.js")),
+    ("/shared.js", SCRIPT, include_str!("../../page/shared.js")),
+    ("/status.js", SCRIPT, include_str!("../../page/status.js")),
+    ("/tonight.js", SCRIPT, include_str!("../../page/tonight.js")),
 ];
 
 pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {

@@ -3,6 +3,7 @@
 mod access;
 mod archive;
 mod books;
+mod browser;
 mod folders;
 mod guards;
 mod handover;

@@ -1,112 +1,11 @@
-//! The status page, in a real browser. `TIDEWATER_SCREENSHOTS` names a folder for pictures of it.
+//! The status page, in a real browser.
 
-use crate::harness::*;
-use base64::{Engine as _, prelude::BASE64_STANDARD};
-use serde_json::{Value, json};
-use std::{
-    fs,
-    net::TcpListener,
-    os::unix::fs::MetadataExt,
-    path::Path,
-    process::{Child, Command, Stdio},
-};
-use tempfile::TempDir;
+use crate::{browser::Browser, harness::*};
+use serde_json::json;
+use std::{fs, time::Instant};
 use tidewater_lies::{Liar, Switch};
-use tidewater_node::{Hooks, api::*};
-use tidewater_program::library::Disclosure;
-
-/// Headless Chromium, driven through WebDriver.
-struct Browser {
-    driver: Child,
-    url: String,
-    profile: TempDir,
-}
-
-impl Browser {
-    fn open() -> Self {
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
-        let mut driver = Command::new("chromedriver");
-        let driver = driver.arg(format!("--port={port}")).stdout(Stdio::null()).spawn().unwrap();
-        let (url, profile) = (format!("http://127.0.0.1:{port}"), TempDir::new().unwrap());
-        let mut browser = Self { driver, url, profile };
-        eventually("the driver starts", || {
-            agent().get(format!("{}/status", browser.url)).call().is_ok()
-        });
-        let profile = format!("--user-data-dir={}", browser.profile.path().display());
-        let mut args = vec![
-            "--headless",
-            "--disable-gpu",
-            "--disable-background-networking",
-            "--disable-component-update",
-            "--hide-scrollbars",
-            "--window-size=1280,1750",
-            &profile,
-        ];
-        // Chromium's sandbox refuses to run as root.
-        args.extend(
-            (browser.profile.path().metadata().unwrap().uid() == 0).then_some("--no-sandbox"),
-        );
-        let prefs = json!({"download.default_directory": browser.profile.path()});
-        let chrome = json!({"args": args, "prefs": prefs});
-        let options = json!({"capabilities": {"alwaysMatch": {"goog:chromeOptions": chrome}}});
-        let session = browser.post("session", options);
-        browser.url += &format!("/session/{}", session["sessionId"].as_str().unwrap());
-        browser
-    }
-
-    fn post(&self, path: &str, body: Value) -> Value {
-        value(agent().post(format!("{}/{path}", self.url)).send(body.to_string()))
-    }
-
-    fn script(&self, script: &str) -> Value {
-        self.post("execute/sync", json!({"script": script, "args": []}))
-    }
-
-    /// Clicks on an element, or types into it.
-    fn act(&self, selector: &str, action: &str, text: &str) {
-        let found = self.post("element", json!({"using": "css selector", "value": selector}));
-        let id = found.as_object().unwrap().values().next().unwrap().as_str().unwrap();
-        self.post(&format!("element/{id}/{action}"), json!({"text": text}));
-    }
-
-    fn click(&self, selector: &str) {
-        self.act(selector, "click", "");
-    }
-
-    fn sign_in(&self, token: &str) {
-        self.act("#token", "value", &format!("{token}\n"));
-    }
-
-    fn text(&self, selector: &str) -> String {
-        let text = self.script(&format!("return document.querySelector('{selector}').innerText"));
-        text.as_str().unwrap().to_owned()
-    }
-
-    fn shows(&self, selector: &str, text: &str) {
-        eventually(&format!("{selector} shows {text:?}"), || self.text(selector).contains(text));
-    }
-
-    fn screenshot(&self, name: &str) {
-        let Some(folder) = std::env::var_os("TIDEWATER_SCREENSHOTS") else { return };
-        let picture = value(agent().get(format!("{}/screenshot", self.url)).call());
-        let picture = BASE64_STANDARD.decode(picture.as_str().unwrap()).unwrap();
-        fs::write(Path::new(&folder).join(name), picture).unwrap();
-    }
-}
-
-impl Drop for Browser {
-    fn drop(&mut self) {
-        drop((agent().delete(&self.url).call(), self.driver.kill(), self.driver.wait()));
-    }
-}
-
-fn value(response: Result<ureq::http::Response<ureq::Body>, ureq::Error>) -> Value {
-    let mut response = response.unwrap();
-    let mut body: Value =
-        serde_json::from_slice(&response.body_mut().read_to_vec().unwrap()).unwrap();
-    assert!(response.status().is_success(), "{body}");
-    body["value"].take()
-}
+use tidewater_node::{Config, Hooks, api::*};
+use tidewater_program::library::{Disclosure, clearing_source};
 
 /// Seven banks after a night in which the sixth lied, and the seventh was down.
 fn troubled_consortium(catalogue: &str) -> Consortium {
@@ -159,8 +58,13 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
     browser.shows("#liars", "bank-005");
     assert!(!browser.text("#liars").contains("bank-006"));
     browser.shows("#tiles", "5 sound, 5 needed");
-    browser.shows("#findings", "in breach");
+    browser.shows("#summary", "in breach");
+    browser.shows("#tonight", "Version 1");
+    browser.resize(1280, 1500);
     browser.screenshot("status.png");
+    browser.resize(390, 2600);
+    browser.screenshot("phone.png");
+    browser.resize(1280, 1750);
 
     let markup = "<img src=x onerror=alert(1)>";
     let request = clearing("markup", &format!("cell,group,limit\n{markup},g,0\n"));
@@ -227,6 +131,10 @@ fn a_report_on_200_000_cells_is_searched_paged_and_downloaded() {
     browser.click("#later");
     browser.shows("#rows", "16 to 30 of");
     browser.screenshot("report.png");
+    browser.act("#page", "value", "0\n");
+    browser.shows("#rows", "286 to 300 of");
+    browser.click("#sort option[value=name]");
+    browser.shows("#findings tbody td", "cp-0000");
     browser.act("#search", "value", "CP-0000/risk-99");
     browser.shows("#rows", "1 to 1 of 1");
     browser.shows("#findings", "782,793.25\t39.1%\t2,348,379.75\t33.3%");
@@ -238,4 +146,147 @@ fn a_report_on_200_000_cells_is_searched_paged_and_downloaded() {
     }
     let csv = fs::read_to_string(browser.profile.path().join("night-1-report.csv")).unwrap();
     assert_eq!(csv.lines().count(), 2);
+
+    browser.post("refresh", json!({}));
+    browser.shows("#findings", "783,981.25");
+    browser.shows("#rows", "1 to 1 of 1");
+}
+
+/// Makes the page's requests for these paths wait for ever, as a frozen node does.
+fn freeze(browser: &Browser, paths: &str) {
+    browser.script(&format!(
+        "window.real ??= window.fetch;
+        window.fetch = (path, options) => !/{paths}/.test(path) ? window.real(path, options) :
+          new Promise((_, fail) => options.signal.onabort = () => fail(options.signal.reason));"
+    ));
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn nothing_outlives_a_reader_and_a_silent_node_is_noticed() {
+    let consortium = Consortium::found(4);
+    consortium.night(&clearing("night-1", CATALOGUE), "bolt-fx,4321\n");
+    consortium.night(&clearing("night-2", CATALOGUE), "bolt-fx,8765\n");
+    let (browser, client) = (Browser::open(), consortium.banks[0].client());
+    let token = |name: &str, rights: &[Right]| {
+        let grant = Grant { name: name.into(), rights: rights.iter().copied().collect() };
+        client.new_token(&grant).unwrap().token
+    };
+    let holds = |text: &str| {
+        browser.script(&format!("return document.body.textContent.includes('{text}')")) == true
+    };
+    browser.visit(&consortium.banks[0], &token("analyst", &[Right::Read]));
+    browser.shows("#findings", "8,765.00");
+
+    client.revoke_token("analyst").unwrap();
+    browser.shows("#fault", "revoked");
+    assert!(!holds("8,765") && !holds("night-2"));
+    assert_eq!(browser.script("return document.activeElement.id"), "token");
+    browser.sign_in(&token("wall", &[]));
+    browser.shows("#result", "may not do this");
+    assert!(!holds("8,765"));
+    browser.click("#sign-out");
+    browser.sign_in(&token("analyst", &[Right::Read]));
+    browser.shows("#findings", "8,765.00");
+    browser.shows("#result", "Counted: 4 of 4");
+
+    let frozen = Instant::now();
+    freeze(&browser, "v1");
+    browser.click("#night option:nth-child(2)");
+    browser.shows("#summary", "Loading night-1");
+    assert!(!holds("8,765"));
+    browser.shows("#fault", "it does not answer");
+    assert!(frozen.elapsed().as_secs() < 10);
+    assert!(browser.text("#tiles").contains("No answer") && !holds("Ready"));
+    assert_eq!(browser.script("return document.title"), "No answer · bank-000 · Tidewater");
+    browser.screenshot("silent.png");
+    freeze(&browser, "^$");
+    browser.shows("#tiles", "Ready");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn tonight_is_on_the_first_screen_from_approval_to_a_late_correction() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("night-1", CATALOGUE), "bolt-fx,3\n");
+    let browser = Browser::open();
+    browser.resize(390, 700);
+    browser.visit(&consortium.banks[0], &consortium.banks[0].folder.token().unwrap());
+    browser.shows("#tonight", "No night is open");
+
+    let cutoff_unix_s = Some(tidewater_clock::unix_ms() / 1000 + 1800);
+    let timed = SessionRequest { cutoff_unix_s, ..clearing("timed", CATALOGUE) };
+    consortium.banks[1..].iter().for_each(|bank| drop(bank.client().approve(&timed).unwrap()));
+    browser.shows("#tonight .bad", "Not approved");
+    browser.shows("#tonight", " min");
+    browser.shows("#sessions", "Receipts");
+    let bottom = "return document.querySelector('#tonight').getBoundingClientRect().bottom";
+    assert!(browser.script(bottom).as_f64().unwrap() < 700.0);
+    browser.screenshot("tonight.png");
+    consortium.banks[1..].iter().for_each(|bank| bank.client().cancel("timed").unwrap());
+    browser.shows("#notices", "timed has ended without a result");
+
+    consortium.approve(&clearing("night-2", CATALOGUE));
+    browser.shows("#tonight", "Not filed");
+    consortium.banks.iter().for_each(|bank| drop(bank.file("night-2", "bolt-fx,950\n")));
+    browser.shows("#tonight", "Version 1");
+    consortium.banks[1..].iter_mut().for_each(Bank::stop);
+    consortium.banks[0].client().submit_csv("night-2", &book("bolt-fx,1\n"), None).unwrap();
+    browser.shows("#tonight", "the correction does not count yet");
+    browser.shows("#notices", "Down or lying: bank-001, bank-002, bank-003");
+
+    consortium.banks[0].stop();
+    consortium.banks[1..].iter_mut().for_each(Bank::start);
+    consortium.running().for_each(Bank::ready);
+    consortium.finish("night-2");
+    consortium.banks[0].start();
+    browser.visit(&consortium.banks[0], &consortium.banks[0].folder.token().unwrap());
+    browser.shows("#tiles", "Version 1 of the book for night-2 counts; version 2 came too late");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn a_report_claims_nothing_unknown_and_fits_any_name_and_screen() {
+    let mut consortium = Consortium::create(4);
+    let wary = &consortium.banks[1].folder;
+    wary.set_config(&Config { keep_positions: false, ..wary.config().unwrap() }).unwrap();
+    consortium.banks.iter_mut().for_each(Bank::start);
+    consortium.banks.iter().for_each(Bank::ready);
+    let long = "W".repeat(256);
+    let catalogue = format!("{CATALOGUE}{long},{long},1\n");
+    consortium.night(&clearing("night-1", &catalogue), &format!("{long},-20000000000000.25\n"));
+    let source = clearing_source(Disclosure::Alerts, false).replace("cells.alert", "cells.over");
+    let tables = vec![TextFile::new("catalogue.csv", CATALOGUE)];
+    let program = Program::Custom { source: TextFile::new("job.tw", source), tables };
+    consortium.night(&SessionRequest { program, ..clearing("side-job", "") }, "");
+    consortium.approve(&clearing(&"w".repeat(64), CATALOGUE));
+
+    let browser = Browser::open();
+    browser.visit(&consortium.banks[0], &consortium.banks[0].folder.token().unwrap());
+    browser.shows("#findings", "-20,000,000,000,000.25");
+    for width in [1280, 800, 390, 320] {
+        browser.resize(width, 2400);
+        browser.screenshot(&format!("long-{width}.png"));
+        let fits = "return [document.documentElement, document.querySelector('#findings')]
+            .every((part) => part.scrollWidth <= part.clientWidth)
+            && [...document.querySelectorAll('progress')].every((bar) => bar.clientWidth > 40)";
+        assert_eq!(browser.script(fits), true, "at {width} pixels");
+    }
+    let table = "document.querySelector('#peers')";
+    browser.script(&format!("{table}.focus(); {table}.scrollLeft = 60"));
+    consortium.banks[3].stop();
+    browser.shows("#peers", "down");
+    let place = format!("return [document.activeElement.id, {table}.scrollLeft]");
+    assert_eq!(browser.script(&place), json!(["peers", 60]));
+
+    browser.act("#search", "value", "acme-rates");
+    browser.shows("#findings", "1 cell within the limit");
+    browser.act("#search", "value", "x");
+    browser.shows("#findings", "No cell or group");
+    browser.click("#night option:nth-child(1)");
+    browser.shows("#notes", "This session has no report");
+    assert!(!browser.text("#report").contains("in breach"));
+
+    browser.visit(&consortium.banks[1], &consortium.banks[1].folder.token().unwrap());
+    browser.shows("#summary", "positions in them are unknown");
 }

@@ -1,0 +1,69 @@
+// Draws a report's counts and rows.
+
+import { capital, count, make } from "./shared.js";
+
+const HEAD = ["Group", "Cell", "State", "Limit", "Own position", "Of limit", "Net", "Share"];
+const HIDDEN = { "few-holders": "few holders, or a dominant one", "not-disclosed": "not disclosed" };
+const CHANGE_TONES = { "new": "bad", "cured": "good", "unconfirmed": "warn", "limit-raised": "warn" };
+
+// Amounts stay text, since a float would lose their cents.
+const money = (text) => text.replace(/\B(?=(\d{3})+\.)/g, ",");
+const percent = (text) => text === null ? "–" : `${money(text)}%`;
+const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+
+export function summary({ tally, previous, missing_since_previous: missing, joined_since_previous: joined }) {
+  if (!tally) return null;
+  const own = tally.own === null ? ". This bank's positions in them are unknown."
+    : `, and this bank has a position in ${count(tally.own)} of them.`;
+  const changes = ["new", "cured", "unconfirmed", "limit_raised", "removed"]
+    .filter((change, index) => index < 2 || tally[change] > 0)
+    .map((change) => `${count(tally[change])} ${change.replace("_", "-")}`);
+  const isUneven = missing.length + joined.length > 0;
+  return make("p",
+    make("strong", `${counted(tally.groups, "group")} and ${counted(tally.cells, "cell")} are in breach`), own,
+    previous && ` Since ${previous}: ${changes.join(", ")}.`,
+    isUneven && make("strong.warn", " The two nights did not count the same banks."));
+}
+
+function row(line) {
+  const flags = [
+    line.breach && make("li.bad", "Breach"),
+    line.change && make(`li.${CHANGE_TONES[line.change] ?? "faint"}`, capital(line.change)),
+    line.concentrated && make("li.faint", "Concentrated"),
+  ];
+  const fields = [
+    make("td", line.group),
+    line.cell === null ? make("td.faint", "whole group") : make("td", line.cell),
+    make("td", make("ul.chips", flags)),
+    make("td", money(line.limit)),
+    make("td", line.own === null ? "–" : money(line.own)),
+    make("td", percent(line.use_percent)),
+    line.net === null ? make("td.faint", HIDDEN[line.net_hidden]) : make("td", money(line.net)),
+    make("td", percent(line.share_percent)),
+  ];
+  // A narrow screen has no head, and puts this above each figure.
+  fields.forEach((field, index) => { field.dataset.label = HEAD[index]; });
+  return make("tr", fields);
+}
+
+// Says why there are no rows, and what else a search has found.
+function beyond({ tally, rows, elsewhere }, show) {
+  const { other_rows: others = 0, cells_within_limit: within = 0 } = elsewhere ?? {};
+  if (show === "own" && tally.own === null) return "This bank's positions are unknown, so no rows can be chosen by them.";
+  if (elsewhere && rows.length + others + within === 0) return "No cell or group in this night's catalogue has that text in its name.";
+  return [
+    rows.length === 0 && "No rows.",
+    others > 0 && `The search finds ${counted(others, "more row")} under "Every group and breach".`,
+    within > 0 && `The search finds ${counted(within, "cell")} within the limit, and such a cell has no row.`,
+  ].filter(Boolean).join(" ");
+}
+
+export function findings(report, show) {
+  if (!report.tally) return [];
+  const remark = beyond(report, show);
+  return [
+    remark && make("p.remark", remark),
+    report.rows.length > 0 && make("table",
+      make("thead", make("tr", HEAD.map((title) => make("th", title)))), make("tbody", report.rows.map(row))),
+  ];
+}

@@ -1,0 +1,76 @@
+// This bank's part in each night that is coming or under way.
+
+import { bookOf } from "./details.js";
+import { make, span, tile, utc } from "./shared.js";
+
+// With less time than this left, what this bank has yet to do is shown as a fault.
+const URGENT_MS = 3_600_000;
+
+// Each name once, the nearest cut-off first.
+export function nights(status) {
+  const proposed = status.proposals.map(({ name, cutoff_unix_s, approved_by }) =>
+    ({ name, cutoff_unix_s, phase: "approving", approved: approved_by.includes(status.bank), filed: [] }));
+  const scheduled = orders(status).map((order) => ({ ...order, phase: "scheduled", approved: false, filed: [] }));
+  const all = [...status.sessions, ...proposed.filter((terms) => terms.approved), ...proposed, ...scheduled];
+  const first = all.filter((night, index) => all.findIndex(({ name }) => name === night.name) === index);
+  return first.sort((a, b) => (a.cutoff_unix_s ?? 0) - (b.cutoff_unix_s ?? 0));
+}
+
+export const orders = (status) => status.orders ?? [status.scheduled].filter(Boolean);
+const isSealed = ({ phase }) => phase === "evaluating" || phase === "certifying";
+
+// The tone of something that this bank has yet to do.
+function urgency(night, { now_unix_ms }) {
+  if (night.phase === "scheduled" && !night.error) return "plain";
+  const isNear = night.cutoff_unix_s && night.cutoff_unix_s * 1000 - now_unix_ms < URGENT_MS;
+  return isSealed(night) || isNear ? "bad" : "warn";
+}
+
+function approval(night, todo) {
+  if (night.approved) return ["Approved", "good", night.phase === "approving" && "it awaits a quorum"];
+  if (night.phase !== "scheduled") return ["Not approved", todo, "so this bank cannot file"];
+  if (night.error) return ["Not approved", "bad", "the standing order is held up"];
+  return ["Scheduled", "plain", night.note ?? `from ${utc(night.approval_unix_s * 1000)}`];
+}
+
+// The tiles for the book and for its receipt.
+function filing(night, status, todo) {
+  const mayHaveBook = night.approved && night.phase !== "scheduled";
+  const book = mayHaveBook && bookOf(night.name, false);
+  const isAccepted = night.filed.includes(status.bank);
+  const { counted, later } = book || {};
+  const accepted = counted ? [`Version ${counted.version}`, "good", "a quorum has signed it"]
+    : book?.counts ? ["Not here", "warn", book.note] : ["Accepted", "good", "by a quorum"];
+  const receipt = isAccepted || counted ? accepted : ["None", todo, isSealed(night) && "this bank is not counted"];
+  if (later?.state === "dealing") {
+    const awaited = counted ? [`Version ${counted.version} only`, todo, "the correction does not count yet"]
+      : ["Awaited", todo, "the book does not count yet"];
+    return [["Submitted", todo, `version ${later.version} is being dealt`], awaited];
+  }
+  if (later) return [["Too late", "bad", `version ${later.version} does not count`], receipt];
+  if (isAccepted || counted) return [["Filed", "good", !isSealed(night) && "it can still be corrected"], receipt];
+  // Without the right to ask, a book that is being dealt looks like none.
+  return [[mayHaveBook && !book ? "None accepted" : "Not filed", todo], receipt];
+}
+
+function timeLeft(night, { now_unix_ms }) {
+  const cutoff = night.cutoff_unix_s * 1000;
+  if (isSealed(night)) return ["Closed", "plain", night.phase];
+  if (!cutoff) return ["Manual", "plain", "when a quorum calls it"];
+  if (cutoff <= now_unix_ms) return ["Passed", "bad", night.late ? "it is late, and still takes books" : utc(cutoff)];
+  return [`In ${span(cutoff - now_unix_ms)}`, "plain", `${utc(cutoff)}${night.extended_from_unix_s ? ", extended" : ""}`];
+}
+
+export function tonightCard(night, status) {
+  const todo = urgency(night, status);
+  const [book, receipt] = filing(night, status, todo);
+  return make("article.night", make("h3", night.name), make("div.tiles",
+    tile("Terms", ...approval(night, todo)),
+    tile("This bank's book", ...book),
+    tile("Receipt", ...receipt),
+    tile("Cut-off", ...timeLeft(night, status))));
+}
+
+export function owesABook(status) {
+  return nights(status).some((night) => night.phase === "open" && !night.filed.includes(status.bank));
+}
