@@ -80,6 +80,9 @@ fn describe(report: &Report) -> String {
         vec!["Session".into(), report.summary.name.clone()],
         vec!["Bank".into(), format!("{}: {}", report.bank, word(report.contribution))],
     ];
+    if report.tally.is_none() {
+        facts.push(vec!["Report".into(), "none for this session".into()]);
+    }
     if let Some(tally) = report.tally {
         let Tally { groups, cells, own, new, cured, unconfirmed, limit_raised, removed } = tally;
         let own = own.map_or("own positions unknown".into(), |own| format!("a position in {own}"));

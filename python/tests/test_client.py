@@ -176,3 +176,22 @@ def test_a_book_of_several_tables_sets_unknown_rows_aside(node: Client, tmp_path
         node.check("draft", desk[1:], **options)
     with pytest.raises(InvalidError, match="rows differs"):
         node.submit("draft", book(1), expect_rows=0)
+
+
+def test_a_book_in_other_units_needs_unusual(folders: list[Path]) -> None:
+    banks = [Client.from_folder(folder) for folder in folders]
+    catalogue = pandas.DataFrame({"cell": ["b"], "group": ["g"], "limit": [1]})
+    for night in ("units-1", "units-2"):
+        for bank in banks:
+            bank.approve(night, catalogue)
+    for bank in banks[:3]:
+        bank.submit("units-1", book(5), timeout=60)
+    for bank in banks[:3]:
+        bank.cut_off("units-1")
+    banks[0].wait("units-1", timeout=120)
+    for tables in [(book(5000),), (book(2000), book(3000))]:
+        with pytest.raises(InvalidError, match="unlike the one that counted in units-1"):
+            banks[0].submit("units-2", *tables)
+        assert banks[0].check("units-2", *tables, unusual=True)[0].net == 5000
+    for bank in banks[:3]:
+        bank.cancel("units-2")

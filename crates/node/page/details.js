@@ -9,25 +9,34 @@ const BOOK_MS = 5000;
 const kept = new Map();
 onSignOut(() => kept.clear());
 
-// Gives what is known so far, and asks again unless that is final.
+let redraw = () => {};
+export function onFirstAnswer(draw) {
+  redraw = draw;
+}
+
+// Gives what is known so far, and asks again unless that is final. The node audits each refusal of
+// a right and each reading of a result, so those are never repeated.
 function detail(path, isFinal, timeoutMs) {
-  if (!kept.has(path)) kept.set(path, {});
+  if (!kept.has(path)) kept.set(path, { isPending: true });
   const entry = kept.get(path);
-  if (!entry.isAsked && !entry.isFinal) {
-    entry.isAsked = true;
-    ask(path, timeoutMs).then(
-      (answer) => Object.assign(entry, { answer, error: null, isAsked: false, isFinal: isFinal(answer) }),
-      (error) => Object.assign(entry, { answer: null, error, isAsked: false, isFinal: ["forbidden", "closed"].includes(error.code) }));
-  }
+  if (entry.isAsked || entry.isFinal) return entry;
+  entry.isAsked = true;
+  ask(path, timeoutMs).then((answer) => ({ answer }), (error) => ({ error })).then(({ answer, error }) => {
+    const wasPending = entry.isPending;
+    Object.assign(entry, { answer, error, isPending: false });
+    entry.isFinal = error?.code === "forbidden" || isFinal(answer, error);
+    if (wasPending) redraw();
+    entry.isAsked = false;
+  });
   return entry;
 }
 
-export const overviewOf = (name) => detail(resultPath(name), () => true);
+export const overviewOf = (name) => detail(resultPath(name), (answer, error) => answer || error.lasting);
 
-// A token that may neither read nor file gets none.
+// A token that may neither read nor file gets no answer.
 export function bookOf(name, isDelivered) {
-  const isSettled = ({ later }) => isDelivered && later?.state !== "dealing";
-  return detail(`${sessionPath(name)}/book`, isSettled, BOOK_MS).answer;
+  const isSettled = (book) => isDelivered && book && book.later?.state !== "dealing";
+  return detail(`${sessionPath(name)}/book`, isSettled, BOOK_MS);
 }
 
 // The sessions that this tab saw open, and that are gone without a result.
@@ -37,7 +46,7 @@ export function cancelled({ sessions }) {
   const gone = [...seen].filter((name) => !sessions.some((session) => session.name === name));
   const ended = [];
   for (const name of gone) {
-    const entry = detail(sessionPath(name), (progress) => "delivered" in progress);
+    const entry = detail(sessionPath(name), (progress, error) => progress?.delivered || error?.code === "closed");
     if (entry.answer?.delivered) seen.delete(name);
     if (entry.error?.lasting) ended.push({ name, cause: entry.error.message });
   }

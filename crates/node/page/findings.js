@@ -12,7 +12,7 @@ const percent = (text) => text === null ? "–" : `${money(text)}%`;
 const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 
 export function summary({ tally, previous, missing_since_previous: missing, joined_since_previous: joined }) {
-  if (!tally) return null;
+  if (!tally) return make("p", make("strong", "This session has no report."));
   const own = tally.own === null ? ". This bank's positions in them are unknown."
     : `, and this bank has a position in ${count(tally.own)} of them.`;
   const changes = ["new", "cured", "unconfirmed", "limit_raised", "removed"]

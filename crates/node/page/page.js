@@ -1,6 +1,7 @@
 // Signs a reader in and out, and keeps the status fresh.
 
 import { ask, currentVisit, onSignOut, signOut, token } from "./api.js";
+import { onFirstAnswer } from "./details.js";
 import { followResults } from "./report.js";
 import { byId, utc } from "./shared.js";
 import { show } from "./status.js";
@@ -27,7 +28,9 @@ async function refresh(visit, last) {
   if (!status) return;
   byId("status").hidden = false;
   byId("status").classList.toggle("stale", Boolean(error));
-  show(status, Boolean(error));
+  const draw = () => show(status, Boolean(error));
+  draw();
+  onFirstAnswer(draw);
   if (!error) followResults(status.results);
 }
 

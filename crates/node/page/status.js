@@ -2,7 +2,7 @@
 
 import { bookOf, cancelled, overviewOf } from "./details.js";
 import { capital, count, fill, make, span, tile, utc } from "./shared.js";
-import { nights, orders, tonightCard } from "./tonight.js";
+import { nights, tonightCard } from "./tonight.js";
 
 const NAMED = 5;
 const SLOW_MS = 5000;
@@ -59,6 +59,7 @@ function notices(status) {
     ...sessions.map((session) => stallNotice(`Session ${session.name}`, session.stall)),
     margin < 0 && make("p.notice.bad",
       `This node is ${-margin} short of a quorum of sound links. Down or lying: ${unsound.join(", ")}.`),
+    liars.length > 0 && make("p.notice.warn", `Proven to lie: ${listed([...new Set(liars.map((liar) => liar.bank))])}.`),
     ...cancelled(status).map(({ name, cause }) => make("p.notice.warn", `${name} has ended without a result: ${cause}.`)),
     ...interrupted.map((name) => make("p.notice.warn",
       `The upgrade interrupted ${name}. Run it again with "tidewater approve NEW --from ${name}", or cancel it.`)),
@@ -66,7 +67,7 @@ function notices(status) {
       `The result of ${name} is damaged on this disk, and is being fetched again.`)),
     handover && make("p.notice.warn",
       `Handover to roster ${handover.successor.slice(0, 16)}. ${HANDOVER[handover.stage]}`),
-    ...orders(status).flatMap(({ name, error, missing }) => [
+    ...status.orders.flatMap(({ name, error, missing }) => [
       error && make("p.notice.bad", `The standing order for ${name} needs attention: ${error}.`),
       missing && !sessions.some((session) => session.name === missing.name) && make("p.notice.warn",
         `${missing.name} has no result, and its cut-off was at ${utc(missing.cutoff_unix_s * 1000)}.`),
@@ -80,7 +81,8 @@ function lastNight({ last_result: last, last_contribution: own }) {
   if (last.abandoned) return tile(label, "Abandoned", "bad", `${last.name} has no result`);
   if (!own) return tile(label, "Delivered", "plain", last.name);
   if (own !== "counted") return tile(label, "Not counted", "bad", last.name);
-  const book = bookOf(last.name, true);
+  const { answer: book, isPending } = bookOf(last.name, true);
+  if (isPending) return tile(label, "Delivered", "plain", last.name);
   if (book?.later) return tile(label, "Correction not counted", "bad", book.note);
   const which = book?.counted ? `version ${book.counted.version}` : "a book";
   return tile(label, "Counted", "good", `${which} in ${last.name}`);

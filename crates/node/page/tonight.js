@@ -10,13 +10,12 @@ const URGENT_MS = 3_600_000;
 export function nights(status) {
   const proposed = status.proposals.map(({ name, cutoff_unix_s, approved_by }) =>
     ({ name, cutoff_unix_s, phase: "approving", approved: approved_by.includes(status.bank), filed: [] }));
-  const scheduled = orders(status).map((order) => ({ ...order, phase: "scheduled", approved: false, filed: [] }));
+  const scheduled = status.orders.map((order) => ({ ...order, phase: "scheduled", approved: false, filed: [] }));
   const all = [...status.sessions, ...proposed.filter((terms) => terms.approved), ...proposed, ...scheduled];
   const first = all.filter((night, index) => all.findIndex(({ name }) => name === night.name) === index);
   return first.sort((a, b) => (a.cutoff_unix_s ?? 0) - (b.cutoff_unix_s ?? 0));
 }
 
-export const orders = (status) => status.orders ?? [status.scheduled].filter(Boolean);
 const isSealed = ({ phase }) => phase === "evaluating" || phase === "certifying";
 
 // The tone of something that this bank has yet to do.
@@ -36,7 +35,7 @@ function approval(night, todo) {
 // The tiles for the book and for its receipt.
 function filing(night, status, todo) {
   const mayHaveBook = night.approved && night.phase !== "scheduled";
-  const book = mayHaveBook && bookOf(night.name, false);
+  const book = mayHaveBook && bookOf(night.name, false).answer;
   const isAccepted = night.filed.includes(status.bank);
   const { counted, later } = book || {};
   const accepted = counted ? [`Version ${counted.version}`, "good", "a quorum has signed it"]

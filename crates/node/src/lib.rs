@@ -59,6 +59,7 @@ mod report;
 mod results;
 mod schedule;
 mod scrub;
+mod series;
 mod server;
 mod service;
 mod socket;
@@ -66,6 +67,7 @@ mod standing;
 mod terms;
 mod tokens;
 mod upgrade;
+mod usual;
 
 pub use api::RosterFile;
 pub use client::{Client, ClientError};

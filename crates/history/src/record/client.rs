@@ -217,7 +217,8 @@ impl<'a> Client<'a> {
         let hash = blake3::hash(text.as_bytes()).to_string();
         self.bank.note(Event::Sent { night, book, key: key.clone(), hash })?;
         let files = json!({"files": [{"name": "book.csv", "text": text}]});
-        let path = format!("sessions/{}/submissions", night_name(night));
+        // Its books are of any size, whatever last night's was.
+        let path = format!("sessions/{}/submissions?unusual=true", night_name(night));
         let Submitted { version, book: read } = line.api.post(&path, Some(&key), &files)?;
         if habits.loses_replies && !known.sent.contains_key(&key) {
             self.bank.note(Event::Unheard { night, key, version })?;

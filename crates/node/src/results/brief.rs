@@ -1,13 +1,11 @@
 //! A result in brief. It is saved, so that a summary never waits for a large result to be read.
 
-use super::{
-    read::{has_expired, load},
-    series::Series,
-};
+use super::read::{has_expired, load};
 use crate::{
     api::{Alerts, Contribution, Problem, ResultSummary},
     hub::Hub,
     loaded::Brief,
+    series::Series,
 };
 use tidewater_program::Status;
 use tidewater_tables::{Field, Grid, Night, Table};

@@ -5,9 +5,7 @@ mod counted;
 mod expiry;
 mod member;
 mod read;
-mod series;
 mod showing;
-pub(crate) mod usual;
 
 pub(crate) use self::{
     brief::{brief, night_before},

@@ -104,7 +104,7 @@ impl Whole {
             notes.push(format!("These banks were not counted: {}.", others.join(", ")));
         }
         if !brief.is_clearing {
-            notes.push("This session has no report: it is not the clearing job, so its tables are the whole result.".into());
+            notes.push("This is not the clearing job, so its tables are the whole result.".into());
             return notes;
         }
         if let Some(previous) = kept.previous.as_ref().filter(|_| !kept.missing.is_empty()) {
@@ -129,7 +129,7 @@ impl Whole {
             );
         } else if brief.own == Contribution::Counted && !kept.has_positions {
             notes.push(
-                "Own positions are unknown: this node has no copy of the book, as after a lost disk \
+                "Own positions are blank: this node has no copy of the book, as after a lost disk \
                  or with keep_positions = false."
                     .into(),
             );

@@ -10,11 +10,8 @@ use crate::{
     api::*,
     hub::{Hub, blocking, parsing},
     own_books::{self, OwnBooks},
-    proposals,
-    results::{
-        self,
-        usual::{self, Sketch},
-    },
+    proposals, results,
+    usual::{self, Sketch},
 };
 use axum::{
     Extension, Json,

@@ -13,7 +13,7 @@ use utoipa::{
 #[openapi(
     info(title = "Tidewater node", description = "A bank's own interface to its node."),
     security(("token" = [])),
-    components(schemas(crate::api::Problem, crate::api::Milestone, crate::api::Show))
+    components(schemas(crate::api::Problem, crate::api::Milestone, crate::api::Show, crate::api::Sort))
 )]
 pub(super) struct Description;
 

@@ -92,9 +92,11 @@ impl Bank {
         assert_eq!(status.readiness, Readiness::CaughtUp, "{status:#?}");
     }
 
-    /// Submits a book and waits for its receipt.
+    /// Submits a book, however unlike the last one, and waits for its receipt.
     pub fn file(&self, session: &str, rows: &str) -> Submission {
-        let version = self.client().submit_csv(session, &book(rows), None).unwrap().version;
+        let mut book = book(rows);
+        book.reading.unusual = true;
+        let version = self.client().submit_csv(session, &book, None).unwrap().version;
         let submission = self.client().wait_submission(session, version, WAIT).unwrap();
         assert_eq!(submission.state, SubmissionState::Accepted, "{:#?}", self.client().status());
         submission

@@ -60,7 +60,7 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
     browser.shows("#tiles", "5 sound, 5 needed");
     browser.shows("#summary", "in breach");
     browser.shows("#tonight", "Version 1");
-    browser.resize(1280, 1500);
+    browser.resize(1280, 1540);
     browser.screenshot("status.png");
     browser.resize(390, 2600);
     browser.screenshot("phone.png");
@@ -284,7 +284,7 @@ fn a_report_claims_nothing_unknown_and_fits_any_name_and_screen() {
     browser.act("#search", "value", "x");
     browser.shows("#findings", "No cell or group");
     browser.click("#night option:nth-child(1)");
-    browser.shows("#notes", "This session has no report");
+    browser.shows("#summary", "This session has no report");
     assert!(!browser.text("#report").contains("in breach"));
 
     browser.visit(&consortium.banks[1], &consortium.banks[1].folder.token().unwrap());

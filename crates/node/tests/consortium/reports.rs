@@ -96,7 +96,7 @@ fn other_programs_get_no_false_figures() {
         consortium.banks[0].client().report(name, &Selection::default()).unwrap()
     };
     let source = clearing_source(Disclosure::Cells, false);
-    let converted = report("converted", source.replace("sum(amount, ", "sum(150 * amount, "));
+    let converted = report("converted", source.replace("sum(amount, ", "sum(2 * amount, "));
     assert_eq!(converted.tally.map(|tally| (tally.cells, tally.own)), Some((1, None)));
     assert!(converted.rows.iter().all(|row| row.own.is_none() && row.share_percent.is_none()));
     assert!(converted.notes[0].contains("does not net the amounts as they are filed"));

@@ -65,6 +65,17 @@ fn covers(new: &Value, old: &Value, lists: bool) -> bool {
     }
 }
 
+/// The second release gave zeros for what it could not count. Those are null now.
+fn without_false_counts(mut report: Value) -> Value {
+    let notes = report["notes"].to_string();
+    if notes.contains("not the clearing job") {
+        report["tally"] = Value::Null;
+    } else if report["contribution"] != "counted" || notes.contains("Own positions are blank") {
+        assert_eq!(report["tally"]["own"].take(), 0);
+    }
+    report
+}
+
 pub fn assert_reads_the_same(bank: &Bank) {
     for (path, old) in recorded(bank) {
         let new = get(bank, &path);
@@ -81,6 +92,7 @@ pub fn assert_reads_the_same(bank: &Bank) {
                 new.verify().is_ok()
                     && (new.certificate, new.outcome) == (old.certificate, old.outcome)
             }
+            "report" => covers(&value(&new), &without_false_counts(value(&old)), false),
             "submissions" if old == "[]" => true,
             last => covers(&value(&new), &value(&old), ["results", "rosters"].contains(&last)),
         };

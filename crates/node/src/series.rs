@@ -6,7 +6,7 @@ const TIME: &str = "-0000";
 
 /// A name such as `nightly-2030-01-31-1700-rerun`, or `night-7`, taken apart.
 #[derive(Clone, Copy)]
-pub(super) struct Series<'a> {
+pub(crate) struct Series<'a> {
     /// What stands before the date, or else before a final number.
     pub prefix: &'a str,
     pub date: Option<&'a str>,

@@ -4,11 +4,11 @@
 //! disclosure rule cannot tell. Only the bank's own node can. It keeps no position for this: only
 //! each input's gross to a few digits, its currency and its date.
 
-use super::series::Series;
 use crate::{
     api::Problem,
     hub::{Hub, blocking},
     own_books::OwnBooks,
+    series::Series,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
