@@ -30,7 +30,9 @@ CATALOGUE = pandas.DataFrame(
 def node(folders: list[Path]) -> Client:
     """A node that has approved the session `draft`, which never opens."""
     client = Client.from_folder(folders[0])
-    client.approve("draft", CATALOGUE)
+    # With a catalogue of its own, its books are not compared with those of other nights.
+    spare = pandas.DataFrame({"cell": ["spare"], "group": ["h"], "limit": ["0"]})
+    client.approve("draft", pandas.concat([CATALOGUE, spare], ignore_index=True))
     return client
 
 
@@ -126,10 +128,10 @@ def test_groups_that_look_alike_give_a_warning_before_the_approval(node: Client)
     with warnings.catch_warnings(action="error"), pytest.raises(CatalogueWarning):
         node.approve("twins", twins)
     with pytest.raises(RefusedError, match="approved no session"):
-        node.check("twins", book(1))
+        node.check("twins", book(1), unusual=True)
     with pytest.warns(CatalogueWarning, match='"g" and group "G" look alike'):
         node.approve("twins", twins)
-    assert node.check("twins", book(1))[0].rows == 1
+    assert node.check("twins", book(1), unusual=True)[0].rows == 1
 
 
 def test_a_cutoff_needs_its_time_zone(node: Client) -> None:

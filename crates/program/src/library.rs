@@ -96,10 +96,21 @@ fn clearing_text(disclosure: Disclosure, has_group_limit: bool, has_filers: bool
 pub(crate) fn meaning(source: &str, output: &str) -> Option<&'static str> {
     let is_at =
         |level| [false, true].into_iter().any(|limit| source == clearing_source(level, limit));
-    (output == "groups.concentrated" && Disclosure::ALL.into_iter().any(is_at)).then_some(
-        "It is 1 where the Herfindahl index of the banks' positions is above a quarter: their sum \
-         of squares exceeds a quarter of their gross squared.",
-    )
+    match output {
+        "groups.concentrated" if Disclosure::ALL.into_iter().any(is_at) => Some(
+            "It is 1 where the Herfindahl index of the banks' positions is above a quarter: their \
+             sum of squares exceeds a quarter of their gross squared.",
+        ),
+        "groups.net" if is_at(Disclosure::Groups) => Some(
+            "Its condition is that at least t+3 banks hold the group, where t is the number of \
+             faulty banks that the consortium bears, and that its Herfindahl index is at most a half.",
+        ),
+        "groups.sum_squares" if is_at(Disclosure::Groups) => Some(
+            "Its condition is that the net is shown, and the group is not concentrated. It is \
+             rounded down to two significant digits.",
+        ),
+        _ => None,
+    }
 }
 
 /// The clearing job over a catalogue: each cell's group, and its limit in cents.

@@ -213,7 +213,10 @@ impl<'a> Session<'a> {
 fn send(client: &Client, session: &str, book: &Book, key: &str) -> Result<Submitted, ClientError> {
     let book = match book {
         Book::Files(files) if files.len() == 1 => {
-            return client.submit_csv(session, &files[0], Some(key));
+            // The lab files the same book night after night, with the same date and any draft.
+            let mut file = files[0].clone();
+            file.reading.unusual = true;
+            return client.submit_csv(session, &file, Some(key));
         }
         Book::Files(files) => api::Book::Files(
             files

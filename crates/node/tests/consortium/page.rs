@@ -60,7 +60,7 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
     browser.shows("#tiles", "5 sound, 5 needed");
     browser.shows("#summary", "in breach");
     browser.shows("#tonight", "Version 1");
-    browser.resize(1280, 1540);
+    browser.resize(1280, 1640);
     browser.screenshot("status.png");
     browser.resize(390, 2600);
     browser.screenshot("phone.png");

@@ -107,3 +107,14 @@ fn bilateral_nets_are_flagged_and_overall_nets_are_not() {
     let (bilateral, overall) = summary.split_once("overall.net").unwrap();
     assert!(bilateral.contains("WARNING") && !overall.contains("WARNING"), "{summary}");
 }
+
+#[test]
+fn the_default_level_spells_its_conditions_out() {
+    let summary = |level| {
+        let one = || vec!["x".to_owned()];
+        let job = tidewater_program::library::clearing(level, one(), one(), vec![0], vec![1]);
+        crate::harness::plan(job, 4).explain()
+    };
+    assert!(summary(Disclosure::Groups).contains("at least t+3 banks hold the group"));
+    assert!(!summary(Disclosure::Cells).contains("Its condition is"));
+}
