@@ -138,6 +138,8 @@ pub struct PeerStatus {
     pub unreached: PartySet,
     /// The size of the link's IP packets, if it is up and yet none of that size gets through.
     pub blocked_mtu: Option<u16>,
+    /// Whether the peer has said within the last minute that another node uses our key.
+    pub sees_twin: bool,
 }
 
 /// Why there is no link to a party.

@@ -1,28 +1,33 @@
-//! The first thing that each end says on a link: its clock and its release.
+//! The first thing that each end says on a link: its clock, its run and its release.
 
+use crate::twin::Run;
 use std::time::Duration;
 
-pub(crate) const LEN: usize = 32;
+pub(crate) const LEN: usize = 40;
 
 pub(crate) struct Greeting {
     unix_ms: i64,
+    pub run: Run,
     pub release: String,
 }
 
 impl Greeting {
-    /// The time, and then the release padded with zeros.
-    pub fn ours() -> Vec<u8> {
-        let mut bytes = [&unix_ms().to_le_bytes(), env!("CARGO_PKG_VERSION").as_bytes()].concat();
+    /// The time, the run, and then the release padded with zeros.
+    pub fn ours(run: Run) -> Vec<u8> {
+        let mut bytes =
+            [&unix_ms().to_le_bytes(), &run.0, env!("CARGO_PKG_VERSION").as_bytes()].concat();
         bytes.resize(LEN, 0);
         bytes
     }
 
     pub fn parse(bytes: &[u8; LEN]) -> Self {
-        let (time, release) = bytes.split_first_chunk().expect("room for the time");
+        let (time, rest) = bytes.split_first_chunk().expect("room for the time");
+        let (run, release) = rest.split_first_chunk().expect("room for the run");
         // The peer wrote this, and an operator's terminal will show it.
         let plain = release.iter().filter(|c| c.is_ascii_alphanumeric() || b".-+".contains(c));
         Self {
             unix_ms: i64::from_le_bytes(*time),
+            run: Run(*run),
             release: plain.map(|&c| char::from(c)).collect(),
         }
     }

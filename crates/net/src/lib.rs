@@ -34,6 +34,7 @@ mod shared;
 mod socket;
 mod switchboard;
 mod tls;
+mod twin;
 mod udp;
 
 pub use api::{

@@ -14,6 +14,7 @@ use crate::{
     shared::{Command, Gauges, Joining, MeshId, Shared, Sink},
     switchboard::Switchboard,
     tls::Tls,
+    twin::{self, Run},
 };
 use quinn_proto::{
     ClientConfig, ConnectionHandle, ConnectionId, Incoming, ServerConfig, Transmit, TransportConfig,
@@ -46,6 +47,8 @@ struct Peer {
     ip: Option<IpAddr>,
     /// The connection that this end has chosen.
     link: Option<usize>,
+    /// The run at the other end of that connection, once it has greeted.
+    run: Option<Run>,
     next_dial: Instant,
     dials: usize,
     resolving: bool,
@@ -84,6 +87,7 @@ impl Mesh {
             address,
             ip: None,
             link: None,
+            run: None,
             next_dial: Instant::now(),
             dials: 0,
             resolving: false,
@@ -295,7 +299,16 @@ impl Mesh {
         board: &mut Switchboard,
     ) -> Result<(), LinkError> {
         let Some(link) = board.links.get_mut(id) else { return Ok(()) };
-        let connected = link.poll(now, &mut board.wire)?;
+        let polled = link.poll(now, &mut board.wire);
+        if let (Err(error), Some(party)) = (&polled, link.party)
+            && board.run.was_displaced(error)
+        {
+            let before = self.gauges[party].twin_seen.lock().replace(now);
+            if before.is_none_or(|at| now - at >= twin::MEMORY) {
+                tracing::warn!(party, "a peer says that another node is using this node's key");
+            }
+        }
+        let connected = polled?;
         while let Some(event) = link.connection.poll_endpoint_events() {
             if event.is_drained() {
                 return Err(LinkError::Unreachable);
@@ -333,13 +346,14 @@ impl Mesh {
         let rival_heard = rival.map(|rival| rival.heard);
         let link = board.links.get_mut(id).expect("the caller has just used it");
         let greeting = link.incoming.greeting(&mut link.connection)?;
+        let greeting = greeting.as_ref().map(Greeting::parse);
         if link.outgoing.is_none() {
             // A link that has been silent for a whole handshake belongs to a peer that restarted.
             if self.me < party && rival_heard.is_some_and(|heard| heard >= link.began) {
-                return Err(LinkError::Closed("another connection is in use".into()));
+                return Err(twin::yielding("another connection is in use", self.peers[party].run));
             }
             if self.me < party || greeting.is_some() {
-                self.choose(now, id, party, board)?;
+                self.choose(now, id, party, greeting.as_ref().map(|theirs| theirs.run), board)?;
             }
         }
         let (Some(greeting), Some(link)) = (greeting, board.links.get_mut(id)) else {
@@ -348,7 +362,7 @@ impl Mesh {
         // This repeats our greeting, which must not be late: it carries the time.
         link.send(now, Turn::Chores, &mut board.wire);
         link.open(now);
-        let greeting = Greeting::parse(&greeting);
+        self.peers[party].run = Some(greeting.run);
         let mut status = PeerStatus {
             up: true,
             clock_skew_ms: Some(greeting.skew_ms(link.least_rtt())),
@@ -369,6 +383,7 @@ impl Mesh {
         now: Instant,
         id: usize,
         party: Party,
+        run: Option<Run>,
         board: &mut Switchboard,
     ) -> Result<(), LinkError> {
         let superseded = |link: &Link| {
@@ -376,16 +391,17 @@ impl Mesh {
                 && (link.outgoing.is_some() || link.connection.is_handshaking())
         };
         for other in board.links.find(superseded) {
-            self.end(now, other, LinkError::Closed("a new connection replaced it".into()), board);
+            self.end(now, other, twin::yielding("a new connection replaced it", run), board);
         }
         let link = board.links.get_mut(id).expect("only others were ended");
         let layout = Layout::new(self.peers.len());
         link.connection.set_receive_window(layout.window().into());
-        let outgoing = Outgoing::open(&mut link.connection, layout, &Greeting::ours());
+        let outgoing = Outgoing::open(&mut link.connection, layout, &Greeting::ours(board.run));
         link.outgoing =
             Some(outgoing.ok_or(LinkError::Closed("the peer allows no streams".into()))?);
         board.chosen.insert((link.connection.remote_address(), link.take_tag()), id);
         self.peers[party].link = Some(id);
+        self.peers[party].run = run;
         Ok(())
     }
 

@@ -41,6 +41,8 @@ pub(crate) struct Gauges {
     pub status: Mutex<PeerStatus>,
     /// When a packet last came on the link.
     pub heard: Mutex<Instant>,
+    /// When the peer last said that another node has our key.
+    pub twin_seen: Mutex<Option<Instant>>,
     pub queued: [Arc<Meter>; Lane::ALL.len()],
     pub unhandled: [Arc<Meter>; Lane::ALL.len()],
 }
@@ -51,6 +53,7 @@ impl Gauges {
         if status.up {
             status.silent = now - *self.heard.lock();
         }
+        status.sees_twin = self.twin_seen.lock().is_some_and(|at| now - at < crate::twin::MEMORY);
         status
     }
 
@@ -87,6 +90,7 @@ impl Shared {
         let gauges = |_| Gauges {
             status: Mutex::default(),
             heard: Mutex::new(Instant::now()),
+            twin_seen: Mutex::default(),
             queued: Lane::ALL.map(|_| meter(usize::MAX)),
             unhandled: Lane::ALL.map(|lane| meter(Layout::new(n).allowance(lane))),
         };

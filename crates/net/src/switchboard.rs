@@ -4,6 +4,7 @@ use crate::{
     link::{Link, Wire},
     links::Links,
     settings,
+    twin::Run,
 };
 use quinn_proto::{ConnectionHandle, Endpoint, EndpointEvent};
 use std::{collections::HashMap, net::SocketAddr, time::Instant};
@@ -16,6 +17,7 @@ pub(crate) struct Switchboard {
     pub wire: Wire,
     /// Where the endpoint builds a packet that belongs to no connection.
     pub reply: Vec<u8>,
+    pub run: Run,
 }
 
 impl Switchboard {
@@ -26,6 +28,7 @@ impl Switchboard {
             chosen: HashMap::new(),
             wire,
             reply: Vec::new(),
+            run: Run::new(),
         }
     }
 

@@ -220,3 +220,30 @@ fn two_banks_that_are_each_three_seconds_away_keep_one_link() {
     sleep(Duration::from_secs(8));
     assert!(a.events.try_recv().is_err() && b.events.try_recv().is_err());
 }
+
+/// The lower party of a pair picks the connection, so the twin is tried on either side.
+#[test]
+fn a_node_learns_of_a_twin_with_its_key_and_a_restart_is_none() {
+    for (own, other) in [(0, 1), (1, 0)] {
+        let cluster = Cluster::new();
+        let peer = cluster.start(other, wan(5, 0.0));
+        let sees_twin = |node: &crate::cluster::Node| node.network.peers()[other].sees_twin;
+        let dying = cluster.start(own, wan(5, 0.0));
+        dying.expect_up(other);
+        // It dies without a word, and its successor has another port.
+        dying.impairment.set(cut_off());
+        let elsewhere =
+            |seat| Config { listen: cluster.config(seat).listen, ..cluster.config(own) };
+        let second = start(cluster.member(own), elsewhere(2), wan(5, 0.0));
+        second.expect_up(other);
+        assert!(!sees_twin(&second));
+
+        let third = start(cluster.member(own), elsewhere(3), wan(5, 0.0));
+        eventually("the twin", || {
+            // A link that carries nothing could pass for a dead one.
+            second.send(other, Lane::Log, pattern(10));
+            sees_twin(&second) || sees_twin(&third)
+        });
+        assert!(!peer.network.peers()[own].sees_twin);
+    }
+}

@@ -1,0 +1,42 @@
+//! Tells a node that another is using its key.
+//!
+//! A peer keeps one link for each member. When it closes a connection in favour of another, its
+//! reason names the run that it keeps. A run that has ended reads no reason, so a node that reads
+//! another run's name has a twin, unless that peer lies.
+
+use crate::LinkError;
+use std::time::Duration;
+
+/// How long a peer's word for it is shown. A twin that lives goes on dialling.
+pub(crate) const MEMORY: Duration = Duration::from_secs(60);
+
+const MARK: &str = ", kept for run ";
+
+/// Names one opening of a port. It is random, and no secret.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Run(pub [u8; 8]);
+
+impl Run {
+    pub fn new() -> Self {
+        let fresh = tidewater_base::fresh_entropy();
+        Self(*fresh.first_chunk().expect("there are enough bytes"))
+    }
+
+    fn name(self) -> String {
+        format!("{:016x}", u64::from_le_bytes(self.0))
+    }
+
+    /// Whether a peer has closed this run's connection in favour of another run's.
+    pub fn was_displaced(self, error: &LinkError) -> bool {
+        let LinkError::Closed(reason) = error else { return false };
+        reason.split_once(MARK).is_some_and(|(_, kept)| !kept.starts_with(&self.name()))
+    }
+}
+
+/// Closes a connection in favour of one with the run `kept`, if that is known.
+pub(crate) fn yielding(reason: &str, kept: Option<Run>) -> LinkError {
+    LinkError::Closed(match kept {
+        Some(run) => format!("{reason}{MARK}{}", run.name()),
+        None => reason.to_owned(),
+    })
+}
