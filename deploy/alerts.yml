@@ -42,6 +42,15 @@ groups:
         expr: tidewater_peer_proven_lies > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.peer }} is broken or cheating. The result is still right."}
+      - alert: TidewaterKeyInUseTwice
+        expr: tidewater_twin_witnesses > 0
+        labels: {severity: critical}
+        annotations: {summary: "Peers say that another node is using this bank's key. Run tidewater doctor."}
+      - alert: TidewaterCertificate
+        expr: tidewater_api_certificate_expiry_timestamp_seconds - time() < 14 * 86400 or tidewater_api_certificate_refused == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The API's certificate is about to expire, or its renewal is refused. Run tidewater doctor."}
       - alert: TidewaterDamagedResults
         expr: tidewater_damaged_results > 0
         for: 30m

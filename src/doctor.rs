@@ -3,7 +3,7 @@
 use crate::{
     context::{Context, aligned, listed, printable},
     failure::Kind,
-    progress::{describe_missing, describe_stall},
+    progress::{describe_missing, describe_stall, describe_twin},
 };
 use anyhow::Result;
 use serde::Serialize;
@@ -19,6 +19,8 @@ use tidewater_node::{
 const TOLERATED_SKEW_MS: u64 = 2000;
 /// A night that has no result this long after its cut-off is missing.
 const TOLERATED_DELAY_S: u64 = 1800;
+/// A certificate with fewer days left draws a warning.
+const RENEWAL_DAYS: u64 = 14;
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -145,8 +147,36 @@ impl Findings {
             let proof = format!("has lied: {} ({})", word(liar.offence), liar.evidence);
             self.add(Level::Warning, &liar.bank, proof);
         }
+        self.twin(status);
+        self.certificate(status);
         for bank in &status.forkers {
             self.add(Level::Warning, bank, "has signed two blocks for one round of the log");
+        }
+    }
+
+    fn twin(&mut self, status: &Status) {
+        let witnesses = &status.twin_seen_by;
+        // The members outside a quorum may all be lying.
+        let is_sure = witnesses.len() > status.peers.len() - status.quorum;
+        if !witnesses.is_empty() {
+            let level = if is_sure { Level::Problem } else { Level::Warning };
+            let advice = "Stop one of the two. If the other is not yours, rotate the key";
+            self.add(level, "key", format!("{}. {advice}", describe_twin(witnesses)));
+        }
+    }
+
+    fn certificate(&mut self, status: &Status) {
+        let Some(certificate) = &status.api_certificate else { return };
+        if let Some(cause) = &certificate.refused {
+            self.add(Level::Problem, "api", format!("keeps its earlier certificate: {cause}"));
+        }
+        let left_s = certificate.expires_unix_s.checked_sub(status.now_unix_ms / 1000);
+        match left_s.map(|seconds| seconds / 86_400) {
+            None => self.add(Level::Problem, "api", "has a certificate that has expired"),
+            Some(days) => {
+                let level = if days < RENEWAL_DAYS { Level::Warning } else { Level::Ok };
+                self.add(level, "api", format!("has a certificate for {days} more days"));
+            }
         }
     }
 

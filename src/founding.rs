@@ -26,6 +26,9 @@ pub struct Init {
     /// The TCP socket of the HTTP API and the status page
     #[arg(long, value_name = "IP:PORT", default_value_t = Config::default().api)]
     api: SocketAddr,
+    /// A shell command that prints the bank's key, which then is never written to the folder
+    #[arg(long, value_name = "COMMAND")]
+    key_command: Option<String>,
 }
 
 impl Init {
@@ -36,7 +39,8 @@ impl Init {
             false => Ipv4Addr::UNSPECIFIED.into(),
         };
         let listen = self.listen.unwrap_or(SocketAddr::new(anywhere, self.address.port));
-        let config = Config { listen, api: self.api, ..Config::default() };
+        let config =
+            Config { listen, api: self.api, key_command: self.key_command, ..Config::default() };
         let folder =
             Folder::create(context.folder().path(), &self.name, &self.address.text, &config)?;
         print_card(

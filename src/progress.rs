@@ -31,6 +31,11 @@ impl ShowStatus {
     }
 }
 
+/// What these members say of a second node with this bank's key.
+pub fn describe_twin(witnesses: &[String]) -> String {
+    format!("another node is using this bank's key, as seen by {}", listed(witnesses))
+}
+
 fn describe_status(status: &Status) -> String {
     let Status { bank, consortium, roster, margin, quorum, .. } = status;
     let mut facts = vec![
@@ -81,6 +86,9 @@ fn describe_status(status: &Status) -> String {
     facts.extend(status.liars.iter().map(|liar| {
         ("Liar", format!("{}: {} ({})", liar.bank, word(liar.offence), liar.evidence))
     }));
+    if !status.twin_seen_by.is_empty() {
+        facts.push(("Key", describe_twin(&status.twin_seen_by)));
+    }
     facts.extend(status.forkers.iter().map(|bank| ("Fork", format!("{bank} forked the log"))));
     let facts: Vec<_> = facts.into_iter().map(|(name, fact)| vec![name.into(), fact]).collect();
     let peers = status.peers.iter().filter(|peer| peer.name != *bank);

@@ -4,7 +4,7 @@ use crate::{context::Context, failure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use std::{process::ExitCode, sync::mpsc, thread, time::Duration};
-use tidewater_node::{Exit, Hooks};
+use tidewater_node::Exit;
 
 /// How long a stopped node waits for a reader of its output.
 const LAST_WORDS: Duration = Duration::from_secs(2);
@@ -14,7 +14,7 @@ pub fn run(context: Context) -> ExitCode {
     let most = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
     tidewater_node::init_logs(context.json);
-    let exit = tidewater_node::run(&context.folder(), Hooks::default()).map_err(Into::into);
+    let exit = tidewater_node::run(&context.folder()).map_err(Into::into);
     let code = exit.as_ref().map_or_else(failure::exit_code, |_| ExitCode::SUCCESS);
     // Both streams may be a pipe that nobody drains.
     let (speaking, spoken) = mpsc::channel::<()>();

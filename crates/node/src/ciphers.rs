@@ -1,10 +1,19 @@
 //! The cryptography of the API's TLS, for server and client alike.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
+use x509_cert::{Certificate, der::Decode};
 
 /// The library that the links between nodes use too.
 #[allow(deprecated, reason = "it has no post-quantum key exchange, and neither have the links")]
 pub(crate) fn ciphers() -> Arc<CryptoProvider> {
     ring::default_provider().into()
+}
+
+/// When a certificate in DER form is valid, in seconds since the Unix epoch.
+pub(crate) fn validity(certificate: &[u8]) -> Option<RangeInclusive<u64>> {
+    let parsed = Certificate::from_der(certificate).ok()?;
+    let validity = parsed.tbs_certificate().validity();
+    let [from, to] = [validity.not_before, validity.not_after];
+    Some(from.to_unix_duration().as_secs()..=to.to_unix_duration().as_secs())
 }

@@ -1,6 +1,6 @@
 //! A blocking client for the HTTP API.
 
-use crate::{Error, Folder, api::*, socket::Dialler};
+use crate::{Error, Folder, api::*, socket::Dialler, trust::Trusting};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{fmt::Display, net::IpAddr, time::Duration};
@@ -9,8 +9,11 @@ use tidewater_protocol::Certificate;
 use tidewater_tables::Source;
 use ureq::{
     http::{Method, Request, StatusCode, Uri, request::Builder},
-    tls::{PemItem, RootCerts, TlsConfig, parse_pem},
-    unversioned::resolver::DefaultResolver,
+    tls::{RootCerts, TlsConfig},
+    unversioned::{
+        resolver::DefaultResolver,
+        transport::{Connector, TcpConnector},
+    },
 };
 
 /// How long an answer may take, beyond any wait that the request asks for.
@@ -71,17 +74,14 @@ pub struct Client {
 }
 
 impl Client {
-    /// A client for the node at `url`, such as `http://127.0.0.1:7401`.
-    pub fn new(url: &str, token: &str) -> Self {
-        Self {
-            agent: config(RootCerts::PlatformVerifier).into(),
-            url: url.trim_end_matches('/').into(),
-            token: token.into(),
-        }
+    /// A client for the node at `url`, such as `https://mpc.bank.example:7401`, which trusts the
+    /// system's certificates. Plain HTTP is refused beyond loopback.
+    pub fn new(url: &str, token: &str) -> Result<Self> {
+        Self::remote(url, token, None)
     }
 
-    /// A client for a node on another host, which trusts the PEM certificates in `ca` or else the
-    /// system's. Plain HTTP is refused beyond loopback.
+    /// Like [`Client::new`], but it trusts the PEM certificates in `ca`, if there are any. One of
+    /// them may be the node's own.
     pub fn remote(url: &str, token: &str, ca: Option<&[u8]>) -> Result<Self> {
         let invalid = |cause: &str| ClientError::Refused(Problem::invalid(cause));
         let parsed = url.parse::<Uri>().unwrap_or_default();
@@ -90,16 +90,14 @@ impl Client {
         if !matches!((parsed.scheme_str(), is_local), (Some("https"), _) | (Some("http"), true)) {
             return Err(invalid("give an address like https://host:7401; http:// is for loopback"));
         }
-        let Some(ca) = ca else { return Ok(Self::new(url, token)) };
-        let certificates = parse_pem(ca).filter_map(|item| match item {
-            Ok(PemItem::Certificate(certificate)) => Some(certificate),
-            _ => None,
-        });
-        let trusted: Vec<_> = certificates.collect();
-        if trusted.is_empty() {
-            return Err(invalid("the file of trusted certificates has none in PEM form"));
-        }
-        Ok(Self { agent: config(trusted.into()).into(), ..Self::new(url, token) })
+        let agent = match ca {
+            None => config().into(),
+            Some(pem) => {
+                let connector = TcpConnector::default().chain(Trusting::new(pem).map_err(invalid)?);
+                ureq::Agent::with_parts(config(), connector, DefaultResolver::default())
+            }
+        };
+        Ok(Self { agent, url: url.trim_end_matches('/').into(), token: token.into() })
     }
 
     /// The same client with another token.
@@ -112,11 +110,7 @@ impl Client {
     pub fn for_folder(folder: &Folder) -> std::result::Result<Self, Error> {
         let (dialler, url) =
             (Dialler(folder.socket_path()), format!("http://{}", folder.endpoint()?));
-        let agent = ureq::Agent::with_parts(
-            config(RootCerts::PlatformVerifier),
-            dialler,
-            DefaultResolver::default(),
-        );
+        let agent = ureq::Agent::with_parts(config(), dialler, DefaultResolver::default());
         Ok(Self { agent, url, token: folder.token()? })
     }
 
@@ -424,9 +418,9 @@ impl Client {
 }
 
 /// Books and the token go to the node alone: never through a proxy, nor after a redirect.
-fn config(trusted: RootCerts) -> ureq::config::Config {
+fn config() -> ureq::config::Config {
     let tls = TlsConfig::builder()
-        .root_certs(trusted)
+        .root_certs(RootCerts::PlatformVerifier)
         .unversioned_rustls_crypto_provider(crate::ciphers::ciphers());
     ureq::Agent::config_builder()
         .tls_config(tls.build())

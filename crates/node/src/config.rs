@@ -29,6 +29,8 @@ pub struct Config {
     pub keep_results: Option<String>,
     /// The API's certificate. Without one, its port speaks plain HTTP.
     pub tls: Option<Tls>,
+    /// A shell command that prints the bank's secret keys, so that they need not lie in `keys/`.
+    pub key_command: Option<String>,
     /// The memory, in MiB, that a session may take. Without it, all that the host allows the process.
     pub memory_mib: Option<u64>,
     /// Sessions to do no work for, so that a node which one of them crashes can vote to abandon it.
@@ -63,6 +65,7 @@ impl Default for Config {
             keep_positions: true,
             keep_results: None,
             tls: None,
+            key_command: None,
             memory_mib: None,
             hold: BTreeSet::new(),
             may_interrupt: BTreeSet::new(),

@@ -3,7 +3,7 @@
 //! | Path | Holds |
 //! | --- | --- |
 //! | `node.toml` | The [`Config`]. |
-//! | `keys/*.key` | Secret keys: the one in use and, during a rotation, the next. |
+//! | `keys/*.key` | Secret keys: the one in use and, during a rotation, the next. With `key_command` there are none. |
 //! | `card.json` | The public card of the newest key. |
 //! | `roster.json` | The roster in service. The node replaces it at a handover. |
 //! | `history.json` | The rosters that the node knows of, so that old receipts verify offline. |
@@ -19,21 +19,20 @@ use crate::{
     Config, Error,
     api::{FORMAT, Term, check_format},
     files::{self, Versioned},
+    secrets::{self, GROUP, GROUP_WRITE, KEY_PREFIX, parse_key, read_secret},
 };
 use std::{
     fs,
     net::SocketAddr,
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 use tidewater_base::{Card, Digest, Identity, Roster, Secrets, fresh_entropy};
 use tidewater_protocol::RELEASE;
 use tidewater_store::Owner;
 use zeroize::Zeroizing;
 
-/// What a key file starts with. The digit is the version of its format.
-const KEY_PREFIX: &str = "tidewater-secret-key-1-";
 /// What a token starts with. The digit is the version of its format.
 const TOKEN_PREFIX: &str = "tw1_";
 
@@ -46,12 +45,23 @@ const RETIRED_SETTINGS: [&str; 1] = ["handover_grace_s"];
 #[derive(Clone, Debug)]
 pub struct Folder {
     path: PathBuf,
+    fetched: Fetched,
+}
+
+/// The keys that `key_command` printed, once it has been run.
+#[derive(Clone, Default)]
+struct Fetched(Arc<Mutex<Option<Vec<Secrets>>>>);
+
+impl std::fmt::Debug for Fetched {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("..")
+    }
 }
 
 impl Folder {
     /// Names an existing folder. Its files are read when they are needed.
     pub fn at(path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into() }
+        Self { path: path.into(), fetched: Fetched::default() }
     }
 
     /// Makes a new bank's folder, with a fresh key, card and token. It still lacks a roster.
@@ -76,12 +86,19 @@ impl Folder {
 
     /// Makes a fresh key and puts its card in `card.json`. The node keeps its present key until a
     /// roster with the new card takes over.
+    ///
+    /// With a `key_command`, the new key is the last that it prints, and no key is written.
     pub fn new_key(&self, name: &str, address: &str) -> Result<Card, Error> {
-        let secrets = Secrets::from_seed(fresh_entropy());
-        let seed = Zeroizing::new(hex::encode(secrets.seed()));
+        let secrets = match self.fetch_keys()?.pop() {
+            Some(last) if self.is_newest(&last) => {
+                let cause = "the last key that its key_command prints is already on the bank's \
+                             card. Have it print a new one after that";
+                return Err(Error::file(self.config_path(), cause));
+            }
+            Some(last) => last,
+            None => self.write_key()?,
+        };
         private_folder(&self.keys_path())?;
-        let text = Zeroizing::new([KEY_PREFIX, &seed, "\n"].concat());
-        files::write_text(&self.key_path(&secrets), &text)?;
         let card = secrets.card(name, address);
         files::write_json(&self.card_path(), &Versioned { format: FORMAT, body: &card })?;
         Ok(card)
@@ -189,16 +206,60 @@ impl Folder {
 
     /// This bank's place in a roster, if one of its keys has one.
     pub fn identity_in(&self, roster: Arc<Roster>) -> Result<Option<Identity>, Error> {
+        let mut keys = self.keys()?.into_iter();
+        Ok(keys.find_map(|secrets| Identity::new(roster.clone(), secrets)))
+    }
+
+    /// The keys in `keys/`, and those that `key_command` prints.
+    fn keys(&self) -> Result<Vec<Secrets>, Error> {
         let unreadable = |cause| Error::file(self.keys_path(), cause);
+        let mut keys = Vec::new();
         for entry in fs::read_dir(self.keys_path()).map_err(unreadable)? {
             let path = entry.map_err(unreadable)?.path();
-            if path.extension().is_some_and(|extension| extension == "key")
-                && let Some(identity) = Identity::new(roster.clone(), read_key(&path)?)
-            {
-                return Ok(Some(identity));
+            if path.extension().is_some_and(|extension| extension == "key") {
+                keys.push(read_key(&path)?);
             }
         }
-        Ok(None)
+        // The command runs again only after a rotation, so a running node outlasts its secret store.
+        let mut fetched = self.fetched.0.lock().expect("the lock is not poisoned");
+        let has_newest = keys.iter().chain(fetched.iter().flatten()).any(|key| self.is_newest(key));
+        if fetched.is_none() || !has_newest {
+            *fetched = Some(self.fetch_keys()?);
+        }
+        keys.extend(fetched.iter().flatten().cloned());
+        Ok(keys)
+    }
+
+    /// Whether this is the key of `card.json`.
+    fn is_newest(&self, secrets: &Secrets) -> bool {
+        self.card().is_ok_and(|card| card.signing_key == secrets.card("", "").signing_key)
+    }
+
+    /// What `key_command` prints, if there is one.
+    fn fetch_keys(&self) -> Result<Vec<Secrets>, Error> {
+        let Some(command) = self.config()?.key_command else { return Ok(Vec::new()) };
+        secrets::check_author(&self.config_path())?;
+        secrets::fetch_keys(&command, &self.path)
+    }
+
+    fn write_key(&self) -> Result<Secrets, Error> {
+        let secrets = Secrets::from_seed(fresh_entropy());
+        let seed = Zeroizing::new(hex::encode(secrets.seed()));
+        private_folder(&self.keys_path())?;
+        let text = Zeroizing::new([KEY_PREFIX, &seed, "\n"].concat());
+        files::write_text(&self.key_path(&secrets), &text).map(|()| secrets)
+    }
+
+    /// Takes from the folder's group the right to read its secrets, and to change anything in it.
+    pub(crate) fn exclude_group(&self) {
+        for secret in [self.keys_path(), self.data_path()] {
+            secrets::withdraw(&secret, GROUP);
+        }
+        let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
+        let own = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_file()));
+        for path in own.map(|entry| entry.path()).chain([self.path.clone()]) {
+            secrets::withdraw(&path, GROUP_WRITE);
+        }
     }
 
     /// The API's bearer token.
@@ -241,6 +302,13 @@ impl Folder {
 
     /// Erases a key that a rotation has retired.
     pub(crate) fn erase_key(&self, secrets: &Secrets) -> Result<(), Error> {
+        let mut fetched = self.fetched.0.lock().expect("the lock is not poisoned");
+        if let Some(keys) = fetched.as_mut()
+            && let Some(at) = keys.iter().position(|key| key.seed() == secrets.seed())
+        {
+            keys.remove(at);
+            tracing::warn!("key_command prints a key that is retired; erase it from your store");
+        }
         let path = self.key_path(secrets);
         match fs::remove_file(&path) {
             Err(cause) if cause.kind() != std::io::ErrorKind::NotFound => {
@@ -294,22 +362,7 @@ pub(crate) fn new_token() -> String {
     format!("{TOKEN_PREFIX}{}", hex::encode(fresh_entropy()))
 }
 
-pub(crate) fn read_secret(path: &Path) -> Result<Zeroizing<String>, Error> {
-    let metadata = fs::metadata(path).map_err(|cause| Error::file(path, cause))?;
-    if metadata.permissions().mode() & 0o077 != 0 {
-        return Err(Error::file(path, "other users have access to it; run chmod 600 on it"));
-    }
-    files::read_text(path).map(Zeroizing::new)
-}
-
-/// No error quotes the file, since any part of it may be secret.
 fn read_key(path: &Path) -> Result<Secrets, Error> {
-    let (text, mut seed) = (read_secret(path)?, Zeroizing::new([0; 32]));
-    text.trim()
-        .strip_prefix(KEY_PREFIX)
-        .and_then(|digits| hex::decode_to_slice(digits, &mut *seed).ok())
-        .ok_or_else(|| {
-            Error::file(path, "it is no key file of format 1; restore it from backup")
-        })?;
-    Ok(Secrets::from_seed(*seed))
+    parse_key(&read_secret(path)?)
+        .ok_or_else(|| Error::file(path, "it is no key file of format 1; restore it from backup"))
 }

@@ -16,7 +16,7 @@ pub type ConductFactory = Box<dyn FnMut(Engine, &Identity) -> Box<dyn Conduct + 
 
 /// Faults for a test harness to inject. The default injects none.
 ///
-/// No file, flag or request can set these, so a real consortium cannot switch them on.
+/// No file, flag or request can set these, and only the feature `hooks` exports them.
 #[derive(Default)]
 pub struct Hooks {
     /// Delays and drops this node's packets.

@@ -2,7 +2,7 @@
 
 use crate::{
     Config, Error, Folder,
-    api::{Code, Problem, ResultSummary, Term},
+    api::{ApiCertificate, Code, Problem, ResultSummary, Term},
     archive::Archive,
     audit::Audit,
     fates::{Fate, Fates, fates},
@@ -45,6 +45,7 @@ pub(crate) struct View {
     pub candidate: Option<Arc<CandidateView>>,
     /// Whether the roster in service lacks the proof that its predecessor handed over.
     pub awaits_transfer: bool,
+    pub api_certificate: Option<ApiCertificate>,
     /// What has become of the sessions that an upgrade interrupted.
     pub fates: Arc<Fates>,
     /// The lies that the first release had proven of this roster's members.

@@ -6,7 +6,7 @@
 //! # In an async program
 //!
 //! ```
-//! use tidewater_node::{Client, Folder, Hooks, Node};
+//! use tidewater_node::{Client, Folder, Node};
 //! use tokio::task::spawn_blocking;
 //!
 //! #[tokio::main]
@@ -22,7 +22,7 @@
 //! #   Folder::at(&path).set_roster(&tidewater_base::Roster::new("clearing", None, cards)?)?;
 //!     // A folder that `tidewater init` and `tidewater join` have made.
 //!     let folder = Folder::at(path);
-//!     let node = Node::start(&folder, Hooks::default())?;
+//!     let node = Node::start(&folder)?;
 //!
 //!     let client = Client::for_folder(&folder)?;
 //!     let status = spawn_blocking(move || client.status()).await??;
@@ -60,12 +60,14 @@ mod results;
 mod schedule;
 mod scrub;
 mod series;
+mod secrets;
 mod server;
 mod service;
 mod socket;
 mod standing;
 mod terms;
 mod tokens;
+mod trust;
 mod upgrade;
 mod usual;
 
@@ -75,6 +77,7 @@ pub use config::{Config, Tls};
 pub use error::{Error, Exit};
 pub use files::{read_card, read_roster, write_roster};
 pub use folder::Folder;
+#[cfg(feature = "hooks")]
 pub use hooks::{ConductFactory, Hooks, LogFilter, LogFilterFactory};
 pub use logs::{flush_logs, init_logs};
 pub use node::{Node, run};

@@ -1,9 +1,10 @@
 //! Starting and stopping a node.
 
 use crate::{
-    Error, Exit, Folder, Hooks,
+    Error, Exit, Folder,
     folder::private_folder,
     handover::Supervisor,
+    hooks::Hooks,
     hub::Hub,
     schedule, scrub, server,
     upgrade::{self, Trial},
@@ -21,8 +22,8 @@ use tokio::{
 };
 
 /// Runs a bank's node until SIGTERM or SIGINT, its removal from the roster, or a failure.
-pub fn run(folder: &Folder, hooks: Hooks) -> Result<Exit, Error> {
-    Node::launch(folder, hooks, true)?.wait()
+pub fn run(folder: &Folder) -> Result<Exit, Error> {
+    Node::launch(folder, Hooks::default(), true)?.wait()
 }
 
 /// A node that runs in the background of this process. Dropping it stops it.
@@ -37,7 +38,17 @@ impl Node {
     ///
     /// The node has its own threads, so async code may call this too. It blocks while the data
     /// folder opens, as [`Node::stop`] and [`Client`](crate::Client) do: see the crate's example.
-    pub fn start(folder: &Folder, hooks: Hooks) -> Result<Self, Error> {
+    pub fn start(folder: &Folder) -> Result<Self, Error> {
+        Self::launch_aside(folder, Hooks::default())
+    }
+
+    /// Like [`Node::start`], with a test harness's faults.
+    #[cfg(feature = "hooks")]
+    pub fn start_with(folder: &Folder, hooks: Hooks) -> Result<Self, Error> {
+        Self::launch_aside(folder, hooks)
+    }
+
+    fn launch_aside(folder: &Folder, hooks: Hooks) -> Result<Self, Error> {
         // On a thread of its own, since Tokio forbids blocking on one runtime from within another.
         let launched =
             thread::scope(|scope| scope.spawn(|| Self::launch(folder, hooks, false)).join());
@@ -67,6 +78,7 @@ impl Node {
         let release = hooks.release.map_or_else(this_release, Ok)?;
         private_folder(&folder.data_path())?;
         let (trial, archive) = Trial::open(folder, release)?;
+        folder.exclude_group();
         let hub = Arc::new(Hub::new(folder.clone(), archive)?);
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(1)

@@ -50,6 +50,8 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         peers,
         liars: lies().map(liar).collect(),
         forkers: names(service, log.status.forkers.iter()),
+        twin_seen_by: names(service, (0..links.len()).filter(|party| links[*party].sees_twin)),
+        api_certificate: view.api_certificate.clone(),
         bytes_sent: service.network.bytes_sent(),
         uplink_mbit_s: service.network.uplink_mbit_s(),
         receive_buffer_bytes: service.network.socket_buffers().receive as u64,

@@ -193,7 +193,7 @@ impl Child {
     }
 
     fn start(&self, lie: Option<Lie>) -> Result<()> {
-        let node = Node::start(&self.folder, self.hooks(lie))?;
+        let node = Node::start_with(&self.folder, self.hooks(lie))?;
         notify(&Notice::Listening(node.api_address()));
         if let Some(impairment) = self.impairment.clone() {
             thread::spawn(move || tell_traffic(&impairment));

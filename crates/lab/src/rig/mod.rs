@@ -150,7 +150,7 @@ impl Rig {
 
     /// A client of the present process.
     pub(crate) fn client(&self) -> Result<Client> {
-        Ok(Client::new(&format!("http://{}", self.api_address()?), &self.folder.token()?))
+        Ok(Client::new(&format!("http://{}", self.api_address()?), &self.folder.token()?)?)
     }
 
     /// How many times the node has been killed.

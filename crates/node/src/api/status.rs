@@ -41,6 +41,11 @@ pub struct Status {
     pub liars: Vec<Liar>,
     /// Members seen with two blocks in one round. A restored node can do that innocently.
     pub forkers: Vec<String>,
+    /// The members that say that another node has linked to them with this bank's key, within the
+    /// last minute. It is sure to be so if more than t say it.
+    pub twin_seen_by: Vec<String>,
+    /// The certificate of the API's port, if that speaks TLS.
+    pub api_certificate: Option<ApiCertificate>,
     /// UDP payload sent since the node started, resends included.
     pub bytes_sent: u64,
     /// The rate that this node has found its uplink to carry, in Mbit/s.
@@ -69,6 +74,15 @@ pub struct Status {
     pub orders: Vec<Scheduled>,
     /// A change of roster, if one is under way.
     pub handover: Option<HandoverStatus>,
+}
+
+/// The certificate that the API's port serves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ApiCertificate {
+    /// When it expires, in seconds since the Unix epoch.
+    pub expires_unix_s: u64,
+    /// Why the node does not serve the one that is in the files now.
+    pub refused: Option<String>,
 }
 
 /// How ready a node is.

@@ -8,9 +8,10 @@ use super::{
     throttle::Throttle,
 };
 use crate::{
-    Error, Hooks,
+    Error,
     api::Submission,
     archive,
+    hooks::Hooks,
     hub::{Hub, unix_ms},
     logs,
     service::{Answer, EngineWork as Work, Query, Service},

@@ -1,6 +1,6 @@
 //! What a node's rosters share: its settings, its release and its one UDP port.
 
-use crate::{Config, Error, Folder, Hooks, upgrade::Trial};
+use crate::{Config, Error, Folder, hooks::Hooks, upgrade::Trial};
 use std::sync::Arc;
 use tidewater_base::{Digest, Identity, Party, Roster};
 use tidewater_net::{Event, Membership, Network, Port, SigningKey};

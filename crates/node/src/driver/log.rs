@@ -2,7 +2,7 @@
 
 use super::pace::batch;
 use crate::{
-    LogFilter,
+    hooks::LogFilter,
     service::{EngineWork, LogWork as Work, Service},
     upgrade::Trial,
 };

@@ -6,9 +6,10 @@ use super::{
     retired::{self, Retired},
 };
 use crate::{
-    Config, Error, Exit, Hooks,
+    Config, Error, Exit,
     api::{Code, Term},
     driver::{Candidate, Host, Running},
+    hooks::Hooks,
     hub::{Approved, Hub, View},
     notice::{Ear, News, Notice},
     proposals,

@@ -62,7 +62,7 @@ fn identify(hub: &Hub, request: &Request) -> Result<Holder, Problem> {
     let offered = request.headers().get(header::AUTHORIZATION);
     let offered = offered.and_then(|value| value.to_str().ok()?.split_once(' '));
     let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    let holder = offered.map_or(Ok(None), |(_, token)| hub.folder.holder(token));
+    let holder = offered.map_or(Ok(None), |(_, token)| hub.folder.holder(token.trim_start()));
     let holder = holder.inspect_err(|cause| tracing::warn!(%cause, "a token cannot be checked"));
     holder.ok().flatten().ok_or_else(|| {
         let message = "send `Authorization: Bearer <token>`, with the token in the bank's folder";

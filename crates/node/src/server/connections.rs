@@ -4,7 +4,12 @@
 //! and the oldest makes way for a new one. The folder's socket has an allowance of its own.
 
 use super::tls::Certified;
-use crate::{Config, Error, Folder, socket};
+use crate::{
+    Config, Error, Folder,
+    api::Problem,
+    hub::{Hub, unix_ms},
+    socket,
+};
 use axum::{Router, serve::Listener};
 use hyper::{Request, server::conn::http1, service::Service};
 use hyper_util::{
@@ -18,18 +23,19 @@ use std::{
     os::unix::fs::PermissionsExt,
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader},
     net::{TcpListener, UnixListener},
     sync::Semaphore,
     task::AbortHandle,
-    time::timeout,
+    time::{sleep, timeout},
 };
+use tokio_rustls::TlsAcceptor;
 
 /// The most connections to the port, and the most to the socket.
 const MAX_CONNECTIONS: usize = 192;
@@ -37,6 +43,10 @@ const MAX_CONNECTIONS: usize = 192;
 const MAX_STRANGERS: usize = 64;
 /// How long a connection may be idle, or take over a request's head.
 const HEAD_PATIENCE: Duration = Duration::from_secs(30);
+/// How often the certificate's files are looked at while nobody connects.
+const RENEWAL_PERIOD: Duration = Duration::from_secs(1);
+/// The first byte that a TLS client sends.
+const TLS_HANDSHAKE: u8 = 0x16;
 
 /// The connection that a request came on.
 #[derive(Clone)]
@@ -94,20 +104,40 @@ impl Listeners {
     }
 
     /// Serves for as long as the runtime lives.
-    pub(super) async fn serve(self, app: Router) {
+    pub(super) async fn serve(self, app: Router, hub: &Hub) {
         use axum::serve::ListenerExt;
         let _file = self.file;
         let port = self.port.tap_io(|stream| drop(stream.set_nodelay(true)));
+        let tls = self.tls.map(Mutex::new);
         tokio::join!(
-            accept(port, self.tls, ToString::to_string, &app),
+            watch_certificate(tls.as_ref(), hub),
+            accept(port, tls.as_ref(), ToString::to_string, &app),
             accept(self.socket, None, |_| "socket".into(), &app)
         );
     }
 }
 
+fn renewed(tls: &Mutex<Certified>) -> MutexGuard<'_, Certified> {
+    let mut tls = tls.lock().expect("the lock is not poisoned");
+    tls.renew(unix_ms() / 1000);
+    tls
+}
+
+/// Keeps the status true of the certificate in service.
+async fn watch_certificate(tls: Option<&Mutex<Certified>>, hub: &Hub) {
+    let Some(tls) = tls else { return };
+    loop {
+        let report = Some(renewed(tls).report());
+        if hub.view().api_certificate != report {
+            hub.update(|view| view.api_certificate = report);
+        }
+        sleep(RENEWAL_PERIOD).await;
+    }
+}
+
 async fn accept<L: Listener>(
     mut listener: L,
-    mut tls: Option<Certified>,
+    tls: Option<&Mutex<Certified>>,
     name: fn(&L::Addr) -> String,
     app: &Router,
 ) {
@@ -124,15 +154,13 @@ async fn accept<L: Listener>(
             oldest.abort();
         }
         let caller = Caller { address: name(&address), trusted: Arc::default() };
-        let (tls, app, own) = (tls.as_mut().map(Certified::acceptor), app.clone(), caller.clone());
+        let tls = tls.map(|tls| renewed(tls).acceptor());
+        let app = app.clone();
+        let own = caller.clone();
         let task = tokio::spawn(async move {
             match tls {
                 None => converse(stream, app, own).await,
-                Some(tls) => {
-                    if let Ok(Ok(stream)) = timeout(HEAD_PATIENCE, tls.accept(stream)).await {
-                        converse(stream, app, own).await;
-                    }
-                }
+                Some(tls) => _ = converse_securely(stream, tls, app, own).await,
             }
             drop(place);
         });
@@ -140,6 +168,25 @@ async fn accept<L: Listener>(
         // Lets it show its token before a burst of others can push it out.
         tokio::task::yield_now().await;
     }
+}
+
+/// A client that speaks plain HTTP is told so, and its request is not served.
+async fn converse_securely(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    tls: TlsAcceptor,
+    app: Router,
+    caller: Caller,
+) -> Option<()> {
+    let mut stream = BufReader::new(stream);
+    let first = *timeout(HEAD_PATIENCE, stream.fill_buf()).await.ok()?.ok()?.first()?;
+    if first == TLS_HANDSHAKE {
+        let secured = timeout(HEAD_PATIENCE, tls.accept(stream)).await.ok()?.ok()?;
+        converse(secured, app, caller).await;
+    } else {
+        let refuse = async || Problem::invalid("this port speaks TLS; use https://");
+        converse(stream, Router::new().fallback(refuse), caller).await;
+    }
+    Some(())
 }
 
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, app: Router, caller: Caller) {

@@ -57,6 +57,18 @@ fn node(page: &mut Page, status: &Status) {
     one("results_total", "Results delivered.", status.results as f64);
     let last_ms = status.last_result.as_ref().map_or(0, |last| last.delivered_unix_ms);
     one("last_result_timestamp_seconds", "When the newest was delivered.", last_ms as f64 / 1000.0);
+    let witnesses = status.twin_seen_by.len() as f64;
+    one("twin_witnesses", "Peers that say that another node uses this bank's key.", witnesses);
+    if let Some(certificate) = &status.api_certificate {
+        let expires = certificate.expires_unix_s as f64;
+        one(
+            "api_certificate_expiry_timestamp_seconds",
+            "When the one in service expires.",
+            expires,
+        );
+        let refused = certificate.refused.is_some().into();
+        one("api_certificate_refused", "1 if the one in the files cannot be served.", refused);
+    }
     let interrupted = status.interrupted.len() as f64;
     one("interrupted_sessions", "Sessions that an upgrade interrupted.", interrupted);
     let refused = status.orders.iter().any(|night| night.error.is_some());
@@ -145,6 +157,9 @@ fn peers(page: &mut Page, status: &Status) {
     each("peer_backlog_bytes", "Bytes queued for it.", &|one| Some(one.backlog_bytes as f64));
     each("peer_clock_skew_seconds", "How far its clock is ahead.", &|one| {
         Some(one.clock_skew_ms? as f64 / 1000.0)
+    });
+    each("peer_forked", "1 if it has signed two blocks for one round.", &|one| {
+        Some(status.forkers.contains(&one.name).into())
     });
     each("peer_proven_lies", "Lies proven against it.", &|one| {
         Some(status.liars.iter().filter(|lie| lie.bank == one.name).count() as f64)

@@ -43,8 +43,8 @@ pub(crate) async fn serve(listeners: Listeners, hub: Arc<Hub>) {
         .route("/readyz", get(status::ready))
         .route("/v1/openapi.json", get(Json(Arc::new(description))))
         .layer(map_response(wire::finish))
-        .with_state(hub);
-    listeners.serve(app).await;
+        .with_state(hub.clone());
+    listeners.serve(app, &hub).await;
 }
 
 fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {

@@ -1,12 +1,14 @@
 //! TLS for the API's port, with a certificate that can be renewed while the node runs.
 
-use crate::{Error, Folder, ciphers::ciphers, config::Tls};
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::SystemTime,
+use crate::{
+    Error, Folder,
+    api::ApiCertificate,
+    ciphers::{ciphers, validity},
+    config::Tls,
+    secrets::read_secret,
 };
+use std::{fs, ops::RangeInclusive, path::PathBuf, sync::Arc};
+use tidewater_base::Digest;
 use tokio_rustls::{
     TlsAcceptor,
     rustls::{
@@ -15,46 +17,91 @@ use tokio_rustls::{
     },
 };
 
+/// The certificate in service, and the files that may hold the next.
 pub(super) struct Certified {
+    files: Files,
+    pair: Pair,
+    /// Why the pair in the files is not the one in service.
+    refusal: Option<String>,
+}
+
+struct Files {
     certificate: PathBuf,
     key: PathBuf,
-    /// When the files were changed, as of the last attempt to read them.
-    changed: [Option<SystemTime>; 2],
+}
+
+struct Pair {
+    /// Of the certificate's file. A new key needs a new certificate.
+    digest: Digest,
+    valid: RangeInclusive<u64>,
     acceptor: TlsAcceptor,
 }
 
 impl Certified {
+    /// A certificate that is out of date does not stop the node, since its peers do not use it.
     pub fn open(folder: &Folder, tls: &Tls) -> Result<Self, Error> {
-        let (certificate, key) =
-            (folder.path().join(&tls.certificate), folder.path().join(&tls.key));
-        let changed = [&certificate, &key].map(|path| modified(path));
-        Ok(Self { acceptor: load(&certificate, &key)?, certificate, key, changed })
+        let certificate = folder.path().join(&tls.certificate);
+        let files = Files { certificate, key: folder.path().join(&tls.key) };
+        Ok(Self { pair: files.load(&files.read()?)?, files, refusal: None })
     }
 
-    /// The newest pair of files that fit together.
-    pub fn acceptor(&mut self) -> TlsAcceptor {
-        let changed = [&self.certificate, &self.key].map(|path| modified(path));
-        if std::mem::replace(&mut self.changed, changed) != changed {
-            match load(&self.certificate, &self.key) {
-                Ok(acceptor) => self.acceptor = acceptor,
-                Err(cause) => tracing::warn!(%cause, "the API keeps its earlier certificate"),
-            }
+    pub fn acceptor(&self) -> TlsAcceptor {
+        self.pair.acceptor.clone()
+    }
+
+    pub fn report(&self) -> ApiCertificate {
+        ApiCertificate { expires_unix_s: *self.pair.valid.end(), refused: self.refusal.clone() }
+    }
+
+    /// Takes up a new pair from the files. One that was refused is tried again each time, since a
+    /// `chmod` or the clock can mend it.
+    pub fn renew(&mut self, now_unix_s: u64) {
+        let refusal = self.try_renew(now_unix_s).err().map(|cause| cause.to_string());
+        if let Some(cause) = refusal.as_ref().filter(|_| refusal != self.refusal) {
+            tracing::warn!(cause, "the API keeps its earlier certificate");
         }
-        self.acceptor.clone()
+        self.refusal = refusal;
+    }
+
+    fn try_renew(&mut self, now_unix_s: u64) -> Result<(), Error> {
+        let pem = self.files.read()?;
+        if digest(&pem) == self.pair.digest {
+            return Ok(());
+        }
+        let pair = self.files.load(&pem)?;
+        if !pair.valid.contains(&now_unix_s) {
+            let cause = match now_unix_s < *pair.valid.start() {
+                true => "it is not valid yet",
+                false => "it has expired",
+            };
+            return Err(Error::file(&self.files.certificate, cause));
+        }
+        tracing::info!(expires_unix_s = pair.valid.end(), "the API has a new certificate");
+        self.pair = pair;
+        Ok(())
     }
 }
 
-fn modified(path: &Path) -> Option<SystemTime> {
-    fs::metadata(path).and_then(|file| file.modified()).ok()
+fn digest(pem: &[u8]) -> Digest {
+    Digest::of_bytes("tidewater 1 api certificate", pem)
 }
 
-fn load(certificate: &Path, key: &Path) -> Result<TlsAcceptor, Error> {
-    let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
-    let chain = chain.map_err(|cause| Error::file(certificate, cause))?;
-    let secret = PrivateKeyDer::from_pem_slice(crate::folder::read_secret(key)?.as_bytes())
-        .map_err(|_| Error::file(key, "it holds no private key in PEM form"))?;
-    let config = ServerConfig::builder_with_provider(ciphers())
-        .with_safe_default_protocol_versions()
-        .and_then(|config| config.with_no_client_auth().with_single_cert(chain, secret));
-    Ok(Arc::new(config.map_err(|cause| Error::file(certificate, cause))?).into())
+impl Files {
+    fn read(&self) -> Result<Vec<u8>, Error> {
+        fs::read(&self.certificate).map_err(|cause| Error::file(&self.certificate, cause))
+    }
+
+    fn load(&self, pem: &[u8]) -> Result<Pair, Error> {
+        let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem).collect();
+        let chain = chain.map_err(|cause| Error::file(&self.certificate, cause))?;
+        let valid = (chain.first().and_then(|own| validity(own)))
+            .ok_or_else(|| Error::file(&self.certificate, "it holds no certificate in PEM form"))?;
+        let secret = PrivateKeyDer::from_pem_slice(read_secret(&self.key)?.as_bytes())
+            .map_err(|_| Error::file(&self.key, "it holds no private key in PEM form"))?;
+        let config = ServerConfig::builder_with_provider(ciphers())
+            .with_safe_default_protocol_versions()
+            .and_then(|config| config.with_no_client_auth().with_single_cert(chain, secret))
+            .map_err(|cause| Error::file(&self.certificate, cause))?;
+        Ok(Pair { digest: digest(pem), valid, acceptor: Arc::new(config).into() })
+    }
 }

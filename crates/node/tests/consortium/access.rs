@@ -96,16 +96,18 @@ fn the_port_speaks_tls_and_takes_a_renewed_certificate() {
     };
     status(&first).unwrap();
     bank.client().status().unwrap();
-    assert!(Client::new(&format!("http://{address}"), &token).status().is_err());
+    let plain = Client::new(&format!("http://{address}"), &token).unwrap();
+    assert!(refusal(plain.status()).message.contains("use https://"));
     status(&renew()).unwrap();
     assert!(matches!(status(&first), Err(ClientError::Untrusted { .. })));
+    assert_eq!(code(Client::new("http://node.invalid", &token)), Code::Invalid);
     assert_eq!(code(Client::remote("http://node.invalid", &token, None)), Code::Invalid);
 }
 
 #[test]
 fn a_proxys_own_refusals_are_understood() {
     let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
-    let client = Client::new(&format!("http://{}", proxy.local_addr().unwrap()), "token");
+    let client = Client::new(&format!("http://{}", proxy.local_addr().unwrap()), "token").unwrap();
     thread::spawn(move || {
         for (status, stream) in [502, 413].into_iter().zip(proxy.incoming().flatten()) {
             BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());

@@ -2,10 +2,10 @@
 
 use crate::harness::*;
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
-use tidewater_node::{Config, Folder, Hooks, Node};
+use tidewater_node::{Config, Folder, Node};
 
 fn why_not(folder: &Folder) -> String {
-    Node::start(folder, Hooks::default()).err().expect("it must not start").to_string()
+    Node::start(folder).err().expect("it must not start").to_string()
 }
 
 fn assert_private(path: &Path) {
@@ -25,7 +25,7 @@ fn everything_is_private_and_an_exposed_secret_is_refused() {
     bank.stop();
     assert_private(bank.folder.path());
     assert!(Folder::create(bank.folder.path(), "again", "", &Config::default()).is_err());
-    fs::set_permissions(bank.folder.token_path(), fs::Permissions::from_mode(0o640)).unwrap();
+    fs::set_permissions(bank.folder.token_path(), fs::Permissions::from_mode(0o644)).unwrap();
     assert!(why_not(&bank.folder).contains("chmod 600"));
 }
 

@@ -58,7 +58,7 @@ impl Bank {
     }
 
     pub fn start_with(&mut self, hooks: Hooks) {
-        self.node = Some(Node::start(&self.folder, hooks).unwrap());
+        self.node = Some(Node::start_with(&self.folder, hooks).unwrap());
     }
 
     pub fn stop(&mut self) {

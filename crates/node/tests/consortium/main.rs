@@ -8,6 +8,7 @@ mod folders;
 mod guards;
 mod handover;
 mod harness;
+mod keys;
 mod night;
 mod orders;
 mod page;

@@ -201,7 +201,7 @@ fn a_bank_that_tries_the_next_release_alone_goes_back_and_later_upgrades_with_th
     let first = &mut consortium.banks[0];
     first.stop();
     let before = files(first.folder.path());
-    let refusal = Node::start(&first.folder, Hooks::default()).err().unwrap().to_string();
+    let refusal = Node::start(&first.folder).err().unwrap().to_string();
     assert!(refusal.contains(&format!("written by release {}", RELEASE + 1)), "{refusal}");
     assert!(files(first.folder.path()) == before);
 }
@@ -213,7 +213,8 @@ fn the_same_release_with_another_rulebook_is_refused_and_changes_nothing() {
     bank.start();
     bank.stop();
     let before = files(bank.folder.path());
-    let refusal = Node::start(&bank.folder, as_release(RELEASE, Digest::default())).err().unwrap();
+    let refusal =
+        Node::start_with(&bank.folder, as_release(RELEASE, Digest::default())).err().unwrap();
     assert!(refusal.to_string().contains("another rulebook"), "{refusal}");
     assert!(files(bank.folder.path()) == before);
     bank.start();

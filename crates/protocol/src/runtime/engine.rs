@@ -132,6 +132,7 @@ impl Engine {
 
     /// Lets figures through that break their bounds, so that a test can play a bank that cheats.
     /// A proof that fails shows such figures to everyone.
+    #[cfg(feature = "hooks")]
     pub fn deal_unchecked_figures(&mut self) {
         self.tasks.desk.unchecked = true;
     }
