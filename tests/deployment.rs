@@ -1,4 +1,4 @@
-//! Follows the deployment guide's own commands, and loads the sample configuration.
+//! Follows the deployment guide's own commands with the packaged binary, and loads the sample configuration.
 
 use std::{
     env, fs,
@@ -55,10 +55,30 @@ fn run(script: &str, folder: &Path) -> String {
     read("transcript")
 }
 
+/// Packages this build, and puts the package's binary first on the path. Without `dpkg` that is the
+/// tarball's.
+const INSTALL: &str = r#"
+"$repository/deploy/package" packages "$(command -v tidewater)"
+(cd packages && sha256sum --check SHA256SUMS)
+mkdir unpacked
+tar -xf packages/*.tar.gz -C unpacked --strip-components 1
+cmp unpacked/deploy/tidewater.service "$repository/deploy/tidewater.service"
+grep -q '^rustls v' unpacked/THIRD-PARTY.txt
+PATH=$PWD/unpacked:$PATH
+if command -v dpkg; then
+    dpkg-deb --extract packages/*.deb installed
+    cmp installed/usr/lib/systemd/system/tidewater.service unpacked/deploy/tidewater.service
+    cmp installed/usr/share/doc/tidewater/docs/deployment.md "$repository/docs/deployment.md"
+    cmp installed/usr/bin/tidewater unpacked/tidewater
+    PATH=$PWD/installed/usr/bin:$PATH
+fi
+"#;
+
 #[test]
 fn the_guide_founds_runs_three_nights_and_changes_the_roster() {
     let root = tempfile::tempdir().unwrap();
-    let transcript = run(&script(), root.path());
+    let repository = format!("repository='{}'", env!("CARGO_MANIFEST_DIR"));
+    let transcript = run(&[&repository, INSTALL, &script()].concat(), root.path());
     let rows = |name: &str| {
         let text = fs::read_to_string(root.path().join(name)).unwrap();
         text.lines().skip(1).collect::<Vec<_>>().join(" ")
