@@ -35,9 +35,9 @@ impl Cost {
 }
 
 /// Adds up counts by the name that users see, which leaves out an item's precision. Clients rely on
-/// `triples`, `squares`, `bits` and `bundles`, so those are there even at zero.
+/// `triples`, `squares` and `bundles`, so those are there even at zero.
 pub fn by_kind(counts: impl IntoIterator<Item = (Item, u64)>) -> BTreeMap<&'static str, u64> {
-    let mut sums = BTreeMap::from(["triples", "squares", "bits", "bundles"].map(|kind| (kind, 0)));
+    let mut sums = BTreeMap::from(["triples", "squares", "bundles"].map(|kind| (kind, 0)));
     counts.into_iter().for_each(|(item, count)| *sums.entry(kind(item)).or_default() += count);
     sums
 }

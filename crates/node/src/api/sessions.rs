@@ -111,7 +111,7 @@ pub struct Cost {
     pub result_bytes: u64,
 }
 
-/// Counts of preprocessed items, by kind. `triples`, `squares`, `bits` and `bundles` are always there.
+/// Counts of preprocessed items, by kind. `triples`, `squares` and `bundles` are always there.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Stock(pub BTreeMap<String, u64>);
 
