@@ -48,7 +48,7 @@ pub(crate) struct View {
     pub api_certificate: Option<ApiCertificate>,
     /// What has become of the sessions that an upgrade interrupted.
     pub fates: Arc<Fates>,
-    /// The lies that the first release had proven of this roster's members.
+    /// The lies that earlier releases had proven of this roster's members.
     pub old_liars: Arc<Vec<Accusation>>,
 }
 
