@@ -17,7 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater as _;
-use tidewater_node::{Folder, Hooks, Node};
+use tidewater_node::{Folder, Node};
 
 const CELLS: u64 = 5000;
 /// The figure of cell i is this many cents, and i steps. No other number is likely to be one.
@@ -69,7 +69,7 @@ fn a_banks_figures_leave_its_memory_with_the_night() {
     let mut desk = Desk::with_cards();
     let fingerprint = desk.ok("roster fingerprint roster.json");
     desk.ok(&format!("-C a join roster.json --fingerprint {fingerprint}"));
-    let _node = Node::start(&Folder::at(desk.path("a")), Hooks::default()).unwrap();
+    let _node = Node::start(&Folder::at(desk.path("a"))).unwrap();
     BANKS[1..].iter().for_each(|bank| desk.start(bank, "roster.json"));
     desk.each("status --wait --timeout 60");
     // No limit is breached, as the report would keep the bank's position in such a cell.
