@@ -43,7 +43,7 @@ const ROUNDS: u64 = 40 * STRIDE;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Aim {
-    /// In each attacked round it shows t parties' blocks so late that their slots stay undecided,
+    /// In each attacked round it shows t parties' blocks so late that they may miss the last round,
     /// and starves t others so that it can still steer them. The moment that it learns the leader,
     /// it hides that block instead. It holds no message for longer than a stride.
     Anchors,
@@ -125,14 +125,14 @@ impl Adversary {
     }
 }
 
-/// Returns the hit rate, each party's commits under attack from the fewest up, and the most that
-/// one message released.
-fn attack(n: usize, notice: u64, aim: Aim) -> (f64, Vec<u64>, u64) {
+/// Returns the hit rate, and each party's commits under attack from the fewest up.
+fn attack(n: usize, notice: u64, aim: Aim) -> (f64, Vec<u64>) {
     let mut cluster = Cluster::started(n, 6, Config::default());
     let (coins, (leaders, clocks)) = (coins(&cluster), Default::default());
     let mut adversary = Adversary { aim, coins, notice, leaders, clocks };
     cluster.scheduler = Box::new(|_, _, _| None);
-    let (mut pool, mut voted, mut longest_burst) = (Vec::<(u64, Packet)>::new(), 0, 0);
+    let mut pool = Vec::<(u64, Packet)>::new();
+    let mut voted = 0;
     while voted < ROUNDS + 10 {
         if adversary.top() >= voted {
             voted += 1;
@@ -150,9 +150,7 @@ fn attack(n: usize, notice: u64, aim: Aim) -> (f64, Vec<u64>, u64) {
                 .then(|| adversary.reluctance(&cluster, packet))
         });
         let (_, packet) = pool.remove(best.expect("the cluster is stuck").0);
-        let (to, before) = (packet.to, cluster.nodes[packet.to].app.index);
         cluster.deliver(packet);
-        longest_burst = longest_burst.max(cluster.nodes[to].app.index - before);
     }
     let mut commits: Vec<_> = cluster.nodes.iter().map(|node| node.app.index).collect();
     commits.sort_unstable();
@@ -160,17 +158,14 @@ fn attack(n: usize, notice: u64, aim: Aim) -> (f64, Vec<u64>, u64) {
     cluster.heal();
     cluster.finish();
     let hit_rate = adversary.hit_rate();
-    println!(
-        "n {n}, coin known at +{notice}: {hit_rate:.2} held, {commits:?} commits, {longest_burst} at once"
-    );
-    (hit_rate, commits, longest_burst)
+    println!("n {n}, coin known at +{notice}: {hit_rate:.2} held, {commits:?} commits");
+    (hit_rate, commits)
 }
 
 #[test]
 fn trap_a_scheduler_that_learns_the_coin_as_early_as_it_can_does_not_stop_the_order() {
     for n in [4, 7] {
-        let (hit_rate, commits, burst) = attack(n, REACH as u64, Aim::Anchors);
-        assert!(burst > STRIDE, "no round had to wait for its anchor");
+        let (hit_rate, commits) = attack(n, REACH as u64, Aim::Anchors);
         assert!(hit_rate > 0.5 && commits[0] > ROUNDS * 2 / 3);
     }
 }
@@ -179,7 +174,7 @@ fn trap_a_scheduler_that_learns_the_coin_as_early_as_it_can_does_not_stop_the_or
 #[test]
 fn a_scheduler_that_hides_every_leader_and_holds_requests_does_not_stop_a_quorum() {
     for (n, t) in [(4, 1), (7, 2)] {
-        let (_, commits, _) = attack(n, REACH as u64, Aim::EveryLeader);
+        let (_, commits) = attack(n, REACH as u64, Aim::EveryLeader);
         assert!(commits[t] > ROUNDS * 2 / 3);
     }
 }
@@ -188,4 +183,40 @@ fn a_scheduler_that_hides_every_leader_and_holds_requests_does_not_stop_a_quorum
 #[test]
 fn the_same_scheduler_defeats_a_coin_that_leaks() {
     assert!(attack(4, 0, Aim::Anchors).0 < 0.5);
+}
+
+/// The author whose block of the round before is kept from a party, among four, until it has made
+/// its own. In each round one party then certifies a fate for party 0's first block, and the other
+/// three back the opposite.
+fn kept_back(round: u64, party: Party) -> Party {
+    let last_odd_one = (round as usize + 1) % 4;
+    let is_odd_one = party == (last_odd_one + 1) % 4;
+    match round {
+        2 => usize::from(party == 0),
+        _ if is_odd_one => last_odd_one,
+        _ => (0..4).find(|author| ![party, last_odd_one].contains(author)).unwrap(),
+    }
+}
+
+#[test]
+fn a_slot_that_the_scheduler_keeps_open_is_settled_by_the_coin() {
+    let mut cluster = Cluster::started(4, 1, Config::default());
+    cluster.scheduler = Box::new(|_, _, _| None);
+    (0..4).for_each(|node| _ = cluster.vote(node, 8));
+    let mut late = Vec::new();
+    for round in 2..=12 {
+        assert!(cluster.nodes.iter().all(|node| node.app.index == 0), "a commit by round {round}");
+        let blocks = std::mem::take(&mut cluster.held);
+        let is_kept = |packet: &Packet| round <= 6 && packet.from == kept_back(round, packet.to);
+        let (kept, passed): (Vec<_>, Vec<_>) = blocks.into_iter().partition(is_kept);
+        cluster.frozen = true;
+        late.drain(..).chain(passed).for_each(|packet| cluster.deliver(packet));
+        cluster.frozen = false;
+        late = kept;
+        (0..4).for_each(|node| cluster.feed(node, None));
+        cluster.run_for(ms(20));
+    }
+    assert!(cluster.nodes.iter().all(|node| node.app.votes.len() == 4));
+    cluster.heal();
+    cluster.finish();
 }
