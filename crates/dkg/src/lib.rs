@@ -109,6 +109,14 @@ impl FoundedLog {
         }
     }
 
+    /// As [`Log::slack`].
+    pub fn slack(&self) -> Duration {
+        match &self.phase {
+            Phase::Running(log) => log.slack(),
+            Phase::Founding(_) => Duration::ZERO,
+        }
+    }
+
     /// As [`Log::status`].
     pub fn status(&self) -> Status {
         match &self.phase {

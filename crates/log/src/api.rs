@@ -110,6 +110,8 @@ pub enum Input {
     },
     /// A link came up, so earlier messages on it may have been lost.
     LinkUp(Party),
+    /// The bytes a second that this party's uplink carries. Without this, it counts as wide.
+    Uplink(u64),
     /// A vote to order. It is ordered at least once, if this incarnation lives.
     Vote(Bytes),
     /// The answer to a commit that asked for a snapshot. The log pauses while two are owed.

@@ -188,6 +188,11 @@ impl Fetcher {
         self.peers.iter().map(|peer| peer.orphans.len()).sum()
     }
 
+    /// Whether a peer's answer is awaited for a block that is here.
+    pub fn is_waiting(&self) -> bool {
+        self.showing.iter().any(|peer| self.peers[peer].asked.is_some())
+    }
+
     pub fn keep(&mut self, from: Party, gap: Gap, orphan: Orphan) {
         let peer = &mut self.peers[from];
         peer.failures = 0;

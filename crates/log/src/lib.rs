@@ -97,6 +97,7 @@ impl Log {
                     self.ungreeted.insert(peer);
                 }
             }
+            Input::Uplink(bytes_per_second) => self.replica.fit_uplink(bytes_per_second),
             Input::Vote(vote) => {
                 assert!(vote.len() <= MAX_VOTE, "a vote of {} bytes is too long", vote.len());
                 self.replica.submit(vote);
@@ -136,6 +137,12 @@ impl Log {
         }
         let events = self.replica.turn(&mut alarm, disk, &mut self.out);
         Effects { sends: std::mem::take(&mut self.out.0), events, wake: alarm.wake }
+    }
+
+    /// How long the driver may now let inputs gather, since few of them can change anything yet.
+    /// Being woken for a block costs more than checking it.
+    pub fn slack(&self) -> Duration {
+        self.replica.slack()
     }
 
     /// A view for operators.

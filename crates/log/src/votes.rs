@@ -10,7 +10,7 @@ use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 use tidewater_base::{Digest, Identity, PartySet};
 
-/// Once the order is this many rounds past a block of ours, its votes go in a parcel.
+/// Once the order is this many rounds further past a block of ours than usual, its votes go in a parcel.
 pub const OVERDUE: u64 = 6;
 
 /// This party's votes that are not yet ordered.
@@ -20,6 +20,8 @@ pub struct OwnVotes {
     fresh: VecDeque<Bytes>,
     fresh_weight: usize,
     in_blocks: BTreeMap<(u64, Digest), Vec<Bytes>>,
+    /// How many rounds the order had passed our last block by, when it took it.
+    usual_age: u64,
     overdue: VecDeque<Bytes>,
     /// Each with the last round that was ordered when it was sent.
     in_parcels: BTreeMap<Label, (Parcel, u64)>,
@@ -33,6 +35,7 @@ impl OwnVotes {
             fresh: VecDeque::new(),
             fresh_weight: 0,
             in_blocks: BTreeMap::new(),
+            usual_age: 0,
             overdue: VecDeque::new(),
             in_parcels: BTreeMap::new(),
         }
@@ -69,7 +72,9 @@ impl OwnVotes {
         }
     }
 
-    pub fn block_ordered(&mut self, round: u64, block: Digest) {
+    /// Notes that the order has taken a block of ours, when it stands at `cursor`.
+    pub fn block_ordered(&mut self, round: u64, block: Digest, cursor: &Cursor) {
+        self.usual_age = cursor.round.saturating_sub(round);
         self.in_blocks.remove(&(round, block));
     }
 
@@ -79,11 +84,13 @@ impl OwnVotes {
 
     /// Sends again what the order has passed by.
     pub fn chase(&mut self, cursor: &Cursor, depot: &mut Depot, out: &mut Outbox) {
+        // A far party's blocks are always late, and a parcel would be no sooner.
+        let patience = (OVERDUE + self.usual_age).min(WINDOW - 1);
         // A party that nobody points at would wait for each block in vain.
-        let left_out = cursor.has_left_out(self.identity.me, OVERDUE as usize);
+        let left_out = cursor.has_left_out(self.identity.me, patience as usize);
         let late = self
             .in_blocks
-            .extract_if(.., |(round, _), _| left_out || round + OVERDUE <= cursor.round);
+            .extract_if(.., |(round, _), _| left_out || round + patience <= cursor.round);
         self.overdue.extend(late.flat_map(|(_, votes)| votes));
         // A later parcel, or one of an earlier incarnation, has taken their numbers.
         let void = self.in_parcels.extract_if(.., |label, _| !cursor.is_fresh(label));

@@ -211,7 +211,10 @@ impl Replica {
             let Some(taken) = self.decide() else { return };
             let step = self.cursor.advance(&self.dag, taken, &self.config);
             for place in step.blocks {
-                self.own.block_ordered(place.round, self.dag.node(place).digest);
+                let node = self.dag.node(place);
+                if node.body().author == self.identity.me {
+                    self.own.block_ordered(place.round, node.digest, &self.cursor);
+                }
             }
             for (label, pledgers) in step.booked {
                 let until = self.cursor.round + WINDOW;

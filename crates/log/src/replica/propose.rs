@@ -21,8 +21,21 @@ const LINGER: (u32, Duration) = (6, Duration::from_millis(60));
 /// cannot wait for ever, because the others may need it.
 const CAUTION: Duration = Duration::from_secs(2);
 
+/// About what a block takes of the uplink for each peer, with the transport's parity and headers.
+const WIRE_BYTES: u64 = 1200;
+/// A party that no round waits for spends at most this part of its uplink on blocks. But it makes one
+/// this often, in case it is needed after all.
+const THRIFT: u64 = 25;
+const LONGEST_REST: Duration = Duration::from_millis(1500);
+/// Inputs may gather for this long for each block that the round's quorum lacks, up to the most. On
+/// a wide-area network of 100, a block comes every 3 ms.
+const SLACK_PER_BLOCK: Duration = Duration::from_micros(600);
+const MOST_SLACK: Duration = Duration::from_millis(20);
+
 #[derive(Default)]
 pub struct Pace {
+    /// The least time between its blocks while it is not among the quick.
+    rest: Duration,
     /// The round of the last block of ours that we sent.
     pub announced: u64,
     /// When it made its last block.
@@ -38,6 +51,23 @@ pub struct Pace {
 }
 
 impl Replica {
+    pub fn fit_uplink(&mut self, bytes_per_second: u64) {
+        let per_block = WIRE_BYTES * (self.dag.committee().n as u64 - 1);
+        let micros = 1_000_000 * THRIFT * per_block / bytes_per_second.max(1);
+        self.pace.rest = Duration::from_micros(micros).min(LONGEST_REST);
+    }
+
+    /// Both a new block and a commit wait for the quorum of a round.
+    pub fn slack(&self) -> Duration {
+        let top = self.dag.top();
+        let round = self.dag.newest_round(self.identity.me);
+        if self.joining.is_some() || round < top || self.fetcher.is_waiting() {
+            return Duration::ZERO;
+        }
+        let missing = self.dag.committee().quorum().saturating_sub(self.dag.authors(round).len());
+        (SLACK_PER_BLOCK * missing as u32).min(MOST_SLACK)
+    }
+
     /// Makes one block if it is time to, and says whether it did.
     pub(super) fn propose(
         &mut self,
@@ -175,16 +205,27 @@ impl Replica {
     }
 
     fn is_time_for(&self, alarm: &mut Alarm, round: u64, possible: Duration) -> bool {
-        let ((avoided, until), committee) = (self.pace.caution, self.identity.committee());
+        let (avoided, until) = self.pace.caution;
+        if round <= avoided && !alarm.is_due(until) {
+            return false;
+        }
+        let Some(last) = self.pace.last_block else { return true };
+        let committee = self.identity.committee();
+        let pace = (PACE_PER_PARTY * committee.n as u32).min(SLOWEST_PACE);
+        let quick = self.cursor.quick();
+        let is_resting = self.pace.rest > pace && !quick.contains(self.identity.me);
+        if is_resting && !alarm.is_due(last + self.pace.rest) {
+            return false;
+        }
         let is_under_way = self.dag.authors(round).len() > committee.t();
-        let due = self.pace.last_block.filter(|_| !is_under_way).map(|last| {
-            let running = self.dag.authors(round.saturating_sub(2));
-            let absent = (self.cursor.quick() & running) - self.dag.authors(round - 1);
-            let linger = (possible.saturating_sub(last) / LINGER.0).min(LINGER.1);
-            let paced = last + (PACE_PER_PARTY * committee.n as u32).min(SLOWEST_PACE);
-            if absent.is_empty() { paced } else { paced.max(possible + linger) }
-        });
-        (round > avoided || alarm.is_due(until)) && due.is_none_or(|due| alarm.is_due(due))
+        if is_under_way {
+            return true;
+        }
+        let running = self.dag.authors(round.saturating_sub(2));
+        let absent = (quick & running) - self.dag.authors(round - 1);
+        let linger = (possible.saturating_sub(last) / LINGER.0).min(LINGER.1);
+        let lingered = if absent.is_empty() { possible } else { possible + linger };
+        alarm.is_due(lingered.max(last + pace))
     }
 
     fn make_block(

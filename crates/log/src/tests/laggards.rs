@@ -6,7 +6,7 @@ use super::patience::delays;
 use crate::wire::Message;
 use crate::{Config, Input};
 use rand::Rng;
-use std::time::Duration;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 const N: usize = 16;
 const HONEST: usize = 11;
@@ -104,4 +104,50 @@ fn liars_that_claim_to_be_behind_put_a_snapshot_off_only_so_far() {
     }
     let longest = config.postponed_slots / 4;
     assert!((longest..longest + 32).contains(&most), "{most} rounds were kept");
+}
+
+/// Party 0 is this far away, and its uplink is to the others as 20 Mbit/s are among 100. It votes in
+/// every round. Returns how many messages it sends each peer in 20 s.
+fn thin(far: Duration) -> (Cluster, usize) {
+    let mut cluster = Cluster::started(N, 1, Config::default());
+    let mut delays = delays(N);
+    delays[0] = far;
+    let sent = Rc::new(Cell::new(0));
+    let counter = sent.clone();
+    cluster.scheduler = Box::new(move |_, packet, _| {
+        counter.set(counter.get() + usize::from((packet.from, packet.to) == (0, 1)));
+        Some(delays[packet.from])
+    });
+    cluster.feed(0, Some(Input::Uplink(2_500_000 * 15 / 99)));
+    for step in 0..150 {
+        if step == 50 {
+            sent.set(0);
+        }
+        cluster.vote(0, 8);
+        keep_busy(&mut cluster);
+    }
+    (cluster, sent.get())
+}
+
+#[test]
+fn a_thin_party_that_no_round_needs_sends_few_blocks_and_each_vote_once() {
+    for far in [550, 1200] {
+        let (mut cluster, sent) = thin(ms(far));
+        println!("{far} ms away: {sent} messages, in {} rounds", cluster.log(1).status().round);
+        assert!(sent <= 20);
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_thin_party_keeps_the_pace_once_it_is_needed() {
+    let (mut cluster, _) = thin(ms(550));
+    (HONEST..N).for_each(|party| cluster.crash(party));
+    let before = cluster.log(1).status().round;
+    for _ in 0..50 {
+        cluster.vote(1, 8);
+        cluster.run_for(ms(400));
+    }
+    // At one block in 1.2 s it would allow 17 rounds.
+    assert!(cluster.log(1).status().round > before + 30);
 }

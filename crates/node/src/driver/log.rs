@@ -13,7 +13,7 @@ use std::{
 };
 use tidewater_base::{Disk, DiskError, fresh_entropy};
 use tidewater_dkg::FoundedLog;
-use tidewater_log::{Config, Event};
+use tidewater_log::{Config, Event, Input};
 use tidewater_net::Lane;
 
 /// Runs the log until it is stopped or its disk fails. Unless it `may_serve`, the engine is never
@@ -31,8 +31,9 @@ pub(super) fn drive(
         FoundedLog::new(service.identity.clone(), Config::default(), fresh_entropy(), &mut disk);
     let mut wake = Some(Duration::ZERO);
     loop {
-        let works =
-            batch(inbox, wake.map_or(Duration::MAX, |at| at.saturating_sub(start.elapsed())));
+        let until_wake = |at: Duration| at.saturating_sub(start.elapsed());
+        std::thread::sleep(log.slack().min(wake.map_or(Duration::MAX, until_wake)));
+        let works = batch(inbox, wake.map_or(Duration::MAX, until_wake));
         let began = Instant::now();
         let mut heard = Vec::new();
         for work in works {
@@ -40,6 +41,8 @@ pub(super) fn drive(
             heard.extend(filter.as_ref().and_then(|_| input.message()));
             log.handle(start.elapsed(), &mut disk, input);
         }
+        let uplink = (service.network.uplink_mbit_s() * 125_000.0) as u64;
+        log.handle(start.elapsed(), &mut disk, Input::Uplink(uplink));
         let effects = log.turn(start.elapsed(), &mut disk);
         service.log_meter.commit(began, || disk.commit())?;
 
