@@ -126,6 +126,11 @@ impl Depot {
         pending.any(|label| self.held[label].pledged.is_none() && self.may_pledge(label))
     }
 
+    /// The authors that have used most of their rations on our pledges.
+    pub fn rationed(&self) -> PartySet {
+        self.usage.rationed(&self.config)
+    }
+
     /// Only a parcel's first pledge draws on its author's ration.
     fn may_pledge(&self, label: &Label) -> bool {
         self.held[label].pledged.is_some() || self.usage.has_room(label.author, &self.config)

@@ -129,9 +129,9 @@ impl Node {
         self.process = Some(Process {
             log: FoundedLog::new(own.clone(), Config::tiny(), entropy[1], log_disk),
             engine,
-            filter: self
-                .lie
-                .map(|how| log_filter(own.clone(), &Config::tiny(), how, self.switch.clone())),
+            filter: self.lie.map(|how| {
+                log_filter(own.clone(), &Config::tiny(), how, scenario.corrupt, self.switch.clone())
+            }),
             started: now,
             wall: Cell::default(),
             log_inbox: Vec::new(),

@@ -184,10 +184,10 @@ impl Child {
             conduct: Some(Box::new(conduct)),
             ..Hooks::default()
         };
-        if let Some(Lie { how, .. }) = lie {
+        if let Some(lie) = lie {
             let trap = self.trap.clone();
             hooks.log_filter =
-                Some(Box::new(move |identity| lying_log(identity, how, trap.clone())));
+                Some(Box::new(move |identity| lying_log(identity, lie, trap.clone())));
         }
         hooks
     }
@@ -218,8 +218,9 @@ fn tell_traffic(impairment: &Impairment) -> ! {
     }
 }
 
-fn lying_log(identity: &Identity, how: How, trap: Arc<Trap>) -> LogFilter {
-    let mut filter = log_filter(identity.clone(), &Default::default(), how, trap.lie.clone());
+fn lying_log(identity: &Identity, lie: Lie, trap: Arc<Trap>) -> LogFilter {
+    let mut filter =
+        log_filter(identity.clone(), &Default::default(), lie.how, lie.coalition, trap.lie.clone());
     Box::new(move |heard, sends| {
         let sends = filter(heard, sends);
         trap.confess();

@@ -113,3 +113,32 @@ impl Lie for JunkVotes {
             .extend((0..count).map(|at| session::Vote::Cancel(format!("{salt}.{at}")).into()));
     }
 }
+
+/// Keeps the log busy with harmless votes, for a lie that is told there.
+pub(super) struct Chatter {
+    length: usize,
+    next: Duration,
+}
+
+impl Chatter {
+    /// About one vote a round on a wide-area network.
+    const PAUSE: Duration = Duration::from_millis(300);
+
+    /// Its votes are a little longer than this.
+    pub fn of(length: usize) -> Self {
+        Self { length, next: Duration::ZERO }
+    }
+}
+
+impl Lie for Chatter {
+    fn act(&mut self, scene: &mut Scene, effects: &mut Effects) {
+        if scene.engine.ledger().sessions.is_empty() {
+            return;
+        }
+        if scene.clock.now >= self.next {
+            self.next = scene.clock.now + Self::PAUSE;
+            effects.votes.push(session::Vote::Cancel("-".repeat(self.length)).into());
+        }
+        effects.wake_at(self.next);
+    }
+}

@@ -256,7 +256,7 @@ impl Replica {
     fn report_rations(&mut self) {
         let rations = Rations {
             own_percent: self.own.ration_percent(&self.cursor),
-            rationed: self.cursor.usage.rationed(&self.config),
+            rationed: self.cursor.usage.rationed(&self.config) | self.depot.rationed(),
         };
         if rations != self.rations {
             self.rations = rations;

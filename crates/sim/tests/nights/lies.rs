@@ -22,7 +22,7 @@ fn every_lie_is_told_and_caught() -> Outcome {
         let caught = match how.offence() {
             Some(offence) => world.accused().contains(&(3, offence)),
             None if how == How::CheatingKing => world.ledger().record.bad_kings.contains(3),
-            None if how == How::Equivocate => {
+            None if [How::Equivocate, How::PatientForks].contains(&how) => {
                 (0..3).any(|party| world.log_status(party).unwrap().forkers == set([3]))
             }
             // Silence cannot be told from a slow link, so it must not be held against anyone.

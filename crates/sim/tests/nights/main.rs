@@ -18,6 +18,7 @@ mod lateness;
 mod lies;
 mod noise;
 mod pace;
+mod patience;
 mod privacy;
 mod recovery;
 mod seeds;
