@@ -222,7 +222,7 @@ impl Driver {
         let Switchboard { links, wire, .. } = &mut self.board;
         let up = |mesh: &&Mesh| links.iter().filter(|(_, it)| it.up && it.mesh == mesh.id).count();
         if let Some(mesh) = self.meshes.values().max_by_key(up) {
-            self.scheduler.review(now, mesh.id, mesh.committee().t(), links, wire);
+            self.scheduler.review(now, mesh.id, mesh.committee(), links, wire);
         }
         self.shared.budget.store(wire.budget.rate as u64, Ordering::Relaxed);
     }

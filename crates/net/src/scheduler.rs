@@ -9,7 +9,7 @@ use crate::{
     link::{Link, Turn, Wire},
     links::Links,
     pacer::mbit_s,
-    rate::{Change, Uplink},
+    rate::{Change, Sounding, Uplink},
     shared::MeshId,
 };
 use std::{
@@ -22,13 +22,14 @@ use tidewater_base::{Committee, Party};
 /// The kinds of turn in order, with how far each may run ahead of the rates. The log and the
 /// acknowledgements are small, and should not wait for the debt of a bulk burst. Chores come last
 /// because most of them have left with the data by then.
-const CLASSES: [(Turn, Duration); 7] = [
+const CLASSES: [(Turn, Duration); 8] = [
     (Turn::Lane(Lane::Log), Duration::from_millis(10)),
     (Turn::Lane(Lane::Prompt), Duration::ZERO),
     (Turn::Lane(Lane::Filing), Duration::ZERO),
     (Turn::Lane(Lane::Bulk), Duration::ZERO),
     (Turn::Lane(Lane::Spare), Duration::ZERO),
     (Turn::Lane(Lane::Carried), Duration::ZERO),
+    (Turn::Padding, Duration::ZERO),
     (Turn::Chores, Duration::from_millis(10)),
 ];
 
@@ -82,6 +83,7 @@ enum Place {
 
 pub(crate) struct Scheduler {
     uplink: Uplink,
+    sounding: Sounding,
     /// For each lane, the round before the latest one served. No link may lag further, or it could
     /// save up turns.
     minimums: [u64; Lane::ALL.len()],
@@ -89,27 +91,48 @@ pub(crate) struct Scheduler {
 
 impl Scheduler {
     pub fn new(budget: f64, now: Instant) -> Self {
-        Self { uplink: Uplink::new(now, budget), minimums: Default::default() }
+        Self {
+            uplink: Uplink::new(now, budget),
+            sounding: Sounding::default(),
+            minimums: Default::default(),
+        }
     }
 
-    /// Moves the budget, if the links of a roster with up to `t` liars call for it.
+    /// Moves the budget, if the links of a roster call for it.
     pub fn review(
         &mut self,
         now: Instant,
         mesh: MeshId,
-        t: usize,
+        committee: Committee,
         links: &mut Links,
         wire: &mut Wire,
     ) {
         let voters = links.iter().filter(|(_, link)| link.up && link.mesh == mesh);
         let ballots: Vec<_> = voters.map(|(_, link)| &link.ballot).collect();
-        if let Some(change) = self.uplink.review(now, t, &ballots) {
+        if let Some(change) = self.uplink.review(now, committee.t(), &ballots) {
             tracing::debug!(?change, mbit_s = mbit_s(self.uplink.budget), "uplink");
             wire.budget.rate = self.uplink.budget;
             if let Change::Fell { pause, .. } = change {
                 wire.budget.free_at = wire.budget.free_at.max(now + pause);
+                self.sounding.fell(now);
             }
             links.iter_mut().for_each(|link| link.rebudget(now, change));
+        }
+        if self.sounding.is_due(now, wire.has_lost_much) {
+            wire.has_lost_much = false;
+            self.sound(now, mesh, committee, links);
+        }
+    }
+
+    /// Begins a sounding, if enough links can show a queue: those whose delay has been read.
+    fn sound(&mut self, now: Instant, mesh: MeshId, committee: Committee, links: &mut Links) {
+        let ready = links.find(|link| link.mesh == mesh && link.knows_delay());
+        if ready.len() < committee.quorum() - 1 {
+            return;
+        }
+        let frames = self.sounding.begin(now, ready.len());
+        for id in ready {
+            links.get_mut(id).expect("just found").padding = frames;
         }
     }
 
@@ -149,6 +172,9 @@ impl Scheduler {
                 if strained {
                     if let Turn::Lane(lane) = turn {
                         self.uplink.strain(now, sent_in_class, lane.is_urgent());
+                        if !lane.is_urgent() {
+                            self.sounding.end();
+                        }
                     }
                     break;
                 }

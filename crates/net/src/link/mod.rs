@@ -71,6 +71,8 @@ pub(crate) struct Link {
     pub pacer: Pacer,
     /// Where the scheduler puts the link among its equals.
     pub rank: usize,
+    /// The frames that it has yet to send for a sounding.
+    pub padding: usize,
     pub incoming: Incoming,
     /// Present once this end has chosen the connection.
     pub outgoing: Option<Outgoing>,
@@ -118,6 +120,7 @@ impl Link {
             has_chores: true,
             pacer: Pacer::new(now, cap.rate),
             rank: 0,
+            padding: 0,
             incoming: Incoming::new(Layout::new(terms.members)),
             outgoing: None,
             repairs: parity::Receiver::default(),
@@ -160,6 +163,11 @@ impl Link {
     pub fn open(&mut self, now: Instant) {
         self.reporter.ask(now);
         (self.up, self.asked, self.has_chores) = (true, now, true);
+    }
+
+    /// Whether the path's delay has been read, so that a queue would show.
+    pub fn knows_delay(&self) -> bool {
+        self.up && self.gauge.has_reading()
     }
 
     pub fn route(&self) -> Route {
@@ -300,6 +308,7 @@ impl Link {
         self.outages.hear(now, report.unreached);
         self.frame_size.confirm(report.longest_probe.into());
         if let Some(sample) = self.gauge.take(now, report, self.rtt(), &wire.socket.lateness) {
+            wire.has_lost_much |= sample.is_mostly_lost();
             wire.alarmed |= self.ballot.hear(now, &sample);
             if self.cap.hear(now, &sample, self.parity.next()) && sample.is_mostly_lost() {
                 self.frame_size.doubt(now);

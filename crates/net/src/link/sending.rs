@@ -28,6 +28,12 @@ const LONG_PACKETS: f64 = 1_000_000.0;
 const THIN: f64 = 6_000_000.0;
 /// A burst of this many frames is part of a transfer.
 const DATA: u32 = 8;
+/// Links take turns with this many frames of padding, so that all meet the same queue. It is too few
+/// to pass for a transfer.
+const PADDING_BURST: usize = 2;
+const LONGEST_PADDING: usize = 1472;
+/// A short queue has drained this long after the last of them.
+const DRAINED: Duration = Duration::from_millis(80);
 /// Until a link is up it has no parity, and its packets are repeated instead.
 const SETUP_COPIES: usize = 3;
 
@@ -41,22 +47,25 @@ impl Link {
                 self.arrears.owed(|other| other == lane) > 0
                     || self.outgoing.as_ref().is_some_and(|queues| queues.is_ready(lane))
             }
+            Turn::Padding => self.padding > 0 && self.up,
             Turn::Chores => self.has_chores,
         }
     }
 
     /// Whether there is data to send or to resend.
     pub fn has_data(&self) -> bool {
-        Lane::ALL.into_iter().any(|lane| self.wants(Turn::Lane(lane)))
+        self.wants(Turn::Padding) || Lane::ALL.into_iter().any(|lane| self.wants(Turn::Lane(lane)))
     }
 
     /// Sends one burst, and returns its size on the wire.
     pub fn send(&mut self, now: Instant, turn: Turn, wire: &mut Wire) -> usize {
-        self.has_chores = false;
+        self.has_chores &= turn == Turn::Padding;
         let (first, spent, before) =
             (self.parity.next(), self.pacer.spent, wire.socket.wire_bytes());
         let mut goes_on = false;
-        if self.up {
+        if turn == Turn::Padding {
+            self.send_padding(now, wire);
+        } else if self.up {
             goes_on = self.send_frames(now, turn, wire);
         } else {
             self.send_plain(now, wire);
@@ -76,7 +85,7 @@ impl Link {
             self.ballot.sent(end.wrapping_sub(first));
             self.hold_back(now);
         }
-        if turn != Turn::Chores {
+        if let Turn::Lane(_) = turn {
             self.pacer.backlog = goes_on && self.wants(turn);
             if !self.pacer.backlog && self.block_ends.is_some() {
                 (self.block_ends, self.has_chores) = (Some(now), true);
@@ -96,6 +105,23 @@ impl Link {
                 (0..copies).for_each(|_| wire.socket.push((&transmit).into(), &[], &packet));
             }
             packet.clear();
+        }
+    }
+
+    fn send_padding(&mut self, now: Instant, wire: &mut Wire) {
+        // A transfer is under way, which sounds the path better.
+        if self.parity.is_open() {
+            self.padding = 0;
+            return;
+        }
+        let count = self.padding.min(PADDING_BURST);
+        let route = self.route();
+        let len = self.frame_size.len.min(LONGEST_PADDING);
+        self.parity.pad(count, len, &mut into(&mut wire.socket, route));
+        self.padding -= count;
+        if self.padding == 0 {
+            // The peer learns of the last frames' loss only from a later one.
+            self.reporter.ask(now + DRAINED);
         }
     }
 
@@ -124,7 +150,7 @@ impl Link {
                     false => Guard::Parity,
                 }
             }
-            Turn::Chores => {
+            Turn::Padding | Turn::Chores => {
                 // Each packet would carry resends out of their turn.
                 self.chores_wait =
                     self.arrears.owed(|_| true) > 0 && !due && now < self.next_chores;

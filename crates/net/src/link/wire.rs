@@ -8,6 +8,8 @@ use crate::{pacer::Pacer, socket::Socket};
 pub(crate) enum Turn {
     /// A lane's data and resends.
     Lane(Lane),
+    /// A few frames of a sounding.
+    Padding,
     /// A few packets of QUIC's own: acknowledgements, reports or the handshake.
     Chores,
 }
@@ -19,12 +21,14 @@ pub(crate) struct Wire {
     pub budget: Pacer,
     /// A link has found congestion, which may be the uplink's.
     pub alarmed: bool,
+    /// A link has reported heavy loss since the last sounding, whether or not that counted.
+    pub has_lost_much: bool,
     /// Where QUIC builds a burst's packets.
     pub(super) packets: Vec<Vec<u8>>,
 }
 
 impl Wire {
     pub fn new(socket: Socket, budget: Pacer) -> Self {
-        Self { socket, budget, alarmed: false, packets: Vec::new() }
+        Self { socket, budget, alarmed: false, has_lost_much: false, packets: Vec::new() }
     }
 }

@@ -125,6 +125,12 @@ impl Sender {
         emit(&self.fields(Kind::Probe), &vec![0; frame_len - FIELDS]);
     }
 
+    /// Emits sources with no packets, whose loss the receiver reports. No block may be open.
+    pub fn pad(&mut self, count: usize, frame_len: usize, emit: &mut impl FnMut(&[u8], &[u8])) {
+        let shard = vec![0; frame_len - FIELDS];
+        (0..count).for_each(|_| self.repeat(&shard, 0, emit));
+    }
+
     fn repeat(&mut self, shard: &[u8], copies: usize, emit: &mut impl FnMut(&[u8], &[u8])) {
         (0..=copies).for_each(|copy| emit(&self.fields(Kind::Lone { copy: copy > 0 }), shard));
         self.block = self.block.wrapping_add(1);

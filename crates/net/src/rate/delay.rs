@@ -41,6 +41,10 @@ impl Delay {
         self.least.keep(now);
     }
 
+    pub fn has_reading(&self) -> bool {
+        self.least.get().is_some()
+    }
+
     /// A queue shows only beside a recent reading with none.
     pub fn is_stale(&self, now: Instant) -> bool {
         self.last.is_none_or(|(at, _)| now - at > FRESH)

@@ -121,6 +121,10 @@ impl Gauge {
         self.delay.is_stale(now)
     }
 
+    pub fn has_reading(&self) -> bool {
+        self.delay.has_reading()
+    }
+
     /// Whether a transfer has lately got through.
     pub fn is_tried(&self, now: Instant) -> bool {
         self.tried_at.is_some_and(|at| now - at < TRIED)

@@ -12,6 +12,7 @@ mod delay;
 mod gauge;
 mod least;
 mod report;
+mod sounding;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -21,4 +22,5 @@ pub(crate) use cap::Cap;
 pub(crate) use gauge::{Burst, Gauge};
 pub(crate) use least::Least;
 pub(crate) use report::{Report, Reporter};
+pub(crate) use sounding::Sounding;
 pub(crate) use uplink::{Ballot, Change, Uplink};

@@ -54,6 +54,20 @@ fn a_narrow_uplink_is_learnt_and_peers_are_told() {
 }
 
 #[test]
+fn a_narrow_uplink_is_sounded_before_the_first_transfer() {
+    let nodes = consortium(Conditions { mbit_s: Some(10), ..wan(30, 0.0) });
+    eventually("a budget near the uplink", || nodes[0].network.uplink_mbit_s() < 20.0);
+    sleep(Duration::from_secs(2));
+    let [sounding, _] = nodes[0].impairment.traffic();
+    let flows: Vec<_> = (1..N).map(|to| (0, to)).collect();
+    let mbit_s = saturate(&nodes, &flows, 6);
+    let loss = nodes[0].impairment.traffic()[0].loss_percent_since(sounding);
+    println!("{} packets lost in sounding, and then {loss:.1}% at {mbit_s:.1}", sounding.dropped);
+    assert!(sounding.dropped < 1500 && loss < 8.0 && mbit_s > 6.0);
+    assert!(nodes[1..].iter().all(|node| node.network.uplink_mbit_s() == 1000.0));
+}
+
+#[test]
 fn a_narrow_downlink_slows_only_the_links_to_it() {
     let nodes = consortium(Conditions { down_mbit_s: Some(10), ..wan(30, 1.0) });
     let flows: Vec<_> = (1..N).map(|from| (from, 0)).collect();
@@ -67,7 +81,10 @@ fn a_narrow_downlink_slows_only_the_links_to_it() {
 
 #[test]
 fn urgent_messages_and_a_book_overtake_the_resends_of_bulk() {
-    let nodes = consortium(Conditions { mbit_s: Some(10), ..wan(30, 1.0) });
+    let nodes = consortium(wan(30, 1.0));
+    // The uplink narrows after it was sounded.
+    sleep(Duration::from_secs(1));
+    nodes[0].impairment.set(Conditions { mbit_s: Some(10), ..wan(30, 1.0) });
     // Nearly all of this is lost before the rate is known, and takes 15 s to send again.
     (0..3 * (N - 1)).for_each(|i| nodes[0].send(1 + i % (N - 1), Lane::Bulk, pattern(1_000_000)));
     eventually("a low budget", || nodes[0].network.uplink_mbit_s() < 12.0);
