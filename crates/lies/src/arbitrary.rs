@@ -274,6 +274,7 @@ impl<'a> Arbitrary<'a> {
             }),
             1 => Topic::Avss(avss::Topic::Fragments(slot, self.parties())),
             2 => Topic::Dispersal(dispersal::Topic::Fragment(self.id_in(session.blobs.keys()))),
+            3 if self.flip() => Topic::Preprocessing(preprocessing::Topic::Draft(lot)),
             3 => Topic::Preprocessing(preprocessing::Topic::Product(lot)),
             4 => Topic::Avss(avss::Topic::Evidence(dealing)),
             5 => Topic::Avss(avss::Topic::Exposure(dealing)),

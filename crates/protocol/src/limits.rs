@@ -101,6 +101,8 @@ pub struct Sizing {
     pub dropped_bytes: u64,
     /// One slice in this many may be lost without a second round of lots.
     pub spare_one_in: u64,
+    /// One dealer in this many may be left out of a lot without making it smaller.
+    pub spare_dealer_one_in: usize,
     /// When all the stock is small, there is one further spare for this many items.
     pub cheap_spare_one_in: u64,
     /// For this many doubtful dealers, one dealer's part is made again as spares.
@@ -123,6 +125,7 @@ impl Default for Sizing {
             first_round_per_dealt: 3,
             dropped_bytes: 40 << 10,
             spare_one_in: 32,
+            spare_dealer_one_in: 24,
             cheap_spare_one_in: 2,
             absentees_per_spare: 2,
             setback_spare_one_in: 8,
@@ -257,6 +260,7 @@ impl Limits {
         Self {
             lot_bytes: 16 << 10,
             lots_at_once: 3,
+            sizing: Sizing { spare_dealer_one_in: 8, ..Sizing::default() },
             window_bytes: 16 << 10,
             checkpoint_bytes: 1 << 10,
             replayed_checkpoints: 16,

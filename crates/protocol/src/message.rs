@@ -72,7 +72,7 @@ impl Request {
     /// Whether an honest peer may have nothing to answer it with, ever.
     pub(crate) fn is_speculative(&self) -> bool {
         matches!(self, Self::In(_, Topic::Avss(topic)) if topic.slot().is_some())
-            || matches!(self, Self::In(_, Topic::Preprocessing(preprocessing::Topic::Product(_))))
+            || matches!(self, Self::In(_, Topic::Preprocessing(preprocessing::Topic::Draft(_))))
     }
 
     /// How often the wait before a repeat may double. Bulk answers may have to be dealt again, which

@@ -106,7 +106,9 @@ impl Traffic {
             ) => Self::Remedies,
             Topic::Avss(_) => Self::Dealings,
             Topic::Dispersal(dispersal::Topic::Fragment(_))
-            | Topic::Preprocessing(preprocessing::Topic::Product(_)) => Self::Blobs,
+            | Topic::Preprocessing(
+                preprocessing::Topic::Product(_) | preprocessing::Topic::Draft(_),
+            ) => Self::Blobs,
             Topic::Preprocessing(preprocessing::Topic::Answer { .. }) => Self::Reductions,
             Topic::Opening { batch: Batch::Check(..), .. } => Self::Checks,
             Topic::Opening { batch: Batch::Step(..), .. } => Self::Steps,

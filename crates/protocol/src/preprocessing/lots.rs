@@ -20,6 +20,7 @@ use crate::{
         view::View,
     },
 };
+use bytes::Bytes;
 use std::collections::BTreeMap;
 use tidewater_base::{Disk, Party};
 use tidewater_sharing::opening::Hop;
@@ -34,6 +35,8 @@ struct InFlight {
     king: King,
     answerer: Answerer,
     checking: Option<Checking>,
+    /// Its products as king, read once for all that ask.
+    published: Option<Bytes>,
 }
 
 pub(crate) struct Lots {
@@ -99,7 +102,7 @@ impl Lots {
         topic: Topic,
         asker: Party,
     ) -> Serve {
-        let (Topic::Answer { lot: id, .. } | Topic::Product(id)) = topic;
+        let (Topic::Answer { lot: id, .. } | Topic::Product(id) | Topic::Draft(id)) = topic;
         let Some(lot) = session.preprocessing.lots.get(&id) else { return view.absent(id) };
         match (topic, self.in_flight.get_mut(&id)) {
             (Topic::Answer { stage, whole, .. }, Some(work)) => {
@@ -107,7 +110,14 @@ impl Lots {
             }
             (Topic::Answer { .. }, None) if lot.phase() == LotPhase::Decided => Serve::Never,
             (Topic::Answer { .. }, None) => Serve::Later,
-            (Topic::Product(_), _) => match lot.product(view.me) {
+            (Topic::Draft(_), Some(work)) => {
+                if work.published.is_none() {
+                    let named = lot.product(view.me).and_then(|it| blobs.wholes.get(view.disk, it));
+                    work.published = named.or_else(|| self.drafts.get(view.disk, id));
+                }
+                work.published.clone().into()
+            }
+            (Topic::Product(_) | Topic::Draft(_), _) => match lot.product(view.me) {
                 Some(blob) => blobs.wholes.get(view.disk, blob).into(),
                 None if lot.phase() > LotPhase::Reducing => Serve::Never,
                 None => Serve::Later,
@@ -137,8 +147,13 @@ impl Lots {
 
 impl InFlight {
     fn new(cx: &Cx, lot: &Lot) -> Self {
-        let (king, answerer, checking) = Default::default();
-        Self { step: (lot.phase(), Stragglers::new(cx)), king, answerer, checking }
+        Self {
+            step: (lot.phase(), Stragglers::new(cx)),
+            king: King::default(),
+            answerer: Answerer::default(),
+            checking: None,
+            published: None,
+        }
     }
 
     fn advance(

@@ -55,10 +55,16 @@ pub enum Topic {
     },
     /// What the answerer has reduced as king of this lot, once the log has named it.
     Product(LotId),
+    /// The same as soon as it is made, so that it travels while the log names it. A king that has
+    /// lost its disk may name another.
+    Draft(LotId),
 }
 
 impl Topic {
     pub(crate) fn is_bulk(self) -> bool {
-        matches!(self, Self::Answer { stage: Stage::Product, whole: true, .. } | Self::Product(_))
+        match self {
+            Self::Answer { stage, whole, .. } => stage == Stage::Product && whole,
+            Self::Product(_) | Self::Draft(_) => true,
+        }
     }
 }

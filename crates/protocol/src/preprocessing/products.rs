@@ -21,7 +21,9 @@ pub(super) struct Products {
     here: PartySet,
     /// Products that wait, unread, for this party's ledger to name them.
     parked: BTreeMap<Party, Bytes>,
-    /// The kings that served something else.
+    /// The kings whose drafts were not what the log named. They are asked for that.
+    redrafted: PartySet,
+    /// The kings that served something else even then.
     refused: PartySet,
     /// Since the last product came from its king.
     patience: Timer,
@@ -35,8 +37,9 @@ impl Products {
         if lacking.is_empty() || length == 0 {
             return true;
         }
-        let request = Request::In(session.id, Topic::Product(lot.id).into());
-        for (king, bytes) in cx.io.asking.take(&request) {
+        let drafts = Request::In(session.id, Topic::Draft(lot.id).into());
+        let finals = Request::In(session.id, Topic::Product(lot.id).into());
+        for (king, bytes) in [&drafts, &finals].into_iter().flat_map(|it| cx.io.asking.take(it)) {
             self.parked.insert(king, bytes);
             // The last t could be liars that serve one by one.
             if lacking.len() > cx.committee.t() {
@@ -64,7 +67,8 @@ impl Products {
 
         let wanted =
             lacking - self.here - self.refused - one(cx.me) - self.parked.keys().copied().collect();
-        cx.io.asking.want(request, wanted, length);
+        cx.io.asking.want(drafts, wanted - self.redrafted, length);
+        cx.io.asking.want(finals, wanted & self.redrafted, length);
         lacking.is_subset(self.here)
     }
 
@@ -81,6 +85,9 @@ impl Products {
             .unzip();
         blobs.adopt(cx, session, offers);
         for (king, blob) in claims.into_iter().filter(|(_, blob)| !blobs.wholes.has(*blob)) {
+            if self.redrafted.insert(king) {
+                continue;
+            }
             self.refused.insert(king);
             let root = session.blobs[&blob].root.digest;
             cx.accuse(

@@ -200,12 +200,23 @@ fn probation(sizing: &Sizing, committee: Committee, bad: usize) -> usize {
     bad.min(committee.n.div_ceil(sizing.probation_one_in))
 }
 
+/// The punctual dealers that a lot is planned to do without. Among n² transfers a few are always
+/// seconds late, and each holds up one dealing.
+pub(super) fn spare_dealers(env: &Env) -> usize {
+    env.committee.n / env.limits.sizing.spare_dealer_one_in
+}
+
+/// The dealers that a new lot is planned for.
+pub(super) fn enough_dealers(env: &Env) -> usize {
+    (env.record.dealers - spare_dealers(env)).max(env.committee.quorum())
+}
+
 /// What each dealer must deal for a lot of `wanted` candidates.
 fn dealt(env: &Env, wanted: &Demand) -> Dealt {
     let (committee, quorum) = (env.committee, env.committee.quorum());
     let sizing = &env.limits.sizing;
     let is_small = bytes(wanted) < env.limits.lot_bytes / sizing.small_one_in;
-    let dealers = if is_small { quorum } else { env.record.dealers };
+    let dealers = if is_small { quorum } else { enough_dealers(env) };
     let plan = |sealed: usize, part: u64| {
         let trusted = sealed - probation(sizing, committee, env.record.bad_kings.len());
         Dealt::new(committee, &Layout::new(&each(sizing, wanted, trusted, part)), sealed, sealed)

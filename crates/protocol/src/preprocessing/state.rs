@@ -34,6 +34,8 @@ pub struct Lot {
     pub usage: LotUse,
     /// What each dealer deals.
     pub dealt: Dealt,
+    /// With this many dealers it makes all that it is meant to.
+    pub enough: usize,
     /// Each dealer's dealing. Once sealed, exactly those that count.
     pub dealings: BTreeMap<Party, DealingId>,
     /// How far it has come.

@@ -191,6 +191,8 @@ impl Privacy {
             Topic::Avss(avss::Topic::PostedDelta(_)) if bytes.is_empty() => return Ok(request),
             // A slot may see several drafts, each with its own pads.
             Topic::Avss(topic) if topic.slot().is_some() => return Ok(request),
+            // Two drafts of a king that has lost its disk differ only by what liars told it.
+            Topic::Preprocessing(preprocessing::Topic::Draft(_)) => return Ok(request),
             Topic::Avss(avss::Topic::Exposure(_)) => {
                 tally.count("exposure answers");
                 return Ok(request);

@@ -34,16 +34,26 @@ impl Bench {
 
     /// These dealers deal in the next lot, and all their dealings complete in one commit.
     fn deal_lot(&mut self, dealers: Range<Party>) -> LotId {
-        let (lot, session) = (self.next_lot(), self.session().id);
+        let lot = self.post_dealings(dealers.clone());
+        self.ack_dealings(lot, dealers);
+        lot
+    }
+
+    fn post_dealings(&mut self, dealers: Range<Party>) -> LotId {
+        let lot = self.next_lot();
         let purpose = Purpose::Lot { lot, nonce: [0; 16] };
         let seeded = set(0..self.session().shape(0, purpose).seeded_count(self.committee));
         let [header, label] = [Digest::default(); 2];
         assert_eq!(self.cast(dealers, avss::Motion::Deal { purpose, seeded, header, label }), None);
+        lot
+    }
+
+    fn ack_dealings(&mut self, lot: LotId, dealers: Range<Party>) {
+        let session = self.session().id;
         let ack = |id: &DealingId| crate::Vote::In(session, avss::Motion::Ack(*id).into());
-        let acks: Vec<_> = self.lot(lot).dealings.values().map(ack).collect();
+        let acks: Vec<_> = self.lot(lot).dealings.range(dealers).map(|(_, id)| ack(id)).collect();
         let parties = 0..self.committee.n;
         self.commit(acks.iter().flat_map(|ack| parties.clone().map(|party| (party, ack.clone()))));
-        lot
     }
 
     fn length(&self, lot: LotId, stage: Stage) -> usize {
