@@ -1,14 +1,12 @@
 //! A dealer's wait for the last acks of a dealing, and its dispersal of the Δ of whoever gives none.
 
-use super::{
-    Fragments, Motion, Topic,
-    seeding::{Holdouts, gone},
-};
+use super::{Fragments, Motion, Topic, seeding::Holdouts};
 use crate::{
     Urgency,
     ledger::{Dealing, Session},
     runtime::{
         context::{Cx, Timer},
+        lull::{Lull, Patience},
         serving::Serve,
         waits::Wait,
     },
@@ -32,10 +30,8 @@ pub(crate) struct Chase {
     delta_len: usize,
     /// When the log named the dealing.
     since: Duration,
-    /// The acks at the last look, and the wait for one more.
-    lull: (usize, Timer),
-    /// The longest wait, against liars that give their acks one by one.
-    limit: Timer,
+    /// The wait for more acks, once there is a quorum.
+    lull: Lull,
     /// The wait for parties that are gone, while there is no quorum.
     early: Timer,
     /// The short wait for holdouts.
@@ -60,8 +56,14 @@ enum Phase {
 impl Chase {
     pub fn new(cx: &Cx, shape: &Shape) -> Self {
         let delta_len = shape.delta_len(cx.committee);
-        let (lull, limit, early, brief, dispersals) = Default::default();
-        Self { delta_len, since: cx.now(), lull, limit, early, brief, dispersals }
+        Self {
+            delta_len,
+            since: cx.now(),
+            lull: Lull::default(),
+            early: Timer::default(),
+            brief: Timer::default(),
+            dispersals: Vec::new(),
+        }
     }
 
     pub fn advance(
@@ -101,7 +103,7 @@ impl Chase {
         holdouts: Holdouts,
         cost: Duration,
     ) -> PartySet {
-        let (unacked, gone) = (dealing.unacked(cx.committee), gone(cx));
+        let (unacked, gone) = (dealing.unacked(cx.committee), cx.gone());
         if dealing.acks.len() < cx.committee.quorum() {
             // Their dispersal then overlaps the wait for the quorum.
             let early =
@@ -112,17 +114,13 @@ impl Chase {
             return if is_due { early } else { PartySet::default() };
         }
         if is_sending(cx, dealing, unacked - gone - holdouts.all()) {
-            (self.lull.1, self.limit) = (Timer::default(), Timer::default());
+            self.lull = Lull::default();
             cx.wake_at(cx.now() + cx.wait(Wait::BacklogPoll));
         }
-        if self.lull.0 != dealing.acks.len() {
-            self.lull = (dealing.acks.len(), Timer::default());
-        }
         let brief = cx.wait(Wait::Holdouts);
-        let patience = brief + cx.io.log_delay + cost / 2;
-        if cx.after(&mut self.lull.1, patience)
-            || cx.after(&mut self.limit, patience + 2 * (cx.now() - self.since))
-        {
+        let each = brief + cx.io.log_delay + cost / 2;
+        let last = each + Wait::LastAcks.after(cx, cx.now() - self.since);
+        if self.lull.is_over(cx, dealing.acks.len(), unacked.len(), Patience { each, last }) {
             return unacked;
         }
         let mut overdue = gone;
@@ -203,7 +201,7 @@ impl Dispersal {
             cx.motion_on(session, dealing, Motion::Disperse(dealing.id, roots.collect()));
         }
         if let Phase::Naming(timer) = &mut self.phase
-            && (parties.is_subset(gone(cx)) || cx.after(timer, cx.wait(Wait::Cancellation)))
+            && (parties.is_subset(cx.gone()) || cx.after(timer, cx.wait(Wait::Cancellation)))
         {
             cx.io.reputation.note_missed_acks(cx.disk, parties);
             self.phase = Phase::ToAckers(Timer::default());

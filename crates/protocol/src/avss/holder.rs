@@ -4,10 +4,7 @@
 //! and one vote vouches for them. Dealers share no window, so one that serves nothing holds up only
 //! its own dealings.
 
-use super::{
-    Fragments, Motion, Slot, Topic,
-    seeding::{Holdouts, gone},
-};
+use super::{Fragments, Motion, Slot, Topic, seeding::Holdouts};
 use crate::{
     BlobId, DealingId, Offence, Request,
     dispersal::blobs::Blobs,
@@ -79,7 +76,7 @@ impl Holder {
                 .extend(due.iter().map(|d| (d.id, before.remove(&d.id).unwrap_or_default())));
             self.asks.clear();
         }
-        let gone = if due.is_empty() { PartySet::default() } else { gone(cx) };
+        let gone = if due.is_empty() { PartySet::default() } else { cx.gone() };
         for dealing in due {
             let Some(consignment) = self.consignments.get_mut(&dealing.id) else { continue };
             let lacking = consignment.settle(cx, session, dealing, blobs);

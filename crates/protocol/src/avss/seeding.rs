@@ -3,9 +3,8 @@
 
 use crate::{
     ledger::Session,
-    runtime::{context::Cx, waits::Wait},
+    runtime::{context::Cx, ranking::Ties},
 };
-use std::cmp::Reverse;
 use tidewater_base::{Committee, Digest, Party, PartySet};
 use tidewater_sharing::dealing::Shape;
 
@@ -51,11 +50,6 @@ impl Holdouts {
     }
 }
 
-/// The parties that have no link, or have fallen silent on it.
-pub(super) fn gone(cx: &Cx) -> PartySet {
-    (cx.others() - cx.io.reachable) | cx.links.silent(cx.committee, cx.me, cx.wait(Wait::Death))
-}
-
 /// `unheard` are the parties that have said nothing since the session opened.
 pub(super) fn choose(cx: &Cx, shape: &Shape, holdouts: Holdouts, unheard: PartySet) -> PartySet {
     let parties = ranked(cx, shape.context, holdouts, unheard);
@@ -70,19 +64,18 @@ pub(crate) fn for_filers(cx: &Cx, context: Digest, holdouts: Holdouts) -> PartyS
 
 /// The other parties, from the least likely to ack.
 fn ranked(cx: &Cx, context: Digest, holdouts: Holdouts, unheard: PartySet) -> Vec<Party> {
-    let (lottery, doubtful) = (cx.lottery(&context), cx.doubtful());
-    let gone = gone(cx);
-    let mut parties: Vec<_> = cx.others().iter().collect();
-    parties.sort_by_key(|&party| {
+    let reputation = &cx.io.reputation;
+    let laggards = holdouts.all() | cx.links.behind_in_log;
+    let against = |party| {
+        let is_rationed = reputation.rationed().contains(party);
         (
-            !gone.contains(party),
-            !(holdouts.all() | cx.links.behind_in_log).contains(party),
-            Reverse(cx.io.reputation.missed_acks(party)),
-            !unheard.contains(party),
-            !cx.io.reputation.rationed().contains(party),
-            !doubtful.contains(party),
-            lottery[party],
+            laggards.contains(party),
+            reputation.missed_acks(party),
+            unheard.contains(party),
+            is_rationed,
         )
-    });
+    };
+    let mut parties = cx.ranked(cx.others(), against, Ties::Lottery(cx.lottery(&context)));
+    parties.reverse();
     parties
 }

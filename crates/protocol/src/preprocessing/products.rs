@@ -6,7 +6,8 @@ use crate::{
     dispersal::blobs::Blobs,
     ledger::Session,
     runtime::{
-        context::{Cx, Timer, one},
+        context::{Cx, one},
+        lull::{Lull, Patience},
         waits::Wait,
     },
 };
@@ -25,8 +26,9 @@ pub(super) struct Products {
     redrafted: PartySet,
     /// The kings that served something else even then.
     refused: PartySet,
-    /// Since the last product came from its king.
-    patience: Timer,
+    /// The products that have come from their kings, and the wait for more.
+    served: usize,
+    lull: Lull,
 }
 
 impl Products {
@@ -41,10 +43,7 @@ impl Products {
         let finals = Request::In(session.id, Topic::Product(lot.id).into());
         for (king, bytes) in [&drafts, &finals].into_iter().flat_map(|it| cx.io.asking.take(it)) {
             self.parked.insert(king, bytes);
-            // The last t could be liars that serve one by one.
-            if lacking.len() > cx.committee.t() {
-                self.patience = Timer::default();
-            }
+            self.served += 1;
         }
         let named: Vec<_> =
             lacking.iter().filter_map(|king| Some((king, lot.product(king)?))).collect();
@@ -55,8 +54,11 @@ impl Products {
         let mut overdue = named.iter().filter(|(_, blob)| {
             !blobs.wholes.has(*blob) && session.blobs[blob].is_available(committee)
         });
+        // A product is small, so its rebuilding is not worth a longer wait for the last t.
+        let wait = cx.wait(Wait::Product);
+        let patience = Patience { each: wait, last: wait };
         let is_late = overdue.clone().any(|(king, _)| askable.contains(*king))
-            && cx.after(&mut self.patience, cx.wait(Wait::Product));
+            && self.lull.is_over(cx, self.served, lacking.len(), patience);
         let rebuilt: Vec<_> =
             overdue.by_ref().filter(|(king, _)| is_late || !askable.contains(*king)).collect();
         for (_, blob) in rebuilt {

@@ -6,7 +6,8 @@ use crate::{
     ledger::Session,
     runtime::{
         context::{Cx, Timer},
-        lull::Lull,
+        lull::{Lull, Patience},
+        ranking::Ties,
         waits::Wait,
     },
 };
@@ -111,7 +112,7 @@ impl Reduction {
             poll.guess = None;
         }
         let (expected, have) = (among & cx.io.reachable, poll.tally.whole() & among);
-        let patience = cx.wait(Wait::Answers) + (cx.now() - poll.since) / 4;
+        let patience = Patience::of(Wait::Answers.after(cx, cx.now() - poll.since));
         let ending = match poll.finding.1 {
             Finding::Short => {
                 self.whole =
@@ -129,8 +130,8 @@ impl Reduction {
                     (self.whole, poll.lull) = (self.whole | among, Lull::default());
                 }
                 let missing = (expected - have).len();
-                let is_over =
-                    missing == 0 || poll.lull.is_over(cx, missing, patience, Duration::ZERO);
+                let is_over = missing == 0
+                    || poll.lull.is_over(cx, poll.tally.whole().len(), missing, patience);
                 let ending = is_over.then(|| if is_trial { Ending::Foul } else { poll.guess(cx) });
                 ending.filter(|ending| may_fail || is_trial || *ending != Ending::Foul)
             }
@@ -160,9 +161,7 @@ impl Poll {
     fn take(&mut self, cx: &mut Cx, lot: &Lot, [whole, digests]: &[Request; 2]) -> bool {
         let (whole, digests) = (cx.io.asking.take(whole), cx.io.asking.take(digests));
         for (party, bytes) in &whole {
-            if self.tally.add(*party, bytes) {
-                self.lull.renew();
-            } else {
+            if !self.tally.add(*party, bytes) {
                 let evidence = format_args!("its answer in lot {} has the wrong length", lot.id);
                 cx.accuse(*party, Offence::BadPreprocessing, evidence);
             }
@@ -181,7 +180,7 @@ impl Poll {
         lot: &Lot,
         asked: PartySet,
         expected: PartySet,
-        patience: Duration,
+        patience: Patience,
     ) -> PartySet {
         let have = self.tally.whole() & self.finding.0;
         let mut count = needed(cx).saturating_sub((have | (asked & expected)).len());
@@ -189,7 +188,7 @@ impl Poll {
         if count == 0
             && !parties.is_empty()
             && have.len() > cx.committee.t()
-            && self.lull.is_over(cx, ((asked & expected) - have).len(), patience, Duration::ZERO)
+            && self.lull.is_over(cx, have.len(), ((asked & expected) - have).len(), patience)
         {
             self.lull = Lull::default();
             cx.again();
@@ -264,13 +263,12 @@ fn eligible(cx: &Cx, session: &Session) -> PartySet {
 /// The `count` most likely to answer well and soon, and otherwise at random. A party that did not
 /// get its own dealing out is left in peace.
 fn pick(cx: &Cx, lot: &Lot, parties: PartySet, count: usize) -> PartySet {
-    let lottery = cx.lottery(&lot.id);
     let distrust = distrust(cx);
     let is_slow = |party| match lot.cut() {
         Some(_) => !lot.dealings.contains_key(&party),
         None => cx.ledger.record.late_dealers.contains(party),
     };
-    let mut ranked: Vec<_> = (parties & cx.io.reachable).iter().collect();
-    ranked.sort_by_key(|&party| (party != cx.me, is_slow(party), distrust[party], lottery[party]));
+    let against = |party| (party != cx.me, is_slow(party), distrust[party]);
+    let ranked = cx.ranked(parties & cx.io.reachable, against, Ties::Lottery(cx.lottery(&lot.id)));
     ranked.into_iter().take(count).collect()
 }

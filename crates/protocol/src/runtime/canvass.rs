@@ -1,13 +1,18 @@
 //! Asks a few peers for what many hold, and more only when those fail.
 
-use super::{context::Cx, lull::Lull, waits::Wait};
+use super::{
+    context::Cx,
+    lull::{Lull, Patience},
+    ranking::Ties,
+    waits::Wait,
+};
 use tidewater_base::{Party, PartySet};
 
 #[derive(Default)]
 pub(crate) struct Canvass {
     asked: PartySet,
     heard: PartySet,
-    patience: Lull,
+    lull: Lull,
 }
 
 impl Canvass {
@@ -17,7 +22,6 @@ impl Canvass {
 
     pub fn heard(&mut self, from: Party) {
         self.heard.insert(from);
-        self.patience.renew();
     }
 
     /// The peers to ask now: `count` that can be reached and are not suspected, the `likely` first.
@@ -31,14 +35,16 @@ impl Canvass {
         let mut more = count.saturating_sub(((self.asked & cx.io.reachable) - suspects).len());
         let missing = ((self.asked & cx.io.reachable) - self.heard).len();
         let transfer = cx.links.time_for(cx.limits.tuning.rebuilt_bytes as usize);
-        if self.patience.is_over(cx, missing, cx.wait(Wait::Canvass), transfer) {
+        let mut patience = Patience::of(cx.wait(Wait::Canvass));
+        patience.last += transfer;
+        if self.lull.is_over(cx, self.heard.len(), missing, patience) {
             more = more.max(self.asked.len());
-            self.patience = Lull::default();
+            self.lull = Lull::default();
             cx.again();
         }
         if more > 0 {
-            let mut ranked: Vec<_> = cx.rotation().filter(|peer| unasked.contains(*peer)).collect();
-            ranked.sort_by_key(|peer| (suspects.contains(*peer), !likely.contains(*peer)));
+            let against = |peer| (suspects.contains(peer), !likely.contains(peer));
+            let ranked = cx.ranked(unasked, against, Ties::After(cx.me));
             self.asked = self.asked | ranked.into_iter().take(more).collect();
         }
         self.asked

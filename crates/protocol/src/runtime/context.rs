@@ -102,11 +102,6 @@ impl Cx<'_> {
         self.committee.all() - one(self.me)
     }
 
-    /// Every party, starting after this one, so that different parties favour different peers.
-    pub fn rotation(&self) -> impl Iterator<Item = Party> + Clone + use<> {
-        (self.me + 1..self.committee.n).chain(0..=self.me)
-    }
-
     pub fn wake_at(&mut self, when: Duration) {
         self.io.wake = Some(self.io.wake.map_or(when, |other| other.min(when)));
     }
@@ -198,18 +193,6 @@ impl Cx<'_> {
             .into_iter()
             .find(|(from, _)| *from == peer)
             .map(|(_, bytes)| bytes)
-    }
-
-    /// This party's own suspects, and those whom the ledger has found to lie.
-    pub fn suspects(&self) -> PartySet {
-        let record = &self.ledger.record;
-        let culprits = record.convicts.keys().chain(record.false_complainers.keys());
-        self.io.reputation.suspects() | culprits.copied().collect()
-    }
-
-    /// Those to ask for data last: suspects, and parties that did not get their own dealing out.
-    pub fn doubtful(&self) -> PartySet {
-        self.suspects() | self.ledger.record.late_dealers
     }
 
     pub fn accuse(&mut self, party: Party, offence: Offence, evidence: std::fmt::Arguments) {

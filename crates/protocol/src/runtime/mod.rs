@@ -8,6 +8,7 @@ pub(crate) mod engine;
 mod lacks;
 pub(crate) mod lull;
 pub(crate) mod night;
+pub(crate) mod ranking;
 mod report;
 pub(crate) mod reputation;
 mod review;

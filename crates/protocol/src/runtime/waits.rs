@@ -1,13 +1,15 @@
 //! Every wait of the engine, with its length and its reason.
 //!
 //! A wait only ever saves work, so parties need not agree on any of them. Lengths are in graces, the
-//! unit of patience in [`Tuning`](crate::Tuning).
+//! unit of patience in [`Tuning`](crate::Tuning). Some grow by a part of the time that their step has
+//! taken so far, which shows how loaded the links and machines are.
 
+use super::context::Cx;
 use std::time::Duration;
 
 /// Declares [`Wait`] from one table of names and lengths.
 macro_rules! waits {
-    ($($(#[$reason:meta])* $name:ident = $graces:literal;)*) => {
+    ($($(#[$reason:meta])* $name:ident = $graces:literal $(+ elapsed * $part:literal)?;)*) => {
         /// A named wait.
         #[derive(Clone, Copy)]
         pub(crate) enum Wait {
@@ -19,6 +21,14 @@ macro_rules! waits {
                 grace.mul_f64(match self {
                     $(Self::$name => $graces,)*
                 })
+            }
+
+            /// Its length in a step that has taken this long so far.
+            pub fn after(self, cx: &Cx, elapsed: Duration) -> Duration {
+                let part: Option<f64> = match self {
+                    $(Self::$name => None$(.or(Some($part)))?,)*
+                };
+                cx.wait(self) + elapsed.mul_f64(part.unwrap_or(0.0))
             }
         }
     };
@@ -47,6 +57,8 @@ waits! {
     Gone = 0.5;
     /// After a quorum of acks, for those of parties that are unlikely to give one.
     Holdouts = 0.25;
+    /// For all the last acks together, beyond the wait for one.
+    LastAcks = 0.0 + elapsed * 2.0;
     /// Between naming a dispersal and sending its fragments. The vote is in the log meanwhile, and
     /// an ack that comes first saves them.
     Cancellation = 0.75;
@@ -71,11 +83,11 @@ waits! {
 
     // Lots.
     /// For one more dealer or king, when at most t are unfinished.
-    Straggler = 1.0;
+    Straggler = 1.0 + elapsed * 0.125;
     /// For one more king, when more than t are unfinished.
-    Majority = 3.0;
+    Majority = 3.0 + elapsed * 0.5;
     /// For one more whole answer, before a king asks others or gives up.
-    Answers = 1.0;
+    Answers = 1.0 + elapsed * 0.25;
     /// For the last digests, when a king's answers agree but a few liars could have faked that.
     Confirmation = 0.25;
     /// For the last seeds of a burnt lot, before their dealings are exposed. That is dear.

@@ -4,6 +4,7 @@ use crate::{
     MAX_DOCUMENT, Offence,
     runtime::{
         context::{Cx, Timer},
+        ranking::Ties,
         waits::Wait,
     },
     session::Request,
@@ -46,13 +47,12 @@ impl Pursuit {
         check: impl Fn(Bytes) -> Option<T>,
     ) -> Option<T> {
         let untried = (holders & cx.others() & cx.io.reachable) - self.asked;
-        let (n, after) = (cx.committee.n, self.newest.unwrap_or(cx.me));
+        // The source of the last answer is asked first, and after it the others in a circle.
         let source = cx.io.source.filter(|_| self.newest.is_none());
-        let mut order = source.into_iter().chain((1..=n).map(|step| (after + step) % n));
+        let ties = Ties::After(self.newest.unwrap_or(cx.me));
         let patience = cx.wait(Wait::Source) * (1 + self.evictions);
-        if let Some(next) = order.find(|peer| untried.contains(*peer))
-            && (self.newest.is_none() || cx.after(&mut self.timer, patience))
-        {
+        if !untried.is_empty() && (self.newest.is_none() || cx.after(&mut self.timer, patience)) {
+            let next = cx.ranked(untried, |peer| Some(peer) != source, ties)[0];
             self.asked.insert(next);
             (self.timer, self.newest) = (Timer::default(), Some(next));
             cx.again();

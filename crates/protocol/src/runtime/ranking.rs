@@ -1,0 +1,58 @@
+//! The engine's one way to choose among peers: whom to ask, and whom not to count on.
+//!
+//! Nothing rests on an order. A wrong one costs only time, as every task turns to others in the end.
+
+use super::{context::Cx, waits::Wait};
+use tidewater_base::{Party, PartySet};
+
+/// What decides between peers of whom the same is known.
+pub(crate) enum Ties {
+    /// The tickets of [`Cx::lottery`], which liars cannot foresee.
+    Lottery(Vec<u8>),
+    /// Those that follow this party in the roster come first, so that different parties favour different peers.
+    After(Party),
+}
+
+impl Cx<'_> {
+    /// The parties that have no link, or have fallen silent on it.
+    pub fn gone(&self) -> PartySet {
+        let silent = self.links.silent(self.committee, self.me, self.wait(Wait::Death));
+        (self.others() - self.io.reachable) | silent
+    }
+
+    /// This party's own suspects, and those whom the ledger has found to lie.
+    pub fn suspects(&self) -> PartySet {
+        let record = &self.ledger.record;
+        let culprits = record.convicts.keys().chain(record.false_complainers.keys());
+        self.io.reputation.suspects() | culprits.copied().collect()
+    }
+
+    /// Those to ask for data last: suspects, and parties that did not get their own dealing out.
+    pub fn doubtful(&self) -> PartySet {
+        self.suspects() | self.ledger.record.late_dealers
+    }
+
+    /// These parties, from the most to the least likely to answer well and soon.
+    ///
+    /// The gone come last. Next counts what the caller holds `against` each, where less is better, and
+    /// then whether it is doubtful.
+    pub fn ranked<K: Ord>(
+        &self,
+        parties: PartySet,
+        against: impl Fn(Party) -> K,
+        ties: Ties,
+    ) -> Vec<Party> {
+        let gone = self.gone();
+        let doubtful = self.doubtful();
+        let n = self.committee.n;
+        let tie = |party: Party| match &ties {
+            Ties::Lottery(tickets) => usize::from(tickets[party]),
+            Ties::After(first) => (party + n - 1 - first) % n,
+        };
+        let mut ranked: Vec<_> = parties.iter().collect();
+        ranked.sort_by_cached_key(|&party| {
+            (gone.contains(party), against(party), doubtful.contains(party), tie(party))
+        });
+        ranked
+    }
+}
