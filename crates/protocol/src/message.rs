@@ -69,6 +69,16 @@ impl Request {
         if is_bulk { Urgency::Bulk } else { Urgency::Prompt }
     }
 
+    /// Whether it waits while the answerer's own book needs the link for long. Others can do that part
+    /// of the stock and of the proofs, and nobody else can file the book.
+    pub(crate) fn yields_to_filing(&self) -> bool {
+        matches!(
+            self,
+            Self::In(_, Topic::Preprocessing(_))
+                | Self::In(_, Topic::Opening { batch: Batch::Proof(_) | Batch::Check(..), .. })
+        )
+    }
+
     /// Whether an honest peer may have nothing to answer it with, ever.
     pub(crate) fn is_speculative(&self) -> bool {
         matches!(self, Self::In(_, Topic::Avss(topic)) if topic.slot().is_some())

@@ -34,8 +34,9 @@ pub(crate) struct Chase {
     lull: Lull,
     /// The wait for parties that are gone, while there is no quorum.
     early: Timer,
-    /// The short wait for holdouts.
+    /// The short wait for parties that ack nothing, and the one for the slow and the suspected.
     brief: Timer,
+    wary: Timer,
     dispersals: Vec<Dispersal>,
 }
 
@@ -62,6 +63,7 @@ impl Chase {
             lull: Lull::default(),
             early: Timer::default(),
             brief: Timer::default(),
+            wary: Timer::default(),
             dispersals: Vec::new(),
         }
     }
@@ -113,12 +115,14 @@ impl Chase {
                 && cx.after(&mut self.early, cx.wait(Wait::Gone));
             return if is_due { early } else { PartySet::default() };
         }
-        if is_sending(cx, dealing, unacked - gone - holdouts.all()) {
+        if is_sending(cx, dealing, unacked - gone - holdouts.silent) {
             self.lull = Lull::default();
+            self.wary = Timer::default();
             cx.wake_at(cx.now() + cx.wait(Wait::BacklogPoll));
         }
         let brief = cx.wait(Wait::Holdouts);
-        let each = brief + cx.io.log_delay + cost / 2;
+        let thrift = cx.wait(Wait::Thrift).min(cost / 2);
+        let each = brief + cx.io.log_delay + thrift;
         let last = each + Wait::LastAcks.after(cx, cx.now() - self.since);
         if self.lull.is_over(cx, dealing.acks.len(), unacked.len(), Patience { each, last }) {
             return unacked;
@@ -127,10 +131,11 @@ impl Chase {
         if cx.after(&mut self.brief, brief) {
             let complains =
                 |party: &Party| session.avss.complaints.contains_key(&(*party, dealing.id));
-            overdue = overdue
-                | holdouts.all()
-                | cx.suspects()
-                | unacked.iter().filter(complains).collect();
+            overdue = overdue | holdouts.silent | unacked.iter().filter(complains).collect();
+        }
+        // These do ack as a rule, if late.
+        if cx.after(&mut self.wary, brief + thrift) {
+            overdue = overdue | holdouts.all() | cx.suspects();
         }
         overdue
     }

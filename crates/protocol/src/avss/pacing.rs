@@ -19,8 +19,10 @@ pub(super) struct Pacing {
 impl Pacing {
     /// Whether the next lot is due. If not, there will be a turn when it may be.
     pub fn has_room(&self, cx: &mut Cx) -> bool {
-        let stock = cx.links.backlog(cx.committee, Urgency::Bulk..=Urgency::Dealing);
-        let unsent = stock.max(self.busy_until.saturating_sub(cx.now()));
+        // The book counts too. A thin uplink is taken for a wide one at first, and would post a dealing
+        // that the lot then waits for in vain.
+        let queued = cx.links.backlog(cx.committee, Urgency::Filing..=Urgency::Dealing);
+        let unsent = queued.max(self.busy_until.saturating_sub(cx.now()));
         let all = cx.links.backlog(cx.committee, Urgency::Prompt..=Urgency::Dealing);
         let excess = Duration::max(
             unsent.saturating_sub(cx.wait(Wait::Unsent)),

@@ -12,7 +12,7 @@ use tidewater_sharing::dealing::Shape;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Holdouts {
     /// They have acked none. Even a slow party acks where it is seeded.
-    silent: PartySet,
+    pub silent: PartySet,
     /// More than t dealers, so an honest one, have dispersed their Δ in vain hope of an ack.
     slow: PartySet,
 }

@@ -6,12 +6,13 @@ use super::{
     serving::{Serve, Serving},
 };
 use crate::{
-    DealingId, Effects, Limits, Link, Links, Message, PART_BYTES, Part, Request, SessionId, Topic,
-    Urgency, avss,
+    AttemptId, Batch, DealingId, Effects, Limits, Link, Links, LotId, Message, PART_BYTES, Part,
+    Request, SessionId, Topic, Urgency, avss,
 };
 use bytes::Bytes;
 use std::{collections::BTreeSet, time::Duration};
 use tidewater_base::Party;
+use tidewater_sharing::opening::Hop;
 
 const ASKER: Party = 0;
 const SERVER: Party = 1;
@@ -128,6 +129,28 @@ fn a_peer_that_does_not_read_gets_no_more() {
     assert!(pair.turn(8 << 20, |_, _| panic!("nothing is computed for it")).is_empty());
     pair.want(1, 0);
     assert_eq!(pair.turn(0, |_, _| Serve::Now(Bytes::new())).len(), 1);
+}
+
+#[test]
+fn a_bank_whose_book_is_far_from_sent_serves_no_check_but_every_step() {
+    let limits = Limits::default();
+    let opening =
+        |batch| Request::In(SessionId(0), Topic::Opening { batch, hop: Hop::First, data: true });
+    let batches =
+        [Batch::Check(LotId(1), 0), Batch::Proof(DealingId(1)), Batch::Step(AttemptId(1), 0, 0)];
+    let mut serving = Serving::new(4);
+    serving.receive(&limits, ASKER, (0..).zip(batches.map(opening)).collect(), Vec::new());
+    let mut answered = |unsent| {
+        let mut link = Link::default();
+        link.queued[Urgency::Filing as usize] = unsent;
+        let links = Links { uplink_mbit_s: Some(8.0), peers: vec![link; 4], ..Links::default() };
+        let mut effects = Effects::default();
+        serving.answer((Duration::ZERO, &limits, &links), &mut effects, |_, _, _| {
+            Serve::Now(Bytes::new())
+        });
+        effects.sends.len()
+    };
+    assert_eq!([1_000_000, 1_000_000, 500_000].map(&mut answered), [1, 0, 2]);
 }
 
 #[test]

@@ -9,6 +9,7 @@
 //! - Repeats and answers that must be computed afresh share one budget, which goes to whoever has
 //!   had the least of it.
 
+use super::waits::Wait;
 use crate::{
     Effects, Limits, Links, MAX_NAME, Message, PART_BYTES, Part, Request, Urgency, session,
 };
@@ -17,7 +18,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
-use tidewater_base::Party;
+use tidewater_base::{Committee, Party};
 
 /// How soon a request that was held back is looked at again.
 const POLL: Duration = Duration::from_millis(100);
@@ -82,6 +83,8 @@ struct Peer {
 struct Round<'a, S> {
     now: Duration,
     limits: &'a Limits,
+    /// Whether this bank's own book is still far from having left.
+    is_filing: bool,
     /// The bytes queued for each peer, by urgency.
     queued: Vec<[usize; Urgency::ALL.len()]>,
     /// For each peer, the tickets that need the budget.
@@ -185,7 +188,11 @@ impl Serving {
             self.forgotten = now;
         }
         let queued = (0..self.peers.len()).map(|peer| links.to(peer).queued).collect();
-        let round = &mut Round { now, limits, queued, dear: BTreeMap::new(), effects, serve };
+        let committee = Committee { n: self.peers.len() };
+        let book = links.backlog(committee, Urgency::Filing..=Urgency::Filing);
+        let is_filing = book > Wait::Backlog.length(limits.tuning.grace);
+        let round =
+            &mut Round { now, limits, is_filing, queued, dear: BTreeMap::new(), effects, serve };
         let mut prompt = std::mem::take(&mut self.prompt);
         prompt.retain(|request, askers| {
             let mut look = Look::Waits;
@@ -267,6 +274,10 @@ impl Serving {
     where
         S: FnMut(&Request, Party, bool) -> Serve,
     {
+        if round.is_filing && request.yields_to_filing() {
+            round.effects.wake_at(round.now + POLL);
+            return Look::AllWait;
+        }
         let (now, urgency, class) = (round.now, request.urgency(), (asker, request.class()));
         let last = self.given.get(&class).copied();
         let depth = if urgency == Urgency::Prompt { PROMPT_DEPTH } else { 1 };

@@ -41,11 +41,11 @@ waits! {
     RollCall = 0.5;
     /// A party that was heard this recently has answered the roll call.
     RecentlyHeard = 2.0;
-    /// The next lot is dealt once the uplink needs no longer than this for the stock that is unsent.
+    /// The next lot is dealt once the uplink needs no longer than this for its book and its stock.
     /// That covers the dealing's computation, and the turn before it.
     Unsent = 0.5;
     /// No lot is dealt while the uplink needs longer than this for what is queued. It would be
-    /// sealed without that dealing.
+    /// sealed without that dealing. A bank whose own book needs this long also helps with no check.
     Backlog = 3.0;
     /// Between two looks at a full uplink, which gives no sign when it has drained.
     BacklogPoll = 0.25;
@@ -59,6 +59,8 @@ waits! {
     Holdouts = 0.25;
     /// For all the last acks together, beyond the wait for one.
     LastAcks = 0.0 + elapsed * 2.0;
+    /// The most that the wait for an ack grows to save a dispersal. One that is coming is here by then.
+    Thrift = 4.0;
     /// Between naming a dispersal and sending its fragments. The vote is in the log meanwhile, and
     /// an ack that comes first saves them.
     Cancellation = 0.75;
