@@ -6,7 +6,7 @@
 
 use crate::{
     Lane,
-    link::{Link, Turn, Wire},
+    link::{Link, Rank, Turn, Wire},
     links::Links,
     pacer::mbit_s,
     rate::{Change, Sounding, Uplink},
@@ -39,32 +39,53 @@ const MAX_RUN: usize = 512 << 10;
 /// Round trips are compared in steps of this many milliseconds.
 const RTT_STEP: u128 = 10;
 
-/// The order in which `me` serves peers with these round trips.
+/// How many of the nearest peers a round waits for. A few spare ones count, in case one fails.
+fn needed(committee: Committee) -> usize {
+    committee.quorum() - 1 + committee.t().div_ceil(8)
+}
+
+/// The order in which `me` serves peers with these round trips, in the urgent lanes.
 ///
-/// A round waits only for the nearest quorum, so that goes first, from its far end. A few spare
-/// peers count with it, in case one fails. Equals follow in a circle from `me`, so that the nodes do
-/// not all pick the same receiver at once.
-fn order(me: Party, committee: Committee, mut peers: Vec<(Party, Duration)>) -> Vec<Party> {
+/// A round waits only for the nearest quorum, so that goes first, from its far end. Equals follow in
+/// a circle from `me`, so that the nodes do not all pick the same receiver at once.
+fn urgent_order(me: Party, committee: Committee, mut peers: Vec<(Party, Duration)>) -> Vec<Party> {
     peers.sort_by_key(|&(_, rtt)| rtt);
     let step = |rtt: Duration| rtt.as_millis() / RTT_STEP;
-    let needed = committee.quorum() - 1 + committee.t().div_ceil(8);
-    let edge = peers.iter().take(needed).next_back().map_or(0, |&(_, rtt)| step(rtt));
+    let edge = peers.iter().take(needed(committee)).next_back().map_or(0, |&(_, rtt)| step(rtt));
     peers.sort_by_key(|&(party, rtt)| {
         (step(rtt) > edge, step(rtt).abs_diff(edge), party.wrapping_sub(me))
     });
     peers.into_iter().map(|(party, _)| party).collect()
 }
 
+/// The same for long transfers, which every node begins at about the same time. Were they all to
+/// start at the quorum's far end, they would swamp one downlink after another, and those links' caps
+/// would be cut. So each starts elsewhere in the quorum, and likewise among the rest.
+fn bulk_order(me: Party, committee: Committee, mut peers: Vec<(Party, Duration)>) -> Vec<Party> {
+    peers.sort_by_key(|&(_, rtt)| rtt);
+    let mut order: Vec<_> = peers.into_iter().map(|(party, _)| party).collect();
+    let near = needed(committee).min(order.len());
+    let (quorum, rest) = order.split_at_mut(near);
+    for group in [quorum, rest] {
+        group.sort_unstable();
+        group.rotate_left(me * group.len() / committee.n);
+    }
+    order
+}
+
 /// Orders a roster's links by their present round trips. No round can count on an absent peer.
 pub(crate) fn rank(now: Instant, mesh: MeshId, me: Party, committee: Committee, links: &mut Links) {
     let up = links.iter().filter(|(_, link)| link.up && link.mesh == mesh && !link.is_absent(now));
-    let peers = up.filter_map(|(_, link)| Some((link.party?, link.least_rtt())));
-    let mut ranks = vec![committee.n; committee.n];
-    for (rank, party) in order(me, committee, peers.collect()).into_iter().enumerate() {
-        ranks[party] = rank;
+    let peers: Vec<_> = up.filter_map(|(_, link)| Some((link.party?, link.least_rtt()))).collect();
+    let mut ranks = vec![Rank { urgent: committee.n, bulk: committee.n }; committee.n];
+    for (rank, party) in urgent_order(me, committee, peers.clone()).into_iter().enumerate() {
+        ranks[party].urgent = rank;
+    }
+    for (rank, party) in bulk_order(me, committee, peers).into_iter().enumerate() {
+        ranks[party].bulk = rank;
     }
     for link in links.iter_mut().filter(|link| link.mesh == mesh) {
-        link.rank = link.party.map_or(0, |party| ranks[party]);
+        link.rank = link.party.map_or(Rank::default(), |party| ranks[party]);
     }
 }
 
@@ -204,7 +225,8 @@ impl Scheduler {
         match (turn, &mut link.outgoing) {
             (Turn::Lane(lane), Some(outgoing)) => {
                 let (long, round) = outgoing.place(lane, self.minimums[lane as usize]);
-                Place::Stint { absent: link.is_absent(now), long, round, rank: link.rank }
+                let rank = if lane.is_urgent() { link.rank.urgent } else { link.rank.bulk };
+                Place::Stint { absent: link.is_absent(now), long, round, rank }
             }
             _ => Place::Quiet(link.pacer.free_at),
         }
@@ -217,7 +239,7 @@ mod tests {
 
     fn order_of(me: Party, n: usize, rtts_ms: &[u64]) -> Vec<Party> {
         let peers = rtts_ms.iter().map(|&ms| Duration::from_millis(ms)).enumerate();
-        order(me, Committee { n }, peers.filter(|&(party, _)| party != me).collect())
+        urgent_order(me, Committee { n }, peers.filter(|&(party, _)| party != me).collect())
     }
 
     #[test]
@@ -225,6 +247,21 @@ mod tests {
         let rtts = [0, 100, 200, 300, 400, 500, 600, 700, 800, 900];
         assert_eq!(order_of(0, 10, &rtts), [7, 6, 5, 4, 3, 2, 1, 8, 9]);
         assert_eq!(order_of(0, 10, &rtts[..7]), [6, 5, 4, 3, 2, 1]);
+    }
+
+    #[test]
+    fn few_of_a_hundred_nodes_send_bulk_to_one_receiver_at_once() {
+        let committee = Committee { n: 100 };
+        let order_of = |me: Party| {
+            let rtt = |party: Party| Duration::from_micros(3500 * (me + party) as u64);
+            let peers = (0..100).filter(|party| *party != me).map(|party| (party, rtt(party)));
+            bulk_order(me, committee, peers.collect())
+        };
+        let orders: Vec<_> = (0..100).map(order_of).collect();
+        assert!(orders.iter().all(|order| order[..71].iter().all(|party| *party <= 71)));
+        for (turn, receiver) in (0..99).flat_map(|turn| (0..100).map(move |to| (turn, to))) {
+            assert!(orders.iter().filter(|order| order[turn] == receiver).count() <= 8);
+        }
     }
 
     #[test]

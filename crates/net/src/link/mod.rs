@@ -51,6 +51,13 @@ pub(crate) struct Terms {
     pub small_packet: u16,
 }
 
+/// Where the scheduler puts a link among its equals, in the urgent lanes and in the others.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Rank {
+    pub urgent: usize,
+    pub bulk: usize,
+}
+
 pub(crate) struct Link {
     pub connection: Connection,
     pub mesh: MeshId,
@@ -69,8 +76,7 @@ pub(crate) struct Link {
     /// QUIC may have packets of its own to send: acknowledgements, reports or the handshake.
     pub has_chores: bool,
     pub pacer: Pacer,
-    /// Where the scheduler puts the link among its equals.
-    pub rank: usize,
+    pub rank: Rank,
     /// The frames that it has yet to send for a sounding.
     pub padding: usize,
     pub incoming: Incoming,
@@ -119,7 +125,7 @@ impl Link {
             held_back: false,
             has_chores: true,
             pacer: Pacer::new(now, cap.rate),
-            rank: 0,
+            rank: Rank::default(),
             padding: 0,
             incoming: Incoming::new(Layout::new(terms.members)),
             outgoing: None,
