@@ -94,6 +94,7 @@ impl Driver {
             let mut known = None;
             for (at, datagram) in datagrams {
                 let Some(at) = self.board.wire.socket.admit(datagram.len(), at) else { continue };
+                self.board.wire.intake.count(now, datagram.len());
                 let Some((frame, shard)) = Frame::parse(datagram) else {
                     packets.push(datagram.into());
                     continue;

@@ -311,6 +311,7 @@ impl Link {
             self.reporter.owe(now);
         }
         self.incoming_rate = Some(report.rate as f64);
+        self.cap.downlink = report.intake as f64;
         self.outages.hear(now, report.unreached);
         self.frame_size.confirm(report.longest_probe.into());
         if let Some(sample) = self.gauge.take(now, report, self.rtt(), &wire.socket.lateness) {

@@ -131,7 +131,8 @@ impl Link {
         let due = self.reporter.is_due(now);
         let report = due.then(|| self.reporter.report(now, self.repairs.take_progress(), rate));
         if let Some(report) = report {
-            let report = Report { unreached: self.outages.take(), ..report };
+            let intake = wire.intake.peak as u64;
+            let report = Report { unreached: self.outages.take(), intake, ..report };
             // A peer that takes no datagrams gets no reports, which slows only its own sending.
             let _ = self.connection.datagrams().send(codec::encode(&report).into(), true);
         }

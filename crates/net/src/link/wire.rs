@@ -1,7 +1,7 @@
 //! What a link is handed when its turn to send comes.
 
 use crate::Lane;
-use crate::{pacer::Pacer, socket::Socket};
+use crate::{pacer::Pacer, rate::Intake, socket::Socket};
 
 /// What a link's turn to send is for.
 #[derive(Clone, Copy, PartialEq)]
@@ -19,6 +19,7 @@ pub(crate) struct Wire {
     pub socket: Socket,
     /// Paces the whole node.
     pub budget: Pacer,
+    pub intake: Intake,
     /// A link has found congestion, which may be the uplink's.
     pub alarmed: bool,
     /// A link has reported heavy loss since the last sounding, whether or not that counted.
@@ -29,6 +30,13 @@ pub(crate) struct Wire {
 
 impl Wire {
     pub fn new(socket: Socket, budget: Pacer) -> Self {
-        Self { socket, budget, alarmed: false, has_lost_much: false, packets: Vec::new() }
+        Self {
+            intake: Intake::new(budget.free_at),
+            socket,
+            budget,
+            alarmed: false,
+            has_lost_much: false,
+            packets: Vec::new(),
+        }
     }
 }

@@ -30,9 +30,26 @@ const MAX_DRAINS: u32 = 4;
 /// Cuts this recent are undone when the uplink turns out to be the bottleneck.
 const PARDON: Duration = Duration::from_secs(5);
 
+/// Many senders that meet at one receiver for a moment look like a narrow path. So after a deep cut
+/// the rate rises by this factor with each clear report, up to half of what it was.
+const REBOUND: f64 = 4.0;
+/// Nor does it rebound past this share of what the receiver has been seen to take in.
+const DOWNLINK_SHARE: f64 = 0.25;
+/// If that meets trouble the path is narrow after all, and there is no rebound for this long.
+const DISTRUST: Duration = Duration::from_secs(60);
+
+/// The way back from a deep cut.
+#[derive(Clone, Copy)]
+struct Rebound {
+    target: f64,
+    has_begun: bool,
+}
+
 pub(crate) struct Cap {
     /// Bytes a second.
     pub rate: f64,
+    /// The most that the receiver says it has taken in from all its peers, likewise.
+    pub downlink: f64,
     ceiling: f64,
     tally: Tally,
     /// When the rate last changed or met a queue.
@@ -46,6 +63,9 @@ pub(crate) struct Cap {
     falling: bool,
     /// When the last cut was, and the rate before it and those that came just before.
     before: Option<(Instant, f64)>,
+    rebound: Option<Rebound>,
+    /// When a rebound last met trouble.
+    rebuffed: Option<Instant>,
 }
 
 impl Cap {
@@ -54,6 +74,7 @@ impl Cap {
     pub fn new(now: Instant, budget: f64, peers: usize) -> Self {
         Self {
             rate: (budget / (peers as f64).sqrt()).max(MIN_RATE),
+            downlink: 0.0,
             ceiling: budget.max(MIN_RATE),
             tally: Tally::default(),
             since: now,
@@ -62,6 +83,8 @@ impl Cap {
             drains: 0,
             falling: false,
             before: None,
+            rebound: None,
+            rebuffed: None,
         }
     }
 
@@ -74,6 +97,10 @@ impl Cap {
         let binds = sample.is_data && sample.link_pace > 0.7 * self.rate;
         self.queued_since = self.queued_since.filter(|_| assessment == Assessment::Queued && binds);
         self.drains = if assessment == Assessment::Queued { self.drains } else { 0 };
+        if assessment != Assessment::Clear && self.rebound.is_some_and(|it| it.has_begun) {
+            self.rebound = None;
+            self.rebuffed = Some(now);
+        }
         match assessment {
             Assessment::Congested(share) => {
                 let delivered = sample.link_pace.min(self.rate) * share;
@@ -87,7 +114,11 @@ impl Cap {
                 } else {
                     Duration::ZERO
                 };
-                self.before = Some((now, self.pardonable(now).unwrap_or(self.rate)));
+                let before = self.pardonable(now).unwrap_or(self.rate);
+                self.before = Some((now, before));
+                if self.rebuffed.is_none_or(|at| now - at > DISTRUST) && rate < before / 2.0 {
+                    self.rebound = Some(Rebound { target: before / 2.0, has_begun: false });
+                }
                 self.set(now, rate, next);
             }
             Assessment::Queued => self.drain(now, binds, next),
@@ -110,6 +141,13 @@ impl Cap {
         if now - self.since < TRIAL || self.rate == self.ceiling {
             return;
         }
+        let room = DOWNLINK_SHARE * self.downlink;
+        self.rebound.take_if(|rebound| rebound.target.min(room) <= self.rate);
+        if let Some(rebound) = &mut self.rebound {
+            rebound.has_begun = true;
+            let rate = (REBOUND * self.rate).min(rebound.target).min(room);
+            return self.set(now, rate, next);
+        }
         let time = (now - self.since).min(CALM);
         self.calm += time;
         let share = self.calm.saturating_sub(CALM).div_duration_f64(DOUBLING).powi(2);
@@ -120,7 +158,9 @@ impl Cap {
     /// Undoes the recent cuts, and forgets what was sent so far.
     pub fn pardon(&mut self, now: Instant, next: u32) {
         let rate = self.pardonable(now).map_or(self.rate, |before| before.max(self.rate));
-        (self.before, self.falling) = (None, false);
+        self.before = None;
+        self.rebound = None;
+        self.falling = false;
         self.set(now, rate, next);
     }
 
@@ -131,5 +171,56 @@ impl Cap {
     fn set(&mut self, now: Instant, rate: f64, next: u32) {
         (self.rate, self.since, self.tally) = (rate, now, Tally::starting_at(next));
         self.queued_since = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: f64 = 12.5e6;
+
+    /// Sends at the cap over a path of this many bytes a second, with a report every half second.
+    /// Returns the cap after each.
+    fn run(downlink: f64, capacities: impl Iterator<Item = f64>) -> Vec<f64> {
+        let mut now = Instant::now();
+        let mut cap = Cap::new(now, 10.0 * START, 100);
+        cap.downlink = downlink;
+        let mut first = 0;
+        let report = |capacity: f64| {
+            now += Duration::from_millis(500);
+            let frames = (cap.rate / 3000.0) as u32;
+            let lost = (f64::from(frames) * (1.0 - capacity / cap.rate)) as u32;
+            let queue = Duration::from_millis(if lost > 0 { 50 } else { 0 });
+            let link_pace = cap.rate;
+            let sample = Sample {
+                first,
+                frames,
+                lost,
+                link_pace,
+                queue,
+                is_data: true,
+                ..Sample::default()
+            };
+            first += frames;
+            cap.hear(now, &sample, first);
+            cap.rate
+        };
+        capacities.map(report).collect()
+    }
+
+    #[test]
+    fn a_cap_rebounds_from_a_moments_crowd() {
+        let caps = run(10.0 * START, [START / 16.0, 10.0 * START, 10.0 * START].into_iter());
+        assert!(caps[0] < START / 16.0 && caps[2] == START / 2.0, "{caps:?}");
+    }
+
+    #[test]
+    fn a_narrow_path_is_overshot_only_once_and_a_narrow_downlink_never() {
+        let capacity = START / 16.0;
+        for (downlink, overshoots) in [(10.0 * START, 1), (capacity, 0)] {
+            let caps = run(downlink, std::iter::repeat_n(capacity, 80));
+            assert_eq!(caps.iter().filter(|cap| **cap > 1.5 * capacity).count(), overshoots);
+        }
     }
 }

@@ -10,6 +10,7 @@
 mod cap;
 mod delay;
 mod gauge;
+mod intake;
 mod least;
 mod report;
 mod sounding;
@@ -20,6 +21,7 @@ mod uplink;
 
 pub(crate) use cap::Cap;
 pub(crate) use gauge::{Burst, Gauge};
+pub(crate) use intake::Intake;
 pub(crate) use least::Least;
 pub(crate) use report::{Report, Reporter};
 pub(crate) use sounding::Sounding;

@@ -26,6 +26,8 @@ pub(crate) struct Report {
     pub longest_probe: u16,
     /// The bytes a second at which the reporter may send on this link.
     pub rate: u64,
+    /// The most bytes a second that it has taken in from all its peers.
+    pub intake: u64,
     /// It has lately been slow to read its socket, which may have overflowed.
     pub lagged: bool,
     /// It wants a report in return.
@@ -97,6 +99,7 @@ impl Reporter {
             newest: progress.newest.map(|(serial, at)| (serial, micros(at))),
             longest_probe: progress.longest_probe as u16,
             rate: rate as u64,
+            intake: 0,
             lagged: self.lagged_at.is_some_and(|at| now - at < LAG_MEMORY),
             asks: self.asks,
             unreached: None,
