@@ -37,5 +37,6 @@ A cold session was refused for a warm one's disk: 3,820 MiB for 100 million mult
 opened values now count only up to the windows and the 32 checkpoints that it keeps, which gives about 1,130 MiB.
 
 Memory was low for a large catalogue. At 2,000,000 cells and the level `cells` the estimate was 1.2 GB, and four nodes peaked at 1.47
-to 1.92 GB; another run reached 2.09. The job itself had been left out, and now counts three times. Since a node that passes its
+to 1.92 GB; another run reached 2.09. The job itself had been left out, and now counts three times. That gives 1.6 GB, against
+peaks of 1.62 to 1.96 in a further run. Since a node that passes its
 limit is killed, approval also leaves a third of the limit free.

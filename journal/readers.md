@@ -25,4 +25,5 @@ them in breach. One run each, on a busy machine. The night itself peaked at 1,83
 | `evidence` | 162 | 1,553 | `evidence`, with 64 unlike queries | 162 | 1,990 |
 
 Twelve parts mixed peaked at 2,225 MiB, but took 380 s. The first design looked for a shared answer only once it had the
-turn, and by then the earlier readers of that part had finished. Readers now join a part as they arrive.
+turn, and by then the earlier readers of that part had finished. Readers now join a part as they arrive, and the
+same mix takes 106 s and 2,000 MiB. The table was measured before that change.

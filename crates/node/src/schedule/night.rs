@@ -19,8 +19,8 @@ use std::{
 };
 use tidewater_base::{Digest, PartySet};
 
-/// How long a bank that comes late waits for the offers to arrive, before it falls back.
-const FETCH_PATIENCE: Duration = Duration::from_secs(20);
+/// How long a bank that comes late waits for terms that are on their way, before it falls back.
+const PATIENCE: Duration = Duration::from_secs(20);
 /// The pause after a refusal, which is likely to last.
 const RETRY: Duration = Duration::from_secs(15);
 
@@ -29,6 +29,7 @@ const RETRY: Duration = Duration::from_secs(15);
 pub(super) struct Night {
     order: Arc<Standing>,
     night: Scheduled,
+    /// When it was first attended to under the roster in service.
     began: Instant,
     /// With the name of the night before and the roster, which they were made for.
     scales: Option<(Option<String>, Digest, Arc<Scales>)>,
@@ -88,7 +89,9 @@ impl Night {
             offers.push(Offer { digest, by, kind });
         }
 
-        let is_patient = is_fetching && self.began.elapsed() < FETCH_PATIENCE;
+        // After a handover the node first approves again what it had approved.
+        let is_new = self.began.elapsed() < PATIENCE;
+        let is_patient = is_new && (is_fetching || has_unrun(hub).await?);
         let is_sure = scales.is_sure && view.engine.caught_up && !is_patient;
         let situation = Situation {
             committee,
@@ -184,6 +187,9 @@ impl Night {
         }
         let (hub, order, night) = (hub.clone(), self.order.clone(), self.night.clone());
         let scales = Arc::new(blocking(move || Scales::new(&hub, &order, &night)).await?);
+        if self.scales.as_ref().is_none_or(|(_, under, _)| *under != roster) {
+            self.began = Instant::now();
+        }
         self.scales = Some((last, roster, scales.clone()));
         self.weighed.clear();
         Ok(scales)
@@ -279,4 +285,8 @@ impl Night {
         };
         Remark { note, error }
     }
+}
+
+async fn has_unrun(hub: &Arc<Hub>) -> Result<bool, Problem> {
+    hub.with_archive(|hub| Ok(!hub.archive.unrun()?.is_empty())).await
 }

@@ -44,7 +44,7 @@ impl Consortium {
         cards
     }
 
-    fn successor(&self, cards: Vec<Card>) -> Roster {
+    pub fn successor(&self, cards: Vec<Card>) -> Roster {
         Roster::new("harbour", Some(self.roster.id()), cards).unwrap()
     }
 
@@ -59,7 +59,7 @@ impl Consortium {
     }
 
     /// Approves a roster at a bank, again for as long as its node says to.
-    fn approve_at(&self, bank: usize, new: &Roster) {
+    pub fn approve_at(&self, bank: usize, new: &Roster) {
         eventually("the approval", || match self.banks[bank].client().hand_over(&term(new)) {
             Ok(_) => true,
             refused => {

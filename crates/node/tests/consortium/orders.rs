@@ -211,3 +211,43 @@ fn the_second_releases_orders_get_todays_text_and_keep_last_nights_catalogue() {
     let terms = consortium.banks[1].client().terms(&name, &TermsRequest::default()).unwrap();
     assert_eq!(terms.preview.source, source);
 }
+
+#[test]
+fn setting_an_order_again_replaces_what_it_approved_before_that_was_due() {
+    let consortium = Consortium::found(4);
+    let (bank, cutoff) = (&consortium.banks[0], now() + 7200);
+    let name = set(bank, cutoff, &catalogue(), None);
+    // These are the order's own terms, as a clock that ran ahead would have approved them.
+    let early = SessionRequest { cutoff_unix_s: Some(cutoff), ..clearing(&name, &catalogue()) };
+    bank.client().approve(&early).unwrap();
+    let again = bank.client().set_schedule(&order(cutoff, &regrouped(), None)).unwrap();
+    assert_eq!((&again.next.name, again.unchanged), (&name, None));
+    assert_eq!(bank.client().status().unwrap().sessions[0].proposal, again.next.proposal);
+
+    // Terms that are not the order's were approved by hand, and stay.
+    bank.client().approve(&early).unwrap();
+    let again = bank.client().set_schedule(&order(cutoff, CATALOGUE, None)).unwrap();
+    assert_eq!(again.unchanged, Some(name));
+}
+
+#[test]
+fn a_night_keeps_its_terms_across_a_handover_and_a_follower_says_that_its_member_has_left() {
+    let mut consortium = Consortium::found(5);
+    let (today, cutoff) = (catalogue().replace("house,900", "house,901"), halfway_in(0));
+    let name = set(&consortium.banks[4], cutoff, &today, None);
+    for bank in &consortium.banks[..4] {
+        eventually("the proposal", || {
+            !bank.client().status().unwrap().proposals.is_empty()
+                || bank.client().session(&name).is_ok()
+        });
+        set(bank, cutoff, &catalogue(), Some("bank-004"));
+    }
+    assert_eq!(opened_on(&consortium, &name), today);
+    consortium.banks.pop();
+    let new = consortium.successor(consortium.roster.cards()[..4].to_vec());
+    (0..4).for_each(|bank| consortium.approve_at(bank, &new));
+    consortium.await_switch(&new);
+    assert_eq!(opened_on(&consortium, &name), today);
+    let error = scheduled(&consortium.banks[0]).error.unwrap();
+    assert!(error.contains("bank-004, which is no longer a member"), "{error}");
+}

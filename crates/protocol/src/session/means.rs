@@ -4,8 +4,8 @@ use crate::MAX_DOCUMENT;
 use std::collections::BTreeSet;
 use tidewater_program::Footprint;
 
-/// The most array entries that a node computes for one session: some minutes of a core. A node
-/// answers nobody between two openings, so much more would look like its death.
+/// The most array entries that a node computes for one session: some minutes of a core. Results
+/// are delivered in order, so much more would hold up every later night.
 const MAX_WORK: u64 = 1 << 36;
 
 /// What a party can spare for a session.
