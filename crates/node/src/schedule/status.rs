@@ -21,6 +21,8 @@ impl Standing {
         let since_s = (self.since_unix_ms / 1000).max(now_s.saturating_sub(LOOK_BACK_S));
         let night = self.first(since_s, |name| Some(name) > last && view.ending(name).is_none());
         let Scheduled { name, cutoff_unix_s, .. } = night;
+        let extended_s = view.session(&name).and_then(|session| session.extended_to);
+        let cutoff_unix_s = extended_s.unwrap_or(cutoff_unix_s);
         (cutoff_unix_s <= now_s).then_some(MissingNight { name, cutoff_unix_s })
     }
 

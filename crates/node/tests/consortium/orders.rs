@@ -179,6 +179,11 @@ fn each_prefix_has_its_own_order_and_an_order_may_have_several_cut_offs() {
     let second = scheduled(&consortium.banks[0]);
     assert_eq!(second.cutoff_unix_s, first + 200);
     opened_on(&consortium, &second.name);
+    let later = now() + 4;
+    consortium.banks[..3].iter().for_each(|bank| bank.client().extend(&name, later).unwrap());
+    eventually("a night that is extended is missing only from then on", || {
+        scheduled(&consortium.banks[0]).missing.is_some_and(|night| night.cutoff_unix_s == later)
+    });
     consortium.banks.iter().for_each(|bank| drop(bank.client().submit_csv(&name, &book(""), None)));
     consortium.banks[0].reach(&name, Milestone::Delivered);
     assert_eq!(missing(), None);
