@@ -49,6 +49,11 @@ Folders recorded with each released binary: settled, in mid-night, behind a hand
 night. Two tests kill a real process after ever more changes to its folder, through the copy, the founding, the inheritance and the erasing.
 A hook lets a node pass for the next release, which tests the reader of today's tables before any release needs it. Power loss was not tested.
 
+With the second release's real binary, seven banks and 20,000 cells: one bank upgraded alone, went back, and was needed for the next night.
+Five then upgraded in mid-night, exactly a quorum, while one of them was killed every 0.2 s. They founded nothing during 465 kills, since a
+quorum was hardly ever up, and were caught up 0.9 s after the killing stopped. The other two followed and were needed. The old binary then
+refused the folder and left every byte as it was.
+
 ## Beside it
 
 **A twin is named by the peer that turns it away.** The party with the lower number picks a pair's connection, so a second node with one key is

@@ -4,12 +4,13 @@
 //! it would keep a receipt for a night that never ends, and not know.
 
 use crate::{Error, Folder};
+use tidewater_program::FILER_AXIS;
 use tidewater_protocol::{Proposal, inheritance::Unfinished};
 
 /// Whether filers may hold receipts for a session of release `from`: whether its job has a register.
 /// The first two releases had no filers.
 fn may_hold_filers_receipts(from: u32, proposal: &Proposal) -> bool {
-    from > 2 && proposal.job.axes.contains_key("filer")
+    from > 2 && proposal.job.axes.contains_key(FILER_AXIS)
 }
 
 /// The unfinished sessions that hold an upgrade up, since `node.toml` does not list them.
@@ -37,4 +38,32 @@ pub(super) fn check(folder: &Folder, from: u32, unfinished: &[Unfinished]) -> Re
          may_interrupt = {names:?} in node.toml"
     );
     Err(Error::file(folder.path(), cause))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+    use tidewater_program::Job;
+    use tidewater_protocol::{Cutoff, RELEASE};
+
+    fn session(name: &str, axis: &str) -> Unfinished {
+        let job = Job { axes: [(axis.into(), Vec::new())].into(), ..Job::default() }.into();
+        let proposal = Proposal { name: name.into(), job, cutoff: Cutoff::Manual, cold: false };
+        Unfinished { proposal, figures: None }
+    }
+
+    #[test]
+    fn a_night_with_filers_holds_an_upgrade_up_until_the_operator_lets_it_go() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::create(root.path().join("bank"), "", "", &Config::default()).unwrap();
+        let open = [session("monday", FILER_AXIS), session("plain", "cell")];
+        let refusal = check(&folder, RELEASE, &open).unwrap_err().to_string();
+        assert!(refusal.contains(r#"may_interrupt = ["monday"]"#), "{refusal}");
+        // There, an axis of that name was a program's own.
+        check(&folder, 2, &open).unwrap();
+        let may_interrupt = ["monday".into()].into();
+        folder.set_config(&Config { may_interrupt, ..Config::default() }).unwrap();
+        check(&folder, RELEASE, &open).unwrap();
+    }
 }
