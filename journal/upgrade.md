@@ -1,5 +1,7 @@
 # The upgrade
 
+[A later entry](upgrade-path.md) makes this the path of every release, and moves its commit point.
+
 ## Problem
 
 The first release stored results padded, in two fields that no longer exist, and its ledger only as a
