@@ -109,6 +109,9 @@ impl Findings {
             Readiness::CaughtUp => (Level::Ok, "runs, and has caught up"),
         };
         self.add(level, "node", state);
+        for lack in status.lacks.iter().filter(|_| status.readiness == Readiness::Active) {
+            self.add(Level::Warning, "lacks", crate::progress::describe_lack(lack));
+        }
         if let Some(stall) = &status.stall {
             self.add(Level::Problem, "log", describe_stall(stall));
         }
@@ -149,6 +152,9 @@ impl Findings {
         }
         self.twin(status);
         self.certificate(status);
+        for bank in &status.debtors {
+            self.add(Level::Warning, bank, crate::progress::DEBT);
+        }
         for bank in &status.forkers {
             self.add(Level::Warning, bank, "has signed two blocks for one round of the log");
         }

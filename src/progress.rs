@@ -4,7 +4,7 @@ use crate::context::{Context, Patience, aligned, listed, printable, utc, word_pa
 use anyhow::Result;
 use clap::Args;
 use tidewater_node::api::{
-    Milestone, MissingNight, Peer, Phase, Progress, Readiness, Session, Stall, Status, word,
+    Lack, Milestone, MissingNight, Peer, Phase, Progress, Readiness, Session, Stall, Status, word,
 };
 
 /// The arguments of `status`.
@@ -36,6 +36,16 @@ pub fn describe_twin(witnesses: &[String]) -> String {
     format!("another node is using this bank's key, as seen by {}", listed(witnesses))
 }
 
+/// What a node lacks, in one line.
+pub fn describe_lack(Lack { session, from, reason, .. }: &Lack) -> String {
+    let session = session.as_ref().map(|name| format!("{name}: ")).unwrap_or_default();
+    let from = if from.is_empty() { String::new() } else { format!("; dealt by {}", listed(from)) };
+    format!("{session}{reason}{from}")
+}
+
+/// What a debtor has done.
+pub const DEBT: &str = "gave no true seed when spoilt stock was audited; it may have been down";
+
 fn describe_status(status: &Status) -> String {
     let Status { bank, consortium, roster, margin, quorum, .. } = status;
     let mut facts = vec![
@@ -43,6 +53,7 @@ fn describe_status(status: &Status) -> String {
         ("Roster", roster.to_string()),
         ("Margin", format!("{margin} above the quorum of {quorum}")),
     ];
+    facts.extend(status.lacks.iter().map(|lack| ("Lacks", describe_lack(lack))));
     facts.extend(status.stall.iter().map(|stall| ("Log", describe_stall(stall))));
     facts.extend(status.sessions.iter().map(|session| ("Session", describe_session(session))));
     facts.extend(status.interrupted.iter().map(|name| {
@@ -89,6 +100,7 @@ fn describe_status(status: &Status) -> String {
     if !status.twin_seen_by.is_empty() {
         facts.push(("Key", describe_twin(&status.twin_seen_by)));
     }
+    facts.extend(status.debtors.iter().map(|bank| ("In debt", format!("{bank} {DEBT}"))));
     facts.extend(status.forkers.iter().map(|bank| ("Fork", format!("{bank} forked the log"))));
     let facts: Vec<_> = facts.into_iter().map(|(name, fact)| vec![name.into(), fact]).collect();
     let peers = status.peers.iter().filter(|peer| peer.name != *bank);

@@ -52,7 +52,7 @@ function listed(names) {
 const down = ({ peers }) => peers.filter((peer) => !peer.up).map((peer) => peer.name);
 
 function notices(status) {
-  const { stall, sessions, handover, margin, interrupted, damaged, liars } = status;
+  const { stall, sessions, handover, margin, interrupted, damaged, liars, debtors, lacks } = status;
   const unsound = [...new Set([...down(status), ...liars.map((liar) => liar.bank)])];
   return [
     stallNotice("The log", stall),
@@ -60,6 +60,10 @@ function notices(status) {
     margin < 0 && make("p.notice.bad",
       `This node is ${-margin} short of a quorum of sound links. Down or lying: ${unsound.join(", ")}.`),
     liars.length > 0 && make("p.notice.warn", `Proven to lie: ${listed([...new Set(liars.map((liar) => liar.bank))])}.`),
+    debtors.length > 0 && make("p.notice.warn",
+      `Gave no true seed when spoilt stock was audited, perhaps for being down: ${listed(debtors)}.`),
+    ...lacks.map(({ session, from, reason }) => make("p.notice.warn",
+      `${session ? `For ${session}, this` : "This"} node lacks ${reason}.${from.length ? ` Dealt by ${listed(from)}.` : ""}`)),
     ...cancelled(status).map(({ name, cause }) => make("p.notice.warn", `${name} has ended without a result: ${cause}.`)),
     ...interrupted.map((name) => make("p.notice.warn",
       `The upgrade interrupted ${name}. Run it again with "tidewater approve NEW --from ${name}", or cancel it.`)),

@@ -1,7 +1,7 @@
 //! The status that operators see, put together from the engine, the log and the network.
 
 use crate::{
-    api::{Liar, Peer, Phase, Problem, Readiness, Session, Stall, Status},
+    api::{Lack, Liar, Peer, Phase, Problem, Readiness, Session, Stall, Status},
     handover,
     hub::{View, unix_ms},
     proposals::cutoff_unix_s,
@@ -10,7 +10,7 @@ use crate::{
 };
 use tidewater_base::{Party, PartySet};
 use tidewater_net::{LinkError, PeerStatus};
-use tidewater_protocol::{self as protocol, SessionStatus};
+use tidewater_protocol::{self as protocol, Missing, SessionStatus};
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// A log that waits this many seconds for one round is reported as stalled.
@@ -41,6 +41,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         roster: roster.id(),
         bank: roster.cards()[me].name.clone(),
         readiness,
+        lacks: lacks(service, view),
         quorum,
         margin: (up - liars).len() as i64 - quorum as i64,
         round: log.status.round,
@@ -49,6 +50,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         proposals: terms::proposed(view, service),
         peers,
         liars: lies().map(liar).collect(),
+        debtors: names(service, view.engine.debts.keys().copied()),
         forkers: names(service, log.status.forkers.iter()),
         twin_seen_by: names(service, (0..links.len()).filter(|party| links[*party].sees_twin)),
         api_certificate: view.api_certificate.clone(),
@@ -74,6 +76,34 @@ pub(crate) fn readiness(service: &Service, view: &View) -> Readiness {
         (true, false) => Readiness::Active,
         _ if service.log_view().status.founded => Readiness::Joining,
         _ => Readiness::Founding,
+    }
+}
+
+fn lacks(service: &Service, view: &View) -> Vec<Lack> {
+    let lack = |lack: &protocol::Lack| Lack {
+        what: lack.what,
+        session: lack.session.clone(),
+        from: names(service, lack.from.iter().copied()),
+        reason: explain(lack.what).to_owned(),
+    };
+    // An engine that has yet to start has no status of its own.
+    if !view.engine.active && view.engine.lacks.is_empty() {
+        return vec![lack(&protocol::Lack { what: Missing::Log, session: None, from: Vec::new() })];
+    }
+    view.engine.lacks.iter().map(lack).collect()
+}
+
+fn explain(missing: Missing) -> &'static str {
+    match missing {
+        Missing::Log => "a quorum's word on how far the log has got",
+        Missing::Results => "results that its peers have delivered, which it is fetching",
+        Missing::Verdict => "the verdict of a sealed session, which it may have signed before",
+        Missing::InputShares => "its shares of books, which come from their banks or by a repair",
+        Missing::StockShares => {
+            "its shares of the stock, which come from their dealers or else with new stock"
+        }
+        Missing::FilersShares => "its shares of filers' books, which come with the next fold",
+        Missing::Fragments => "fragments that it vouched for, which it is rebuilding",
     }
 }
 

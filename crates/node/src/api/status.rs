@@ -4,7 +4,7 @@ use super::{HandoverStatus, ResultSummary, Session, Stall};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::Digest;
-use tidewater_protocol::Offence;
+use tidewater_protocol::{Missing, Offence};
 use utoipa::ToSchema;
 
 /// A node's view of the consortium.
@@ -23,6 +23,8 @@ pub struct Status {
     pub bank: String,
     /// How ready it is.
     pub readiness: Readiness,
+    /// Why it is not caught up. This is empty exactly if it is.
+    pub lacks: Vec<Lack>,
     /// The members needed to make progress.
     pub quorum: usize,
     /// Linked members not proven to lie, this one included, less the quorum.
@@ -39,6 +41,8 @@ pub struct Status {
     pub peers: Vec<Peer>,
     /// Proven lies. Nobody is here for being slow.
     pub liars: Vec<Liar>,
+    /// Members that gave no true seed when spoilt stock was audited. One that was down then is here too.
+    pub debtors: Vec<String>,
     /// Members seen with two blocks in one round. A restored node can do that innocently.
     pub forkers: Vec<String>,
     /// The members that say that another node has linked to them with this bank's key, within the
@@ -83,6 +87,20 @@ pub struct ApiCertificate {
     pub expires_unix_s: u64,
     /// Why the node does not serve the one that is in the files now.
     pub refused: Option<String>,
+}
+
+/// Something that a node should hold, and does not yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Lack {
+    /// `log`, `results`, `verdict`, `input-shares`, `stock-shares`, `filers-shares` or `fragments`.
+    #[schema(value_type = String)]
+    pub what: Missing,
+    /// The session, if it is about one.
+    pub session: Option<String>,
+    /// The members that dealt the shares, if they are known.
+    pub from: Vec<String>,
+    /// What is missing and how it will come, in words.
+    pub reason: String,
 }
 
 /// How ready a node is.

@@ -6,11 +6,11 @@
 use super::{Cut, LotState, LotUse};
 use crate::{
     BlobId, LotId, Rejected,
-    ledger::{Env, Session},
+    ledger::{Env, Ledger, Session},
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tidewater_base::{Party, PartySet};
+use tidewater_base::{Committee, Party, PartySet};
 use tidewater_sharing::reduction::Dropped;
 
 /// What liars have done to the lots of all of a roster's sessions.
@@ -59,6 +59,25 @@ impl Spoilage {
         let debt = self.debts.get_mut(&dealer).expect("it was charged when the lot was burnt");
         *debt -= 1;
         self.debts.retain(|_, debt| *debt > 0);
+    }
+}
+
+impl Ledger {
+    /// The debts, but for those of lots that have only just been burnt, and that most still owe.
+    pub fn overdue_debts(&self, committee: Committee) -> BTreeMap<Party, u32> {
+        let mut spoilage = self.record.spoilage.clone();
+        for session in self.sessions.values() {
+            for id in &session.online.attempt.setbacks.burnt {
+                let lot = &session.preprocessing.lots[id];
+                if let (LotState::Burnt { seeds, .. }, LotUse::Stock(_)) = (&lot.state, &lot.usage)
+                    && seeds.len() + committee.t() < lot.dealings.len()
+                {
+                    let owing = lot.dealings.keys().filter(|dealer| !seeds.contains_key(dealer));
+                    owing.for_each(|dealer| spoilage.credit(*dealer));
+                }
+            }
+        }
+        spoilage.debts
     }
 }
 

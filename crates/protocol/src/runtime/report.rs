@@ -48,7 +48,7 @@ impl Engine {
             inherited: tasks.heir.as_ref().and_then(|heir| heir.succession.clone()),
             damaged: tasks.results.damaged().cloned().collect(),
             liars: self.liars(),
-            debts: ledger.record.spoilage.debts.clone(),
+            debts: ledger.overdue_debts(self.shared.identity.committee()),
             lag_ms: lag.iter().map(|lag| lag.as_millis() as u64).collect(),
             rejected_votes: self.rejected.clone(),
             handover: tasks.membership.status(ledger, self.shared.identity.committee()),
