@@ -1,4 +1,4 @@
-//! When the ledger burns a lot to find who lied, and what it remembers of that across sessions.
+//! When the ledger burns a lot to find who lied, and what its dealers then owe.
 //!
 //! A slice fails only if its king cheats or is lied to. So once more than t kings have failed, some
 //! honest one was lied to, and an audit will name a liar.
@@ -8,24 +8,9 @@ use crate::{
     BlobId, LotId, Rejected,
     ledger::{Env, Ledger, Session},
 };
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Committee, Party, PartySet};
 use tidewater_sharing::reduction::Dropped;
-
-/// What liars have done to the lots of all of a roster's sessions.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Spoilage {
-    /// For each dealer, the burnt lots for which it owes a true seed. Once such a lot is gone, its
-    /// debt stays.
-    pub debts: BTreeMap<Party, u32>,
-    /// The kings whose slices have failed since the last lot was burnt.
-    failed: PartySet,
-    /// The rounds of thin lots since an audit last had a party blamed.
-    thin_rounds: u32,
-    /// How many parties were blamed at the last of those.
-    blamed: usize,
-}
 
 /// What a lot's check has found, or its closing if it needs none.
 pub(super) struct Grading {
@@ -35,31 +20,6 @@ pub(super) struct Grading {
     pub dropped: Dropped,
     /// The kings that gave up, or whose slices did not pass. Those that were late are not among them.
     pub failed: PartySet,
-}
-
-impl Spoilage {
-    /// Counts a round of thin lots, and says whether one of them is to be burnt.
-    ///
-    /// Liars can make a lot thin without a lie if an honest king is late. So the gap between such
-    /// burns doubles, up to `max_gap`, for as long as they get nobody blamed.
-    fn counts_a_burn(&mut self, blamed: usize, max_gap: u32) -> bool {
-        if blamed > self.blamed {
-            self.thin_rounds = 0;
-            self.blamed = blamed;
-        }
-        self.thin_rounds += 1;
-        self.thin_rounds.is_power_of_two() || self.thin_rounds.is_multiple_of(max_gap)
-    }
-
-    fn charge(&mut self, dealer: Party) {
-        *self.debts.entry(dealer).or_default() += 1;
-    }
-
-    fn credit(&mut self, dealer: Party) {
-        let debt = self.debts.get_mut(&dealer).expect("it was charged when the lot was burnt");
-        *debt -= 1;
-        self.debts.retain(|_, debt| *debt > 0);
-    }
 }
 
 impl Ledger {

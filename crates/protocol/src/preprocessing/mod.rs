@@ -23,6 +23,7 @@ mod queries;
 mod reduction;
 mod rules;
 mod sizing;
+mod spoilage;
 mod state;
 pub(crate) mod stock;
 mod stragglers;
@@ -32,9 +33,9 @@ pub(crate) mod tape;
 mod tests;
 mod window;
 
-pub use burning::Spoilage;
 pub use lots::DRAFTS;
 pub use rules::Motion;
+pub use spoilage::Spoilage;
 pub use state::{Cut, Lot, LotPhase, LotState, LotUse, Preprocessing, Setbacks, Slice};
 
 use crate::LotId;
