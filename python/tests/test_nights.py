@@ -2,10 +2,11 @@
 
 import json
 import threading
-from datetime import date
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from time import sleep
 
 import pandas
 import pytest
@@ -93,6 +94,29 @@ def test_a_schedule_and_a_cancellation(folders: list[Path]) -> None:
     node.approve("slip", CATALOGUE)
     node.cancel("slip")
     assert all(session["name"] != "slip" for session in node.status()["sessions"])
+
+
+def test_a_night_is_extended_and_its_chain_verified(folders: list[Path], tmp_path: Path) -> None:
+    banks = [Client.from_folder(folder) for folder in folders]
+    agreed = datetime.now(UTC) + timedelta(seconds=5)
+    for bank in banks:
+        bank.approve("extended", CATALOGUE, cutoff=agreed)
+    # Without books it cannot be sealed before the votes are in.
+    later = agreed + timedelta(seconds=5)
+    for bank in banks:
+        bank.extend("extended", later)
+    while (session := banks[0].wait("extended", "open")["running"])["extended_from_unix_s"] is None:
+        sleep(0.05)
+    assert session["cutoff_unix_s"] == int(later.timestamp())
+    assert not banks[0].own_book("extended")["counts"]
+    filed = [
+        bank.submit("extended", pandas.DataFrame({"cell": ["a"], "amount": [1]})) for bank in banks
+    ]
+    banks[0].wait("extended", timeout=120)
+    assert banks[0].own_book("extended")["counted"]["receipt"] == filed[0].receipt
+    banks[0].save_result("extended", tmp_path / "extended")
+    chain = verify(tmp_path, roster=folders[0] / "roster.json", chain=True)
+    assert chain["sessions"] == ["extended"]
 
 
 def test_a_reading_token_cannot_approve(folders: list[Path]) -> None:
