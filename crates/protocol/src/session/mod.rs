@@ -13,6 +13,7 @@ mod abandon;
 pub mod archive;
 mod closing;
 pub(crate) mod desk;
+mod ending;
 pub(crate) mod filing;
 pub(crate) mod means;
 mod names;
@@ -30,7 +31,7 @@ mod tests;
 
 pub use closing::Closing;
 pub(crate) use desk::has_reached_cutoff;
-pub use names::Ending;
+pub use ending::Ending;
 pub use rules::{Motion, Vote};
 pub use stance::{Stance, Stances};
 

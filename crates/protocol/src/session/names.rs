@@ -5,29 +5,10 @@
 //! that name ignores. So each member archives the endings that it has seen, and *recalls* them in the
 //! next roster's log. That ledger takes a name on the word of t+1, and so tells every member.
 
-use super::{Vote, archive::ENDED, filing::name_digest};
+use super::{Ending, Vote, archive::ENDED, filing::name_digest};
 use crate::{Ledger, Limits, MAX_NAME, Rejected, runtime::context::Cx};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Committee, Disk, Party};
-
-/// How a session ended before its seal.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
-)]
-pub enum Ending {
-    /// By a quorum's votes to cancel.
-    #[error("a quorum cancelled it")]
-    Cancelled,
-    /// With no book, long after its cut-off.
-    #[error("it lapsed, as no bank had filed for it when later sessions needed its place")]
-    Lapsed,
-    /// By a quorum's votes for a successor roster.
-    #[error(
-        "it had too few books after its cut-off, and a quorum gave it up for a change of roster"
-    )]
-    GivenUp,
-}
 
 impl Ledger {
     /// Marks a name as used, and forgets the votes that waited on it.

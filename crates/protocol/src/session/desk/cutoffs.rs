@@ -1,6 +1,6 @@
 //! The bank's part in closing a session: its words on the cut-off, and the votes that time calls for.
 
-use super::Desk;
+use super::{Desk, times::Times};
 use crate::{
     Cutoff, Refusal,
     ledger::Session,
@@ -14,24 +14,6 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// The longest that a party waits before it reads the wall clock again for a cut-off.
 const CLOCK_POLL: Duration = Duration::from_secs(10);
-
-/// How long a session has been waiting, by this party's monotonic clock.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Times {
-    /// Since when this party has known of it.
-    pub known: Option<Duration>,
-    /// Since when its books have been due.
-    pub due: Option<Duration>,
-    /// Runs while it is late, and has a quorum of books.
-    latecomers: Timer,
-}
-
-impl Times {
-    fn next(self, now: Duration, is_due: bool) -> Self {
-        let due = is_due.then(|| self.due.unwrap_or(now));
-        Self { known: self.known.or(Some(now)), due, ..self }
-    }
-}
 
 /// Whether this party's vote to seal is in the ledger, or on its way.
 pub(crate) fn has_reached_cutoff(cx: &mut Cx, session: &Session) -> bool {

@@ -2,6 +2,7 @@
 
 mod commands;
 mod cutoffs;
+mod times;
 mod votes;
 
 pub(crate) use cutoffs::has_reached_cutoff;
@@ -10,11 +11,11 @@ use super::{Stance, abandon::Recollection, filing::Filings, names::Endings, resu
 use crate::{
     Cutoff, Ledger, Means, Refusal, SessionId, Terms, ledger::Session, runtime::context::Cx,
 };
-use cutoffs::Times;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Disk, Party, Table};
 use tidewater_program::Plan;
+use times::Times;
 
 const ORDERS: Table<(), Orders> = Table::public("desk", 1);
 
