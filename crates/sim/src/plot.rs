@@ -74,6 +74,8 @@ pub enum Step {
     Backup(Party),
     /// This party, which is down, loses its disks.
     Lose(Party, Loss),
+    /// Waits, however long it takes, until this party takes commands.
+    Joined(Party),
     /// Waits, however long it takes, until this party reports that it has caught up.
     CaughtUp(Party),
     /// These messages to and from these parties are held back. Links stay up.
@@ -146,6 +148,7 @@ impl Step {
             Self::Until(night, milestone) => {
                 return waited >= PATIENCE || milestone.is_reached(world.ledger(), night);
             }
+            Self::Joined(party) => return world.status(party).is_some_and(|status| status.active),
             Self::CaughtUp(party) => return !world.nodes[party].recovering,
             Self::CrashInWrite(party, machine, moment) => {
                 let node = &mut world.nodes[party];

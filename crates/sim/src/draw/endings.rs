@@ -60,11 +60,7 @@ impl Draw {
             let one = set([party]);
             let loss = self.pick(&[Loss::Old, Loss::Old, Loss::Empty]);
             operators.extend([Step::Crash(one), Step::Lose(party, loss), Step::Restart(one)]);
-            operators.extend([
-                Step::Wait(ms(10_000)),
-                Step::Abandon(0, one),
-                Step::CaughtUp(party),
-            ]);
+            operators.extend([Step::Joined(party), Step::Abandon(0, one), Step::CaughtUp(party)]);
         }
         operators.extend([Step::Abandon(0, others), Step::Wait(ms(10_000)), Step::Feed(others)]);
         operators.extend([Step::Wait(ms(10_000)), Step::Feed(holder), Step::Feed(all)]);

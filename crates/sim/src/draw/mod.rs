@@ -165,6 +165,8 @@ impl Draw {
 
     fn weather(&mut self, corrupt: PartySet) -> Weather {
         let delay = ms(self.pick(&[50, 200, 200, 400, 400, 1500]));
+        // Its plot must keep up with the night, and gives up on each cue after a minute.
+        let delay = if self.theme == Theme::Amnesia { delay.min(ms(200)) } else { delay };
         let per_party = 1.0 / (self.committee.n * self.committee.n) as f64;
         Weather {
             delay,

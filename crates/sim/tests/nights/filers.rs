@@ -4,7 +4,7 @@ use crate::*;
 use tidewater_lies::{Cheat, Trick};
 use tidewater_program::Status;
 use tidewater_protocol::{
-    Command, Motion, Vote,
+    Command, Missing, Motion, Vote,
     filers::{self, Seat},
     ledger::Base,
 };
@@ -54,9 +54,13 @@ fn base(world: &World) -> Option<Base> {
     world.session(0).unwrap().filers.base
 }
 
+/// After the seal, a party has not caught up until the verdict, whatever else it has regained.
 fn wipe(world: &mut World, party: Party) -> Outcome {
     world.play(replace(party, Loss::Empty))?;
-    world.play([Step::CaughtUp(party)])
+    world.run_until(|world| {
+        let lacks = world.status(party).expect("it is up").lacks;
+        lacks.iter().all(|lack| lack.what == Missing::Verdict)
+    })
 }
 
 #[test]
