@@ -30,9 +30,7 @@ CATALOGUE = pandas.DataFrame(
 def node(folders: list[Path]) -> Client:
     """A node that has approved the session `draft`, which never opens."""
     client = Client.from_folder(folders[0])
-    # With a catalogue of its own, its books are not compared with those of other nights.
-    spare = pandas.DataFrame({"cell": ["spare"], "group": ["h"], "limit": ["0"]})
-    client.approve("draft", pandas.concat([CATALOGUE, spare], ignore_index=True))
+    client.approve("draft", CATALOGUE)
     return client
 
 
@@ -42,8 +40,10 @@ def book(*amounts: object) -> pandas.DataFrame:
 
 def test_a_night_is_exact_to_the_cent(folders: list[Path], tmp_path: Path) -> None:
     banks = [Client.from_folder(folder) for folder in folders]
+    # With cells of its own, its books are not the measure for those of the other tests.
+    catalogue = CATALOGUE.replace({"c": "d"})
     for bank in banks:
-        assert "sum_squares" in bank.approve("night", CATALOGUE, disclose="cells")
+        assert "sum_squares" in bank.approve("night", catalogue, disclose="cells")
     saved = tmp_path / "book.csv"
     saved.write_text("\ufeffAmount;Cell\r\n1.000,10;007\r\n(0,10);007\r\n", encoding="utf-8")
     banks[0].submit("night", saved, timeout=60)
@@ -60,7 +60,7 @@ def test_a_night_is_exact_to_the_cent(folders: list[Path], tmp_path: Path) -> No
     result = banks[3].result("night", timeout=120)
     assert [row["status"] for row in result["contributors"].rows] == ["counted"] * 3 + ["absent"]
     cells = result["cells"].to_pandas().set_index("cell")
-    assert cells["net"].to_dict() == {"007": 1000, "b": Decimal("80000000000000.31"), "c": 0}
+    assert cells["net"].to_dict() == {"007": 1000, "b": Decimal("80000000000000.31"), "d": 0}
     assert cells["alert"].tolist() == [1, 1, 0]
     assert cells.loc["b", "sum_squares"] == Decimal("6400000000000001600000000000.0901")
     for proof in (corrected.receipt, result.certificate):
@@ -128,10 +128,10 @@ def test_groups_that_look_alike_give_a_warning_before_the_approval(node: Client)
     with warnings.catch_warnings(action="error"), pytest.raises(CatalogueWarning):
         node.approve("twins", twins)
     with pytest.raises(RefusedError, match="approved no session"):
-        node.check("twins", book(1), unusual=True)
+        node.check("twins", book(1))
     with pytest.warns(CatalogueWarning, match='"g" and group "G" look alike'):
         node.approve("twins", twins)
-    assert node.check("twins", book(1), unusual=True)[0].rows == 1
+    assert node.check("twins", book(1))[0].rows == 1
 
 
 def test_a_cutoff_needs_its_time_zone(node: Client) -> None:

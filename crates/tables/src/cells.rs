@@ -32,7 +32,7 @@ pub(crate) enum Kind {
 }
 
 /// What a number's format changes in its meaning.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) enum NumberFormat {
     #[default]
     Plain,
@@ -118,6 +118,9 @@ impl Cells {
     }
 
     pub fn mark_uncalculated(&mut self, formulas: &[Position]) {
+        if formulas.is_empty() {
+            return;
+        }
         let sorted = self.cells.len();
         for &position in formulas {
             let kind = Kind::Uncalculated;

@@ -144,6 +144,9 @@ fn integer(mut digits: impl Iterator<Item = u8>) -> Result<i128, Flaw> {
 
 /// Reads trimmed text as a count of 10^-`scale`. Only zeros may follow the last place.
 pub(crate) fn parse(text: &str, mark: DecimalMark, scale: u32) -> Result<i128, Flaw> {
+    if let Some(units) = parse_plain(text, mark, scale) {
+        return Ok(units);
+    }
     let Digits { negative, whole, fraction } =
         Digits::split(text, mark).ok_or_else(|| diagnose(text))?;
     let (kept, excess) = fraction.split_at(fraction.len().min(scale as usize));
@@ -154,6 +157,28 @@ pub(crate) fn parse(text: &str, mark: DecimalMark, scale: u32) -> Result<i128, F
     let size =
         integer(whole.bytes().filter(u8::is_ascii_digit).chain(kept.bytes()).chain(padding))?;
     Ok(if negative { -size } else { size })
+}
+
+/// The usual spelling, such as `-1234.5`, in one pass and a machine word.
+fn parse_plain(text: &str, mark: DecimalMark, scale: u32) -> Option<i128> {
+    const MAX_BYTES: usize = 18;
+    let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
+    if digits.len() > MAX_BYTES || !digits.last()?.is_ascii_digit() {
+        return None;
+    }
+    let (mut size, mut places) = (0u64, None);
+    for (at, &byte) in digits.iter().enumerate() {
+        if byte.is_ascii_digit() {
+            size = 10 * size + u64::from(byte - b'0');
+        } else if char::from(byte) == mark.sign() && places.is_none() {
+            places = Some((digits.len() - at - 1) as u32);
+        } else {
+            return None;
+        }
+    }
+    let padding = 10u64.checked_pow(scale.checked_sub(places.unwrap_or(0))?)?;
+    let size = i128::from(size) * i128::from(padding);
+    Some(if digits.len() < text.len() { -size } else { size })
 }
 
 /// Reads trimmed text that may have an exponent and places beyond `scale`.

@@ -293,7 +293,7 @@ impl<'a> Rows<'a> {
 
     /// The reader forgives a stray quote by swallowing the rows after it, which would lose them.
     fn check_quotes(&self) -> Result<(), Error> {
-        let spans_lines = |field: &&str| field.bytes().any(|byte| matches!(byte, b'\n' | b'\r'));
+        let spans_lines = |field: &&str| memchr::memchr2(b'\n', b'\r', field.as_bytes()).is_some();
         if !spans_lines(&self.record.as_slice()) {
             return Ok(());
         }

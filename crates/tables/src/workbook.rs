@@ -5,7 +5,10 @@ use crate::{
     cells::{Cells, Kinds, NumberFormat, Position},
     package::Survey,
 };
-use calamine::{DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx, XlsxError};
+use calamine::{
+    DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx, XlsxCellFormulaMetadataRecord,
+    XlsxError,
+};
 use std::{io::Cursor, thread};
 
 type Workbook<'a> = Xlsx<Cursor<&'a [u8]>>;
@@ -25,6 +28,13 @@ struct Structure {
     merges: Vec<Dimensions>,
 }
 
+/// What is read beside the values.
+#[derive(Clone, Copy)]
+enum Pass<'a> {
+    Formats(&'a [NumberFormat]),
+    Formulas { is_stale: bool },
+}
+
 pub(crate) fn is_workbook(bytes: &[u8]) -> bool {
     bytes.starts_with(b"PK\x03\x04")
 }
@@ -35,11 +45,19 @@ pub(crate) fn sheets(source: &Source) -> Result<Vec<Worksheet>, Error> {
     source.check_size(survey.unpacked_len)?;
     let mut workbook = open(source).map_err(|_| damaged(source))?;
     let names = chosen(source, &workbook)?;
-    // The library gives a cell's format or its formula, but not both in one pass.
+    // The library gives a cell's format or its formula, but not both in one pass. Where both
+    // matter the formulas get a second one, on the thread that looks for merged cells.
+    let formats = formats(&mut workbook, &names[0]).map_err(|_| damaged(source))?;
+    let is_formatted = formats.iter().any(|format| *format != NumberFormat::Plain);
+    let first_pass = match is_formatted || !survey.has_formulas {
+        true => Pass::Formats(&formats),
+        false => Pass::Formulas { is_stale: survey.is_stale },
+    };
+    let second_pass = (is_formatted && survey.has_formulas).then_some(survey.is_stale);
     let (values, structures) = thread::scope(|scope| {
-        let structures = scope.spawn(|| structures(source, &survey, &names));
+        let structures = scope.spawn(|| structures(source, &names, second_pass, survey.has_merges));
         let values: Result<Vec<_>, _> =
-            names.iter().map(|name| values(source, &mut workbook, name)).collect();
+            names.iter().map(|name| values(source, &mut workbook, name, first_pass)).collect();
         (values, structures.join().expect("reading a workbook does not panic"))
     });
     let structures = structures.map_err(|_| damaged(source))?;
@@ -82,61 +100,76 @@ fn chosen(source: &Source, workbook: &Workbook) -> Result<Vec<String>, Error> {
     }))
 }
 
-fn values(source: &Source, workbook: &mut Workbook, name: &str) -> Result<Cells, Error> {
-    let mut reader = workbook.worksheet_cells_reader(name).map_err(|_| damaged(source))?;
-    let formats: Vec<_> = reader.styles().iter().map(NumberFormat::of).collect();
+/// The workbook's number formats, by style. Any sheet gives them.
+fn formats(workbook: &mut Workbook, name: &str) -> Result<Vec<NumberFormat>, XlsxError> {
+    Ok(workbook.worksheet_cells_reader(name)?.styles().iter().map(NumberFormat::of).collect())
+}
+
+fn values(
+    source: &Source,
+    workbook: &mut Workbook,
+    name: &str,
+    pass: Pass,
+) -> Result<Cells, Error> {
+    let failed = |_| damaged(source);
+    let mut reader = workbook.worksheet_cells_reader(name).map_err(failed)?;
     let mut cells = Cells::default();
-    while let Some((cell, style)) = reader.next_cell_with_style_id().map_err(|_| damaged(source))? {
-        let format = formats.get(style).copied().unwrap_or_default();
-        let in_order = cells.push(cell.get_position(), cell.get_value(), format);
-        if !in_order {
-            return Err(damaged(source));
+    let mut add = |position, value: &DataRef, format| {
+        let in_order = cells.push(position, value, format);
+        if in_order { source.check_size(cells.csv_len()) } else { Err(damaged(source)) }
+    };
+    let mut uncalculated = Vec::new();
+    match pass {
+        Pass::Formats(formats) => {
+            while let Some((cell, style)) = reader.next_cell_with_style_id().map_err(failed)? {
+                let format = formats.get(style).copied().unwrap_or_default();
+                add(cell.get_position(), cell.get_value(), format)?;
+            }
         }
-        source.check_size(cells.csv_len())?;
+        Pass::Formulas { is_stale } => {
+            while let Some(cell) = reader.next_cell_with_formula_metadata().map_err(failed)? {
+                add(cell.pos, &cell.value, NumberFormat::Plain)?;
+                uncalculated.extend(is_uncalculated(&cell, is_stale).then_some(cell.pos));
+            }
+        }
     }
+    cells.mark_uncalculated(&uncalculated);
     Ok(cells)
 }
 
+/// `formulas` is given if they are to be looked for, and says whether the workbook is stale.
 fn structures(
     source: &Source,
-    survey: &Survey,
     names: &[String],
+    formulas: Option<bool>,
+    has_merges: bool,
 ) -> Result<Vec<Structure>, XlsxError> {
     let mut structures: Vec<_> = names.iter().map(|_| Structure::default()).collect();
-    if !survey.has_formulas && !survey.has_merges {
+    if formulas.is_none() && !has_merges {
         return Ok(structures);
     }
     let mut workbook = open(source)?;
-    for (name, structure) in names.iter().zip(&mut structures) {
-        if survey.has_formulas {
-            structure.uncalculated = uncalculated(&mut workbook, name, survey.is_stale)?;
+    for (name, Structure { uncalculated, merges }) in names.iter().zip(&mut structures) {
+        if let Some(is_stale) = formulas {
+            let mut reader = workbook.worksheet_cells_reader(name)?;
+            while let Some(cell) = reader.next_cell_with_formula_metadata()? {
+                uncalculated.extend(is_uncalculated(&cell, is_stale).then_some(cell.pos));
+            }
         }
-        if survey.has_merges {
-            structure.merges = workbook.merge_cells_by_sheet_name(name)?;
+        if has_merges {
+            *merges = workbook.merge_cells_by_sheet_name(name)?;
         }
     }
     Ok(structures)
 }
 
 /// A library that writes a formula saves no value for it, or else a zero or an empty text.
-fn uncalculated(
-    workbook: &mut Workbook,
-    name: &str,
-    is_stale: bool,
-) -> Result<Vec<Position>, XlsxError> {
-    let mut reader = workbook.worksheet_cells_reader(name)?;
-    let mut found = Vec::new();
-    while let Some(cell) = reader.next_cell_with_formula_metadata()? {
-        let is_placeholder = match &cell.value {
-            DataRef::Float(number) => *number == 0.0,
-            DataRef::DateTime(moment) => moment.as_f64() == 0.0,
-            DataRef::String(text) => text.is_empty(),
-            _ => false,
-        };
-        if cell.formula.is_some() && (cell.value == DataRef::Empty || (is_stale && is_placeholder))
-        {
-            found.push(cell.pos);
-        }
-    }
-    Ok(found)
+fn is_uncalculated(cell: &XlsxCellFormulaMetadataRecord, is_stale: bool) -> bool {
+    let is_placeholder = match &cell.value {
+        DataRef::Float(number) => *number == 0.0,
+        DataRef::DateTime(moment) => moment.as_f64() == 0.0,
+        DataRef::String(text) => text.is_empty(),
+        _ => false,
+    };
+    cell.formula.is_some() && (cell.value == DataRef::Empty || (is_stale && is_placeholder))
 }

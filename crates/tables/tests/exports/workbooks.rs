@@ -44,6 +44,12 @@ fn a_formula_that_was_never_calculated_is_no_zero() {
     gives(with(Formula::new("=2*3"), 4), "", "5.00");
     refused(with(Formula::new("=TODAY()"), 2), "where as_of=2030-01-31", &["\"as_of\" has a"]);
 
+    let beside_a_percentage = book(|sheet| {
+        sheet.write_with_format(1, 4, 0.5, &Format::new().set_num_format("0%"))?;
+        sheet.write(1, 1, 5)?.write(2, 1, Formula::new("=2*3")).map(drop)
+    });
+    refused(beside_a_percentage, "", &never);
+
     let mut links = Worksheet::new();
     links.set_formula_result_default("").write_row(0, 0, ["cell", "amount"]).unwrap();
     links.write_row(2, 0, ["=Data!A1", "=Data!B1"].map(Formula::new)).unwrap();
