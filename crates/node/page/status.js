@@ -59,6 +59,8 @@ function notices(status) {
     ...sessions.map((session) => stallNotice(`Session ${session.name}`, session.stall)),
     margin < 0 && make("p.notice.bad",
       `This node is ${-margin} short of a quorum of sound links. Down or lying: ${unsound.join(", ")}.`),
+    status.twin_seen_by.length > 0 && make("p.notice.bad",
+      `Another node is using this bank's key, say ${listed(status.twin_seen_by)}.`),
     liars.length > 0 && make("p.notice.warn", `Proven to lie: ${listed([...new Set(liars.map((liar) => liar.bank))])}.`),
     debtors.length > 0 && make("p.notice.warn",
       `Gave no true seed when spoilt stock was audited, perhaps for being down: ${listed(debtors)}.`),

@@ -187,7 +187,8 @@ impl Negation<'_> {
                 offset,
                 format!("every {value:?} row is negative already; leave out --negate"),
             )),
-            (Some(_), Some(_), Some(offset)) => Some((
+            // Some ledgers mark only one side. Otherwise a blank is a side that is missing.
+            (Some(_), Some(_), Some(offset)) | (None, _, Some(offset)) => Some((
                 offset,
                 format!("the column {name:?} is blank, so the sign is unknown; fill it in"),
             )),

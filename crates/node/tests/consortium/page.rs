@@ -82,12 +82,14 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
           const response = await real(path, options);
           if (path !== 'v1/status') return response;
           const status = { ...await response.json(), interrupted: ['old'], damaged: ['worn'] };
+          status.twin_seen_by = ['bank-003'];
           Object.assign(status.sessions[0], { parked: true, abandoning: ['bank-002'] });
           Object.assign(status.peers[1], { blocked_mtu: 1280, refused_votes: { malformed: 2, repeated: 5 } });
           return Response.json(status);
         };",
     );
     browser.shows("#notices", "The upgrade interrupted old");
+    browser.shows("#notices", "Another node is using this bank's key");
     browser.shows("#notices", "The result of worn is damaged");
     browser.shows("#sessions", "It has given up its stock");
     browser.shows("#sessions", "Voting to abandon it: bank-002");

@@ -65,3 +65,26 @@ fn a_book_in_other_units_or_of_the_same_date_needs_the_banks_word() {
     assert!(!checks("by-hand", &format!("{CATALOGUE}new,bolt,9\n"), book("bolt-fx,1000\n")));
     assert!(checks("side-job", "cell,group,limit\nbolt-fx,g,1\n", book("bolt-fx,1\n")));
 }
+
+#[test]
+fn the_measure_outlasts_a_handover_and_a_restore_falls_back_to_an_older_one() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("night-1", CATALOGUE), "bolt-fx,1000\n");
+    let backup = consortium.banks[0].back_up();
+    consortium.night(&clearing("night-2", CATALOGUE), "bolt-fx,2000\n");
+    consortium.rotate(3);
+    consortium.approve(&clearing("night-3", CATALOGUE));
+    let slip = |bank: &Bank| {
+        refusal(bank.client().submit_csv("night-3", &book("bolt-fx,2000000\n"), None)).message
+    };
+    assert!(slip(&consortium.banks[3]).contains("counted in night-2"));
+
+    consortium.banks[0].restore(&backup);
+    let restored = &consortium.banks[0];
+    eventually("it approves under the new roster", || {
+        let client = restored.client();
+        client.status().is_ok_and(|status| status.roster == consortium.roster.id())
+            && client.approve(&clearing("night-3", CATALOGUE)).is_ok()
+    });
+    assert!(slip(restored).contains("counted in night-1"));
+}

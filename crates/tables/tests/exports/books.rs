@@ -28,6 +28,7 @@ fn a_side_is_applied_or_refused() {
     refused(book("Long", "Short"), "negate x=Shrot", &["matches no row"]);
     refused(book("S", "Short"), "negate x=Short", &["line 2", "spell them alike"]);
     refused(book("Long", "Short") + "acme/fx,,5\n", "negate x=Short", &["line 5", "blank"]);
+    refused(book("", ""), "negate x=Short", &["line 2", "blank"]);
     let signed = "cell,side,amount\nacme/fx,Long,900\nacme/fx,Short,-800\n";
     gives(signed, "", "100.00");
     refused(signed, "negate side=Short", &["negative already"]);
