@@ -2,7 +2,7 @@
 
 ## Problem
 
-A model's trial with 16 small files, written as scripts and ledgers write them, found ten that gave a wrong sum and no
+A model's trial with 16 small files, written as scripts and ledgers write them, found eleven that gave a wrong sum and no
 warning. The worst was a workbook whose formulas nobody had calculated: it was filed as zeros, the bank was counted, and an
 alert was missed. Most had one cause. A sheet was turned into CSV text, and the reader then guessed what the workbook had said.
 

@@ -3,7 +3,11 @@
 //! That cannot be undone and is never urgent, and a clock may be wrong from the start. So a result
 //! goes only once it has been due for a while, with t+1 peers' clocks agreeing all along.
 
-use super::{brief::BRIEFS, member::REPORTS, read::has_expired};
+use super::{
+    brief::BRIEFS,
+    member::{CONVERTED, REPORTS},
+    read::has_expired,
+};
 use crate::{
     api::{AuditEntry, Problem, ResultSummary},
     hub::{Hub, blocking, unix_ms},
@@ -92,6 +96,7 @@ impl Sweeper {
             hub.transact(|disk| {
                 BRIEFS.remove(disk, &summary.index);
                 REPORTS.remove(disk, &summary.index);
+                CONVERTED.remove(disk, &summary.index);
                 LATE_STARTS.remove(disk, &summary.index);
             })?;
             self.discarded += 1;

@@ -24,6 +24,8 @@ use tidewater_tables::{Line, Night};
 const BOOKS: Table<(Digest, u64), Vec<i128>> = Table::secret("report-book", 1);
 /// By the result's index. A damaged one is made again, without the bank's positions.
 pub(super) const REPORTS: Table<u64, Kept> = Table::secret("report", 1);
+/// By the result's index, whether its program changes the amounts before it nets them.
+pub(super) const CONVERTED: Table<u64, bool> = Table::public("report-converted", 1);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Kept {
@@ -88,7 +90,7 @@ pub(super) fn settle_books(hub: &Arc<Hub>) -> Result<(), Problem> {
 pub(crate) fn report(hub: &Arc<Hub>, summary: ResultSummary) -> Result<Whole, Problem> {
     let (brief, bank) = (brief(hub, &summary)?, hub.view().service()?.bank().to_owned());
     let _alone = hub.recent.reporting.lock().expect("the lock is not poisoned");
-    let kept = match hub.transact(|disk| REPORTS.salvage(disk, &summary.index))? {
+    let mut kept = match hub.transact(|disk| REPORTS.salvage(disk, &summary.index))? {
         Some(kept) => kept,
         None if brief.is_clearing => {
             let kept = work_out(hub, &summary)?;
@@ -98,10 +100,22 @@ pub(crate) fn report(hub: &Arc<Hub>, summary: ResultSummary) -> Result<Whole, Pr
         None => Kept::default(),
     };
     let joined = joined_since(hub, &brief, kept.previous.as_deref())?;
-    let is_converted = brief.is_clearing
-        && !kept.has_positions
-        && !nets_plain_amounts(&load(hub, &summary)?.record.proposal.job.source);
+    let is_converted = brief.is_clearing && is_converted(hub, &summary)?;
+    if is_converted {
+        // Earlier releases kept positions for such programs too.
+        kept.has_positions = false;
+        kept.lines.iter_mut().for_each(|line| line.own = None);
+    }
     Ok(Whole { summary, bank, brief, kept, joined, is_converted })
+}
+
+fn is_converted(hub: &Hub, summary: &ResultSummary) -> Result<bool, Problem> {
+    if let Some(known) = hub.transact(|disk| CONVERTED.salvage(disk, &summary.index))? {
+        return Ok(known);
+    }
+    let found = !nets_plain_amounts(&load(hub, summary)?.record.proposal.job.source);
+    hub.transact(|disk| CONVERTED.put(disk, &summary.index, &found))?;
+    Ok(found)
 }
 
 fn joined_since(
@@ -126,8 +140,8 @@ fn work_out(hub: &Arc<Hub>, summary: &ResultSummary) -> Result<Kept, Problem> {
     }
     let previous = previous_cutoff(hub, &summary.name, |it| it.is_clearing)?;
     let loaded = load(hub, summary)?;
-    let is_plain = nets_plain_amounts(&loaded.record.proposal.job.source);
-    let book = if is_plain { counted_book(hub, summary, &loaded)? } else { None };
+    let is_converted = is_converted(hub, summary)?;
+    let book = if is_converted { None } else { counted_book(hub, summary, &loaded)? };
     let earlier = previous.as_ref().map(|previous| read(hub, previous)).transpose()?;
     let (Some(tonight), before) = (night(&loaded), earlier.as_ref().and_then(night)) else {
         return Ok(Kept::default());
@@ -160,4 +174,4 @@ fn counted_book(
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(BOOKS), table(REPORTS));
+tidewater_golden::pin!(table(BOOKS), table(REPORTS), table(CONVERTED));
