@@ -1,0 +1,72 @@
+//! The node's allocator. It wipes every block that is freed, and keeps large ones for reuse.
+//!
+//! A book passes through the buffers of HTTP, TLS, the parsers and the store, which no `Zeroizing`
+//! reaches. So the wiping is done here.
+//!
+//! A night fills and frees several gigabytes of buffers, and a fresh page costs a virtual machine
+//! ten times as much as filling it. So large blocks of all sizes and threads share one pool, which
+//! gives nothing back to the system until [`release`] is called. A wiped block is also a zeroed one,
+//! so there the wiping takes the place of the zeroing that most of them would need.
+
+#![expect(unsafe_code, reason = "an allocator has no safe interface")]
+
+mod gaps;
+mod pool;
+
+use mimalloc::MiMalloc;
+use pool::{GRAIN, Pool};
+use std::{
+    alloc::{GlobalAlloc, Layout},
+    hint,
+};
+
+/// Blocks of this many bytes or more come from the pool.
+const LARGE: usize = 64 << 10;
+
+static POOL: Pool = Pool::new();
+
+/// Gives the pool's unused pages back to the system.
+pub fn release() {
+    POOL.release();
+}
+
+/// The allocator. `realloc` is left to its default, which frees the old block through `dealloc`.
+pub struct Allocator;
+
+fn is_pooled(layout: Layout) -> bool {
+    layout.size() >= LARGE && layout.align() <= GRAIN
+}
+
+// SAFETY: A block's layout decides where it comes from, so it goes back there. The pool's blocks are
+// disjoint, aligned to `GRAIN`, and zero.
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if is_pooled(layout) {
+            return POOL.take(layout.size());
+        }
+        // SAFETY: The caller's promises are those that the inner allocator asks for.
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        if is_pooled(layout) {
+            return POOL.take(layout.size());
+        }
+        // SAFETY: As for `alloc`.
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: The block is live, has this size, and is no longer used by the caller.
+        unsafe { block.write_bytes(0, layout.size()) };
+        // Or the compiler could drop writes that nothing reads.
+        let block = hint::black_box(block);
+        if is_pooled(layout) {
+            // SAFETY: It came from the pool with this size, and has just been zeroed.
+            unsafe { POOL.give_back(block, layout.size()) }
+        } else {
+            // SAFETY: As for `alloc`.
+            unsafe { MiMalloc.dealloc(block, layout) }
+        }
+    }
+}
