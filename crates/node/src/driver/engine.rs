@@ -3,6 +3,7 @@
 use super::{
     disk::EngineDisk,
     gauge::Gauge,
+    memory::Thrift,
     outbox::Outbox,
     pace::{Spacing, batch},
     throttle::Throttle,
@@ -186,6 +187,7 @@ pub(super) fn drive(
 ) -> Result<Seat, Error> {
     let mut due = Duration::ZERO;
     let mut published = None;
+    let mut thrift = Thrift::new();
     let mut spacing = Spacing::default();
     loop {
         spacing.wait(due.saturating_sub(seat.start.elapsed()));
@@ -230,5 +232,6 @@ pub(super) fn drive(
         }
         let release = Box::new(move || when_durable.into_iter().for_each(|step| step()));
         service.engine_meter.commit(began, || seat.disk.commit_then(release))?;
+        thrift.follow(seat.conduct.engine().ledger().sessions.len());
     }
 }

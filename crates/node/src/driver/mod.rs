@@ -11,6 +11,7 @@ mod engine;
 mod gauge;
 mod host;
 mod log;
+mod memory;
 mod outbox;
 mod pace;
 mod past;
