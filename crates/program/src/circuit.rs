@@ -181,9 +181,10 @@ impl Op {
 
     /// The local array that this collects from all banks or all filers, if it does.
     pub fn gathered(&self) -> Option<NodeId> {
-        match *self {
-            Self::Stack(source) | Self::Total(source) | Self::Pool(source) => Some(source),
-            _ => None,
+        if let Self::Stack(source) | Self::Total(source) | Self::Pool(source) = *self {
+            Some(source)
+        } else {
+            None
         }
     }
 

@@ -165,7 +165,7 @@ fn sent_to_make(item: Item) -> u64 {
         Item::Powers { .. } | Item::Multiples { .. } => bytes(modulus, 3 * columns.len() - 2),
         // Three in eight decimal digits are thrown away.
         Item::Decimal(_) => 2 * (bytes(modulus, 3 * 4) + bytes(modulus.base(), 3 * 11)),
-        _ => {
+        Item::Digit(_) | Item::Bare(_) => {
             bytes(modulus, 3 * bits)
                 + bytes(modulus.base(), 3 * (columns.len().saturating_sub(bits)))
         }

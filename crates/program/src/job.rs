@@ -54,8 +54,7 @@ fn kind(item: Item) -> &'static str {
         Item::Matrices { .. } => "matrix_entries",
         Item::Random(_) => "masks",
         Item::Powers { .. } | Item::Multiples { .. } => "powers",
-        // The rest are random digits of some base, with or without tables.
-        _ => "digits",
+        Item::Digit(_) | Item::Bare(_) | Item::Decimal(_) => "digits",
     }
 }
 

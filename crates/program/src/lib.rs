@@ -15,17 +15,24 @@
 //! # Ok::<(), tidewater_program::Error>(())
 //! ```
 
+// Where a module must handle each operation or item, a new one fails to compile until it does.
+#[warn(clippy::wildcard_enum_match_arm)]
 mod build;
 mod bundles;
+#[warn(clippy::wildcard_enum_match_arm)]
 mod circuit;
 mod claim;
+#[warn(clippy::wildcard_enum_match_arm)]
 mod compute;
 mod declarations;
 mod error;
 mod explain;
+#[warn(clippy::wildcard_enum_match_arm)]
 mod footprint;
+#[warn(clippy::wildcard_enum_match_arm)]
 mod gates;
 mod hint;
+#[warn(clippy::wildcard_enum_match_arm)]
 mod job;
 mod layout;
 pub mod library;
@@ -38,6 +45,7 @@ mod origin;
 mod outcome;
 mod packing;
 mod plan;
+#[warn(clippy::wildcard_enum_match_arm)]
 mod precision;
 mod proof;
 mod register;

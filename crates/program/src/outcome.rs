@@ -15,11 +15,11 @@ pub(crate) fn compute_joint(
     wires: &Wires,
     statuses: &[Status],
 ) -> Wire<'static> {
-    match plan.nodes()[id].op {
-        Op::Counted => {
-            Wire::Clear(statuses.iter().map(|&status| (status == Status::Counted).into()).collect())
-        }
-        _ => compute(&plan.nodes()[id], plan.job(), wires),
+    let node = &plan.nodes()[id];
+    if node.op == Op::Counted {
+        Wire::Clear(statuses.iter().map(|&status| (status == Status::Counted).into()).collect())
+    } else {
+        compute(node, plan.job(), wires)
     }
 }
 

@@ -30,13 +30,13 @@ pub(crate) fn require(node: &mut Node, digits: usize) -> Result<(), Error> {
     if digits <= node.modulus.digits() {
         return Ok(());
     }
-    let limit = match node.modulus {
-        Modulus::F61 => "a program with `field` inputs has 61 bits".into(),
-        _ if digits > MAX_DIGITS => format!("a share has at most {MAX_DIGITS} digits"),
-        modulus => {
-            node.modulus = modulus.with_digits(digits);
-            return Ok(());
-        }
+    let limit = if node.modulus == Modulus::F61 {
+        "a program with `field` inputs has 61 bits".into()
+    } else if digits > MAX_DIGITS {
+        format!("a share has at most {MAX_DIGITS} digits")
+    } else {
+        node.modulus = node.modulus.with_digits(digits);
+        return Ok(());
     };
     Err(Error::new(node.line, format!("this could overflow: {limit}; tighten the inputs' bounds")))
 }
@@ -75,10 +75,37 @@ fn needed(nodes: &[Node], node: &Node, operand_id: NodeId) -> usize {
         Op::Leading { places, .. } => leading::digits(base, places),
         Op::Truncate { digits, shift, .. } => digits.min(shift + own),
         Op::Estimate { circuit, .. } if circuit != operand_id => 1,
-        Op::Widen(_) => match operand.op {
-            Op::Quotient(a, b) if own + floor::shift(&nodes[a], &nodes[b]) <= MOST_PASSED_ON => own,
-            _ => own.min(truncate::digits(base, operand.bounds())),
-        },
-        _ => own,
+        Op::Widen(_) if is_passed_on(nodes, operand, own) => own,
+        Op::Widen(_) => own.min(truncate::digits(base, operand.bounds())),
+        Op::Constant(_)
+        | Op::Param(_)
+        | Op::Index
+        | Op::Counted
+        | Op::Input(_)
+        | Op::Filed(_)
+        | Op::Pad(_)
+        | Op::Add(..)
+        | Op::Subtract(..)
+        | Op::Multiply(..)
+        | Op::Matrices(..)
+        | Op::Affine { .. }
+        | Op::Estimate { .. }
+        | Op::Spell { .. }
+        | Op::Pack(_)
+        | Op::Unpack(_)
+        | Op::View { .. }
+        | Op::Scatter { .. }
+        | Op::Stack(_)
+        | Op::Total(_)
+        | Op::Pool(_)
+        | Op::Open(_)
+        | Op::Hint(..)
+        | Op::LookUp { .. } => own,
     }
+}
+
+/// Whether a node is a quotient whose dividend should supply these digits.
+fn is_passed_on(nodes: &[Node], node: &Node, digits: usize) -> bool {
+    let Op::Quotient(a, b) = node.op else { return false };
+    digits + floor::shift(&nodes[a], &nodes[b]) <= MOST_PASSED_ON
 }

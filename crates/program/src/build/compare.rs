@@ -44,7 +44,9 @@ impl Builder {
         let (a, b) = (self.range(value)?, self.range(threshold)?);
         let flag = match self.class(value) {
             Class::Local => self.supplied_reaches(value, threshold)?,
-            _ => self.test(Op::Reaches, value, threshold)?,
+            Class::Static | Class::Public | Class::Shared => {
+                self.test(Op::Reaches, value, threshold)?
+            }
         };
         Ok(self
             .narrow(flag, Range { low: (a.low >= b.high).into(), high: (a.high >= b.low).into() }))

@@ -133,7 +133,28 @@ impl Builder {
             Op::Counted | Op::Open(_) => Class::Public,
             Op::Input(_) | Op::Filed(_) | Op::Pad(_) => Class::Local,
             Op::Stack(_) | Op::Total(_) | Op::Pool(_) => Class::Shared,
-            _ => highest.unwrap_or(Class::Static),
+            Op::Constant(_)
+            | Op::Param(_)
+            | Op::Index
+            | Op::Add(..)
+            | Op::Subtract(..)
+            | Op::Multiply(..)
+            | Op::Matrices(..)
+            | Op::Reaches(..)
+            | Op::Equals(..)
+            | Op::Quotient(..)
+            | Op::Widen(_)
+            | Op::Affine { .. }
+            | Op::Truncate { .. }
+            | Op::Estimate { .. }
+            | Op::Leading { .. }
+            | Op::Spell { .. }
+            | Op::Pack(_)
+            | Op::Unpack(_)
+            | Op::View { .. }
+            | Op::Scatter { .. }
+            | Op::Hint(..)
+            | Op::LookUp { .. } => highest.unwrap_or(Class::Static),
         };
         let of_filer = self.is_of_filer(&op, class)?;
         let supplied = matches!(op, Op::Input(_) | Op::Filed(_) | Op::Pad(_));

@@ -9,20 +9,20 @@ impl Builder {
     /// Whether a is a sum of squares and b the square of the sum of the same terms' sizes. Then a is
     /// at most b, as in a Herfindahl index, which the ranges alone cannot show.
     pub(super) fn is_share_of(&self, a: NodeId, b: NodeId) -> bool {
-        let op = |node: NodeId| match self.circuit.nodes[node].op {
-            Op::Open(source) => &self.circuit.nodes[source].op,
-            ref op => op,
+        let op = |node: NodeId| {
+            let own = &self.circuit.nodes[node].op;
+            if let Op::Open(source) = *own { &self.circuit.nodes[source].op } else { own }
         };
-        let root = |node| match *op(node) {
-            Op::Multiply(x, y) if x == y => Some(x),
-            _ => None,
+        let root = |node| {
+            let Op::Multiply(x, y) = *op(node) else { return None };
+            (x == y).then_some(x)
         };
-        let terms = |node| match *op(node) {
-            Op::Total(terms) => Some((terms, None)),
-            Op::Scatter { source, ref map, from, to, inner } => {
-                Some((source, Some((map, from, to, inner))))
+        let terms = |node| {
+            if let Op::Total(terms) = *op(node) {
+                return Some((terms, None));
             }
-            _ => None,
+            let Op::Scatter { source, ref map, from, to, inner } = *op(node) else { return None };
+            Some((source, Some((map, from, to, inner))))
         };
         let (Some((squares, way)), Some((sizes, same_way))) = (terms(a), root(b).and_then(terms))
         else {
@@ -65,7 +65,7 @@ impl Builder {
             Class::Shared => {
                 self.estimate_quotient([a, b, zero], &factor, range.magnitude() as f64)?
             }
-            _ => a,
+            Class::Static | Class::Public | Class::Local => a,
         };
         let near = self.fit(Range::new(range.low - 2, range.high + 2))?;
         let estimate =
@@ -138,7 +138,7 @@ impl Builder {
         let small = self.less(v, one)?;
         let circuit = match self.class(v) {
             Class::Shared => self.estimate_root([v, small], &factor, most as f64 + 1.0)?,
-            _ => v,
+            Class::Static | Class::Public | Class::Local => v,
         };
         let estimate =
             self.vouched(Op::Estimate { of: Estimated::Root(v), places, circuit }, Some(near))?;

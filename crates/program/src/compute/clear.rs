@@ -91,7 +91,14 @@ pub(super) fn compute(node: &Node, job: &Job, wires: &[Wire]) -> Vec<i128> {
             let row = |bit| wire(numbers).iter().map(move |number| number >> bit & 1);
             (0..node.modulus.prime().ilog2()).flat_map(row).take(len).collect()
         }
-        _ => unreachable!("it depends on the banks"),
+        Op::Counted
+        | Op::Input(_)
+        | Op::Filed(_)
+        | Op::Pad(_)
+        | Op::Stack(_)
+        | Op::Total(_)
+        | Op::Pool(_)
+        | Op::Hint(..) => unreachable!("it depends on the banks"),
     }
 }
 

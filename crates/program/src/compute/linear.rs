@@ -53,7 +53,25 @@ pub(super) fn compute(node: &Node, job: &Job, wires: &[Wire]) -> Column {
             }
             numbers
         }
-        _ => unreachable!("it needs an opening"),
+        Op::Reaches(..)
+        | Op::Equals(..)
+        | Op::Quotient(..)
+        | Op::Truncate { .. }
+        | Op::Leading { .. }
+        | Op::Open(_) => unreachable!("it needs an opening"),
+        Op::Constant(_)
+        | Op::Param(_)
+        | Op::Index
+        | Op::Counted
+        | Op::Input(_)
+        | Op::Filed(_)
+        | Op::Pad(_)
+        | Op::Spell { .. }
+        | Op::Unpack(_)
+        | Op::Stack(_)
+        | Op::Total(_)
+        | Op::Pool(_)
+        | Op::Hint(..) => unreachable!("it has no operand that is shared"),
     }
 }
 

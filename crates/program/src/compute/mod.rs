@@ -15,21 +15,12 @@ pub(crate) const GRAIN: usize = 1 << 14;
 /// Computes any node that is a function of the job and its operands alone. It is in the clear if
 /// they all are. A linear operation works alike on values and on shares.
 pub(crate) fn compute(node: &Node, job: &Job, wires: &[Wire]) -> Wire<'static> {
-    match node.op {
-        Op::Counted
-        | Op::Input(_)
-        | Op::Filed(_)
-        | Op::Pad(_)
-        | Op::Stack(_)
-        | Op::Total(_)
-        | Op::Pool(_) => {
-            unreachable!("the caller fills in what depends on the banks")
-        }
-        Op::Hint(hint, source) => crate::hint::compute(hint, node, &wires[source]),
-        _ if node.op.operands().all(|operand| wires[operand].is_clear()) => {
-            Wire::Clear(clear::compute(node, job, wires))
-        }
-        _ => Wire::Column(linear::compute(node, job, wires)),
+    if let Op::Hint(hint, source) = node.op {
+        crate::hint::compute(hint, node, &wires[source])
+    } else if node.op.operands().all(|operand| wires[operand].is_clear()) {
+        Wire::Clear(clear::compute(node, job, wires))
+    } else {
+        Wire::Column(linear::compute(node, job, wires))
     }
 }
 

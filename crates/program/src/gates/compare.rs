@@ -41,10 +41,11 @@ impl Compare {
         let (base, range) = (nodes[source].modulus.base(), nodes[source].bounds());
         let digits = digits(base, range);
         let mask = Mask { modulus: base.with_digits(digits), digits };
-        let test = |&id: &NodeId| match nodes[id].op {
-            Op::Reaches(_, threshold) => (threshold, Fact::Greater),
-            Op::Equals(_, value) => (value, Fact::Differs),
-            _ => unreachable!("only comparisons share a mask"),
+        let test = |&id: &NodeId| {
+            let (Op::Reaches(_, public) | Op::Equals(_, public)) = nodes[id].op else {
+                unreachable!("only comparisons share a mask")
+            };
+            (public, if let Op::Equals(..) = nodes[id].op { Fact::Differs } else { Fact::Greater })
         };
         let tests: Vec<_> = tests.iter().map(test).collect();
         let whole = |(tree, &(_, fact))| Run { tree, last: mask.last_leaf(), fact };

@@ -172,7 +172,34 @@ impl Gate {
                 len = nodes[source].len;
                 Box::new(leading::Leading::new(source, modulus, places, keep, len))
             }
-            _ => return None,
+            // These need a gate only on shares, or only to gain digits.
+            Op::Multiply(..)
+            | Op::Matrices(..)
+            | Op::Reaches(..)
+            | Op::Equals(..)
+            | Op::Quotient(..)
+            | Op::Widen(_) => return None,
+            Op::Constant(_)
+            | Op::Param(_)
+            | Op::Index
+            | Op::Counted
+            | Op::Input(_)
+            | Op::Filed(_)
+            | Op::Pad(_)
+            | Op::Add(..)
+            | Op::Subtract(..)
+            | Op::Affine { .. }
+            | Op::Estimate { .. }
+            | Op::Spell { .. }
+            | Op::Pack(_)
+            | Op::Unpack(_)
+            | Op::View { .. }
+            | Op::Scatter { .. }
+            | Op::Stack(_)
+            | Op::Total(_)
+            | Op::Pool(_)
+            | Op::Hint(..)
+            | Op::LookUp { .. } => return None,
         };
         Some(Self::new(rounds, vec![id], node.op.operands().collect(), len))
     }

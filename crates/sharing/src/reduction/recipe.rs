@@ -184,7 +184,11 @@ impl Odds {
         let (modulus, bound) = match item {
             Item::Digit(modulus) | Item::Bare(modulus) => (modulus, modulus.prime()),
             Item::Decimal(modulus) => (modulus, 10),
-            _ => return Self(Self::CERTAIN),
+            Item::Products { .. }
+            | Item::Random(_)
+            | Item::Powers { .. }
+            | Item::Multiples { .. }
+            | Item::Matrices { .. } => return Self(Self::CERTAIN),
         };
         let bits = bound.ilog2() + 1;
         let fits = Self::CERTAIN - ((((1 << bits) - bound) * Self::CERTAIN) >> bits);

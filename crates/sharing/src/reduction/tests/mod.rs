@@ -237,7 +237,7 @@ fn assert_right(item: Item, columns: &[Column]) {
             }
         }
         Item::Decimal(_) => assert_table(10, (0..9).map(|v| (0, 4, v)).collect()),
-        _ => {}
+        Item::Random(_) => {}
     }
 }
 
