@@ -12,7 +12,7 @@ use std::ops::Range;
 use tidewater_algebra::Pattern;
 use tidewater_algebra::ring::{Item, Modulus};
 
-/// When a plan may use bundles.
+/// When a plan may use bundles and windows, which change its cost and no result.
 #[derive(Clone, Copy, Debug, serde::Serialize)]
 pub struct Allowance {
     /// The most bytes of bundles that a machine holds at once. Beside a mask it may hold the value
@@ -20,16 +20,23 @@ pub struct Allowance {
     pub held_bytes: usize,
     /// The fewest masks that they must save, to be worth lots of their own.
     pub least_saving: usize,
+    /// The fewest alerts that take a window gate of one size. Fewer are not worth its kinds of item.
+    pub least_window: usize,
 }
 
 impl Allowance {
-    /// No bundles.
-    pub const NONE: Self = Self { held_bytes: 0, least_saving: 0 };
+    /// The same without bundles.
+    pub fn unbundled(self) -> Self {
+        Self { held_bytes: 0, ..self }
+    }
 }
 
 impl Default for Allowance {
+    /// Windows are off. They save about a fifth of a night's bytes, but their argument for privacy has
+    /// had only one reader. Once it has had a second, set `least_window` to 1,024. See
+    /// `journal/window-gate.md`.
     fn default() -> Self {
-        Self { held_bytes: 176 << 20, least_saving: 1 << 14 }
+        Self { held_bytes: 176 << 20, least_saving: 1 << 14, least_window: usize::MAX }
     }
 }
 

@@ -3,6 +3,7 @@
 use crate::Job;
 use crate::build::Range;
 use crate::claim::Claim;
+use crate::gates::window::Span;
 use crate::hint::Hint;
 use num_bigint::BigInt;
 use serde::Serialize;
@@ -131,6 +132,13 @@ pub(crate) enum Op {
     Filed(usize),
     /// The sum of every counted filer's copy of a local array.
     Pool(NodeId),
+    /// 0 where abs(source) is at most the limit, which is static and fits the span. Elsewhere it is 1 in
+    /// the clear, and a random unit on shares. Only an `Open` may read it.
+    Beyond {
+        source: NodeId,
+        limit: NodeId,
+        span: Span,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -165,6 +173,7 @@ impl Op {
             Constant(_) | Param(_) | Index | Counted | Input(_) | Filed(_) | Pad(_) => [None, None],
             Add(a, b) | Subtract(a, b) | Multiply(a, b) | Quotient(a, b) => [Some(a), Some(b)],
             Reaches(a, b) | Equals(a, b) | Matrices(a, b, _) => [Some(a), Some(b)],
+            Beyond { source, limit, .. } => [Some(source), Some(limit)],
             Widen(a) | Pack(a) | Unpack(a) => [Some(a), None],
             Leading { source, .. } | Spell { rows: source, .. } => [Some(source), None],
             Stack(a) | Total(a) | Pool(a) | Open(a) | Hint(_, a) => [Some(a), None],

@@ -3,6 +3,7 @@
 //! The factors are fitted to measured runs, which `journal/footprint.md` lists.
 
 use crate::circuit::{Class, Node, NodeId, Op};
+use crate::job::blinded_products;
 use crate::outcome::{computed, readers};
 use crate::{Cost, Plan};
 use serde::{Deserialize, Serialize};
@@ -163,6 +164,10 @@ fn sent_to_make(item: Item) -> u64 {
         Item::Matrices { .. } => bytes(modulus, 3),
         Item::Products { pattern, .. } => bytes(modulus, pattern.masks() + 3 * pattern.products()),
         Item::Powers { .. } | Item::Multiples { .. } => bytes(modulus, 3 * columns.len() - 2),
+        Item::Blinded { degree, .. } => bytes(
+            modulus,
+            1 + Item::blinded_degrees(degree).count() + 3 * blinded_products(degree) as usize,
+        ),
         // Three in eight decimal digits are thrown away.
         Item::Decimal(_) => 2 * (bytes(modulus, 3 * 4) + bytes(modulus.base(), 3 * 11)),
         Item::Digit(_) | Item::Bare(_) => {

@@ -53,7 +53,7 @@ fn kind(item: Item) -> &'static str {
         Item::Products { .. } => "bundles",
         Item::Matrices { .. } => "matrix_entries",
         Item::Random(_) => "masks",
-        Item::Powers { .. } | Item::Multiples { .. } => "powers",
+        Item::Powers { .. } | Item::Multiples { .. } | Item::Blinded { .. } => "powers",
         Item::Digit(_) | Item::Bare(_) | Item::Decimal(_) => "digits",
     }
 }
@@ -67,8 +67,15 @@ fn multiplications(item: Item, count: u64) -> u64 {
         Item::Random(_) => 0,
         Item::Digit(_) | Item::Powers { .. } => tabled,
         Item::Multiples { .. } => tabled - 1,
+        Item::Blinded { degree, .. } => blinded_products(degree),
         Item::Decimal(_) => 15,
         Item::Bare(modulus) => modulus.digit_bits().into(),
     };
     each * (count / item.unit() as u64)
+}
+
+/// One shows that μ is a unit. Each mask needs one for each product with μ, and one for each power
+/// between its first and its last.
+pub(crate) fn blinded_products(degree: u8) -> u64 {
+    1 + Item::blinded_degrees(degree).map(|own| own + own.saturating_sub(2)).sum::<usize>() as u64
 }

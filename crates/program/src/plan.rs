@@ -1,5 +1,6 @@
 //! A compiled program.
 
+use crate::build::Builder;
 use crate::bundles::Bundles;
 use crate::circuit::{Author, Circuit, Node, NodeId};
 use crate::gates::{Gate, gates};
@@ -50,7 +51,7 @@ pub fn compile(job: Arc<Job>, banks: usize) -> Result<Plan, Error> {
     compile_within(job, banks, Allowance::default())
 }
 
-/// Like [`compile`], with another allowance for bundles. That changes the cost, and no result.
+/// Like [`compile`], with another allowance. That changes the cost, and no result.
 pub fn compile_within(job: Arc<Job>, banks: usize, allowance: Allowance) -> Result<Plan, Error> {
     compile_over(job, banks, allowance, Modulus::ring(1))
 }
@@ -75,7 +76,8 @@ fn build(job: Arc<Job>, banks: usize, allowance: Allowance, base: Modulus) -> Re
     let wrapping = (statements.iter())
         .any(|statement| matches!(&statement.kind, StatementKind::Input(input) if input.wrapping));
     let base = if wrapping { Modulus::F61 } else { base };
-    let (mut circuit, axes) = crate::lower::lower(&statements, &job, banks, base)?;
+    let (mut circuit, axes) =
+        crate::lower::lower(&statements, &job, banks, Builder::new(base, allowance.least_window))?;
     crate::precision::assign(&mut circuit)?;
     let banks = Side::of(&mut circuit, Author::Bank, base)?;
     let filers = filers_side(&mut circuit, base)?;

@@ -73,6 +73,7 @@ fn needed(nodes: &[Node], node: &Node, operand_id: NodeId) -> usize {
         Op::Reaches(..) | Op::Equals(..) => compare::digits(base, operand.bounds()),
         Op::Quotient(_, divisor) => own + floor::shift(operand, &nodes[divisor]),
         Op::Leading { places, .. } => leading::digits(base, places),
+        Op::Beyond { span, .. } => span.all,
         Op::Truncate { digits, shift, .. } => digits.min(shift + own),
         Op::Estimate { circuit, .. } if circuit != operand_id => 1,
         Op::Widen(_) if is_passed_on(nodes, operand, own) => own,

@@ -49,6 +49,14 @@ pub enum Item {
         /// Their sizes.
         shape: Shape,
     },
+    /// A random unit μ. Then, for each of its [degrees](Item::blinded_degrees), a random element and
+    /// μ's products with that element's powers, from the first.
+    Blinded {
+        /// The prime that they lie in.
+        modulus: Modulus,
+        /// The highest power, from 2.
+        degree: u8,
+    },
 }
 
 impl Item {
@@ -56,6 +64,12 @@ impl Item {
     pub fn leaves(modulus: Modulus) -> impl ExactSizeIterator<Item = u32> {
         let bits = modulus.digit_bits();
         (0..bits.div_ceil(LEAF_BITS)).map(move |leaf| LEAF_BITS.min(bits - leaf * LEAF_BITS))
+    }
+
+    /// The highest power of each random element in an [`Item::Blinded`]: 1, 2, and then twice each from
+    /// 2 to `degree`.
+    pub fn blinded_degrees(degree: u8) -> impl Iterator<Item = usize> {
+        [1, 2].into_iter().chain((2..=usize::from(degree)).flat_map(|degree| [degree; 2]))
     }
 
     /// The modulus of each share that a party holds of one item.
@@ -71,6 +85,9 @@ impl Item {
             Self::Decimal(modulus) => tabled(modulus, 9),
             Self::Powers { modulus, degree } => vec![modulus; degree.into()],
             Self::Multiples { modulus, degree } => vec![modulus; 2 * usize::from(degree) + 1],
+            Self::Blinded { modulus, degree } => {
+                vec![modulus; 1 + Self::blinded_degrees(degree).map(|own| own + 1).sum::<usize>()]
+            }
         }
     }
 

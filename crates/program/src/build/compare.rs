@@ -1,6 +1,6 @@
 //! Comparisons and what is made of them, all in terms of [`Op::Reaches`] and [`Op::Equals`].
 
-use super::{Builder, Built, Range};
+use super::{Builder, Built, Outside, Range};
 use crate::circuit::{Class, NodeId, Op};
 
 impl Builder {
@@ -62,7 +62,7 @@ impl Builder {
 
     /// 1 where abs(value) reaches a public threshold. Its two comparisons share a mask and their
     /// openings, while taking the absolute value first would double the depth.
-    fn outside(&mut self, value: NodeId, threshold: NodeId) -> Built {
+    pub(super) fn outside(&mut self, value: NodeId, threshold: NodeId) -> Built {
         let (mut upper, mut lower) = (threshold, self.reflect(threshold, 1)?);
         if self.range(threshold)?.low < 1 {
             let zero = self.constant(0)?;
@@ -72,7 +72,9 @@ impl Builder {
         let (entered, left) = (self.reaches(value, lower)?, self.reaches(value, upper)?);
         let inside = self.subtract(entered, left)?;
         let inside = self.flag(inside)?;
-        self.reflect(inside, 1)
+        let outside = self.reflect(inside, 1)?;
+        self.facts[outside].outside = Some(Outside { value, threshold, is_negated: false });
+        Ok(outside)
     }
 
     /// 1 where a = b.

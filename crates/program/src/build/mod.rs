@@ -13,6 +13,7 @@ mod range;
 mod ratio;
 mod selection;
 mod significant;
+mod window;
 mod witness;
 
 pub(crate) use divide::Rounding;
@@ -27,6 +28,7 @@ use range::Overflow;
 use std::collections::HashMap;
 use std::num::NonZeroUsize;
 use tidewater_algebra::ring::Modulus;
+use window::Outside;
 
 pub(crate) type Built = Result<NodeId, Error>;
 
@@ -41,6 +43,8 @@ struct Facts {
     magnitude_of: Option<NodeId>,
     /// The node that this is to so many significant digits.
     rounding_of: Option<(NodeId, u32)>,
+    /// The test of an absolute value that this is the flag of.
+    outside: Option<Outside>,
     /// Whether it depends on a comparison of shares, which gives only one digit.
     compared: bool,
     /// Whether it is one filer's own.
@@ -53,16 +57,19 @@ pub(crate) struct Builder {
     pub base: Modulus,
     /// The source line that new nodes and errors belong to.
     pub line: u32,
+    /// See [`Allowance::least_window`](crate::Allowance::least_window).
+    least_window: usize,
     facts: Vec<Facts>,
     known: HashMap<(Op, usize), NodeId>,
 }
 
 impl Builder {
-    pub fn new(base: Modulus) -> Self {
+    pub fn new(base: Modulus, least_window: usize) -> Self {
         Self {
             circuit: Circuit::default(),
             base,
             line: 1,
+            least_window,
             facts: Vec::new(),
             known: HashMap::new(),
         }
@@ -154,7 +161,8 @@ impl Builder {
             | Op::View { .. }
             | Op::Scatter { .. }
             | Op::Hint(..)
-            | Op::LookUp { .. } => highest.unwrap_or(Class::Static),
+            | Op::LookUp { .. }
+            | Op::Beyond { .. } => highest.unwrap_or(Class::Static),
         };
         let of_filer = self.is_of_filer(&op, class)?;
         let supplied = matches!(op, Op::Input(_) | Op::Filed(_) | Op::Pad(_));
@@ -294,8 +302,13 @@ impl Builder {
 
     /// `constant` − `a`.
     pub fn reflect(&mut self, a: NodeId, constant: i128) -> Built {
-        let constant = self.constant(constant)?;
-        self.subtract(constant, a)
+        let minuend = self.constant(constant)?;
+        let reflected = self.subtract(minuend, a)?;
+        if let Some(outside) = self.facts[a].outside.filter(|_| constant == 1) {
+            let is_negated = !outside.is_negated;
+            self.facts[reflected].outside = Some(Outside { is_negated, ..outside });
+        }
+        Ok(reflected)
     }
 
     pub fn view(&mut self, source: NodeId, start: usize, dimensions: Vec<(usize, usize)>) -> Built {

@@ -38,6 +38,9 @@ pub(super) fn compute(node: &Node, job: &Job, wires: &[Wire]) -> Vec<i128> {
         }
         Op::Reaches(a, b) => zip(wire(a), wire(b), |a, b| (a >= b).into()),
         Op::Equals(a, b) => zip(wire(a), wire(b), |a, b| (a == b).into()),
+        Op::Beyond { source, limit, .. } => {
+            zip(wire(source), wire(limit), |value, limit| (value.wrapping_abs() > limit).into())
+        }
         Op::Quotient(a, b) => zip(wire(a), wire(b), |a, b| a.div_euclid(b.max(1))),
         Op::Open(source) | Op::Widen(source) | Op::Truncate { source, .. } => wire(source).to_vec(),
         Op::Affine { source, ref factor, ref offset } => {

@@ -58,6 +58,7 @@ pub(super) fn compute(node: &Node, job: &Job, wires: &[Wire]) -> Column {
         | Op::Quotient(..)
         | Op::Truncate { .. }
         | Op::Leading { .. }
+        | Op::Beyond { .. }
         | Op::Open(_) => unreachable!("it needs an opening"),
         Op::Constant(_)
         | Op::Param(_)

@@ -43,6 +43,13 @@ pub(super) struct Form {
     depth: u32,
 }
 
+impl Form {
+    /// Joins each `radix` neighbouring leaves, and no more.
+    pub fn one_level(radix: usize) -> Self {
+        Self { radix, depth: 1 }
+    }
+}
+
 /// The joins of some trees, a round for each level.
 pub(super) struct Forest {
     base: Modulus,
@@ -80,7 +87,7 @@ impl Forest {
         forms.into_iter().min_by_key(cost).expect("the prime is above the least radix")
     }
 
-    /// Finds these facts, each about all leaves from the lowest, and no others.
+    /// Finds these facts and no others. Each is about all leaves from the lowest that the form reaches.
     pub fn new(base: Modulus, mut wanted: Vec<Run>, Form { radix, depth }: Form) -> Self {
         let mut levels = Vec::new();
         for span in (0..depth).rev().map(|level| radix.pow(level)) {

@@ -11,6 +11,7 @@ mod mask;
 mod matrices;
 pub(crate) mod multiply;
 pub(crate) mod truncate;
+pub(crate) mod window;
 mod zero;
 
 use crate::circuit::{Class, Node, NodeId, Op};
@@ -171,6 +172,9 @@ impl Gate {
             Op::Leading { source, places, keep } => {
                 len = nodes[source].len;
                 Box::new(leading::Leading::new(source, modulus, places, keep, len))
+            }
+            Op::Beyond { source, limit, span } => {
+                Box::new(window::Window::new(source, limit, modulus.base(), span))
             }
             // These need a gate only on shares, or only to gain digits.
             Op::Multiply(..)

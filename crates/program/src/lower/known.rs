@@ -1,8 +1,8 @@
-//! Reads small public arrays while compiling.
+//! Reads public arrays while compiling.
 
 use super::{Lowering, Value};
 use crate::Error;
-use crate::circuit::{Class, NodeId};
+use crate::circuit::{Class, NodeId, Op};
 use crate::compute::compute;
 use crate::limits::MAX_SCALE;
 use crate::origin::Origin;
@@ -14,6 +14,8 @@ use tidewater_base::MAX_PARTIES;
 
 /// The most operations behind an array that is worth reading.
 const MAX_STEPS: usize = 64;
+/// The most entries that one program computes to find its thresholds.
+const MAX_THRESHOLD_ENTRIES: usize = 1 << 25;
 
 impl Lowering<'_> {
     /// The origin of `value`, without the banks at which the public `weight` is zero.
@@ -51,23 +53,49 @@ impl Lowering<'_> {
         Ok(self.whole_number(expression, "the decimal places", 0..MAX_SCALE as usize + 1)? as u32)
     }
 
-    /// A node's entries, if the job alone fixes them and they take little work.
+    /// A short node's entries, if the job alone fixes them and they take little work.
     fn known(&self, node: NodeId) -> Option<Vec<i128>> {
+        let steps = self.static_steps(node)?;
+        steps.iter().all(|&id| self.build.len(id) <= MAX_PARTIES).then(|| self.compute(&steps))
+    }
+
+    /// The same for a node of any length, until the program has read too much.
+    pub fn thresholds(&mut self, node: NodeId) -> Option<Vec<i128>> {
+        let steps = self.static_steps(node)?;
         let nodes = &self.build.circuit.nodes;
-        let (mut steps, mut stack) = (BTreeSet::new(), vec![node]);
+        // Every other operation's work is in proportion to its entries and its operands'.
+        let has_matrices = steps.iter().any(|&id| matches!(nodes[id].op, Op::Matrices(..)));
+        let total = self.entries_read + steps.iter().map(|&id| nodes[id].len).sum::<usize>();
+        if has_matrices || total > MAX_THRESHOLD_ENTRIES {
+            return None;
+        }
+        self.entries_read = total;
+        Some(self.compute(&steps))
+    }
+
+    /// A static node and all that it is computed from, if those are few.
+    fn static_steps(&self, node: NodeId) -> Option<BTreeSet<NodeId>> {
+        let nodes = &self.build.circuit.nodes;
+        let mut steps = BTreeSet::new();
+        let mut stack = vec![node];
         while let Some(id) = stack.pop() {
-            let small = nodes[id].len <= MAX_PARTIES && steps.len() < MAX_STEPS;
-            if nodes[id].class != Class::Static || !small {
+            if nodes[id].class != Class::Static || steps.len() >= MAX_STEPS {
                 return None;
             }
             if steps.insert(id) {
                 stack.extend(nodes[id].op.operands());
             }
         }
-        let mut wires = vec![Wire::Empty; node + 1];
-        for id in steps {
-            wires[id] = compute(&nodes[id], self.job, &wires);
+        Some(steps)
+    }
+
+    /// The entries of the last of these nodes.
+    fn compute(&self, steps: &BTreeSet<NodeId>) -> Vec<i128> {
+        let last = *steps.last().expect("there is a node");
+        let mut wires = vec![Wire::Empty; last + 1];
+        for &id in steps {
+            wires[id] = compute(&self.build.circuit.nodes[id], self.job, &wires);
         }
-        Some(wires[node].clear().to_vec())
+        wires[last].clear().to_vec()
     }
 }

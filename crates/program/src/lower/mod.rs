@@ -20,7 +20,6 @@ use crate::syntax::{Input, Statement, StatementKind};
 use crate::{ArrayDeclaration, AxisDeclaration, Error, FILER_AXIS, Job, MapDeclaration};
 use scope::{Binding, Map, Scope};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_algebra::ring::Modulus;
 
 /// An index into [`Lowering::axes`].
 type Axis = usize;
@@ -54,6 +53,8 @@ struct Lowering<'a> {
     has_filers: bool,
     /// Counts the work done, since a loop can turn without adding nodes.
     work: usize,
+    /// The entries that have been computed to find thresholds.
+    entries_read: usize,
     /// How many expressions and statements are under way, through all calls.
     depth: usize,
 }
@@ -63,11 +64,11 @@ pub(crate) fn lower(
     statements: &[Statement],
     job: &Job,
     banks: usize,
-    base: Modulus,
+    build: Builder,
 ) -> Result<(Circuit, BTreeMap<String, usize>), Error> {
     let mut lowering = Lowering {
         job,
-        build: Builder::new(base),
+        build,
         axes: vec![("bank", banks), ("peer", banks)],
         labels: vec![&[], &[]],
         names: Scope::default(),
@@ -75,6 +76,7 @@ pub(crate) fn lower(
         output_names: BTreeSet::new(),
         has_filers: statements.iter().any(is_from_filers),
         work: 0,
+        entries_read: 0,
         depth: 0,
     };
     lowering.built_in_values(banks)?;

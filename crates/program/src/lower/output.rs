@@ -38,7 +38,16 @@ fn remove_loop_names(body: &[Statement], names: &mut BTreeSet<&str>) {
 impl<'a> Lowering<'a> {
     pub fn open(&mut self, value: Value) -> Result<Value, Error> {
         let value = self.stacked(value)?;
-        Ok(value.with(self.build.open(value.node)?, value.scale))
+        Ok(value.with(self.open_whole(value.node)?, value.scale))
+    }
+
+    /// Opens every entry to all. Only this may use a window gate, which has no secret result.
+    fn open_whole(&mut self, node: NodeId) -> Result<NodeId, Error> {
+        let Some(outside) = self.build.windowed(node) else { return self.build.open(node) };
+        match self.thresholds(outside.threshold) {
+            Some(thresholds) => self.build.open_outside(node, outside, &thresholds),
+            None => self.build.open(node),
+        }
     }
 
     pub fn output(&mut self, output: &'a Output) -> Result<(), Error> {
@@ -49,7 +58,7 @@ impl<'a> Lowering<'a> {
         let value = self.output_value(output)?;
         let mut origins = Shown { value: value.origin, condition: None };
         let (value, shown) = match (&output.when, output.private) {
-            (None, false) => (self.build.open(value.node)?, None),
+            (None, false) => (self.open_whole(value.node)?, None),
             (None, true) => self.padded(&value)?,
             (Some(condition), false) => {
                 let condition = self.condition(condition)?;

@@ -16,7 +16,7 @@ fn plan(body: &str, held_bytes: usize) -> Plan {
         "axis k = {LANES}  input a[k]: field  input b[k]: field  input c[k]: field
          let x = sum(a, bank)  let y = sum(b, bank)  let z = sum(c, bank)  {body}"
     );
-    let allowance = Allowance { held_bytes, least_saving: 0 };
+    let allowance = Allowance { held_bytes, least_saving: 0, ..Allowance::default() };
     compile_within(job(&source).into(), 2, allowance).unwrap()
 }
 

@@ -20,4 +20,5 @@ mod refusals;
 mod revision;
 mod stock;
 mod summary;
+mod window;
 mod writing;

@@ -5,7 +5,8 @@ use crate::harness::{Setup, job, plan, run};
 use tidewater_program::library::{Disclosure, clearing};
 use tidewater_program::{Machine, Pace, Plan, Status, Step, Stock, Totals};
 
-const PACE: Pace = Pace { step_bytes: 32 << 20, flight_bytes: 256 << 20, short_bytes: 256 << 10 };
+pub const PACE: Pace =
+    Pace { step_bytes: 32 << 20, flight_bytes: 256 << 20, short_bytes: 256 << 10 };
 
 /// The default night of 100 banks.
 fn night(cells: usize) -> Plan {

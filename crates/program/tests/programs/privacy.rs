@@ -15,11 +15,11 @@ const LANES: usize = 100;
 
 /// Each digit of a view, with its value in every sample.
 #[derive(Default)]
-struct Digits(Vec<Vec<u16>>);
+pub struct Digits(pub Vec<Vec<u16>>);
 
 impl Digits {
     /// Adds as many samples as each of these pieces has values.
-    fn add<'a>(&mut self, pieces: impl Iterator<Item = View<'a>>) {
+    pub fn add<'a>(&mut self, pieces: impl Iterator<Item = View<'a>>) {
         for (at, plane) in pieces.flat_map(View::planes).enumerate() {
             self.0.resize(self.0.len().max(at + 1), Vec::new());
             self.0[at].extend(plane);
@@ -27,7 +27,7 @@ impl Digits {
     }
 
     /// Whether every digit, and every pair, is as evenly spread over this base as chance has it.
-    fn look_uniform(&self, base: usize) -> bool {
+    pub fn look_uniform(&self, base: usize) -> bool {
         let pair = |a: &[u16], b: &[u16]| {
             let cells = a.iter().zip(b).map(|(&a, &b)| usize::from(a) * base + usize::from(b));
             is_even(cells, base * base)

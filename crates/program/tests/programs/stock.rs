@@ -48,6 +48,19 @@ pub fn items(item: Item, count: usize, masks: Masks, draws: &mut Draws) -> Vec<C
             let multiples: Vec<_> = powers.iter().map(|power| product(power, &factor)).collect();
             [powers, vec![factor], multiples].concat()
         }
+        Item::Blinded { modulus, degree } => {
+            let units = digits(modulus, modulus.prime() - 1, count, Masks::Random, draws);
+            let mut unit = Column::from_i128s(modulus, &units);
+            unit.add_scalar(modulus.one());
+            let mut columns = vec![unit.clone()];
+            for degree in Item::blinded_degrees(degree) {
+                let powers =
+                    items(Item::Powers { modulus, degree: degree as u8 }, count, masks, draws);
+                columns.push(powers[0].clone());
+                columns.extend(powers.iter().map(|power| product(power, &unit)));
+            }
+            columns
+        }
         Item::Digit(modulus) => {
             let digits = digits(modulus, modulus.prime(), count, masks, draws);
             tabled(modulus, &digits, Item::leaves(modulus).map(|bits| (1 << bits) - 1))

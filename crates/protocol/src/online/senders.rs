@@ -79,9 +79,10 @@ impl Suppliers {
         if is_urgent { cheap.max(LEAST_SPARES).min(t) } else { 0 }.max(t.div_ceil(11))
     }
 
-    /// Whether t copies of a whole batch come well before a second hop would.
+    /// Whether t copies of a whole batch come before a second hop would. A hop takes at least half of
+    /// the round trip to a quorum, and most of it at a near bank.
     pub fn can_carry_whole(&self, bytes: usize) -> bool {
-        self.time_for(self.committee.t() * bytes).as_secs_f64() < self.quorum_delay / 3.0
+        self.time_for(self.committee.t() * bytes).as_secs_f64() < self.quorum_delay * 2.0 / 3.0
     }
 
     /// How long a hop takes in which every party receives this many bytes, beyond its delay.

@@ -12,7 +12,7 @@ use crate::{
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use tidewater_base::{Digest, Disk, PartySet};
-use tidewater_program::{Allowance, Error, Plan, compile_within};
+use tidewater_program::{Error, Plan, compile_within};
 
 const MAX_SOUGHT: usize = 4;
 
@@ -27,7 +27,7 @@ pub(crate) struct Proposals {
 impl Limits {
     /// A proposal's plan. A cold session gets no bundles: a group of them would outgrow its window.
     pub fn compile(&self, proposal: &Proposal, banks: usize) -> Result<Plan, Error> {
-        let allowance = if proposal.cold { Allowance::NONE } else { self.bundles };
+        let allowance = if proposal.cold { self.bundles.unbundled() } else { self.bundles };
         compile_within(proposal.job.clone(), banks, allowance)
     }
 }

@@ -21,7 +21,7 @@ use tidewater_algebra::ring::{self, Column, Joined, MAX_DIGITS, point};
 use tidewater_base::{Committee, Digest, Party, PartySet, Seed};
 
 /// No longer batch is direct or is sent whole, whatever the caller's threshold.
-pub const MAX_WHOLE: usize = 384 << 10;
+pub const MAX_WHOLE: usize = 640 << 10;
 /// A digest is sent with one byte after it. No row has an odd length, so data needs no tag.
 const DIGEST_MESSAGE: usize = size_of::<Digest>() + 1;
 

@@ -19,8 +19,8 @@ pub struct Candidates(pub(super) Vec<Finished>);
 /// The candidates of one kind.
 pub(super) struct Finished {
     columns: Vec<Column>,
-    /// The product of the inverse roots, modulo p. It is zero if a sign is missing.
-    pub roots: Option<Column>,
+    /// A public number modulo p. It is zero if a sign is missing, or if what must be a unit may not be.
+    pub unit: Option<Column>,
     /// Shares of a small number that is zero exactly if the candidate is not below its bound.
     pub test: Option<Column>,
 }
@@ -91,7 +91,7 @@ impl<'a> Inputs<'a> {
     }
 
     fn finish(&self) -> Finished {
-        let plain = |columns| Finished { columns, roots: None, test: None };
+        let plain = |columns| Finished { columns, unit: None, test: None };
         let random = |index| self.random(index).to_column();
         if let Some(matrices) = &self.part.matrices {
             return plain(vec![matrices.items(self.randoms, self.products)]);
@@ -102,8 +102,9 @@ impl<'a> Inputs<'a> {
                 let products = (0..pattern.products()).map(|claim| self.product(claim));
                 plain((0..pattern.masks()).map(random).chain(products).collect())
             }
-            (Item::Powers { degree, .. }, _) => plain(self.powers(degree.into())),
+            (Item::Powers { degree, .. }, _) => plain(self.powers(0, degree.into())),
             (Item::Multiples { degree, .. }, _) => plain(self.multiples(degree.into())),
+            (Item::Blinded { degree, .. }, _) => self.blinded(degree),
             (Item::Random(_), _) => plain(vec![random(0)]),
             (Item::Digit(_) | Item::Bare(_) | Item::Decimal(_) | Item::Matrices { .. }, None) => {
                 unreachable!("the layout gives these a number or matrices")
@@ -111,22 +112,45 @@ impl<'a> Inputs<'a> {
         }
     }
 
-    /// The powers of `y = -x`, for the first random sharing `x = r_1`. Each claim publishes
-    /// `z_k = x*r_(k-1) + r_k`, so `y^k` is `z_k + z_(k-1)*y + … + z_2*y^(k-2) - r_k`.
-    fn powers(&self, degree: usize) -> Vec<Column> {
-        let mut powers = vec![self.random(0).to_column()];
-        powers[0].negate();
-        (0..degree - 1).for_each(|last| powers.push(self.link(0..last + 1, &powers)));
+    /// The powers of `y = -x`, for the random sharing `x = r_1` of a chain that starts with the claim
+    /// `first`. Each claim publishes `z_k = x*r_(k-1) + r_k`, so `y^k` is
+    /// `z_k + z_(k-1)*y + … + z_2*y^(k-2) - r_k`.
+    fn powers(&self, first: usize, degree: usize) -> Vec<Column> {
+        let mut powers = vec![self.negated(self.part.recipe.claims[first].left)];
+        (1..degree).for_each(|len| powers.push(self.link(first..first + len, &powers)));
         powers
     }
 
     /// A chain that starts from another random sharing `a` gives `-a*y^k` in the same way.
     fn multiples(&self, degree: usize) -> Vec<Column> {
-        let (powers, mut factor) = (self.powers(degree), self.random(1).to_column());
-        factor.negate();
+        let powers = self.powers(0, degree);
         let multiples: Vec<_> =
             (0..degree).map(|last| self.link(degree - 1..degree + last, &powers)).collect();
-        powers.into_iter().chain([factor]).chain(multiples).collect()
+        powers.into_iter().chain([self.negated(1)]).chain(multiples).collect()
+    }
+
+    fn blinded(&self, degree: u8) -> Finished {
+        let mut columns = vec![self.negated(0)];
+        let mut first = 1;
+        for degree in Item::blinded_degrees(degree) {
+            let powers = self.powers(first, degree - 1);
+            first += degree.saturating_sub(2);
+            columns.push(powers[0].clone());
+            columns.extend((1..=degree).map(|len| self.link(first..first + len, &powers)));
+            first += degree;
+        }
+        let covered = self.published(0);
+        Finished {
+            columns,
+            unit: Some(covered.cut(covered.modulus().base()).to_column()),
+            test: None,
+        }
+    }
+
+    fn negated(&self, random: usize) -> Column {
+        let mut column = self.random(random).to_column();
+        column.negate();
+        column
     }
 
     /// What a chain of claims comes to at its last.
@@ -170,7 +194,7 @@ impl<'a> Inputs<'a> {
             columns.splice(1.., bits.pop());
         }
         columns.truncate(self.part.item.columns().len());
-        Finished { columns, roots: Some(all_roots), test: Some(test) }
+        Finished { columns, unit: Some(all_roots), test: Some(test) }
     }
 
     /// Whether the leaf is above v, for each v below its greatest value.

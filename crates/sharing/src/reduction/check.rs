@@ -60,8 +60,8 @@ struct Pending {
     polynomial: (Ext, Vec<ExtColumn>),
     matrices: Vec<Remainder>,
     tests: Vec<Test>,
-    /// The candidates that lack a sign.
-    rootless: Vec<usize>,
+    /// The candidates that lack a sign, or another unit.
+    unitless: Vec<usize>,
 }
 
 /// Shares of the triples that test the candidates of one kind.
@@ -137,7 +137,7 @@ impl Check {
             for (test, products) in slice.tests.iter().zip(own) {
                 zeros(products).for_each(|at| dropped.insert(test.first + at));
             }
-            slice.rootless.iter().for_each(|number| dropped.insert(*number));
+            slice.unitless.iter().for_each(|number| dropped.insert(*number));
             true
         });
         Grade { good: good.collect(), dropped }
@@ -184,11 +184,11 @@ impl Slice<'_> {
             .flat_map(|part| part.prepare(self.randoms, products, &mut draws))
             .unzip();
         opened.extend(folded);
-        let mut pending = Pending { polynomial, matrices, tests: Vec::new(), rootless: Vec::new() };
+        let mut pending = Pending { polynomial, matrices, tests: Vec::new(), unitless: Vec::new() };
         for (part, finished) in self.layout.parts.iter().zip(&self.published.candidates.0) {
             let first = self.published.place * self.layout.candidates() + part.numbers.start;
-            let rootless = finished.roots.iter().flat_map(|roots| zeros(roots.view()));
-            pending.rootless.extend(rootless.map(|at| first + at));
+            let unitless = finished.unit.iter().flat_map(|unit| zeros(unit.view()));
+            pending.unitless.extend(unitless.map(|at| first + at));
             if let Some((number, test)) = part.recipe.number.as_ref().zip(finished.test.as_ref()) {
                 let (masked, test) = self.test(part, number.test, test, first);
                 opened.push(masked);

@@ -14,7 +14,7 @@ pub(super) struct Claim {
     pub modulus: Modulus,
     pub left: usize,
     pub right: usize,
-    /// The square behind a random sign has none.
+    /// The square behind a random sign has none, nor has the product that shows a unit to be one.
     pub pad: Option<usize>,
 }
 
@@ -81,6 +81,7 @@ impl Recipe {
                 recipe.chain(modulus, base, base, degree.saturating_sub(1));
                 recipe.chain(modulus, base, factor, degree);
             }
+            Item::Blinded { modulus, degree } => recipe.blinded(modulus, degree),
             Item::Digit(modulus) => recipe.number(modulus, modulus.prime(), Item::leaves(modulus)),
             Item::Bare(modulus) => {
                 recipe.number(modulus, modulus.prime(), Item::leaves(modulus).take(1))
@@ -99,7 +100,7 @@ impl Recipe {
     }
 
     fn pad(&self, claim: usize) -> usize {
-        self.claims[claim].pad.expect("only a sign's square has no pad")
+        self.claims[claim].pad.expect("this claim has a pad")
     }
 
     fn random(&mut self, modulus: Modulus) -> usize {
@@ -119,6 +120,22 @@ impl Recipe {
             let claim = self.product(modulus, base, last);
             self.pad(claim)
         });
+    }
+
+    /// The first claim is μ·ν, for a ν that has no other use. It is zero if μ is, and otherwise says
+    /// nothing of μ. Publishing μ² instead would give ±μ away.
+    ///
+    /// Each mask then has a chain for its powers, and one for μ's products with them. The highest power
+    /// is needed only in its product.
+    fn blinded(&mut self, modulus: Modulus, degree: u8) {
+        let unit = self.random(modulus);
+        let cover = self.random(modulus);
+        self.claims.push(Claim { modulus, left: unit, right: cover, pad: None });
+        for degree in Item::blinded_degrees(degree) {
+            let mask = self.random(modulus);
+            self.chain(modulus, mask, mask, degree.saturating_sub(2) as u8);
+            self.chain(modulus, mask, unit, degree as u8);
+        }
     }
 
     /// A random element over a root of its square is 1 or -1, and nobody knows which.
@@ -179,11 +196,12 @@ impl Odds {
     const DEVIATIONS: u128 = 6;
 
     /// A candidate is dropped if its number is too large, or if p divides a sign's root or the
-    /// test's factor.
+    /// test's factor. One with a unit is dropped if p divides that or its cover.
     pub fn of(item: Item) -> Self {
         let (modulus, bound) = match item {
             Item::Digit(modulus) | Item::Bare(modulus) => (modulus, modulus.prime()),
             Item::Decimal(modulus) => (modulus, 10),
+            Item::Blinded { modulus, .. } => return Self(Self::CERTAIN).with_units(2, modulus),
             Item::Products { .. }
             | Item::Random(_)
             | Item::Powers { .. }
@@ -192,7 +210,12 @@ impl Odds {
         };
         let bits = bound.ilog2() + 1;
         let fits = Self::CERTAIN - ((((1 << bits) - bound) * Self::CERTAIN) >> bits);
-        Self((0..=bits).fold(fits, |kept, _| kept - kept / modulus.prime()))
+        Self(fits).with_units(bits + 1, modulus)
+    }
+
+    /// The odds if so many random elements must be units too.
+    fn with_units(self, count: u32, modulus: Modulus) -> Self {
+        Self((0..count).fold(self.0, |kept, _| kept - kept / modulus.prime()))
     }
 
     /// How many of these candidates are kept on average.

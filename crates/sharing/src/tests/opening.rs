@@ -153,7 +153,7 @@ fn a_long_batch_is_never_direct_and_a_full_one_fits_a_megabyte() {
     let opening = Opening::new(
         committee,
         0,
-        vec![Column::zeros(Modulus::F61, 70_000)],
+        vec![Column::zeros(Modulus::F61, crate::opening::MAX_WHOLE / 8 + 1)],
         crate::tests::private(0),
         usize::MAX,
     );

@@ -41,6 +41,8 @@ fn every_kind(modulus: Modulus, count: u64) -> Demand {
         Item::Matrices { modulus, shape: Shape { rows: 2, inner: 3, columns: 2 } },
         Item::Multiples { modulus: base, degree: 1 },
         Item::Multiples { modulus: base, degree: 5 },
+        Item::Blinded { modulus: base, degree: 2 },
+        Item::Blinded { modulus: base, degree: 4 },
     ];
     items
         .into_iter()
@@ -237,6 +239,15 @@ fn assert_right(item: Item, columns: &[Column]) {
             }
         }
         Item::Decimal(_) => assert_table(10, (0..9).map(|v| (0, 4, v)).collect()),
+        Item::Blinded { degree, .. } => {
+            assert!(values().all(|unit| unit != 0), "{item:?}");
+            let mut mask = 1;
+            for degree in Item::blinded_degrees(degree) {
+                assert_product(mask, 0, mask + 1);
+                (mask + 2..=mask + degree).for_each(|at| assert_product(mask, at - 1, at));
+                mask += degree + 1;
+            }
+        }
         Item::Random(_) => {}
     }
 }
@@ -276,6 +287,31 @@ fn kept_numbers_are_uniform_and_as_many_as_the_odds_say() {
             let seen = values.iter().filter(|other| **other == value).count();
             assert!(seen.abs_diff(mean) < 5 * mean.isqrt(), "{item:?} is {value} {seen} times");
         }
+    }
+}
+
+/// A μ of zero would hide an alert. And if the king's product gave μ away, even up to its sign, what the
+/// window gate opens would show the net's high digits.
+#[test]
+fn a_blinding_unit_is_never_zero_and_what_is_published_says_nothing_of_it() {
+    const COUNT: u64 = 30_000;
+    let item = Item::Blinded { modulus: Modulus::power(13, 1), degree: 2 };
+    let candidates = [(item, COUNT)].into_iter().collect();
+    let slice = Slice::new(FOUR, &candidates);
+    let units = numbers(&slice.items(&candidates)[&item][0]);
+    let odds = Odds::of(item);
+    assert!((units.len() as u64).abs_diff(odds.kept(COUNT)) <= odds.margin(COUNT));
+    let z = slice.product();
+    let published =
+        slice.layout.parts[0].products.iter().map(|span| span.of(&z.views()).to_column());
+    let published: Vec<_> = published.map(|column| numbers(&column)).collect();
+    for (claim, values) in published.iter().enumerate() {
+        let kept = values.iter().zip(&published[0]).filter(|(_, covered)| **covered != 0);
+        let mut seen = [[0usize; 13]; 13];
+        kept.zip(&units).for_each(|((value, _), unit)| seen[*unit as usize][*value as usize] += 1);
+        assert_eq!(seen[0], [0; 13]);
+        let mut others = seen[1..].iter().flat_map(|row| &row[usize::from(claim == 0)..]);
+        assert!(others.all(|count| (105..245).contains(count)), "claim {claim}: {seen:?}");
     }
 }
 

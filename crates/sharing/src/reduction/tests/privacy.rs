@@ -88,7 +88,9 @@ fn a_lot_shows_nothing_of_any_kind_of_item_in_any_digit() {
         let is_small = |item| !matches!(item, Item::Digit(Modulus::F61) | Item::Bare(Modulus::F61));
         assert!(is_free(modulus, is_small, |_| 0..0), "{modulus}");
     }
-    let is_plain = |item| !matches!(item, Item::Digit(_) | Item::Bare(_) | Item::Decimal(_));
+    let is_plain = |item| {
+        !matches!(item, Item::Digit(_) | Item::Bare(_) | Item::Decimal(_) | Item::Blinded { .. })
+    };
     assert!(is_free(Modulus::ring(2), is_plain, |_| 0..0));
 }
 

@@ -1,0 +1,103 @@
+//! Alerts that are opened whole: abs(x) against limits that the job fixes. Each entry takes the
+//! cheapest [window](crate::gates::window) that its limit allows, or else the general comparison.
+
+use super::{Builder, Built, Range};
+use crate::circuit::{Class, Mapping, NodeId, Op};
+use crate::gates::{compare, window::Span};
+use std::num::NonZeroUsize;
+
+/// A flag that is 1 where abs(value) reaches a public threshold, or else 1 where it does not.
+#[derive(Clone, Copy)]
+pub(crate) struct Outside {
+    pub(super) value: NodeId,
+    pub threshold: NodeId,
+    pub(super) is_negated: bool,
+}
+
+impl Builder {
+    /// What a flag tests, if windows may serve it once its thresholds are known.
+    pub fn windowed(&self, flag: NodeId) -> Option<Outside> {
+        self.facts[flag].outside.filter(|outside| {
+            self.has_digits()
+                && self.class(flag) == Class::Shared
+                && self.is_static(outside.threshold)
+                && self.len(flag) >= self.least_window
+        })
+    }
+
+    /// Opens such a flag. `thresholds` are the entries of its threshold.
+    pub fn open_outside(&mut self, flag: NodeId, outside: Outside, thresholds: &[i128]) -> Built {
+        let len = self.len(flag);
+        let range = self.range(outside.value)?;
+        let threshold = |at: &u32| thresholds[*at as usize % thresholds.len()];
+        let mut rest: Vec<u32> = (0..len as u32).collect();
+        let mut classes = Vec::new();
+        for span in Span::choices(self.base, compare::digits(self.base, range)) {
+            // The limit is one less than the threshold.
+            let most = span.most_limit(self.base, range.magnitude().unsigned_abs());
+            let fits = |at: &u32| (1..=most + 1).contains(&threshold(at));
+            // Each kind of item costs every king a part of its slice, so a few entries join the next class.
+            if rest.iter().copied().filter(fits).count() >= self.least_window.max(1) {
+                classes.push((Some(span), rest.extract_if(.., |at| fits(at)).collect()));
+            }
+        }
+        if classes.is_empty() {
+            return self.open(flag);
+        }
+        if !rest.is_empty() {
+            classes.push((None, rest));
+        }
+        let mut opened = self.constant(0)?;
+        for (span, entries) in classes {
+            let part = self.open_class(outside, len, span, entries)?;
+            opened = self.add(part, opened)?;
+        }
+        if outside.is_negated {
+            opened = self.reflect(opened, 1)?;
+        }
+        let known = self.range(flag)?;
+        Ok(self.narrow(opened, known))
+    }
+
+    /// The flags of these among `len` entries, and zeros elsewhere.
+    fn open_class(
+        &mut self,
+        outside: Outside,
+        len: usize,
+        span: Option<Span>,
+        entries: Vec<u32>,
+    ) -> Built {
+        let count = entries.len();
+        let map = Mapping::Listed(entries);
+        let mut value = self.expand(outside.value, len)?;
+        let mut threshold = outside.threshold;
+        if count < len {
+            value = self.look_up(value, map.clone(), [len, count, 1])?;
+            if self.len(threshold) == len {
+                threshold = self.look_up(threshold, map.clone(), [len, count, 1])?;
+            }
+        }
+        let flags = match span {
+            Some(span) => self.open_window(value, threshold, span)?,
+            None => self.outside(value, threshold).and_then(|flags| self.open(flags))?,
+        };
+        if count == len {
+            return Ok(flags);
+        }
+        let to = NonZeroUsize::new(len).expect("no axis is empty");
+        let scatter = Op::Scatter { source: flags, map: Some(map), from: count, to, inner: 1 };
+        self.node(scatter, len, Some(Range::BIT))
+    }
+
+    /// What the gate gives is random where it is not 0. So it is opened at once, and only whether it is
+    /// 0 goes on.
+    fn open_window(&mut self, source: NodeId, threshold: NodeId, span: Span) -> Built {
+        let len = self.len(source);
+        let limit = self.plus(threshold, -1)?;
+        let blinded = self.node(Op::Beyond { source, limit, span }, len, None)?;
+        let opened = self.node(Op::Open(blinded), len, None)?;
+        let zero = self.constant(0)?;
+        let is_within = self.node(Op::Equals(opened, zero), len, Some(Range::BIT))?;
+        self.reflect(is_within, 1)
+    }
+}
