@@ -139,6 +139,13 @@ pub(crate) enum Op {
         limit: NodeId,
         span: Span,
     },
+    /// The flag `guard` times whether the shared source reaches the threshold, or else does not.
+    Guarded {
+        source: NodeId,
+        threshold: NodeId,
+        guard: NodeId,
+        is_negated: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -174,6 +181,7 @@ impl Op {
             Add(a, b) | Subtract(a, b) | Multiply(a, b) | Quotient(a, b) => [Some(a), Some(b)],
             Reaches(a, b) | Equals(a, b) | Matrices(a, b, _) => [Some(a), Some(b)],
             Beyond { source, limit, .. } => [Some(source), Some(limit)],
+            Guarded { source, threshold, .. } => [Some(source), Some(threshold)],
             Widen(a) | Pack(a) | Unpack(a) => [Some(a), None],
             Leading { source, .. } | Spell { rows: source, .. } => [Some(source), None],
             Stack(a) | Total(a) | Pool(a) | Open(a) | Hint(_, a) => [Some(a), None],
@@ -185,7 +193,12 @@ impl Op {
             Estimate { of: Estimated::Root(a), .. } => [Some(a), None],
         };
         let third = if let Estimate { circuit, .. } = *self { Some(circuit) } else { None };
-        pair.into_iter().flatten().chain(third)
+        pair.into_iter().flatten().chain(third).chain(self.late_operand())
+    }
+
+    /// An operand that only the last round of its gate reads.
+    pub fn late_operand(&self) -> Option<NodeId> {
+        if let Self::Guarded { guard, .. } = *self { Some(guard) } else { None }
     }
 
     /// The local array that this collects from all banks or all filers, if it does.

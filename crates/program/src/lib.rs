@@ -34,6 +34,7 @@ mod gates;
 mod hint;
 #[warn(clippy::wildcard_enum_match_arm)]
 mod job;
+mod joining;
 mod layout;
 pub mod library;
 pub mod limits;

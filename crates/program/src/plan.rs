@@ -79,6 +79,7 @@ fn build(job: Arc<Job>, banks: usize, allowance: Allowance, base: Modulus) -> Re
     let (mut circuit, axes) =
         crate::lower::lower(&statements, &job, banks, Builder::new(base, allowance.least_window))?;
     crate::precision::assign(&mut circuit)?;
+    crate::joining::join_flags(&mut circuit);
     let banks = Side::of(&mut circuit, Author::Bank, base)?;
     let filers = filers_side(&mut circuit, base)?;
     let layout = &banks.layout;

@@ -73,6 +73,7 @@ fn needed(nodes: &[Node], node: &Node, operand_id: NodeId) -> usize {
         Op::Reaches(..) | Op::Equals(..) => compare::digits(base, operand.bounds()),
         Op::Quotient(_, divisor) => own + floor::shift(operand, &nodes[divisor]),
         Op::Leading { places, .. } => leading::digits(base, places),
+        Op::Guarded { .. } => unreachable!("flags are joined once they have their precisions"),
         Op::Beyond { span, .. } => span.all,
         Op::Truncate { digits, shift, .. } => digits.min(shift + own),
         Op::Estimate { circuit, .. } if circuit != operand_id => 1,

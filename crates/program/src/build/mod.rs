@@ -162,7 +162,8 @@ impl Builder {
             | Op::Scatter { .. }
             | Op::Hint(..)
             | Op::LookUp { .. }
-            | Op::Beyond { .. } => highest.unwrap_or(Class::Static),
+            | Op::Beyond { .. }
+            | Op::Guarded { .. } => highest.unwrap_or(Class::Static),
         };
         let of_filer = self.is_of_filer(&op, class)?;
         let supplied = matches!(op, Op::Input(_) | Op::Filed(_) | Op::Pad(_));

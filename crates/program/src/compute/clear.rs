@@ -41,6 +41,10 @@ pub(super) fn compute(node: &Node, job: &Job, wires: &[Wire]) -> Vec<i128> {
         Op::Beyond { source, limit, .. } => {
             zip(wire(source), wire(limit), |value, limit| (value.wrapping_abs() > limit).into())
         }
+        Op::Guarded { source, threshold, guard, is_negated } => {
+            let flags = zip(wire(source), wire(threshold), |a, b| ((a >= b) != is_negated).into());
+            zip(&flags, wire(guard), i128::wrapping_mul)
+        }
         Op::Quotient(a, b) => zip(wire(a), wire(b), |a, b| a.div_euclid(b.max(1))),
         Op::Open(source) | Op::Widen(source) | Op::Truncate { source, .. } => wire(source).to_vec(),
         Op::Affine { source, ref factor, ref offset } => {

@@ -59,6 +59,7 @@ pub(super) fn compute(node: &Node, job: &Job, wires: &[Wire]) -> Column {
         | Op::Truncate { .. }
         | Op::Leading { .. }
         | Op::Beyond { .. }
+        | Op::Guarded { .. }
         | Op::Open(_) => unreachable!("it needs an opening"),
         Op::Constant(_)
         | Op::Param(_)

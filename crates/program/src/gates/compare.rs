@@ -32,7 +32,7 @@ pub(super) struct Compare {
     /// Each test's public operand, and what its tree finds: *differs* for an equality.
     tests: Vec<(NodeId, Fact)>,
     mask: Mask,
-    forest: Forest,
+    pub forest: Forest,
 }
 
 impl Compare {
@@ -42,7 +42,10 @@ impl Compare {
         let digits = digits(base, range);
         let mask = Mask { modulus: base.with_digits(digits), digits };
         let test = |&id: &NodeId| {
-            let (Op::Reaches(_, public) | Op::Equals(_, public)) = nodes[id].op else {
+            let (Op::Reaches(_, public)
+            | Op::Equals(_, public)
+            | Op::Guarded { threshold: public, .. }) = nodes[id].op
+            else {
                 unreachable!("only comparisons share a mask")
             };
             (public, if let Op::Equals(..) = nodes[id].op { Fact::Differs } else { Fact::Greater })

@@ -177,6 +177,16 @@ impl Forest {
         found
     }
 
+    /// How many runs the last level joins, in a forest that finds one *greater*.
+    pub fn last_runs(&self) -> usize {
+        self.levels[self.depth() - 1][0].greater.len()
+    }
+
+    /// Adds the number of that join which is at most `degree`.
+    pub fn add_last_number(&self, degree: usize, held: &[Column], to: &mut Column) {
+        self.levels[self.depth() - 1][0].add_number(degree, held, to);
+    }
+
     /// The last level can also multiply each *greater* that it finds by a shared weight, in the same
     /// round. Each test then opens the weight too, under a factor whose products with ρ's powers
     /// are in stock.

@@ -6,6 +6,7 @@
 pub(crate) mod compare;
 pub(crate) mod floor;
 mod forest;
+mod guarded;
 pub(crate) mod leading;
 mod mask;
 mod matrices;
@@ -17,6 +18,7 @@ mod zero;
 use crate::circuit::{Class, Node, NodeId, Op};
 use crate::wire::Wire;
 use compare::Compare;
+use guarded::Guarded;
 use multiply::{Multiply, Open};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -39,8 +41,9 @@ pub(crate) struct Gate {
     pub prices: Vec<Price>,
     /// The nodes that it computes. Only comparisons of one source share a gate.
     pub nodes: Vec<NodeId>,
-    /// The nodes that it reads.
+    /// The nodes that must be there before it starts, and one that only its last round reads.
     pub operands: Vec<NodeId>,
+    pub late: Option<NodeId>,
     /// If it opens an operand of a group of products, the group and the operand's mask.
     pub bundled: Option<(usize, usize)>,
     pub len: usize,
@@ -140,7 +143,16 @@ impl Gate {
         operands: Vec<NodeId>,
         len: usize,
     ) -> Self {
-        Self { prices: rounds.prices(), rounds, nodes, operands, bundled: None, len, layer: 0 }
+        Self {
+            prices: rounds.prices(),
+            rounds,
+            nodes,
+            operands,
+            late: None,
+            bundled: None,
+            len,
+            layer: 0,
+        }
     }
 
     /// The gate that computes a node by itself, unless the node needs no opening. `tests` counts
@@ -176,6 +188,12 @@ impl Gate {
             Op::Beyond { source, limit, span } => {
                 Box::new(window::Window::new(source, limit, modulus.base(), span))
             }
+            Op::Guarded { source, threshold, guard, is_negated } => {
+                let compare = Compare::new(nodes, source, &[id], tests[source]);
+                let rounds = Box::new(Guarded::new(compare, guard, is_negated, modulus));
+                let gate = Self::new(rounds, vec![id], vec![source, threshold], len);
+                return Some(Self { late: Some(guard), ..gate });
+            }
             // These need a gate only on shares, or only to gain digits.
             Op::Multiply(..)
             | Op::Matrices(..)
@@ -207,19 +225,47 @@ impl Gate {
         };
         Some(Self::new(rounds, vec![id], node.op.operands().collect(), len))
     }
+
+    /// Whether a flag can be joined to this test, which is the only one of its source.
+    pub fn can_guard(nodes: &[Node], test: NodeId) -> bool {
+        let source = nodes[test].op.operands().next().expect("a test has a source");
+        Guarded::can_join(&Compare::new(nodes, source, &[test], 1), nodes[test].modulus)
+    }
+
+    /// The most rounds on any path to a node's value, given the same of those before it.
+    pub fn depth(nodes: &[Node], id: NodeId, tests: &[usize], depths: &[usize]) -> usize {
+        let rounds = Self::of(nodes, id, tests).map_or(0, |gate| gate.prices.len());
+        start(&nodes[id], depths) + rounds
+    }
+}
+
+/// The depth at which a node's work can begin. A late operand was joined only if it comes in time.
+fn start(node: &Node, depths: &[usize]) -> usize {
+    let early = node.op.operands().count() - usize::from(node.op.late_operand().is_some());
+    node.op.operands().take(early).map(|operand| depths[operand]).max().unwrap_or(0)
+}
+
+/// For each node, how many of the joint nodes compare it.
+pub(crate) fn count_tests(nodes: &[Node], joint: &[NodeId]) -> Vec<usize> {
+    let mut tests = vec![0; nodes.len()];
+    for &id in joint {
+        if let Op::Reaches(source, _) | Op::Equals(source, _) | Op::Guarded { source, .. } =
+            nodes[id].op
+        {
+            tests[source] += 1;
+        }
+    }
+    tests
 }
 
 /// The gates among the joint nodes, and the most rounds on any path through them.
 pub(crate) fn gates(nodes: &[Node], joint: &[NodeId]) -> (Vec<Gate>, usize) {
-    let (mut gates, mut depth) = (Vec::<Gate>::new(), vec![0; nodes.len()]);
-    let (mut masks, mut tests) = (BTreeMap::<_, usize>::new(), vec![0; nodes.len()]);
+    let mut gates = Vec::<Gate>::new();
+    let mut depth = vec![0; nodes.len()];
+    let mut masks = BTreeMap::<_, usize>::new();
+    let tests = count_tests(nodes, joint);
     for &id in joint {
-        if let Op::Reaches(source, _) | Op::Equals(source, _) = nodes[id].op {
-            tests[source] += 1;
-        }
-    }
-    for &id in joint {
-        let layer = nodes[id].op.operands().map(|operand| depth[operand]).max().unwrap_or(0);
+        let layer = start(&nodes[id], &depth);
         depth[id] = layer;
         let Some(gate) = Gate::of(nodes, id, &tests) else { continue };
         depth[id] += gate.prices.len();

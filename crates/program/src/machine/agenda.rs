@@ -69,6 +69,8 @@ pub(super) struct Agenda {
     draws: Draws,
     /// The tasks that are between two rounds, oldest first.
     waiting: VecDeque<Task>,
+    /// Those that join them once their gate's late operand is there.
+    stalled: Vec<Task>,
     flights: VecDeque<Arc<Flight>>,
     /// How many entries are done, of each gate that is partly done.
     finished: BTreeMap<usize, usize>,
@@ -87,6 +89,7 @@ impl Agenda {
             flow: Flow::new(plan, pace.overlaps()),
             draws: Draws::new(plan.bundles(), pace.step_bytes),
             waiting: VecDeque::new(),
+            stalled: Vec::new(),
             flights: VecDeque::new(),
             finished: BTreeMap::new(),
             used: Demand::default(),
@@ -155,6 +158,9 @@ impl Agenda {
     }
 
     fn send(&mut self) {
+        let is_free =
+            |task: &mut Task| task.late(&self.plan).is_none_or(|id| self.flow.is_there[id]);
+        self.waiting.extend(self.stalled.extract_if(.., is_free));
         while self.flights.len() < MOST_IN_FLIGHT {
             let in_flight: usize = self.flights.iter().map(|flight| flight.weight).sum();
             let room = self.pace.flight_bytes.saturating_sub(in_flight).min(self.pace.step_bytes);
@@ -261,7 +267,11 @@ impl Agenda {
         let mut arrival = Arrival::default();
         for task in &flight.tasks {
             if !task.is_last(&self.plan) {
-                self.waiting.push_back(Task { round: task.round + 1, ..task.clone() });
+                let next = Task { round: task.round + 1, ..task.clone() };
+                match next.late(&self.plan) {
+                    Some(_) => self.stalled.push(next),
+                    None => self.waiting.push_back(next),
+                }
                 continue;
             }
             let finished = self.finished.remove(&task.gate).unwrap_or(0) + task.entries.len();

@@ -43,6 +43,7 @@ impl Wiring {
 
 pub(super) struct Flow {
     longest_first: bool,
+    pub is_there: Vec<bool>,
     /// For each piece of work, how many of its operands are there.
     arrived: Vec<u32>,
     /// The nodes that can be computed without an opening.
@@ -57,8 +58,13 @@ impl Flow {
     pub fn new(plan: &Plan, longest_first: bool) -> Self {
         let operands = &plan.wiring().operands;
         let due = (0..plan.nodes().len()).filter(|&id| operands[id] == Some(0)).collect();
-        let mut flow =
-            Self { longest_first, arrived: vec![0; operands.len()], due, ready: BTreeMap::new() };
+        let mut flow = Self {
+            longest_first,
+            is_there: vec![false; plan.nodes().len()],
+            arrived: vec![0; operands.len()],
+            due,
+            ready: BTreeMap::new(),
+        };
         plan.starting_nodes().for_each(|id| flow.announce(plan, id));
         flow
     }
@@ -66,6 +72,7 @@ impl Flow {
     /// Takes note that a node's wire is whole.
     pub fn announce(&mut self, plan: &Plan, id: NodeId) {
         let wiring = plan.wiring();
+        self.is_there[id] = true;
         for &work in &wiring.users[id] {
             self.arrived[work] += 1;
             if Some(self.arrived[work]) == wiring.operands[work] {
@@ -90,7 +97,8 @@ fn heights(nodes: &[Node], joint: &[NodeId], gates: &[Gate], bundles: &Bundles) 
     let mut after = vec![0; nodes.len()];
     for &id in joint.iter().rev() {
         for operand in nodes[id].op.operands() {
-            after[operand] = after[operand].max(after[id] + rounds[id]);
+            let own = if nodes[id].op.late_operand() == Some(operand) { 1 } else { rounds[id] };
+            after[operand] = after[operand].max(after[id] + own);
         }
     }
     let height = |gate: &Gate| match gate.nodes.iter().map(|&id| after[id]).max() {

@@ -2,6 +2,7 @@
 
 use super::hands::Hands;
 use crate::Plan;
+use crate::circuit::NodeId;
 use crate::compute::GRAIN;
 use crate::gates::{Price, Shelves, Turn};
 use crate::wire::Wires;
@@ -61,6 +62,11 @@ impl Task {
     /// The most rounds on any path from its start to an output.
     pub fn height(&self, plan: &Plan) -> usize {
         plan.wiring().heights[self.gate] - self.round
+    }
+
+    /// The operand that it reads and that its earlier rounds did not wait for.
+    pub fn late(&self, plan: &Plan) -> Option<NodeId> {
+        plan.gates()[self.gate].late.filter(|_| self.is_last(plan))
     }
 
     pub fn is_last(&self, plan: &Plan) -> bool {

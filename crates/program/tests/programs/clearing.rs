@@ -233,7 +233,7 @@ fn the_plan_does_not_grow_with_the_catalogue_and_is_shallow() {
         Night { group_of, limits: vec![1 << 40; cells], books: vec![None; 100] }
     };
     let (small, full) = (night(20_000), night(200_000));
-    for (level, most_layers) in Disclosure::ALL.into_iter().zip([4, 6, 1]) {
+    for (level, most_layers) in Disclosure::ALL.into_iter().zip([4, 5, 1]) {
         let plan = full.plan(level);
         assert_eq!(plan.operations(), small.plan(level).operations());
         assert!(plan.cost().layers <= most_layers, "{level}: {plan:?}");

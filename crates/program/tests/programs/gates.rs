@@ -1,6 +1,8 @@
 //! Each gate on every value and mask with a tiny prime, and at the ends of the real one's ranges.
 
-use crate::harness::{Run, Setup, job, plan, plan_over, run, shown, significant, values};
+use crate::harness::{
+    Run, Setup, both_ways, job, plan, plan_over, run, shown, significant, values,
+};
 use crate::privacy::is_even;
 use crate::stock::Masks;
 use std::collections::BTreeMap;
@@ -210,5 +212,32 @@ fn fifteen_flags_are_opened_in_one_element() {
         let run = run_under(&plan(job(&source), 1), Masks::Random);
         assert_eq!(values(&run.outcome, "o"), shown((0..len).map(|x| x != 1)));
         assert_eq!(run.steps.last().unwrap()[0].len(), elements);
+    }
+}
+
+/// The flag on the left is known a layer before the comparison on the right ends.
+#[test]
+fn a_flag_that_comes_early_is_joined_in_a_comparisons_last_round() {
+    let holds = [i128::ge, i128::lt];
+    for (prime, (operator, holds)) in [13, 241, 65521]
+        .into_iter()
+        .flat_map(|prime| [">=", "<"].into_iter().zip(holds).map(move |it| (prime, it)))
+    {
+        let compiled = |expression: &str| {
+            let source = format!(
+                "axis k = 800  input a[k]: integer in -20 .. 19  input b[k]: integer in 0 .. 3
+                 let x = sum(a, bank)  let y = sum(b, bank)  output o[k]: integer = {expression}"
+            );
+            plan_over(prime, job(&source), 1)
+        };
+        let alone = format!("x * x * x {operator} index(k) - 400");
+        let plan = compiled(&format!("y > 1 and {alone}"));
+        assert_eq!(plan.cost().layers, compiled(&alone).cost().layers, "{prime}");
+        let (x, y) = (|k: i128| k * 7 % 40 - 20, |k: i128| k / 3 % 4);
+        let books = vec![Some((0..800).map(x).chain((0..800).map(y)).collect())];
+        let expected = (0..800).map(|k| y(k) > 1 && holds(&x(k).pow(3), &(k - 400)));
+        assert_eq!(values(&both_ways(&plan, &books), "o"), shown(expected));
+        let setup = Setup { step_bytes: 20_000, restarts: true, ..Setup::default() };
+        assert_eq!(run(&plan, &books, &setup).outcome, plan.evaluate(&books));
     }
 }

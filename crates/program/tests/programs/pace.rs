@@ -31,7 +31,7 @@ fn hops(plan: &Plan, pace: Pace) -> usize {
 #[test]
 fn the_groups_longer_path_gets_a_head_start() {
     let plan = night(200_000);
-    assert_eq!(hops(&plan, Pace { short_bytes: 0, ..PACE }), 9);
+    assert_eq!(hops(&plan, Pace { short_bytes: 0, ..PACE }), 8);
     assert_eq!(hops(&plan, PACE), 7);
 }
 

@@ -87,6 +87,7 @@ fn no_gate_shows_anything_of_its_operands() {
         "(x >= 7) * 1_000_000 + x",
         "(x == 7 or abs(x) > 30 and y > 1) * 1_000_000",
         "max(x, y)",
+        "(y > 1 and x * x < 50) * 1_000_000",
         "divide(x, 7, 0, floor) * 1_000_000_000_000_000",
         "divide(x, y, 0, half_even)",
         "sqrt(x, 0)",

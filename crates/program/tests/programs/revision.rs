@@ -23,7 +23,7 @@ fn what_is_opened_changes_only_with_the_fingerprint() {
                   let size = sum(abs(x), bank)
                   output big[k]: integer = abs(net) * size > net * net";
     let books = vec![Some(vec![3; 130]), Some(vec![-5; 130])];
-    assert_pinned(&plan(job(source), 2), &books, 16 << 10, ["f047977d", "04d699e1"]);
+    assert_pinned(&plan(job(source), 2), &books, 16 << 10, ["0c2fcb60", "04d699e1"]);
 }
 
 /// Two groups are in hand at once, and each takes several draws.
@@ -36,5 +36,5 @@ fn which_bundle_hides_what_changes_only_with_the_fingerprint() {
     let allowance = Allowance { least_saving: 0, ..Allowance::default() };
     let plan = compile_within(job(source).into(), 2, allowance).unwrap();
     assert_eq!(crate::bundles::bundles(&plan).unwrap().1, 2 * 130);
-    assert_pinned(&plan, &vec![Some((0..260).collect()), None], 2 << 10, ["d3ae8a4a", "9326ed5e"]);
+    assert_pinned(&plan, &vec![Some((0..260).collect()), None], 2 << 10, ["246faee1", "9326ed5e"]);
 }
