@@ -1,0 +1,80 @@
+# Several steps in flight
+
+## The problem
+
+The evaluation took one step at a time: compute, send, wait for one or two hops, compute again. Three things made that dear.
+
+| Job | What it waited for |
+| --- | --- |
+| The default night, once a total needed an index of at most ½ | Six layers for four, so nine hops for seven. Only the 2,000 groups have the longer path, and they sat in the same steps as 200,000 cells |
+| 2,000,000 cells | 20 s after the cut-off on 100 machines, of which the links explain 3.3. A step had at most 32 MiB of weight, and each paid two hops |
+| The yardstick | Four of its 40 layers drew bundles while nothing travelled, and took 1.3 s in place of 0.65 |
+
+Any cure had to keep three rules. The plan alone fixes which gate takes which item. A checkpoint is one point that every party reaches
+alike. And a cold session's window counts along one tape.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Steps of 256 MiB, one at a time | Measured earlier at 4 banks: 1,000,000 cells fell from 9.5 s to 5.5. But the links idle while a node computes, and the reverse. It does nothing for the default night. It is `step_bytes` of 256 MiB with `steps_abreast` of 1, so it needs no code of its own |
+| Lanes that run freely, each with its own part of the tape | The best on paper under jitter. But stock is no longer used in order, a checkpoint becomes a vector, and a replay must know how the lanes interleaved. Not built |
+| **One fixed sequence of moves, with several steps between their sending and their values** | Chosen. Values are taken in the order of sending, so the tape, the checkpoints and the replay stay linear |
+
+The sequence is the *agenda*. It is worked out from sizes alone, apart from the shares. That split paid three more times.
+
+- The outline of steps is exact, and no longer a guess, so senders are always picked for the right size.
+- The next step's stock is known, and is read during a hop. Before, it was read ahead only if the last two steps had taken the same.
+- A saved machine holds no schedule. It runs the agenda again up to its count of moves, and sends what was in flight once more.
+
+## The head start
+
+A step of up to 256 KiB takes one hop, and a longer one two. So the groups' first layer goes in a step of its own, and their second follows
+it while the cells' first is still on its second hop. After that both share steps again.
+
+We first meant to keep the groups apart to the end. But a short step that leaves beside a long one has two hops anyway. Sent whole it costs
+nine times the bytes, and every further step is one more chance of a late packet. Where no step can go whole, as at 100 Mbit/s, the head start
+neither gains nor loses a hop.
+
+| Hops after the seal, at 100 banks (from the outline) | 200,000 cells | 2,000,000 cells |
+| --- | --- | --- |
+| The old rule, one step at a time | 7 | |
+| The new rule, one step at a time | 9 | Over 30 |
+| With steps in flight and the head start | 7 | At most 14 |
+| With the joined flag alone | 8 | |
+| With both | 7 | At most 14 |
+
+We expected the head start to save one hop. With six layers it saves two, as the groups' third layer opens 256,000 bytes and so just counts as short.
+
+## Joining a flag to a comparison
+
+`widely_held and 2 * squares <= gross * gross` multiplied two flags, which is a layer. The first is known a layer before the second's tree
+ends. The tree's last level tests small numbers for zero, so adding 1 − flag to each gives the product in the same round. It costs one more power
+for each test, and a triple: about 0.4 MB a night. That leaves five layers. It adds nothing to the head start at the usual size, but it saves
+a hop wherever all steps are short or all are long, and it does not hang on 256,000 being below 262,144.
+
+Two other ways were worked out on paper.
+
+| Way | Why not |
+| --- | --- |
+| Find `holders ≥ t+3` in one layer, by a polynomial of degree n at eight digits, and add a large multiple of it to the difference | 10 MB at 100 banks, and a degree of 256 has no item |
+| Four layers: open each total beside its condition, plus a random multiple of the count of failures | Each of the 38 digits needs its own factor, times the 528 powers of the last level. That is about 240 MB |
+
+## What else changed
+
+- **Bundles** of the next group are drawn after each step has left, as fast as those in hand are used up. The columns are allocated at once, and take
+  memory only as they are filled.
+- **A warm session's checkpoints count only opened values.** Stock matters to a cold session's window alone. The default night opens 17 MB, so it now
+  encodes no checkpoint between its hops, where it encoded two.
+- **Work without openings** is cut into moves of 2^24 entries, one a turn. A program near the limit on entries had held every engine for two minutes.
+- **A cold session keeps the program's order and one step.** With the longest path first its steps were fuller, so its 16 kept checkpoints held 40 of
+  60 lots in the simulator, not 36 of 59. It waits for stock and not for hops, so it had nothing to gain.
+
+## Proofs in two hops
+
+A batch goes whole to everyone if that costs at most 1 MiB. Each bank's proof had that allowance to itself, so at 100 banks a node sent 100 proofs to 99
+peers. They now share it. Only a bank that files in the last second pays, with one hop.
+
+## Measured
+
+The runs follow.
