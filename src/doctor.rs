@@ -158,6 +158,9 @@ impl Findings {
         for bank in &status.forkers {
             self.add(Level::Warning, bank, "has signed two blocks for one round of the log");
         }
+        for bank in &status.rationed {
+            self.add(Level::Warning, bank, "has nearly used up its ration of bytes in the log");
+        }
     }
 
     fn twin(&mut self, status: &Status) {

@@ -102,6 +102,7 @@ fn describe_status(status: &Status) -> String {
     }
     facts.extend(status.debtors.iter().map(|bank| ("In debt", format!("{bank} {DEBT}"))));
     facts.extend(status.forkers.iter().map(|bank| ("Fork", format!("{bank} forked the log"))));
+    facts.extend(status.rationed.iter().map(|bank| ("Flood", format!("{bank} fills the log"))));
     let facts: Vec<_> = facts.into_iter().map(|(name, fact)| vec![name.into(), fact]).collect();
     let peers = status.peers.iter().filter(|peer| peer.name != *bank);
     format!("{}\n{}", aligned(&facts), aligned(&peers.map(describe_peer).collect::<Vec<_>>()))

@@ -64,8 +64,8 @@ pub(crate) struct Night {
     pub troubled: bool,
     /// The lies that its node has proven.
     pub accused: BTreeSet<(Party, Offence)>,
-    /// The banks that its node has seen with two blocks in a round of the log.
-    pub forkers: BTreeSet<Party>,
+    /// The banks that its node has seen with two blocks in a round of the log, or fill their ration of it.
+    pub abusers: BTreeSet<Party>,
     /// Present once the night is closed and the bank has taken its last measurements.
     pub closing: Option<Closing>,
 }

@@ -8,6 +8,7 @@ use crate::{
     service::{LogView, Service, names},
     terms,
 };
+use std::time::Instant;
 use tidewater_base::{Party, PartySet};
 use tidewater_net::{LinkError, PeerStatus};
 use tidewater_protocol::{self as protocol, Missing, SessionStatus};
@@ -52,6 +53,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         liars: lies().map(liar).collect(),
         debtors: names(service, view.engine.debts.keys().copied()),
         forkers: names(service, log.status.forkers.iter()),
+        rationed: names(service, log.status.rations.rationed.iter()),
         twin_seen_by: names(service, (0..links.len()).filter(|party| links[*party].sees_twin)),
         api_certificate: view.api_certificate.clone(),
         bytes_sent: service.network.bytes_sent(),
@@ -71,7 +73,8 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
 }
 
 pub(crate) fn readiness(service: &Service, view: &View) -> Readiness {
-    match (view.engine.active, view.engine.caught_up) {
+    let is_lagging = service.log_view().lagging_for(Instant::now()).is_some();
+    match (view.engine.active, view.engine.caught_up && !is_lagging) {
         (true, true) => Readiness::CaughtUp,
         (true, false) => Readiness::Active,
         _ if service.log_view().status.founded => Readiness::Joining,
@@ -171,6 +174,10 @@ fn log_stall(
     readiness: Readiness,
     links: &[PeerStatus],
 ) -> Option<Stall> {
+    if let Some(span) = log.lagging_for(Instant::now()) {
+        let reason = format!("this node's log is {} rounds behind its peers'", log.status.lag);
+        return Some(Stall { seconds: span.as_secs(), reason, waiting_for: Vec::new() });
+    }
     let seconds = log.waiting_since?.elapsed().as_secs();
     let strangers = links.iter().filter(|link| {
         matches!(link.last_error, Some(LinkError::WrongRoster | LinkError::WrongRules))

@@ -132,7 +132,8 @@ impl Clerk<'_> {
                 night.accused.extend(
                     status.liars.iter().filter_map(|liar| Some((party(&liar.bank)?, liar.offence))),
                 );
-                night.forkers.extend(status.forkers.iter().filter_map(party));
+                let named = status.forkers.iter().chain(&status.rationed);
+                night.abusers.extend(named.filter_map(party));
             }
         });
     }

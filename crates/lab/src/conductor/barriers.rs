@@ -117,7 +117,7 @@ impl<'a> Tonight<'a> {
     /// Whether some honest node has proof against this bank.
     pub fn has_caught(&self, liar: Party) -> bool {
         self.honest().any(|(_, night)| {
-            night.forkers.contains(&liar) || night.accused.iter().any(|(bank, _)| *bank == liar)
+            night.abusers.contains(&liar) || night.accused.iter().any(|(bank, _)| *bank == liar)
         })
     }
 

@@ -31,7 +31,7 @@ pub struct Status {
     pub margin: i64,
     /// The log's round.
     pub round: u64,
-    /// Present when the log waits for peers, which holds up every session.
+    /// Present when the log waits for peers or is far behind them, which holds up every session.
     pub stall: Option<Stall>,
     /// The unfinished sessions.
     pub sessions: Vec<Session>,
@@ -45,6 +45,8 @@ pub struct Status {
     pub debtors: Vec<String>,
     /// Members seen with two blocks in one round. A restored node can do that innocently.
     pub forkers: Vec<String>,
+    /// Members that have used most of their ration of bytes in the log, as no honest night does.
+    pub rationed: Vec<String>,
     /// The members that say that another node has linked to them with this bank's key, within the
     /// last minute. It is sure to be so if more than t say it.
     pub twin_seen_by: Vec<String>,

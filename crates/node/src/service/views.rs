@@ -16,14 +16,28 @@ pub(crate) struct LogView {
     pub status: Status,
     /// Since when it has been waiting for peers without reaching a new round.
     pub waiting_since: Option<Instant>,
+    /// Since when it has been far behind its peers.
+    lagging_since: Option<Instant>,
 }
+
+/// A log that is this many rounds behind its peers for this long is not caught up. Fewer may be
+/// waiting for the coin, and on a fast network so many pass in a moment's pause.
+const FAR_BEHIND: u64 = 32;
+const LASTING: Duration = Duration::from_secs(3);
 
 impl LogView {
     pub fn advance(&mut self, status: Status) {
         let moved = (status.founded, status.round) != (self.status.founded, self.status.round);
         let since = self.waiting_since.filter(|_| !moved).unwrap_or_else(Instant::now);
         self.waiting_since = (!status.waiting_for.is_empty()).then_some(since);
+        let since = self.lagging_since.unwrap_or_else(Instant::now);
+        self.lagging_since = (status.lag > FAR_BEHIND).then_some(since);
         self.status = status;
+    }
+
+    /// How long the log has been far behind, if that has lasted.
+    pub fn lagging_for(&self, now: Instant) -> Option<Duration> {
+        Some(now.saturating_duration_since(self.lagging_since?)).filter(|span| *span >= LASTING)
     }
 }
 
@@ -73,5 +87,22 @@ impl Meter {
 
     pub fn committing(&self) -> Duration {
         Duration::from_micros(self.commit_us.load(Relaxed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_lags_once_it_has_been_far_behind_for_a_while_although_it_moves() {
+        let mut view = LogView::default();
+        let mut lags_later = |round, lag| {
+            view.advance(Status { round, lag, ..Status::default() });
+            [Duration::ZERO, LASTING].map(|wait| view.lagging_for(Instant::now() + wait).is_some())
+        };
+        assert_eq!(lags_later(1, 150), [false, true]);
+        assert_eq!(lags_later(2, 200), [false, true]);
+        assert_eq!(lags_later(3, 12), [false, false]);
     }
 }
