@@ -1,7 +1,7 @@
 //! The network's thread: it reads the socket, serves the connections and sends, in a loop.
 
 use crate::{
-    Config,
+    Config, Lane,
     callers::{Answer, Callers},
     link::{Link, Wire},
     mesh::Mesh,
@@ -32,6 +32,8 @@ const TICK: Duration = Duration::from_millis(250);
 const REVIEW: Duration = Duration::from_millis(20);
 /// Receiving gives way to sending after this long.
 const MAX_RECEIVING: Duration = Duration::from_millis(10);
+/// A frame this long is part of a transfer. Few blocks of the log fill one.
+const FULL_FRAME: usize = 1200;
 /// How long farewells may wait in the imitated network.
 const LINGER: Duration = Duration::from_secs(1);
 
@@ -65,7 +67,9 @@ impl Driver {
     }
 
     pub fn run(mut self, mut poll: Poll) {
-        let (mut events, mut inbox) = (Events::with_capacity(64), Inbox::new());
+        self.shared.thread.get_or_init(thread::current);
+        let mut events = Events::with_capacity(64);
+        let mut inbox = Inbox::new();
         loop {
             self.board.wire.socket.advance(Instant::now());
             let until = Instant::now() + MAX_RECEIVING;
@@ -95,6 +99,9 @@ impl Driver {
             for (at, datagram) in datagrams {
                 let Some(at) = self.board.wire.socket.admit(datagram.len(), at) else { continue };
                 self.board.wire.intake.count(now, datagram.len());
+                if datagram.len() >= FULL_FRAME {
+                    self.rest.stir(now);
+                }
                 let Some((frame, shard)) = Frame::parse(datagram) else {
                     packets.push(datagram.into());
                     continue;
@@ -188,6 +195,9 @@ impl Driver {
                 }
                 (_, None) => {}
                 (Command::Send(to, lane, message), Some(mesh)) => {
+                    if lane != Lane::Log {
+                        self.rest.stir(now);
+                    }
                     mesh.send(now, to, lane, message, board);
                 }
                 (Command::Withdraw(to, ticket), Some(mesh)) => mesh.withdraw(to, ticket, board),

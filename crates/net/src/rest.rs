@@ -8,6 +8,11 @@ use std::{
 /// A nap must be too short to matter beside the nearest peer's round trip.
 const NAPS_PER_ROUND_TRIP: u32 = 32;
 const MAX_NAP: Duration = Duration::from_millis(3);
+/// While only the log runs, naps are this many times as long. They stay under the lag that a
+/// receiver reports, and a command or a timer ends them.
+const CALM_NAPS: f64 = 2.4;
+/// That is so once there has been no other traffic for this long.
+const CALM: Duration = Duration::from_millis(200);
 const NAPS_PER_GRID_STEP: u32 = 8;
 /// A wait that ends within this found its work ready.
 const AT_ONCE: Duration = Duration::from_micros(200);
@@ -22,11 +27,17 @@ pub(crate) struct Rest {
     nap: Duration,
     /// The share of recent waits that were no longer than a nap.
     short: f64,
+    /// When there was last more traffic than the log makes.
+    stirred: Option<Instant>,
 }
 
 impl Rest {
     pub fn fit(&mut self, nearest_round_trip: Duration) {
         self.nap = (nearest_round_trip / NAPS_PER_ROUND_TRIP).min(MAX_NAP);
+    }
+
+    pub fn stir(&mut self, now: Instant) {
+        self.stirred = Some(now);
     }
 
     /// Puts a timer that is not urgent off to a time that others share. `later` is such a time.
@@ -41,12 +52,16 @@ impl Rest {
         if wake <= began {
             return poll(Duration::ZERO);
         }
-        if self.short > BREAK_EVEN {
-            thread::sleep(self.nap.saturating_sub(began.elapsed()));
+        let is_calm = self.stirred.is_none_or(|at| began - at > CALM);
+        let nap = if is_calm { self.nap.mul_f64(CALM_NAPS) } else { self.nap };
+        if self.short > BREAK_EVEN && is_calm {
+            thread::park_timeout(wake.min(began + nap) - Instant::now());
+        } else if self.short > BREAK_EVEN {
+            thread::sleep(nap.saturating_sub(began.elapsed()));
         }
         let start = Instant::now();
         poll(wake - start);
-        let is_short = Instant::now() <= start.max(began + self.nap) + AT_ONCE;
+        let is_short = Instant::now() <= start.max(began + nap) + AT_ONCE;
         self.short += (f64::from(u8::from(is_short)) - self.short) / MEMORY;
     }
 }

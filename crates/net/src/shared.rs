@@ -6,7 +6,8 @@ use parking_lot::Mutex;
 use std::{
     io,
     net::SocketAddr,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{Arc, OnceLock, atomic::AtomicU64},
+    thread::Thread,
     time::Instant,
 };
 use tidewater_base::Party;
@@ -74,14 +75,21 @@ pub(crate) struct Shared {
     pub packets_sent: AtomicU64,
     /// The rate at which the node may send at present, in bytes a second.
     pub budget: AtomicU64,
+    /// The network's thread, once it runs.
+    pub thread: OnceLock<Thread>,
     waker: Arc<Waker>,
 }
 
 impl Shared {
     pub fn new(waker: Waker, budget: f64) -> Self {
-        let (orders, bytes_sent, packets_sent) = Default::default();
-        let (budget, waker) = (AtomicU64::new(budget as u64), Arc::new(waker));
-        Self { orders, bytes_sent, packets_sent, budget, waker }
+        Self {
+            orders: Mutex::default(),
+            bytes_sent: AtomicU64::new(0),
+            packets_sent: AtomicU64::new(0),
+            budget: AtomicU64::new(budget as u64),
+            thread: OnceLock::new(),
+            waker: Arc::new(waker),
+        }
     }
 
     /// Fresh gauges for a roster of `n`.
@@ -117,5 +125,8 @@ impl Shared {
     fn wake(&self) {
         // A failed wake-up only delays the driver until its next tick.
         let _ = self.waker.wake();
+        if let Some(thread) = self.thread.get() {
+            thread.unpark();
+        }
     }
 }
