@@ -315,7 +315,7 @@ impl Link {
         self.outages.hear(now, report.unreached);
         self.frame_size.confirm(report.longest_probe.into());
         if let Some(sample) = self.gauge.take(now, report, self.rtt(), &wire.socket.lateness) {
-            wire.has_lost_much |= sample.is_mostly_lost();
+            wire.has_lost_much |= sample.is_heavy_loss();
             wire.alarmed |= self.ballot.hear(now, &sample);
             if self.cap.hear(now, &sample, self.parity.next()) && sample.is_mostly_lost() {
                 self.frame_size.doubt(now);

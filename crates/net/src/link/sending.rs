@@ -119,6 +119,8 @@ impl Link {
         let len = self.frame_size.len.min(LONGEST_PADDING);
         self.parity.pad(count, len, &mut into(&mut wire.socket, route));
         self.padding -= count;
+        // So few frames say little of one path. Together they speak of the uplink.
+        self.cap.overlook(self.parity.next());
         if self.padding == 0 {
             // The peer learns of the last frames' loss only from a later one.
             self.reporter.ask(now + DRAINED);

@@ -155,6 +155,11 @@ impl Cap {
         self.set(now, (self.rate + rise.min(self.rate)).min(self.ceiling), next);
     }
 
+    /// Takes no notice of what becomes of the sources before `next`.
+    pub fn overlook(&mut self, next: u32) {
+        self.tally = Tally::starting_at(next);
+    }
+
     /// Undoes the recent cuts, and forgets what was sent so far.
     pub fn pardon(&mut self, now: Instant, next: u32) {
         let rate = self.pardonable(now).map_or(self.rate, |before| before.max(self.rate));

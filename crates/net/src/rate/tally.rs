@@ -39,6 +39,11 @@ impl Sample {
         3 * self.lost > self.frames
     }
 
+    /// The same, of too many frames for chance.
+    pub fn is_heavy_loss(&self) -> bool {
+        self.is_mostly_lost() && self.lost >= 8
+    }
+
     pub(super) fn has_queue(&self) -> bool {
         self.queue > STANDING_QUEUE
     }
