@@ -9,8 +9,8 @@ const MIN_RATE: f64 = 8_000.0;
 const BACK_OFF: f64 = 0.95;
 /// It aims lower, down to half, in order to drain the queue that it finds in this many seconds.
 const DRAINING: f64 = 2.0;
-/// The most that a cut divides the rate by. One lossy stretch with no queue is often a stall at the
-/// receiver, so a cut is sure only with a queue or right after another.
+/// The most that a cut divides the rate by. One bad reading is often a stall at the receiver, so a
+/// cut is sure only if another came before it, or if a queue has dropped most frames.
 const FIRST_CUT: f64 = 2.0;
 const SURE_CUT: f64 = 32.0;
 /// The rate rises by this times its square root each second. A slow link thus gains on a fast one,
@@ -61,6 +61,8 @@ pub(crate) struct Cap {
     drains: u32,
     /// The last assessment was a cut.
     falling: bool,
+    /// The delay has leapt, and no assessment has been clear since.
+    has_leapt: bool,
     /// When the last cut was, and the rate before it and those that came just before.
     before: Option<(Instant, f64)>,
     rebound: Option<Rebound>,
@@ -82,6 +84,7 @@ impl Cap {
             queued_since: None,
             drains: 0,
             falling: false,
+            has_leapt: false,
             before: None,
             rebound: None,
             rebuffed: None,
@@ -92,8 +95,9 @@ impl Cap {
     pub fn hear(&mut self, now: Instant, sample: &Sample, next: u32) -> bool {
         let Some(sample) = self.tally.admit(sample) else { return false };
         let Some((assessment, _)) = self.tally.add(&sample) else { return false };
-        let was_falling =
-            std::mem::replace(&mut self.falling, matches!(assessment, Assessment::Congested(_)));
+        let is_second = self.falling || self.has_leapt;
+        let assessment = self.confirm(assessment, &sample);
+        self.falling = matches!(assessment, Assessment::Congested(_));
         let binds = sample.is_data && sample.link_pace > 0.7 * self.rate;
         self.queued_since = self.queued_since.filter(|_| assessment == Assessment::Queued && binds);
         self.drains = if assessment == Assessment::Queued { self.drains } else { 0 };
@@ -105,8 +109,8 @@ impl Cap {
             Assessment::Congested(share) => {
                 let delivered = sample.link_pace.min(self.rate) * share;
                 let back_off = (1.0 - sample.queue.as_secs_f64() / DRAINING).clamp(0.5, BACK_OFF);
-                let least = self.rate
-                    / if was_falling || sample.has_queue() { SURE_CUT } else { FIRST_CUT };
+                let is_sure = is_second || sample.has_queue() && sample.is_mostly_lost();
+                let least = self.rate / if is_sure { SURE_CUT } else { FIRST_CUT };
                 let rate = (delivered * back_off).max(least).max(MIN_RATE);
                 // A deep cut is a poor estimate, so the search for the true rate starts at once.
                 self.calm = if rate <= self.rate / FIRST_CUT {
@@ -126,6 +130,21 @@ impl Cap {
             Assessment::Clear => {}
         }
         self.falling
+    }
+
+    /// A busy host delays frames as a narrow path does, but not by more and more. So a first leap in
+    /// the delay, with no loss to go with it, counts only as a queue.
+    fn confirm(&mut self, assessment: Assessment, sample: &Sample) -> Assessment {
+        let is_first = !self.falling && !self.has_leapt;
+        match assessment {
+            Assessment::Congested(_) if is_first && sample.has_queue() && !sample.has_loss() => {
+                self.has_leapt = true;
+                return Assessment::Queued;
+            }
+            Assessment::Clear => self.has_leapt = false,
+            Assessment::Congested(_) | Assessment::Queued => {}
+        }
+        assessment
     }
 
     fn drain(&mut self, now: Instant, binds: bool, next: u32) {
@@ -166,6 +185,7 @@ impl Cap {
         self.before = None;
         self.rebound = None;
         self.falling = false;
+        self.has_leapt = false;
         self.set(now, rate, next);
     }
 
@@ -212,6 +232,31 @@ mod tests {
             cap.rate
         };
         capacities.map(report).collect()
+    }
+
+    /// The cap after reports of no loss and these delays in milliseconds, 2 ms of sending apart.
+    fn after_delays(delays: &[i64]) -> f64 {
+        let now = Instant::now();
+        let mut cap = Cap::new(now, 10.0 * START, 100);
+        for (index, delay) in (0..).zip(delays) {
+            let sample = Sample {
+                first: 100 * index,
+                frames: 100,
+                link_pace: START,
+                is_data: true,
+                delay: Some((1000 * delay, 0.002 * f64::from(index))),
+                queue: Duration::from_millis(*delay as u64),
+                ..Sample::default()
+            };
+            cap.hear(now, &sample, 100 * (index + 1));
+        }
+        cap.rate
+    }
+
+    #[test]
+    fn spikes_of_delay_cut_nothing_and_a_queue_that_keeps_growing_cuts_deep() {
+        assert_eq!(after_delays(&[0, 130, 60, 0, 120, 0]), START);
+        assert!(after_delays(&[0, 130, 190, 260]) < START / 16.0);
     }
 
     #[test]

@@ -44,6 +44,11 @@ impl Sample {
         self.is_mostly_lost() && self.lost >= 8
     }
 
+    /// Whether more were lost than is ever taken for noise.
+    pub(super) fn has_loss(&self) -> bool {
+        f64::from(self.lost) > 1.0 + RANDOM_LOSS * f64::from(self.frames)
+    }
+
     pub(super) fn has_queue(&self) -> bool {
         self.queue > STANDING_QUEUE
     }
