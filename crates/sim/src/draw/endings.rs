@@ -49,7 +49,8 @@ impl Draw {
         let behind = self.some_of(living - holder, self.committee.t());
         let restored: Vec<Party> = (living - holder - behind).iter().collect();
 
-        let mut operators = vec![Step::Until(0, Milestone::Opened), Step::Wait(self.time() / 4)];
+        // By then a backup has most shares, so that only the verdict keeps a party from catching up.
+        let mut operators = vec![Step::Until(0, Milestone::Opened), Step::Wait(ms(30_000))];
         operators.extend(restored.iter().map(|party| Step::Backup(*party)));
         operators.extend([Step::Until(0, Milestone::Sealed), Step::Until(0, Milestone::Delivered)]);
         operators.extend([
@@ -58,7 +59,7 @@ impl Draw {
         ]);
         for party in restored {
             let one = set([party]);
-            let loss = self.pick(&[Loss::Old, Loss::Old, Loss::Empty]);
+            let loss = self.pick(&[Loss::Old, Loss::Old, Loss::Old, Loss::Empty]);
             operators.extend([Step::Crash(one), Step::Lose(party, loss), Step::Restart(one)]);
             operators.extend([Step::Joined(party), Step::Abandon(0, one), Step::CaughtUp(party)]);
         }
@@ -66,8 +67,8 @@ impl Draw {
         operators.extend([Step::Wait(ms(10_000)), Step::Feed(holder), Step::Feed(all)]);
 
         // An honest party does not catch up before the verdict, so the network relents by itself.
-        let mut network =
-            vec![Step::Deafen(behind, Traffic::Steps), Step::Until(0, Milestone::Sealed)];
+        let mut network = vec![Step::Deafen(behind, Traffic::Steps), Step::Wait(ms(30_000))];
+        network.push(Step::Until(0, Milestone::Sealed));
         network.extend([
             Step::Deafen(others, Traffic::Documents),
             Step::Until(0, Milestone::Delivered),

@@ -202,7 +202,7 @@ impl Draw {
         let is_long = self.one_in(3);
         let window = match self.theme {
             Theme::Backups => ms(120_000),
-            Theme::Remorse => ms(40_000),
+            Theme::Remorse | Theme::Amnesia => ms(40_000),
             Theme::None | Theme::Attrition if is_long => up_to(&mut self.dice, ms(90_000)),
             _ => Duration::ZERO,
         };
