@@ -21,6 +21,9 @@ security page says so.
 
 The review's test waited for the restored parties to catch up, and unwrapped their votes. Both are now refused, so it asserts that instead.
 
+The simulator now draws this story. Its first version passed 150 seeds with the fix taken out, and so showed nothing. Its backups were
+taken as the session opened, before they held any shares. With backups taken 30 s later, 2 of those 150 seeds give two verdicts without the fix, and none with it.
+
 ## A cancellation that was taken back
 
 `approve` dropped the order to cancel, and the ledger kept the vote. One vote also meant both "withdraw my approval" and "cancel".
