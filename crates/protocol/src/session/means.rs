@@ -30,7 +30,8 @@ impl Means {
         Some(if let Some((need, most)) = lacks(needs.result, Some(MAX_DOCUMENT as u64)) {
             format!("its result could take {need} MiB, and a node can fetch {most}; output less")
         } else if needs.work > MAX_WORK {
-            let (work, most) = (needs.work as f64, MAX_WORK as f64);
+            let work = needs.work as f64;
+            let most = MAX_WORK as f64;
             format!("it computes {work:.1e} array entries, and the limit is {most:.1e}")
         } else if let Some((need, has)) = lacks(memory, self.memory) {
             format!("it needs up to {need} MiB of memory, and this node may use {has}")

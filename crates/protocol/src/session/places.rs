@@ -36,7 +36,8 @@ impl Session {
 impl Ledger {
     /// Opens the sessions that a quorum has approved, and shares the places out.
     pub(crate) fn open_sessions(&mut self, roster: &Roster) {
-        let (committee, first_new) = (roster.committee(), self.record.next_id);
+        let committee = roster.committee();
+        let first_new = self.record.next_id;
         while self.has_place(committee)
             && self.successor.is_none()
             && let Some((terms, _)) =

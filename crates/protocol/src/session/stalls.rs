@@ -33,7 +33,8 @@ impl Outlook<'_> {
             let votes = named.filter(|(other, _)| (other == terms) == same);
             votes.fold(PartySet::default(), |all, (_, by)| all | *by)
         };
-        let (approvers, dissenters) = (voters(true), voters(false));
+        let approvers = voters(true);
+        let dissenters = voters(false);
         let times = self.desk.times(&terms.name);
         let approved = times.known;
         let nobody = PartySet::default();
@@ -59,7 +60,8 @@ impl Outlook<'_> {
 
     /// What an open session waits for, which last `moved` at this time.
     pub fn of_session(&self, session: &Session, phase: Phase, moved: Duration) -> Option<Holdup> {
-        let (committee, ledger) = (self.committee, self.ledger);
+        let committee = self.committee;
+        let ledger = self.ledger;
         let filed: PartySet = session.accepted().map(|input| input.dealer).collect();
         let cutoff = self.desk.times(&session.terms.name).due.filter(|_| phase == Phase::Open);
         let is_queued = (ledger.sessions.values()).any(|other| {

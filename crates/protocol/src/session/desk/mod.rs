@@ -61,14 +61,13 @@ impl Desk {
         let orders: Orders = ORDERS.get(disk, &()).unwrap_or_default();
         let filings =
             orders.approvals.keys().map(|name| (name.clone(), Filings::load(disk, name))).collect();
-        let (means, affords, times) = Default::default();
         Self {
             orders,
             endings: Endings::load(disk),
             filings,
-            means,
-            affords,
-            times,
+            means: Means::default(),
+            affords: BTreeMap::new(),
+            times: BTreeMap::new(),
             unchecked: false,
         }
     }
@@ -139,7 +138,8 @@ impl Desk {
     }
 
     pub fn set_means(&mut self, means: Means) {
-        (self.means, self.affords) = (means, BTreeMap::new());
+        self.means = means;
+        self.affords.clear();
     }
 
     /// Works out whether this party can afford a session. Once it has approved one, a disk that has

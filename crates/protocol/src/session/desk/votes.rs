@@ -59,7 +59,8 @@ impl Desk {
     fn follow_stances(&mut self, cx: &mut Cx, results: &mut Results) {
         results.withheld.clear();
         for session in cx.ledger.sessions.values() {
-            let (name, before) = (&session.terms.name, self.stance(&session.terms.name));
+            let name = &session.terms.name;
+            let before = self.stance(&session.terms.name);
             if !results.has_delivered(session) {
                 let stance = before.follow(cx, session, results.has_outcome(session));
                 if stance != before {
