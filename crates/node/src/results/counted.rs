@@ -1,6 +1,6 @@
 //! The input of this bank's that a result counts, and whether given figures are its book.
 
-use super::expiry::certificate;
+use super::read::certificate;
 use crate::{
     api::{Problem, ResultSummary, Submission},
     hub::Hub,

@@ -19,10 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_base::{Disk, Table};
-use tidewater_protocol::{
-    Certificate, Input,
-    archive::{CERTIFICATES, LISTING},
-};
+use tidewater_protocol::{Input, archive::LISTING};
 
 /// How many results have had their time of delivery confirmed, or else replaced.
 const CONFIRMED: Table<(), u64> = Table::public("times-confirmed", 1);
@@ -34,17 +31,6 @@ const TOLERATED_SKEW_MS: u64 = 60_000;
 /// The longest that a result must have been due, in running time.
 const LONGEST_HOLD: Duration = Duration::from_secs(3600);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-
-/// The certificate of a result, which is all that is left once it has expired.
-pub(crate) fn certificate(
-    hub: &Hub,
-    summary: &ResultSummary,
-) -> Result<Option<Certificate>, Problem> {
-    hub.transact(|disk| {
-        let place = LISTING.get(disk, &summary.index)?.place;
-        CERTIFICATES.get(disk, &place)
-    })
-}
 
 /// Discards results for as long as the node runs.
 pub(crate) async fn discard_old(hub: Arc<Hub>) {

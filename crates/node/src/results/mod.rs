@@ -10,9 +10,9 @@ mod showing;
 pub(crate) use self::{
     brief::{brief, night_before},
     counted::Counted,
-    expiry::{certificate, discard_old},
+    expiry::discard_old,
     member::{keep_book, report},
-    read::load,
+    read::{certificate, load},
 };
 
 use crate::{

@@ -7,7 +7,10 @@ use crate::{
 };
 use std::{sync::Arc, time::Instant};
 use tidewater_base::Roster;
-use tidewater_protocol::archive::{EXPIRED, LISTING};
+use tidewater_protocol::{
+    Certificate,
+    archive::{CERTIFICATES, EXPIRED, LISTING},
+};
 
 pub(crate) fn load(hub: &Hub, summary: &ResultSummary) -> Result<Arc<Loaded>, Problem> {
     let mut recent = hub.recent.result.lock().expect("the lock is not poisoned");
@@ -48,5 +51,16 @@ pub(super) fn read(hub: &Hub, summary: &ResultSummary) -> Result<Loaded, Problem
 pub(super) fn has_expired(hub: &Hub, summary: &ResultSummary) -> Result<bool, Problem> {
     hub.transact(|disk| {
         LISTING.get(disk, &summary.index).is_some_and(|own| EXPIRED.contains(disk, &own.place))
+    })
+}
+
+/// The certificate of a result, which is all that is left once it has expired.
+pub(crate) fn certificate(
+    hub: &Hub,
+    summary: &ResultSummary,
+) -> Result<Option<Certificate>, Problem> {
+    hub.transact(|disk| {
+        let place = LISTING.get(disk, &summary.index)?.place;
+        CERTIFICATES.get(disk, &place)
     })
 }
