@@ -153,6 +153,44 @@ const WORDED: &[(&str, Forgery)] = &[
             history.retain(|line| line["event"] != "cutting-off");
         }),
     ),
+    (
+        "closed before its time",
+        ("CutOff", false, |history| {
+            let early =
+                json!({"ms": 0, "event": "refused", "night": 0, "closed": true, "message": ""});
+            history.insert(0, early);
+        }),
+    ),
+    (
+        "does not vouch",
+        ("Identity", false, |history| first(history, "vouched")["input"] = json!("00")),
+    ),
+    (
+        "does not vouch",
+        ("Identity", false, |history| {
+            each(history, "vouched", |line| line["input"] = Value::Null);
+        }),
+    ),
+    (
+        "does not vouch",
+        ("Identity", false, |history| {
+            each(history, "vouched", |line| line["counts"] = json!(false));
+        }),
+    ),
+    (
+        "the latest, and has a later",
+        ("Order", false, |history| {
+            history.push(json!({"ms": 0, "event": "latest", "disk": 0, "session": "night-001"}))
+        }),
+    ),
+    (
+        "was sealed after it",
+        ("Order", false, |history| {
+            history.push(
+                json!({"ms": 0, "event": "evaluating", "night": 1, "unsealed": ["night-000"]}),
+            )
+        }),
+    ),
     ("has an input of convict", ("Convictions", true, convict_all)),
     ("never reports convict", ("Convictions", false, convict_all)),
     (
@@ -179,7 +217,7 @@ const WORDED: &[(&str, Forgery)] = &[
 /// The same for a run in which night 0 is timed, 1 is cancelled, 2 is parked and 4 has a new roster.
 const EVENTFUL: &[(&str, Forgery)] = &[
     (
-        "sealed before its time",
+        "closed before its time",
         ("CutOff", false, |history| {
             first(history, "delivered")["ms"] = json!(0);
             history.retain(|line| line["event"] != "evaluating");
@@ -193,6 +231,23 @@ const EVENTFUL: &[(&str, Forgery)] = &[
         }),
     ),
     ("was cancelled, and 0 honest", ("Cancellation", true, |history| drop_all(history, "voting"))),
+    (
+        "was cancelled, and 0 honest",
+        ("Cancellation", true, |history| {
+            each(history, "voted", |line| line["refused"] = json!(true));
+        }),
+    ),
+    (
+        "night-001: bank",
+        ("Certificates", true, |history| {
+            let receipts = history.iter_mut().filter(|line| is_receipt(line) && line["night"] == 1);
+            receipts.for_each(|line| line["fate"]["accepted"]["signatures"] = json!([]));
+        }),
+    ),
+    (
+        "again, and got None",
+        ("Identity", false, |history| first(history, "reused")["answer"] = Value::Null),
+    ),
     ("never ended", ("Cancellation", true, |history| drop_all(history, "cancelled"))),
     (
         "and has a result",
@@ -229,6 +284,55 @@ const EVENTFUL: &[(&str, Forgery)] = &[
         }),
     ),
 ];
+
+/// The same for a run in which night 0 is late, 1 is extended and 2 is reprieved.
+const DELAYED: &[(&str, Forgery)] = &[
+    ("was late", ("Lateness", true, |history| drop_all(history, "overdue"))),
+    ("did not wait for bank 0", ("Lateness", true, |history| leave_out(history, 0))),
+    ("no quorum had voted", ("Extension", true, |history| drop_all(history, "voting"))),
+    (
+        "no quorum had voted",
+        ("Extension", true, |history| {
+            each(history, "extended", |line| line["unix_s"] = json!(u32::MAX));
+        }),
+    ),
+    (
+        "night-001 closed before its time",
+        ("CutOff", false, |history| {
+            let timed = history.iter().find(|line| line["event"] == "timed" && line["night"] == 1);
+            let ms = 1000 * (timed.unwrap()["unix_s"].as_u64().unwrap() + 1);
+            history.insert(0, json!({"ms": ms, "event": "evaluating", "night": 1, "unsealed": []}));
+        }),
+    ),
+    (
+        "were taken back",
+        ("Cancellation", true, |history| {
+            history.retain(|line| line["result"]["session"] != "night-002")
+        }),
+    ),
+];
+
+#[test]
+fn each_forged_delay_breaks_its_promise() {
+    let run =
+        Run::plan("--banks 4 --nights 3 --cells 50 --seed 10 --late 0 --extended 1 --reprieved 2");
+    assert_caught(&run, 4, DELAYED.iter().copied());
+}
+
+#[test]
+fn a_vote_to_abandon_after_a_restore_breaks_its_promise() {
+    let run = Run::plan("--banks 4 --nights 1 --cells 1 --seed 11 --abandoned 0 --faults disks");
+    run.finish();
+    let mut history = run.history(0);
+    history.retain(|line| line["event"] != "voting" && line["event"] != "voted");
+    history.extend([
+        json!({"ms": 0, "event": "evaluating", "night": 0, "unsealed": []}),
+        json!({"ms": 0, "event": "struck", "fault": 0}),
+        json!({"ms": 0, "event": "voted", "night": 0, "disk": 1, "vote": "abandon", "refused": false}),
+    ]);
+    write(&run, 0, &history);
+    assert!(run.check().1.contains("bank 0 voted to abandon night 0 after a restore"));
+}
 
 #[test]
 fn each_forgery_breaks_its_promise() {
@@ -295,6 +399,10 @@ fn write(run: &Run, bank: usize, history: &History) {
 
 fn first<'a>(history: &'a mut History, event: &str) -> &'a mut Value {
     history.iter_mut().find(|line| line["event"] == event).unwrap()
+}
+
+fn each(history: &mut History, event: &str, edit: fn(&mut Value)) {
+    history.iter_mut().filter(|line| line["event"] == event).for_each(edit);
 }
 
 fn drop_all(history: &mut History, event: &str) {

@@ -4,7 +4,7 @@
 //! result's first column shows exactly which books were counted, whatever the job.
 
 use crate::{
-    bank_name,
+    bank_name, filer_name,
     plan::{Job, Load},
 };
 use rand::Rng;
@@ -39,13 +39,20 @@ impl Catalogue {
             let most = if group.is_multiple_of(2) { 4 * FIGURE } else { FIGURE / 2 };
             Cell { name: format!("c{cell}"), group, limit: rng.random_range(0..most) }
         });
-        let marks = (0..load.banks * MAX_BOOKS).map(|mark| Cell {
-            name: format!("{}/{}", bank_name(mark / MAX_BOOKS), mark % MAX_BOOKS),
+        let authors = (0..load.banks).map(bank_name).chain((0..load.filers).map(filer_name));
+        let authors = Vec::from_iter(authors);
+        let marks = (0..authors.len() * MAX_BOOKS).map(|mark| Cell {
+            name: format!("{}/{}", authors[mark / MAX_BOOKS], mark % MAX_BOOKS),
             group: last,
             limit: 0,
         });
         let groups = (0..=last).map(|group| format!("g{group}")).collect();
         Self { load, night, cells: ordinary.chain(marks).collect(), groups }
+    }
+
+    /// The number that stands for a filer where a bank's is asked for.
+    pub fn as_bank(&self, filer: usize) -> usize {
+        self.load.banks + filer
     }
 
     /// The cell that only this book holds.

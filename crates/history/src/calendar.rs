@@ -1,16 +1,27 @@
 //! The nights on which something other than a manual cut-off happens, and the rosters that serve them.
 
-use crate::plan::Load;
+use crate::plan::{Job, Load};
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde::{Deserialize, Serialize};
+use tidewater_node::RELEASE;
+use tidewater_oracle::Level;
 
 /// Nights count from 0. An *era* is the time of one roster, and eras count from 0 too.
-#[derive(Clone, Debug, Default, Args, Serialize, Deserialize)]
+#[derive(Clone, Debug, Args, Serialize, Deserialize)]
 pub(crate) struct Calendar {
     /// Nights that close by the clock
     #[arg(long, value_name = "NIGHTS", value_delimiter = ',')]
     pub timed: Vec<usize>,
+    /// Timed nights for which all but t banks file after the cut-off, and bank 0 last
+    #[arg(long, value_name = "NIGHTS", value_delimiter = ',')]
+    pub late: Vec<usize>,
+    /// Timed nights whose cut-off the banks move, once t of them may have filed
+    #[arg(long, value_name = "NIGHTS", value_delimiter = ',')]
+    pub extended: Vec<usize>,
+    /// Nights that a quorum votes to cancel, but some take that back before the others vote
+    #[arg(long, value_name = "NIGHTS", value_delimiter = ',')]
+    pub reprieved: Vec<usize>,
     /// Nights that the banks cancel after filing
     #[arg(long, value_name = "NIGHTS", value_delimiter = ',')]
     pub cancelled: Vec<usize>,
@@ -20,9 +31,12 @@ pub(crate) struct Calendar {
     /// Nights that the banks vote to abandon once sealed, in a race with the result
     #[arg(long, value_name = "NIGHTS", value_delimiter = ',')]
     pub abandoned: Vec<usize>,
-    /// The nights before this one run under the first release
+    /// The nights before this one run under an old release
     #[arg(long, value_name = "NIGHT")]
     pub upgrade: Option<usize>,
+    /// The number of that release
+    #[arg(long, value_name = "RELEASE", default_value_t = RELEASE - 1, requires = "upgrade")]
+    pub upgrade_from: u32,
     /// The first night of a roster that admits the last bank, and has new keys for some others
     #[arg(long, value_name = "NIGHT")]
     pub handover: Option<usize>,
@@ -30,12 +44,14 @@ pub(crate) struct Calendar {
 
 impl Calendar {
     pub fn check(&self, load: &Load) -> Result<()> {
-        let special = [&self.timed, &self.cancelled, &self.parked, &self.abandoned];
-        let special: Vec<_> = special.into_iter().flatten().copied().collect();
+        ensure!((1..RELEASE).contains(&self.upgrade_from), "there is no such earlier release");
+        let timed = [&self.timed, &self.late, &self.extended, &self.parked];
+        let manual = [&self.reprieved, &self.cancelled, &self.abandoned];
+        let special: Vec<_> = timed.into_iter().chain(manual).flatten().copied().collect();
         for night in &special {
             let once = special.iter().filter(|other| *other == night).count() == 1;
             ensure!(once && *night < load.nights, "night {night} is named twice, or is too late");
-            ensure!(!self.is_first_release(*night), "night {night} is before the upgrade");
+            ensure!(!self.is_old(*night), "night {night} is before the upgrade");
         }
         for next in self.parked.iter().map(|night| night + 1) {
             ensure!(
@@ -61,12 +77,25 @@ impl Calendar {
         self.changes().filter(|first| *first <= night).count()
     }
 
-    pub fn is_first_release(&self, night: usize) -> bool {
+    /// Whether a night runs under an earlier release.
+    pub fn is_old(&self, night: usize) -> bool {
         self.upgrade.is_some_and(|first| night < first)
     }
 
+    pub fn release(&self, night: usize) -> u32 {
+        if self.is_old(night) { self.upgrade_from } else { RELEASE }
+    }
+
+    /// Whether filers file for a night. They pin the default level.
+    pub fn has_filers(&self, load: &Load, night: usize) -> bool {
+        let is_default = Load::terms(night).0 == Job::Clearing(Level::Groups);
+        load.filers > 0 && is_default && !self.is_old(night)
+    }
+
     pub fn is_timed(&self, night: usize) -> bool {
-        self.timed.contains(&night) || self.parked.contains(&night)
+        [&self.timed, &self.late, &self.extended, &self.parked]
+            .iter()
+            .any(|all| all.contains(&night))
     }
 
     /// The size of a night's roster. Its members are the first banks.

@@ -1,5 +1,6 @@
 //! A bank's history: one line of JSON for each thing that it sent, received or suffered.
 
+use crate::plan::Load;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -9,6 +10,14 @@ use std::{
 
 /// The offence for which the log convicts a dealer.
 pub(crate) const CONVICTION: &str = "bad-dealing";
+
+/// The output in which an outcome lists the filers' seats.
+pub(crate) const SEATS: &str = "filers' seats";
+
+/// How far the banks move the cut-off of an extended night.
+pub(crate) fn extension_s(load: &Load) -> u64 {
+    if load.wan { 20 } else { 6 }
+}
 
 /// An event with its time, in milliseconds since the Unix epoch.
 #[derive(Serialize, Deserialize)]
@@ -68,12 +77,58 @@ pub(crate) enum Event {
     ApprovedRoster {
         disk: usize,
     },
-    /// The node runs the first release, and has long been without a quorum of links.
+    /// The node runs an old release, and has long been without a quorum of links.
     Stranded,
     /// The bank has chosen, or learnt, when a timed night closes.
     Timed {
         night: usize,
         unix_s: u64,
+    },
+    /// The node shows this cut-off, which a quorum has put in place of the terms'.
+    Extended {
+        night: usize,
+        unix_s: u64,
+    },
+    /// The node says that this cut-off came before a quorum of books.
+    Overdue {
+        night: usize,
+        unix_s: u64,
+    },
+    /// The node says which result was sealed last.
+    Latest {
+        disk: usize,
+        session: String,
+    },
+    /// The node says whether a book of its bank's counts in a finished night, and shows a receipt for this one.
+    Vouched {
+        night: usize,
+        disk: usize,
+        counts: bool,
+        input: Option<String>,
+    },
+    /// The bank has approved a night of an earlier roster again. `answer` is the refusal's code, if any.
+    Reused {
+        night: usize,
+        answer: Option<String>,
+    },
+    /// A filer is about to send a book.
+    FilerSent {
+        night: usize,
+        filer: usize,
+        book: usize,
+    },
+    FilerReceipted {
+        night: usize,
+        filer: usize,
+        book: usize,
+        receipt: Signed<Filed>,
+    },
+    /// Its command failed for good. `closed` is the exit code of a book that came too late.
+    FilerRefused {
+        night: usize,
+        filer: usize,
+        closed: bool,
+        message: String,
     },
     /// The node says that it holds all that it should.
     CaughtUp {
@@ -142,6 +197,7 @@ pub(crate) enum Event {
         night: usize,
         disk: usize,
         vote: Vote,
+        refused: bool,
     },
     Parked {
         night: usize,
@@ -150,8 +206,10 @@ pub(crate) enum Event {
     Cancelled {
         night: usize,
     },
+    /// The node shows the night as sealed, and these as not yet.
     Evaluating {
         night: usize,
+        unsealed: Vec<String>,
     },
     /// The node refused, other than for now. `closed` is the one refusal that a good bank can earn.
     Refused {
@@ -191,7 +249,14 @@ impl Event {
             | Self::Voted { night, .. }
             | Self::Parked { night }
             | Self::Cancelled { night }
-            | Self::Evaluating { night }
+            | Self::Evaluating { night, .. }
+            | Self::Extended { night, .. }
+            | Self::Overdue { night, .. }
+            | Self::Vouched { night, .. }
+            | Self::Reused { night, .. }
+            | Self::FilerSent { night, .. }
+            | Self::FilerReceipted { night, .. }
+            | Self::FilerRefused { night, .. }
             | Self::Refused { night, .. } => Some(*night),
             _ => None,
         }
@@ -210,6 +275,9 @@ pub(crate) enum Fate {
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum Vote {
     Cancel,
+    /// Takes back the vote to cancel, by approving again.
+    Reprieve,
+    Extend,
     Abandon,
     /// Takes back the vote to abandon.
     Withdraw,
@@ -225,13 +293,15 @@ pub(crate) struct Delivery {
     pub tables: BTreeMap<String, String>,
     /// All banks' private outputs as the evidence has them, in decimal. `None` was not opened.
     pub padded: Vec<Option<String>>,
+    /// The evidence's list of the filers' seats, in decimal.
+    pub seats: Vec<Option<String>>,
 }
 
 impl Delivery {
     /// All that must be the same at every bank. Any quorum's signatures will do.
     pub fn public(&self) -> impl PartialEq + '_ {
         let tables = self.tables.iter().filter(|(name, _)| *name != crate::plan::PRIVATE_TABLE);
-        (&self.certificate.statement, Vec::from_iter(tables), &self.padded)
+        (&self.certificate.statement, Vec::from_iter(tables), &self.padded, &self.seats)
     }
 }
 
@@ -250,6 +320,28 @@ pub(crate) struct Acceptance {
     pub bank: usize,
     pub version: u32,
     pub input: String,
+}
+
+/// What a filer's receipt says.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Filed {
+    pub session: String,
+    pub proposal: String,
+    pub position: usize,
+    pub seat: Seat,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) struct Seat {
+    pub book: String,
+    pub count: u8,
+    pub status: SeatStatus,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) enum SeatStatus {
+    Counted,
+    OutOfRange,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

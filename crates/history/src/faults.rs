@@ -112,6 +112,11 @@ pub(crate) fn draw(
         "a lost disk counts among the t faults, so lies with disks need 7 banks or more"
     );
     ensure!(calendar.handover.is_some() || !has(Drill::Sleeper), "sleeper needs a handover");
+    ensure!(calendar.late.is_empty() || !has(Drill::Away), "a late night waits for every bank");
+    ensure!(
+        tolerated(founders) > 1 || calendar.reprieved.is_empty() || !has(Drill::Lies),
+        "a liar may vote to cancel too, so a reprieve with lies needs 7 banks or more"
+    );
     let liars = if has(Drill::Lies) { (tolerated(founders) / 2).max(1) } else { 0 };
     let liars: Vec<_> = (0..liars).map(|liar| 2 + 4 * liar).collect();
     let absentee = (has(Drill::Away) || has(Drill::Sleeper)).then_some(founders - 1);
@@ -123,10 +128,9 @@ pub(crate) fn draw(
         if calendar.upgrade == Some(night) {
             faults.extend((0..founders).map(|bank| upgrade(load, night, bank)));
         }
-        // The first release is not on trial, and knows fewer lies.
-        let spared = |drill: &Drill| {
-            calendar.is_first_release(night) && matches!(drill, Drill::Lies | Drill::Disks)
-        };
+        // An old release is not on trial, and knows fewer lies.
+        let spared =
+            |drill: &Drill| calendar.is_old(night) && matches!(drill, Drill::Lies | Drill::Disks);
         for drill in drills.iter().filter(|drill| !spared(drill)) {
             let rng = load.stream("faults", &[night, *drill as usize]);
             Draw { load, calendar, night, rng, faults: &mut faults }
@@ -189,9 +193,10 @@ impl<R: Rng> Draw<'_, R> {
     /// A bad dealing ends a bank's inputs for good, so such lies are kept for the last nights.
     fn lie(&mut self, bank: usize) {
         let late = 3 * self.night >= 2 * self.load.nights;
+        let has_filers = self.calendar.has_filers(self.load, self.night);
         let lies: Vec<_> = How::ALL
             .into_iter()
-            .filter(|how| !how.needs_filers() && (late || how.files()))
+            .filter(|how| (has_filers || !how.needs_filers()) && (late || how.files()))
             .collect();
         let how = self.pick(&lies);
         self.add(&[bank], Moment::Start, Kind::Lie(how.to_string()), 0);

@@ -20,7 +20,7 @@ use std::path::PathBuf;
 #[derive(Debug, Subcommand)]
 pub enum Command {
     /// Found a consortium, and draw its nights and faults from a seed
-    New(plan::NewArgs),
+    New(Box<plan::NewArgs>),
     /// Run the banks' nodes and clients, and record all that they exchange; run it again to resume
     Record(record::RecordArgs),
     /// Check the records against each promise
@@ -33,7 +33,7 @@ pub enum Command {
 /// Runs a step. The executable must pass `lab node ...` to the lab.
 pub fn run(command: Command) -> Result<()> {
     match command {
-        Command::New(args) => plan::found(args),
+        Command::New(args) => plan::found(*args),
         Command::Record(args) => record::run(&args),
         Command::Check { dir } => {
             let report = check::check(&dir)?;
@@ -46,6 +46,10 @@ pub fn run(command: Command) -> Result<()> {
 
 fn bank_name(bank: usize) -> String {
     format!("bank-{bank:03}")
+}
+
+fn filer_name(filer: usize) -> String {
+    format!("filer-{filer:03}")
 }
 
 fn night_name(night: usize) -> String {

@@ -3,7 +3,9 @@
 use crate::{
     bank_name,
     calendar::Calendar,
+    check::Signers,
     faults::{self, Drill, Fault},
+    filer_name,
 };
 use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
@@ -13,14 +15,16 @@ use serde::{Deserialize, Serialize};
 use std::{
     fs,
     net::Ipv4Addr,
+    ops::Range,
     path::{Path, PathBuf},
+    process::Command,
 };
 use tidewater_base::{Roster, Upgrade};
 use tidewater_node::{Config, Folder, RELEASE, RosterFile};
 use tidewater_oracle::Level;
 
 /// The version of the plan and of the histories beside it.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 /// The arguments of `new`.
 #[derive(Debug, Args)]
@@ -37,7 +41,7 @@ pub struct NewArgs {
     /// The hosts' names. Bank B runs on host B mod their number [default: loopback]
     #[arg(long, value_name = "H0,H1,...", value_delimiter = ',')]
     hosts: Vec<String>,
-    /// Bank B uses UDP port PORT+B
+    /// Bank B uses UDP port PORT+B, and listens for filers on TCP port PORT+B+1 of loopback
     #[arg(long, default_value_t = 7500, value_parser = value_parser!(u16).range(1..65000))]
     port: u16,
 }
@@ -48,6 +52,9 @@ pub(crate) struct Load {
     /// Number of banks
     #[arg(long, value_parser = within(4, 256))]
     pub banks: usize,
+    /// Number of filers, who file for the nights at the default level
+    #[arg(long, default_value_t = 0, value_parser = within(0, 999))]
+    pub filers: usize,
     /// Number of nights
     #[arg(long, value_parser = within(1, 999))]
     pub nights: usize,
@@ -112,7 +119,10 @@ pub(crate) struct Plan {
     pub load: Load,
     pub calendar: Calendar,
     pub hosts: usize,
+    pub port: u16,
     pub faults: Vec<Fault>,
+    /// Each filer's key, in hex.
+    pub filer_keys: Vec<String>,
     /// One for each era.
     pub rosters: Vec<RosterFile>,
 }
@@ -143,6 +153,30 @@ impl Plan {
         (0..self.load.banks).filter(|bank| self.is_liar(*bank))
     }
 
+    /// The members of a night's roster that never lie.
+    pub fn honest_in(&self, night: usize) -> impl Iterator<Item = usize> {
+        (0..self.members(night)).filter(|bank| !self.is_liar(*bank))
+    }
+
+    /// The filers of a night.
+    pub fn filers(&self, night: usize) -> Range<usize> {
+        let has_filers = self.calendar.has_filers(&self.load, night);
+        0..if has_filers { self.load.filers } else { 0 }
+    }
+
+    /// The honest founder on whose host a filer runs, and whose history holds the filer's events.
+    pub fn patron(&self, filer: usize) -> usize {
+        // The last founder may be away.
+        let last = self.members(0) - 1;
+        let patrons = Vec::from_iter(self.honest_in(0).filter(|bank| *bank != last));
+        patrons[filer % patrons.len()]
+    }
+
+    /// Where a bank's node listens for filers.
+    pub fn listener(&self, bank: usize) -> String {
+        format!("127.0.0.1:{}", usize::from(self.port) + bank + 1)
+    }
+
     pub fn is_liar(&self, bank: usize) -> bool {
         self.faults.iter().any(|fault| fault.bank == bank && fault.kind.lie().is_some())
     }
@@ -170,7 +204,11 @@ pub(crate) fn found(NewArgs { dir, load, calendar, faults, hosts, port }: NewArg
     };
     let folders = (0..load.banks).map(create).collect::<Result<Vec<_>>>()?;
     let rosters = make_rosters(&load, &calendar, &faults, &folders)?;
-    let plan = Plan { format: FORMAT, load, calendar, hosts: hosts.len(), faults, rosters };
+    let pinned = Signers::of_each(&rosters).remove(0).fingerprint;
+    let filer_keys = (0..load.filers).map(|filer| make_filer(&dir, filer, &pinned));
+    let filer_keys = filer_keys.collect::<Result<_>>()?;
+    let hosts = hosts.len();
+    let plan = Plan { format: FORMAT, load, calendar, hosts, port, faults, filer_keys, rosters };
     fs::write(dir.join("plan.json"), serde_json::to_string_pretty(&plan)?)?;
     println!(
         "Planned {} nights of {} banks, with {} faults.",
@@ -179,6 +217,22 @@ pub(crate) fn found(NewArgs { dir, load, calendar, faults, hosts, port }: NewArg
         plan.faults.len()
     );
     Ok(())
+}
+
+/// The `filer` command of this executable, in that filer's folder.
+pub(crate) fn filer_command(dir: &Path, filer: usize) -> Result<Command> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.arg("-C").arg(dir.join("filers").join(filer_name(filer))).args(["--json", "filer"]);
+    Ok(command)
+}
+
+/// Makes a filer's folder, and returns its key. It must follow the rosters from the first by itself.
+fn make_filer(dir: &Path, filer: usize, roster: &str) -> Result<String> {
+    let init = ["init", &filer_name(filer), "--roster", roster, "--prefix", "night-"];
+    let output = filer_command(dir, filer)?.args(init).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let answer: serde_json::Value = serde_json::from_slice(&output.stdout)?;
+    Ok(answer["key"].as_str().context("`filer init` gave no key")?.to_owned())
 }
 
 /// Makes each era's roster, and installs each bank's first.
@@ -195,7 +249,7 @@ fn make_rosters(
     let mut cards = folders.iter().map(Folder::card).collect::<Result<Vec<_>, _>>()?;
     let mut rosters = vec![Roster::new("history", None, cards[..founders].to_vec())?];
     if calendar.upgrade.is_some() {
-        rosters.push(rosters[0].upgraded(Upgrade { from: 1, to: RELEASE }));
+        rosters.push(rosters[0].upgraded(Upgrade { from: calendar.upgrade_from, to: RELEASE }));
     }
     if calendar.handover.is_some() {
         for bank in (0..founders).step_by(3) {

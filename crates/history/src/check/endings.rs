@@ -1,4 +1,4 @@
-//! The promises about how a night ends: sealed, parked for a while, cancelled or abandoned.
+//! The promises about how a night ends: sealed, late, extended, parked, cancelled or abandoned.
 
 use super::{
     Records,
@@ -6,68 +6,92 @@ use super::{
     signatures::is_abandoned,
 };
 use crate::{
-    event::{Entry, Event, Vote},
+    event::{Delivery, Entry, Event, Fate, Vote, extension_s},
     night_name,
 };
 
 /// How far the hosts' clocks may differ.
 const SKEW_MS: u64 = 250;
+/// How long a late night waits for the remaining books.
+const LATECOMERS_MS: u64 = 5 * 60 * 1000;
 
 pub(super) fn check(records: &Records, night: usize, report: &mut Report) {
-    let (name, calendar) = (night_name(night), &records.plan.calendar);
-    let mut results = records.honest().flat_map(|bank| records.deliveries(bank));
-    let result = results.find(|result| result.session == name);
-    let voted = |wanted| move |event: &Event| matches!(event, Event::Voting { vote, .. } if *vote == wanted);
+    let name = night_name(night);
+    let calendar = &records.plan.calendar;
+    let result = records.result(&name);
     if calendar.cancelled.contains(&night) {
         report.expect(Cancellation, result.is_none(), || {
             format!("{name} was cancelled, and has a result")
         });
-        let (callers, enough) = count_callers(records, night, voted(Vote::Cancel));
+        let voters = Callers::of_vote(records, night, Vote::Cancel);
         let ended =
             records.about(night).any(|entry| matches!(entry.event, Event::Cancelled { .. }));
-        report.expect(Cancellation, ended && enough, || {
+        report.expect(Cancellation, ended && voters.quorum_ms.is_some(), || {
             let fate = if ended { "was cancelled" } else { "never ended" };
-            format!("{name} {fate}, and {callers} honest banks voted to cancel it")
+            format!("{name} {fate}, and {} honest banks voted to cancel it", voters.count)
+        });
+        return check_closure(records, night, voters.quorum_ms, report);
+    }
+    if calendar.reprieved.contains(&night) {
+        report.expect(Cancellation, result.is_some(), || {
+            format!("{name} has no result, although votes to cancel it were taken back")
         });
     }
     let Some(result) = result else { return };
     if calendar.is_timed(night) {
-        check_clock(records, night, report);
+        let due_s = check_extension(records, night, report);
+        check_closure(records, night, due_s.map(|due_s| due_s * 1000), report);
+        check_lateness(records, night, due_s, result, report);
     } else {
-        let (callers, enough) =
-            count_callers(records, night, |event| matches!(event, Event::CuttingOff { .. }));
-        report.expect(CutOff, enough, || {
-            format!("{name} was sealed when {callers} honest banks had called its cut-off")
+        let callers = Callers::of_cut_off(records, night);
+        report.expect(CutOff, callers.quorum_ms.is_some(), || {
+            format!("{name} was sealed when {} honest banks had called its cut-off", callers.count)
         });
+        check_closure(records, night, callers.quorum_ms, report);
     }
-    if is_abandoned(&result.certificate.statement) || result.tables.is_empty() {
-        let (callers, enough) = count_callers(records, night, voted(Vote::Abandon));
-        report.expect(Abandonment, enough, || {
-            format!("{name} was abandoned when {callers} honest banks had voted for that")
-        });
-        let bare = is_abandoned(&result.certificate.statement) && result.tables.is_empty();
-        report.expect(Abandonment, bare, || {
-            format!("{name}: its certificate and its tables disagree")
-        });
-    }
+    check_abandonment(records, night, result, report);
     if calendar.parked.contains(&night) {
         let said = records.about(night).any(|entry| matches!(entry.event, Event::Parked { .. }));
         report.expect(Parking, said, || format!("no node said that {name} was parked"));
     }
 }
 
-/// The honest banks that made some call, and whether they are a quorum with the liars, who may
-/// vote without their clients.
-fn count_callers(
-    records: &Records,
-    night: usize,
-    is_call: impl Fn(&Event) -> bool,
-) -> (usize, bool) {
-    let called = |bank: &usize| {
-        records.events(*bank).any(|event| event.night() == Some(night) && is_call(event))
-    };
-    let callers = records.honest().filter(called).count();
-    (callers, callers + records.plan.liars().count() >= records.plan.quorum(night))
+/// The honest banks that made some call.
+struct Callers {
+    count: usize,
+    /// When they became a quorum with the liars, who may vote without their clients.
+    quorum_ms: Option<u64>,
+}
+
+impl Callers {
+    fn new(records: &Records, night: usize, first_call: impl Fn(usize) -> Option<u64>) -> Self {
+        let mut times = Vec::from_iter(records.honest().filter_map(first_call));
+        times.sort_unstable();
+        let needed = records.plan.quorum(night) - records.plan.liars().count();
+        Self { count: times.len(), quorum_ms: times.get(needed - 1).copied() }
+    }
+
+    fn of_cut_off(records: &Records, night: usize) -> Self {
+        Self::new(records, night, |bank| {
+            let is_call = |entry: &&Entry| matches!(entry.event, Event::CuttingOff { .. });
+            records.of_night(bank, night).find(is_call).map(|entry| entry.ms)
+        })
+    }
+
+    /// A vote without an answer may count. One that the node refused may not.
+    fn of_vote(records: &Records, night: usize, wanted: Vote) -> Self {
+        Self::new(records, night, |bank| {
+            let mut casts = Vec::new();
+            for Entry { ms, event } in records.of_night(bank, night) {
+                match event {
+                    Event::Voting { vote, .. } if *vote == wanted => casts.push(*ms),
+                    Event::Voted { vote, refused: true, .. } if *vote == wanted => _ = casts.pop(),
+                    _ => {}
+                }
+            }
+            casts.first().copied()
+        })
+    }
 }
 
 /// The time that the first bank chose for a night's cut-off.
@@ -78,18 +102,109 @@ pub(super) fn cut_off_time(records: &Records, night: usize) -> Option<u64> {
     })
 }
 
-/// No bank sees a timed night sealed or delivered before its time.
-fn check_clock(records: &Records, night: usize, report: &mut Report) {
-    let (name, due_ms) = (night_name(night), cut_off_time(records, night).map(|time| time * 1000));
-    for bank in records.honest_in(night) {
-        let shows_seal = |entry: &&Entry| match &entry.event {
-            Event::Evaluating { night: sealed } => *sealed == night,
-            Event::Delivered { result, .. } => result.session == name,
-            _ => false,
-        };
-        let Some(seen) = records.histories[bank].iter().find(shows_seal) else { continue };
-        report.expect(CutOff, due_ms.is_some_and(|due| seen.ms + SKEW_MS >= due), || {
-            format!("bank {bank} saw {name} sealed before its time")
+/// When a bank first saw that a night takes no more books.
+fn closed_ms(records: &Records, bank: usize, night: usize) -> Option<u64> {
+    let shows_end = |entry: &&Entry| match &entry.event {
+        Event::Delivered { result, .. } => result.session == night_name(night),
+        Event::Evaluating { .. }
+        | Event::Cancelled { .. }
+        | Event::Settled { fate: Fate::Late, .. }
+        | Event::Refused { closed: true, .. }
+        | Event::FilerRefused { closed: true, .. } => entry.event.night() == Some(night),
+        _ => false,
+    };
+    records.histories[bank].iter().find(shows_end).map(|entry| entry.ms)
+}
+
+/// Nobody sees a night ended, or is turned away from it, before it is due.
+fn check_closure(records: &Records, night: usize, due_ms: Option<u64>, report: &mut Report) {
+    for bank in records.plan.honest_in(night) {
+        let Some(seen_ms) = closed_ms(records, bank, night) else { continue };
+        report.expect(CutOff, due_ms.is_some_and(|due_ms| seen_ms + SKEW_MS >= due_ms), || {
+            format!("bank {bank} saw {} closed before its time", night_name(night))
         });
+    }
+}
+
+/// A cut-off moves only by a quorum's votes, and no further than they all name. Returns the one in force.
+fn check_extension(records: &Records, night: usize, report: &mut Report) -> Option<u64> {
+    let name = night_name(night);
+    let is_extended = records.plan.calendar.extended.contains(&night);
+    let more_s = if is_extended { extension_s(&records.plan.load) } else { 0 };
+    let due_s = cut_off_time(records, night).map(|first| first + more_s);
+    let quorum_ms = Callers::of_vote(records, night, Vote::Extend).quorum_ms;
+    for Entry { ms, event } in records.about(night) {
+        let Event::Extended { unix_s, .. } = event else { continue };
+        let is_voted = quorum_ms.is_some_and(|quorum_ms| ms + SKEW_MS >= quorum_ms);
+        report.expect(Extension, is_voted && Some(*unix_s) <= due_s, || {
+            format!("{name} was extended to {unix_s}, which no quorum had voted for")
+        });
+    }
+    due_s
+}
+
+/// A late night shuts out no honest bank within five minutes. No bank calls its cut-off before all have filed.
+fn check_lateness(
+    records: &Records,
+    night: usize,
+    due_s: Option<u64>,
+    result: &Delivery,
+    report: &mut Report,
+) {
+    let name = night_name(night);
+    let is_overdue = |entry: &Entry| matches!(entry.event, Event::Overdue { unix_s, .. } if Some(unix_s) == due_s);
+    let was_late = records.about(night).any(is_overdue);
+    if records.plan.calendar.late.contains(&night) {
+        report.expect(Lateness, was_late, || format!("no node said that {name} was late"));
+    }
+    let Some(due_s) = due_s.filter(|_| was_late) else { return };
+    let sealed_ms = records.honest().filter_map(|bank| closed_ms(records, bank, night)).min();
+    let has_waited = sealed_ms.is_some_and(|ms| ms + SKEW_MS >= due_s * 1000 + LATECOMERS_MS);
+    for bank in records.plan.honest_in(night) {
+        let is_in = result.certificate.statement.inputs.get(bank).is_some_and(Option::is_some);
+        report.expect(Lateness, is_in || has_waited, || {
+            format!("{name} was late, and did not wait for bank {bank}")
+        });
+    }
+}
+
+fn check_abandonment(records: &Records, night: usize, result: &Delivery, report: &mut Report) {
+    let name = night_name(night);
+    if is_abandoned(&result.certificate.statement) || result.tables.is_empty() {
+        let voters = Callers::of_vote(records, night, Vote::Abandon);
+        report.expect(Abandonment, voters.quorum_ms.is_some(), || {
+            format!("{name} was abandoned when {} honest banks had voted for that", voters.count)
+        });
+        let bare = is_abandoned(&result.certificate.statement) && result.tables.is_empty();
+        report.expect(Abandonment, bare, || {
+            format!("{name}: its certificate and its tables disagree")
+        });
+    }
+    records.honest().for_each(|bank| check_restored_vote(records, bank, night, report));
+}
+
+/// A node that has lost its disk since the seal may have signed the result, so it casts no new vote to abandon.
+fn check_restored_vote(records: &Records, bank: usize, night: usize, report: &mut Report) {
+    let mut is_sealed = false;
+    let mut disk_now = 0;
+    // The first disk that came after the seal.
+    let mut forgetful = None;
+    for event in records.events(bank) {
+        if records.loses_disk(event) {
+            disk_now += 1;
+            forgetful = forgetful.or(is_sealed.then_some(disk_now));
+        }
+        match event {
+            _ if event.night() != Some(night) => {}
+            Event::Evaluating { .. } => is_sealed = true,
+            // That vote stands, and may be repeated.
+            Event::Voting { vote: Vote::Abandon, .. } if forgetful.is_none() => return,
+            Event::Voted { vote: Vote::Abandon, disk, refused, .. } if Some(*disk) >= forgetful => {
+                report.expect(Abandonment, *refused, || {
+                    format!("bank {bank} voted to abandon night {night} after a restore")
+                });
+            }
+            _ => {}
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! The promises about what one honest bank approved and filed in one night.
 
 use super::{
+    Records,
     endings::cut_off_time,
     nights::Night,
     report::{Promise::*, Report},
@@ -8,18 +9,52 @@ use super::{
 };
 use crate::{
     event::{Acceptance, Event, Fate, Signed},
+    night_name,
     plan::{Job, Load, PRODUCTS},
 };
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_oracle::decimal;
 
+/// The terms are those that were sent, and each receipt is a quorum's on them, also in a night without a result.
+pub(super) fn check_signatures(records: &Records, night: usize, report: &mut Report) {
+    let name = night_name(night);
+    let approved = records.proposal(night);
+    let certified = records.result(&name).map(|result| &result.certificate.statement.proposal);
+    let cutoff_unix_s = cut_off_time(records, night);
+    for bank in records.plan.honest_in(night) {
+        for entry in records.of_night(bank, night) {
+            match &entry.event {
+                Event::Approved { proposal, source, .. } => {
+                    let as_sent = (Load::terms(night).0 != Job::Products || source == PRODUCTS)
+                        && *proposal
+                            == proposal_digest(&records.plan, night, source, cutoff_unix_s);
+                    report.expect(
+                        Certificates,
+                        as_sent && Some(proposal) == certified.or(approved),
+                        || format!("{name}: bank {bank} approved other terms than were certified"),
+                    );
+                }
+                Event::Settled { book, fate: Fate::Accepted(receipt), .. } => {
+                    let said = &receipt.statement;
+                    let signed =
+                        records.signers(night).vouch_for(receipt, &acceptance_digest(said));
+                    let own = said.session == name
+                        && Some(&said.proposal) == approved
+                        && said.bank == bank;
+                    report.expect(Certificates, signed && own, || {
+                        format!("{name}: bank {bank}'s receipt for book {book} does not verify")
+                    });
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
 impl Night<'_> {
     pub(super) fn check_filing(&self, bank: usize, report: &mut Report) {
         for event in self.events(bank) {
             match event {
-                Event::Approved { proposal, source, .. } => {
-                    self.check_terms(bank, proposal, source, report)
-                }
                 Event::Sent { book, hash, .. } => {
                     let planned = blake3::hash(self.catalogue.book_csv(bank, *book).as_bytes());
                     report.expect(Exactness, planned.to_string() == *hash, || {
@@ -40,22 +75,6 @@ impl Night<'_> {
         }
         self.check_versions(bank, report);
         self.check_fates(bank, report);
-    }
-
-    fn check_terms(&self, bank: usize, proposal: &str, source: &str, report: &mut Report) {
-        let as_sent = (Load::terms(self.index).0 != Job::Products || source == PRODUCTS)
-            && proposal
-                == proposal_digest(
-                    self.index,
-                    source,
-                    &self.catalogue,
-                    cut_off_time(self.records, self.index),
-                );
-        report.expect(
-            Certificates,
-            as_sent && proposal == self.result.certificate.statement.proposal,
-            || format!("{}: bank {bank} approved other terms than were certified", self.name),
-        );
     }
 
     fn control_totals(&self, bank: usize, book: usize) -> String {
@@ -132,11 +151,6 @@ impl Night<'_> {
     ) {
         let (name, said, verdict) =
             (&self.name, &receipt.statement, &self.result.certificate.statement);
-        let signed = self.records.signers(self.index).vouch_for(receipt, &acceptance_digest(said));
-        let own = (&said.session, &said.proposal, said.bank) == (name, &verdict.proposal, bank);
-        report.expect(Certificates, signed && own, || {
-            format!("{name}: bank {bank}'s receipt for book {book} does not verify")
-        });
         let counted = self.marked[bank].first().copied();
         let named = verdict.inputs[bank].as_ref() == Some(&said.input);
         // A book that was sent to two disks is dealt twice, and has a digest for each time.

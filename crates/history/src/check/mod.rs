@@ -1,8 +1,11 @@
 //! Checks the histories of a run against each promise.
 
 mod columns;
+mod disclosure;
 mod endings;
+mod filers;
 mod filing;
+mod identity;
 mod logs;
 mod nights;
 mod nodes;
@@ -38,15 +41,28 @@ impl Records {
         (0..self.plan.load.nights).find(|night| crate::night_name(*night) == session)
     }
 
-    /// The honest members of a night's roster.
-    fn honest_in(&self, night: usize) -> impl Iterator<Item = usize> {
-        self.honest().filter(move |bank| *bank < self.plan.members(night))
+    /// The first honest bank's copy of a session's result.
+    fn result(&self, session: &str) -> Option<&Delivery> {
+        let mut results = self.honest().flat_map(|bank| self.deliveries(bank));
+        results.find(|result| result.session == session)
+    }
+
+    /// The digest of the terms that the first honest bank approved for a night.
+    fn proposal(&self, night: usize) -> Option<&String> {
+        self.about(night).find_map(|entry| match &entry.event {
+            Event::Approved { proposal, .. } => Some(proposal),
+            _ => None,
+        })
+    }
+
+    /// What a bank sent and heard about a night.
+    fn of_night(&self, bank: usize, night: usize) -> impl Iterator<Item = &Entry> {
+        self.histories[bank].iter().filter(move |entry| entry.event.night() == Some(night))
     }
 
     /// What the honest banks sent and heard about a night.
     fn about(&self, night: usize) -> impl Iterator<Item = &Entry> {
-        let all = self.honest().flat_map(|bank| &self.histories[bank]);
-        all.filter(move |entry| entry.event.night() == Some(night))
+        self.honest().flat_map(move |bank| self.of_night(bank, night))
     }
 
     fn honest(&self) -> impl Iterator<Item = usize> {
@@ -70,6 +86,11 @@ impl Records {
     }
 }
 
+/// Numbers as the evidence gives them.
+fn numbers(decimals: &[Option<String>]) -> Vec<Option<i128>> {
+    decimals.iter().map(|value| value.as_ref()?.parse().ok()).collect()
+}
+
 pub(crate) fn check(dir: &Path) -> Result<Report> {
     let plan = Plan::read(dir)?;
     let dir = &dir.join("records");
@@ -80,9 +101,12 @@ pub(crate) fn check(dir: &Path) -> Result<Report> {
     for night in 0..records.plan.load.nights {
         nights::check(&records, night, &mut report);
         endings::check(&records, night, &mut report);
+        filing::check_signatures(&records, night, &mut report);
+        filers::check_receipts(&records, night, &mut report);
     }
     records.honest().for_each(|bank| rosters::check(&records, bank, &mut report));
     records.honest().for_each(|bank| nodes::check(&records, bank, &mut report));
+    records.honest().for_each(|bank| identity::check(&records, bank, &mut report));
     nodes::check_stalls(&records, &mut report);
     records.honest().try_for_each(|bank| logs::check(&records, dir, bank, &mut report))?;
     Ok(report)

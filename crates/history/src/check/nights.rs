@@ -1,7 +1,9 @@
 //! The promises about one night's result.
 
 use super::{
-    Records, columns, products,
+    Records, columns,
+    disclosure::{self, Books},
+    numbers, products,
     report::{Promise::*, Report},
     signatures::{STATUSES, is_abandoned, outcome_digest},
 };
@@ -15,8 +17,8 @@ use crate::{
 use std::collections::BTreeSet;
 use tidewater_oracle::{Clearing, Column, Level};
 
-const COUNTED: usize = 0;
-const ABSENT: usize = 2;
+pub(super) const COUNTED: usize = 0;
+pub(super) const ABSENT: usize = 2;
 
 pub(super) struct Night<'a> {
     pub records: &'a Records,
@@ -28,6 +30,8 @@ pub(super) struct Night<'a> {
     statuses: Vec<usize>,
     /// For each bank, the books whose marks the result shows.
     pub marked: Vec<Vec<usize>>,
+    /// The same for each filer.
+    pub filers_marked: Vec<Vec<usize>>,
 }
 
 pub(super) fn check(records: &Records, index: usize, report: &mut Report) {
@@ -51,7 +55,8 @@ pub(super) fn check(records: &Records, index: usize, report: &mut Report) {
     night.check_contributors(report);
     night.check_arithmetic(report);
     night.check_convictions(report);
-    records.honest_in(index).for_each(|bank| night.check_filing(bank, report));
+    night.check_filers(report);
+    records.plan.honest_in(index).for_each(|bank| night.check_filing(bank, report));
 }
 
 impl<'a> Night<'a> {
@@ -71,12 +76,14 @@ impl<'a> Night<'a> {
             (0..MAX_BOOKS).filter(|book| alerts[catalogue.mark(bank, *book)] == "1").collect()
         };
         let marked = (0..members).map(marks).collect();
-        Some(Self { records, index, name, catalogue, result, statuses, marked })
+        let filers = records.plan.filers(index);
+        let filers_marked = filers.map(|filer| marks(catalogue.as_bank(filer))).collect();
+        Some(Self { records, index, name, catalogue, result, statuses, marked, filers_marked })
     }
 
     /// What a bank sent and heard about this night.
     pub fn events(&self, bank: usize) -> impl Iterator<Item = &Event> {
-        self.records.events(bank).filter(|event| event.night() == Some(self.index))
+        self.records.of_night(bank, self.index).map(|entry| &entry.event)
     }
 
     fn check_contributors(&self, report: &mut Report) {
@@ -104,14 +111,9 @@ impl<'a> Night<'a> {
     fn check_arithmetic(&self, report: &mut Report) {
         let books = self.counted_books();
         let (mut columns, private) = match Load::terms(self.index).0 {
-            Job::Clearing(level) => {
-                let cells = self.catalogue.cells.iter().map(|cell| (cell.group, cell.limit));
-                let mut night = Clearing::new(cells);
-                books.iter().for_each(|book| night.count(book));
-                (self.clearing_columns(&night, level), None)
-            }
+            Job::Clearing(level) => (self.clearing_columns(&books, level, report), None),
             Job::Products => {
-                let (columns, totals) = products::evaluate(&books);
+                let (columns, totals) = products::evaluate(&books.banks);
                 (columns, Some(totals))
             }
         };
@@ -120,6 +122,7 @@ impl<'a> Night<'a> {
         let rows =
             rows.map(|(bank, status)| format!("{},{}\n", bank_name(bank), STATUSES[*status]));
         tables.insert("contributors".into(), format!("bank,status\n{}", String::from_iter(rows)));
+        tables.extend(self.filers_table().map(|table| ("filers".into(), table)));
         let name = &self.name;
         let mut given = self.result.tables.clone();
         if let Some(totals) = private {
@@ -130,41 +133,48 @@ impl<'a> Night<'a> {
             format!("{name}: the tables are not those of the counted books")
         });
         let certified = &self.result.certificate.statement.outcome;
-        report.expect(Certificates, outcome_digest(&self.statuses, &columns) == *certified, || {
+        let seats = (!self.filers_marked.is_empty()).then(|| numbers(&self.result.seats));
+        let exact = outcome_digest(&self.statuses, &columns, seats.as_ref());
+        report.expect(Certificates, exact == *certified, || {
             format!("{name}: the certificate is not for the exact result")
         });
     }
 
-    /// The first release did not round the sums of squares that it showed.
-    fn clearing_columns(&self, night: &Clearing, level: Level) -> Vec<Column> {
+    /// The totals of the default level come from the checker's own rule.
+    fn clearing_columns(&self, books: &Books, level: Level, report: &mut Report) -> Vec<Column> {
         let plan = &self.records.plan;
-        let mut columns = night.columns(level, plan.t(self.index));
-        if plan.calendar.is_first_release(self.index) {
-            for exact in night.columns(Level::Cells, 0) {
-                let same = columns
-                    .iter_mut()
-                    .filter(|it| (it.table, it.name) == (exact.table, exact.name));
-                let pairs = same.flat_map(|column| column.values.iter_mut().zip(&exact.values));
-                pairs.for_each(|(shown, exact)| *shown = shown.and(*exact));
-            }
+        let t = plan.t(self.index);
+        let mut night = Clearing::new(self.catalogue.cells.iter().map(|it| (it.group, it.limit)));
+        books.banks.iter().for_each(|book| night.count(book));
+        books.filers.iter().for_each(|book| night.count_filer(book));
+        let mut columns = night.columns(level, t);
+        if let (Level::Groups, [.., net, sum_squares]) = (level, &mut columns[..]) {
+            let release = plan.calendar.release(self.index);
+            let shown = disclosure::groups(&self.catalogue, books, t, release);
+            net.values = shown.iter().map(|group| group.net).collect();
+            sum_squares.values = shown.iter().map(|group| group.sum_squares).collect();
+            report.tally_groups(&self.name, &shown);
         }
         columns
     }
 
-    /// Each bank's figures, or zeros if it is not counted.
-    fn counted_books(&self) -> Vec<Vec<i128>> {
-        let book = |(bank, books): (usize, &Vec<usize>)| match books.first() {
-            Some(book) => self.catalogue.book(bank, *book),
-            None => vec![0; self.catalogue.cells.len()],
+    /// Each author's figures, or zeros if it is not counted.
+    fn counted_books(&self) -> Books {
+        let figures = |marked: &[Vec<usize>], first_author: usize| {
+            let book = |(author, books): (usize, &Vec<usize>)| match books.first() {
+                Some(book) => self.catalogue.book(author, *book),
+                None => vec![0; self.catalogue.cells.len()],
+            };
+            (first_author..).zip(marked).map(book).collect()
         };
-        self.marked.iter().enumerate().map(book).collect()
+        let filers = figures(&self.filers_marked, self.catalogue.as_bank(0));
+        Books { banks: figures(&self.marked, 0), filers }
     }
 
     /// A bank gets its own total alone, and the evidence shows nobody's. Returns what it shows.
     fn check_private(&self, totals: &[i128], report: &mut Report) -> Column {
         let name = &self.name;
-        let padded = self.result.padded.iter().map(|value| value.as_ref()?.parse().ok());
-        let padded: Vec<Option<i128>> = padded.collect();
+        let padded = numbers(&self.result.padded);
         for (bank, total) in totals.iter().enumerate() {
             let total = (self.statuses[bank] == COUNTED).then_some(*total);
             let hidden = padded.get(bank).is_some_and(|shown| match shown {

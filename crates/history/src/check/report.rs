@@ -1,8 +1,8 @@
 //! What a run went through, and how each promise fared.
 
-use super::Records;
+use super::{Records, disclosure::Shown};
 use crate::{
-    event::{Entry, Event, Fate},
+    event::{Entry, Event, Fate, Vote},
     faults::Kind,
     night_name,
 };
@@ -29,7 +29,7 @@ pub(super) enum Promise {
     Once,
     /// A quorum signed each receipt and certificate, on the approved terms and the exact result.
     Certificates,
-    /// Results come in session order, each certificate naming the last.
+    /// Results come in the order of their seals, each certificate naming the last.
     Order,
     /// A node forgets nothing that it acknowledged or delivered, unless it loses its disk.
     Durability,
@@ -41,7 +41,11 @@ pub(super) enum Promise {
     Convictions,
     /// A night is sealed only once a quorum has called its cut-off, or its time has come.
     CutOff,
-    /// A quorum's votes cancel a night, and no fewer do. It then has no result.
+    /// A late night waits five minutes for the remaining books.
+    Lateness,
+    /// Only a quorum moves a cut-off, to the earliest time that it names.
+    Extension,
+    /// A quorum's votes cancel a night, and no fewer do, nor one that was taken back. It then has no result.
     Cancellation,
     /// A night without a quorum of books gives way to the next, and says so.
     Parking,
@@ -49,6 +53,10 @@ pub(super) enum Promise {
     Abandonment,
     /// A roster serves only on its predecessor's signatures, and every member ends under the last.
     Handover,
+    /// A name is used once, and a node vouches for just the book that counts, under any roster.
+    Identity,
+    /// A quorum signed a filer's receipt, and its book counts unless a later one does.
+    Filers,
     /// A private output reaches its own bank, exactly, and no other. No node logs a figure.
     Privacy,
     /// A stalled node names whom it waits for.
@@ -95,6 +103,15 @@ impl Report {
         breaches.extend((!kept).then(breach));
     }
 
+    /// Says how far a night tried the default level's rule.
+    pub(super) fn tally_groups(&mut self, name: &str, groups: &[Shown]) {
+        let nets = groups.iter().filter(|group| group.net.is_some()).count();
+        let squares = groups.iter().filter(|group| group.sum_squares.is_some()).count();
+        let all = groups.len();
+        self.summary
+            .push(format!("{name} shows {nets} nets and {squares} sums of squares, of {all}"));
+    }
+
     pub fn is_clean(&self) -> bool {
         self.promises.values().all(|(_, breaches)| breaches.is_empty())
     }
@@ -125,7 +142,7 @@ fn tallies(records: &Records) -> Vec<String> {
                 Event::Lied => ("lies told", lie),
                 _ if records.plan.is_liar(bank) => continue,
                 Event::Accused { offence, .. } => ("accusations", offence.as_str()),
-                Event::Stranded => ("changes", "stranded under the first release"),
+                Event::Stranded => ("changes", "stranded under the old release"),
                 Event::Serving { era: 1.., .. } => ("changes", "rosters taken up"),
                 Event::ApprovedRoster { .. } => ("changes", "approvals of a roster"),
                 Event::Delivered { result, .. } if result.tables.is_empty() => {
@@ -133,6 +150,14 @@ fn tallies(records: &Records) -> Vec<String> {
                 }
                 Event::Delivered { .. } => ("verdicts", "results"),
                 Event::Cancelled { .. } => ("verdicts", "cancelled"),
+                Event::Voted { refused: true, .. } => ("votes", "refused"),
+                Event::Voted { vote: Vote::Cancel, .. } => ("votes", "to cancel"),
+                Event::Voted { vote: Vote::Reprieve, .. } => ("votes", "to cancel taken back"),
+                Event::Voted { vote: Vote::Extend, .. } => ("votes", "to extend"),
+                Event::Voted { vote: Vote::Abandon, .. } => ("votes", "to abandon"),
+                Event::FilerSent { .. } => ("filers' books", "sent"),
+                Event::FilerReceipted { .. } => ("filers' books", "receipted"),
+                Event::FilerRefused { .. } => ("filers' books", "refused"),
                 Event::Sent { .. } => ("books", "sent"),
                 Event::Unheard { .. } => ("books", "replies lost"),
                 Event::Settled { fate: Fate::Accepted(_), .. } => ("books", "receipted"),

@@ -2,9 +2,9 @@
 
 use crate::{
     books::Catalogue,
-    event::{Acceptance, Signed, Transfer, Verdict},
-    night_name,
-    plan::{Job, Load, PRIVATE_TABLE, tolerated},
+    event::{Acceptance, Filed, SEATS, Seat, Signed, Transfer, Verdict},
+    filer_name, night_name,
+    plan::{Job, Load, PRIVATE_TABLE, Plan, tolerated},
 };
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::Serialize;
@@ -35,6 +35,11 @@ pub(super) fn acceptance_digest(said: &Acceptance) -> String {
     digest("receipt", &(session, bytes(proposal), bank, version, bytes(input)))
 }
 
+pub(super) fn filed_digest(said: &Filed) -> String {
+    let Filed { session, proposal, position, seat: Seat { book, count, status } } = said;
+    digest("filer's receipt", &(session, bytes(proposal), position, bytes(book), count, status))
+}
+
 pub(super) fn verdict_digest(said: &Verdict) -> String {
     let Verdict { session, proposal, sequence, previous, inputs, outcome } = said;
     let inputs: Vec<_> = inputs.iter().map(|input| input.as_deref().map(bytes)).collect();
@@ -48,19 +53,25 @@ pub(super) fn transfer_digest(said: &Transfer) -> String {
 
 /// An abandoned session's outcome has no banks and no outputs.
 pub(super) fn is_abandoned(said: &Verdict) -> bool {
-    said.outcome == outcome_digest(&[], &[])
+    said.outcome == outcome_digest(&[], &[], None)
 }
 
 /// The digest of a night's name, program, catalogue and manner.
 pub(super) fn proposal_digest(
+    plan: &Plan,
     night: usize,
     source: &str,
-    catalogue: &Catalogue,
     cutoff_unix_s: Option<u64>,
 ) -> String {
+    let catalogue = Catalogue::new(plan.load, night);
+    let label = |filer| format!("{} {}", filer_name(filer), plan.filer_keys[filer]);
+    let register = Vec::from_iter(plan.filers(night).map(label));
     let ((job, cold), cells) = (Load::terms(night), || catalogue.cells.iter());
     let mut axes = vec![("cell", Vec::from_iter(cells().map(|cell| &cell.name)))];
     let (mut maps, mut params) = (Vec::new(), Vec::new());
+    if !register.is_empty() {
+        axes.push(("filer", register.iter().collect()));
+    }
     if job != Job::Products {
         axes.push(("group", catalogue.groups.iter().collect()));
         maps.push(("group_of", Vec::from_iter(cells().map(|cell| cell.group))));
@@ -69,7 +80,12 @@ pub(super) fn proposal_digest(
     digest("proposal", &(night_name(night), (source, axes, maps, params), cutoff_unix_s, cold))
 }
 
-pub(super) fn outcome_digest(statuses: &[usize], columns: &[Column]) -> String {
+/// A job with filers lists their seats after its columns.
+pub(super) fn outcome_digest(
+    statuses: &[usize],
+    columns: &[Column],
+    seats: Option<&Vec<Option<i128>>>,
+) -> String {
     let outputs = columns.iter().map(|Column { table, name, places, values }| {
         let axis = match *table {
             "cells" => "cell",
@@ -78,7 +94,8 @@ pub(super) fn outcome_digest(statuses: &[usize], columns: &[Column]) -> String {
         };
         (format!("{table}.{name}"), vec![axis], places, *table == PRIVATE_TABLE, values)
     });
-    digest("outcome", &(statuses, outputs.collect::<Vec<_>>()))
+    let seats = seats.map(|values| (SEATS.to_owned(), Vec::new(), &0, false, values));
+    digest("outcome", &(statuses, outputs.chain(seats).collect::<Vec<_>>()))
 }
 
 /// The members' keys, and the fingerprint that every signature binds.
@@ -102,6 +119,9 @@ impl Signers {
         });
         let (name, cards) = (&roster.name, cards.collect::<Vec<_>>());
         let fingerprint = match before.map(|before| bytes(&before.fingerprint)) {
+            Some(old) if let Some(step) = roster.upgrade.filter(|_| roster.format == 3) => {
+                digest_in(3, "roster", &(name, old, cards, step.from, step.to))
+            }
             Some(old) if roster.format == 2 => digest_in(2, "roster", &(name, old, cards)),
             old => digest("roster", &(name, old, cards)),
         };

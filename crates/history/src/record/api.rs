@@ -1,6 +1,6 @@
 //! A node's HTTP API, as its documentation gives it.
 //!
-//! It reads only the fields that it needs, so the same client drives the first release too.
+//! It reads only the fields that it needs, so the same client drives the old releases too.
 
 use crate::event::{Acceptance, Signed, Transfer};
 use anyhow::{Context, Result};
@@ -131,6 +131,17 @@ pub(super) struct Session {
     pub stall: Option<Stall>,
     #[serde(default)]
     pub parked: bool,
+    #[serde(default)]
+    pub late: bool,
+    pub extended_from_unix_s: Option<u64>,
+    pub filers: Option<FilerCounts>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct FilerCounts {
+    pub registered: u64,
+    pub filed: u64,
+    pub pending: u64,
 }
 
 impl Session {
@@ -193,6 +204,12 @@ impl fmt::Display for Totals {
 }
 
 #[derive(Deserialize)]
+pub(super) struct OwnBook {
+    pub counts: bool,
+    pub counted: Option<Submission>,
+}
+
+#[derive(Deserialize)]
 pub(super) struct Submission {
     pub state: State,
     pub receipt: Option<Signed<Acceptance>>,
@@ -218,6 +235,7 @@ pub(super) struct Summary {
 
 #[derive(Deserialize)]
 pub(super) struct Overview {
+    pub summary: Summary,
     pub tables: Vec<String>,
 }
 
@@ -233,6 +251,7 @@ pub(super) struct Outcome {
 
 #[derive(Deserialize)]
 pub(super) struct Output {
+    pub name: String,
     pub private: bool,
     pub values: Vec<Option<Value>>,
 }

@@ -5,41 +5,33 @@
 
 use super::{
     Bank, Line, Run, TICK,
-    api::{Liar, Phase, Preview, Session, State, Status, Submission, Submitted, code},
+    api::{Phase, Preview, Session, State, Status, Submission, Submitted, code},
     reader::{Reader, receipts},
+    votes::Wait,
 };
 use crate::{
     books::{Catalogue, Habits},
-    event::{CONVICTION, Event, Fate, Vote, now_ms},
+    event::{Event, Fate, now_ms},
     faults::Moment,
-    night_name,
+    filer_name, night_name,
     plan::{Job, Load, PRODUCTS},
 };
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
-use std::{
-    collections::BTreeMap,
-    thread,
-    time::{Duration, Instant},
-};
-
-/// How long a bank that has filed waits for the others before it calls the cut-off.
-const LINGER: Duration = Duration::from_secs(3);
-/// How long a vote to abandon stands without a verdict.
-const RELENT: Duration = Duration::from_secs(60);
+use std::{collections::BTreeMap, thread, time::Instant};
 
 pub(super) struct Client<'a> {
-    run: &'a Run<'a>,
-    bank: &'a Bank<'a>,
+    pub run: &'a Run<'a>,
+    pub bank: &'a Bank<'a>,
     reader: Reader<'a>,
-    filed_at: BTreeMap<usize, Instant>,
-    sealed_at: BTreeMap<usize, Instant>,
+    /// When each night's waits began.
+    pub waits: BTreeMap<(usize, Wait), Instant>,
 }
 
 impl<'a> Client<'a> {
     pub fn work(run: &'a Run<'a>, bank: &'a Bank<'a>) -> Result<()> {
-        let (reader, [filed_at, sealed_at]) = (Reader::new(run, bank), Default::default());
-        let mut client = Self { run, bank, reader, filed_at, sealed_at };
+        let reader = Reader::new(run, bank);
+        let mut client = Self { run, bank, reader, waits: BTreeMap::new() };
         while !run.has_ended() {
             let step = bank.line().map_or(Ok(()), |line| client.step(&line));
             if let Err(error) = step
@@ -63,7 +55,35 @@ impl<'a> Client<'a> {
             let (closed, message) = (code(&error) == "closed", error.to_string());
             self.bank.note(Event::Refused { night, closed, message })?;
         }
-        self.approve_roster(line)
+        self.approve_roster(line)?;
+        self.reuse_names(line)
+    }
+
+    /// Approves each night again that this release ended under an earlier roster.
+    fn reuse_names(&self, line: &Line) -> Result<()> {
+        let plan = self.run.plan;
+        let calendar = &plan.calendar;
+        for night in (0..plan.load.nights).filter(|night| !calendar.is_old(*night)) {
+            let journal = self.bank.journal();
+            let known = &journal.nights[night];
+            let is_past = journal.era > Some(calendar.era(night));
+            // A new member holds no result from before its time.
+            let can_know =
+                self.bank.index < plan.members(night) || calendar.cancelled.contains(&night);
+            let is_due = is_past && can_know && known.over && !known.reused;
+            drop(journal);
+            if !is_due {
+                continue;
+            }
+            let answer = line.api.post::<Value>("sessions", None, &self.terms(night, None));
+            let answer = match answer {
+                Ok(_) => None,
+                Err(error) if ["", "unavailable"].contains(&code(&error)) => return Err(error),
+                Err(error) => Some(code(&error).to_owned()),
+            };
+            self.bank.note(Event::Reused { night, answer })?;
+        }
+        Ok(())
     }
 
     /// Approves the next roster while the old one's last night is still being evaluated.
@@ -105,18 +125,21 @@ impl<'a> Client<'a> {
             }
             self.approve(line, night, known.cutoff_unix_s)?;
         }
-        let filed = known.closed || !self.holds_back(night) && self.file(line, night)?;
-        match session.map(|session| (session, &session.phase)) {
-            Some((session, Phase::Open)) if filed => {
-                self.close(line, night, session, &status.liars)
-            }
-            Some((_, Phase::Evaluating | Phase::Certifying))
-                if calendar.abandoned.contains(&night) =>
-            {
-                let since = self.sealed_at.entry(night).or_insert_with(Instant::now).elapsed();
-                self.vote(line, night, if since < RELENT { Vote::Abandon } else { Vote::Withdraw })
-            }
-            _ => Ok(()),
+        if session.is_some_and(|session| session.phase == Phase::Open) {
+            self.open(line, night)?;
+        }
+        let filed = if known.closed {
+            true
+        } else if self.holds_back(night, session) {
+            false
+        } else {
+            self.file(line, night)?
+        };
+        let Some(session) = session else { return Ok(()) };
+        match session.phase {
+            Phase::Open if filed => self.close(line, night, session, &status.liars),
+            Phase::Approving | Phase::Open => Ok(()),
+            Phase::Evaluating | Phase::Certifying => self.abandon(line, night),
         }
     }
 
@@ -132,17 +155,30 @@ impl<'a> Client<'a> {
             (&self.run.plan.calendar, self.bank.journal().nights[night].clone());
         if calendar.is_timed(night) && known.cutoff_unix_s.is_none() {
             let proposed = status.proposals.iter().filter(|found| found.name == night_name(night));
-            let shown = session.map(|session| session.cutoff_unix_s);
+            let shown =
+                session.map(|session| session.extended_from_unix_s.or(session.cutoff_unix_s));
             let mut shown = shown.into_iter().chain(proposed.map(|found| found.cutoff_unix_s));
             if let Some(unix_s) = shown.find_map(|time| time).or(self.choose_cut_off(night)) {
                 self.bank.note(Event::Timed { night, unix_s })?;
+            }
+        }
+        if let Some(session) = session
+            && let Some(unix_s) = session.cutoff_unix_s
+        {
+            if session.extended_from_unix_s.is_some() && known.extended_unix_s != Some(unix_s) {
+                self.bank.note(Event::Extended { night, unix_s })?;
+            }
+            if session.late && known.overdue_unix_s != Some(unix_s) {
+                self.bank.note(Event::Overdue { night, unix_s })?;
             }
         }
         match session {
             Some(session)
                 if session.phase > Phase::Open && known.moment < Some(Moment::Evaluating) =>
             {
-                self.bank.note(Event::Evaluating { night })
+                let unsealed = status.sessions.iter().filter(|other| other.phase == Phase::Open);
+                let unsealed = unsealed.map(|other| other.name.clone()).collect();
+                self.bank.note(Event::Evaluating { night, unsealed })
             }
             Some(session) if session.parked && !known.parked => {
                 self.bank.note(Event::Parked { night })
@@ -164,22 +200,21 @@ impl<'a> Client<'a> {
     fn choose_cut_off(&self, night: usize) -> Option<u64> {
         let plan = self.run.plan;
         let lead_s = if plan.load.wan { 24 } else { 6 };
-        let lead_s = if plan.calendar.parked.contains(&night) { lead_s / 2 } else { lead_s };
+        let lead_s = if plan.calendar.timed.contains(&night) { lead_s } else { lead_s / 2 };
         (self.bank.index == 0).then(|| now_ms() / 1000 + lead_s)
     }
 
-    /// All but t banks file for a parked night only once they have the next night's result.
-    fn holds_back(&self, night: usize) -> bool {
-        let plan = self.run.plan;
-        plan.calendar.parked.contains(&night)
-            && self.bank.index >= plan.t(night)
-            && !self.bank.journal().nights[night + 1].over
+    pub fn approve(&self, line: &Line, night: usize, cutoff_unix_s: Option<u64>) -> Result<()> {
+        let request = self.terms(night, cutoff_unix_s);
+        let Preview { proposal, source, cost } = line.api.post("sessions", None, &request)?;
+        let (disk, bundles) = (line.disk, cost.demand.bundles);
+        self.bank.note(Event::Approved { night, disk, proposal, source, bundles })
     }
 
-    fn approve(&self, line: &Line, night: usize, cutoff_unix_s: Option<u64>) -> Result<()> {
+    fn terms(&self, night: usize, cutoff_unix_s: Option<u64>) -> Value {
         let (job, cold) = Load::terms(night);
         let catalogue = json!({"name": "catalogue.csv", "text": self.catalogue(night).csv()});
-        let program = match job {
+        let mut program = match job {
             Job::Clearing(level) => {
                 json!({"clearing": {"catalogue": catalogue, "disclose": format!("{level:?}").to_lowercase()}})
             }
@@ -188,10 +223,14 @@ impl<'a> Client<'a> {
                 json!({"custom": {"source": source, "tables": [catalogue]}})
             }
         };
-        let request = json!({"name": night_name(night), "program": program, "cold": cold, "cutoff_unix_s": cutoff_unix_s});
-        let Preview { proposal, source, cost } = line.api.post("sessions", None, &request)?;
-        let (disk, bundles) = (line.disk, cost.demand.bundles);
-        self.bank.note(Event::Approved { night, disk, proposal, source, bundles })
+        let plan = self.run.plan;
+        let row = |filer| format!("{},{}\n", filer_name(filer), plan.filer_keys[filer]);
+        let rows = String::from_iter(plan.filers(night).map(row));
+        if !rows.is_empty() {
+            let text = format!("filer,key\n{rows}");
+            program["clearing"]["register"] = json!({"name": "register.csv", "text": text});
+        }
+        json!({"name": night_name(night), "program": program, "cold": cold, "cutoff_unix_s": cutoff_unix_s})
     }
 
     /// Sends the next book that the bank's habits call for. True once the final one has a receipt.
@@ -218,7 +257,8 @@ impl<'a> Client<'a> {
         self.bank.note(Event::Sent { night, book, key: key.clone(), hash })?;
         let files = json!({"files": [{"name": "book.csv", "text": text}]});
         // Its books are of any size, whatever last night's was.
-        let path = format!("sessions/{}/submissions?unusual=true", night_name(night));
+        let query = if self.bank.journal().runs_old_release { "" } else { "?unusual=true" };
+        let path = format!("sessions/{}/submissions{query}", night_name(night));
         let Submitted { version, book: read } = line.api.post(&path, Some(&key), &files)?;
         if habits.loses_replies && !known.sent.contains_key(&key) {
             self.bank.note(Event::Unheard { night, key, version })?;
@@ -253,59 +293,6 @@ impl<'a> Client<'a> {
             self.bank.note(Event::Settled { night, book, key, disk: line.disk, fate })?;
         }
         Ok(())
-    }
-
-    /// What a bank that has filed does to end an open night.
-    ///
-    /// A quorum's word is enough, so the slowest banks' corrections race with the seal.
-    fn close(
-        &mut self,
-        line: &Line,
-        night: usize,
-        session: &Session,
-        liars: &[Liar],
-    ) -> Result<()> {
-        let (plan, calendar) = (self.run.plan, &self.run.plan.calendar);
-        // Those who filed early give up on a parked night, and are too few to end it.
-        let gives_up = calendar.parked.contains(&night) && self.bank.index < plan.t(night);
-        if gives_up || calendar.cancelled.contains(&night) {
-            return self.vote(line, night, Vote::Cancel);
-        }
-        if calendar.is_timed(night) || self.bank.journal().nights[night].cut_off == Some(line.disk)
-        {
-            return Ok(());
-        }
-        if self.run.hold == Some(night) && !self.filed_at.contains_key(&night) {
-            println!("bank {} has filed, and holds night {night}", self.bank.index);
-        }
-        let waited = self.filed_at.entry(night).or_insert_with(Instant::now).elapsed() > LINGER;
-        let stocked = Load::terms(night).1 || session.is_stocked();
-        let all_filed = session.filed.len() == plan.members(night);
-        if stocked && (all_filed || waited) && !self.run.holds(night) {
-            let convicts = liars.iter().filter(|liar| liar.offence == CONVICTION);
-            let convicts = convicts.map(|liar| liar.bank.clone()).collect();
-            self.bank.note(Event::CuttingOff { night, convicts })?;
-            line.api.send("POST", &format!("sessions/{}/cutoff", night_name(night)), None, "")?;
-            self.bank.note(Event::CutOff { night, disk: line.disk })?;
-        }
-        Ok(())
-    }
-
-    /// Casts a vote once. The seal or the result may come first.
-    fn vote(&self, line: &Line, night: usize, vote: Vote) -> Result<()> {
-        if self.bank.journal().nights[night].votes.contains(&(vote, line.disk)) {
-            return Ok(());
-        }
-        let (method, action) = match vote {
-            Vote::Cancel => ("POST", "cancel"),
-            Vote::Abandon => ("POST", "abandon"),
-            Vote::Withdraw => ("DELETE", "abandon"),
-        };
-        self.bank.note(Event::Voting { night, vote })?;
-        match line.api.send(method, &format!("sessions/{}/{action}", night_name(night)), None, "") {
-            Err(error) if !["closed", "conflict"].contains(&code(&error)) => Err(error),
-            _ => self.bank.note(Event::Voted { night, disk: line.disk, vote }),
-        }
     }
 
     fn catalogue(&self, night: usize) -> Catalogue {

@@ -24,7 +24,7 @@ pub(super) struct Journal<'a> {
     pub disk: usize,
     /// The era in which its node last took commands.
     pub era: Option<usize>,
-    pub runs_first_release: bool,
+    pub runs_old_release: bool,
     pub stranded: bool,
     /// The disk that holds its approval of the next roster.
     pub approved_roster: Option<usize>,
@@ -63,12 +63,28 @@ pub(super) struct Night {
     /// It has a verdict, or will never have one at this bank.
     pub over: bool,
     pub cutoff_unix_s: Option<u64>,
+    /// The cut-off that a quorum has moved it to.
+    pub extended_unix_s: Option<u64>,
+    /// The last cut-off that came before a quorum of books.
+    pub overdue_unix_s: Option<u64>,
     pub parked: bool,
+    /// It was approved again under a later roster, to see that refused.
+    pub reused: bool,
+    /// For each filer, its books that have receipts.
+    pub filers_receipted: BTreeMap<usize, usize>,
+    /// The filers and books that were sent.
+    pub filers_sent: BTreeSet<(usize, usize)>,
+    pub filers_refused: BTreeSet<usize>,
     /// The votes that were answered, each with its disk.
     pub votes: BTreeSet<(Vote, usize)>,
 }
 
 impl Night {
+    /// Whether this vote was answered on any disk.
+    pub fn has_voted(&self, vote: Vote) -> bool {
+        self.votes.iter().any(|(cast, _)| *cast == vote)
+    }
+
     /// A lost disk has forgotten its keys, so each disk gets new ones.
     pub fn key(&self, book: usize, disk: usize) -> String {
         format!("book{book}-disk{disk}-try{}", self.overtaken)
@@ -90,7 +106,7 @@ impl<'a> Journal<'a> {
             file,
             disk: 0,
             era: None,
-            runs_first_release: plan.calendar.is_first_release(joins),
+            runs_old_release: plan.calendar.is_old(joins),
             stranded: false,
             approved_roster: None,
             caught_up: false,
@@ -148,10 +164,10 @@ impl<'a> Journal<'a> {
     }
 
     pub fn awaits_upgrade(&self) -> bool {
-        self.runs_first_release && self.era.is_some() && !self.stranded
+        self.runs_old_release && self.era.is_some() && !self.stranded
     }
 
-    /// Whether the bank has all that it will get of the first release.
+    /// Whether the bank has all that it will get of the old release.
     pub fn may_upgrade(&self, night: usize) -> bool {
         self.stranded || self.nights[..night].iter().all(|night| night.over)
     }
@@ -174,7 +190,21 @@ impl<'a> Journal<'a> {
             Event::ApprovedRoster { disk } => self.approved_roster = Some(disk),
             Event::Stranded => self.stranded = true,
             Event::Timed { night, unix_s } => self.nights[night].cutoff_unix_s = Some(unix_s),
-            Event::Voted { night, disk, vote } => _ = self.nights[night].votes.insert((vote, disk)),
+            Event::Extended { night, unix_s } => self.nights[night].extended_unix_s = Some(unix_s),
+            Event::Overdue { night, unix_s } => self.nights[night].overdue_unix_s = Some(unix_s),
+            Event::Reused { night, .. } => self.nights[night].reused = true,
+            Event::FilerSent { night, filer, book } => {
+                self.nights[night].filers_sent.insert((filer, book));
+            }
+            Event::FilerReceipted { night, filer, book, .. } => {
+                self.nights[night].filers_receipted.insert(filer, book + 1);
+            }
+            Event::FilerRefused { night, filer, .. } => {
+                self.nights[night].filers_refused.insert(filer);
+            }
+            Event::Voted { night, disk, vote, .. } => {
+                self.nights[night].votes.insert((vote, disk));
+            }
             Event::Parked { night } => self.nights[night].parked = true,
             Event::Cancelled { night } => self.nights[night].over = true,
             Event::CaughtUp { disk } => self.caught_up |= disk == self.disk,
@@ -198,7 +228,7 @@ impl<'a> Journal<'a> {
                 self.settle(night, book, &key, &fate);
             }
             Event::CutOff { night, disk } => self.nights[night].cut_off = Some(disk),
-            Event::Evaluating { night } => self.reach(night, Moment::Evaluating),
+            Event::Evaluating { night, .. } => self.reach(night, Moment::Evaluating),
             Event::Refused { night, .. } => self.nights[night].closed = true,
             Event::Delivered { disk, result } => {
                 self.fetched += usize::from(disk == self.disk);
@@ -214,7 +244,7 @@ impl<'a> Journal<'a> {
         self.fault_ends_ms = ms + self.plan.faults[fault].lasts_ms;
         let kind = &self.plan.faults[fault].kind;
         self.struck.insert(fault);
-        self.runs_first_release &= *kind != Kind::Upgrade;
+        self.runs_old_release &= *kind != Kind::Upgrade;
         self.lie = kind.lie().or(self.lie);
         if kind.loses_disk() {
             (self.disk, self.caught_up, self.fetched) = (self.disk + 1, false, 0);

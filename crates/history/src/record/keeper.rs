@@ -8,6 +8,8 @@ use crate::{
 use anyhow::Result;
 use std::{
     collections::BTreeMap,
+    fs::{self, File},
+    io::Write,
     thread,
     time::{Duration, Instant},
 };
@@ -48,8 +50,11 @@ impl<'a> Keeper<'a> {
             self.rig.corrupt(how, self.run.plan.liars().collect());
             self.rig.lie()?;
         }
-        let is_old = self.bank.journal().runs_first_release;
-        self.rig.run_with(self.run.first_release.clone().filter(|_| is_old));
+        let is_old = self.bank.journal().runs_old_release;
+        self.rig.run_with(self.run.old_release.clone().filter(|_| is_old));
+        if !is_old && self.run.plan.load.filers > 0 {
+            self.listen_for_filers()?;
+        }
         self.rig.start().map_err(|error| error.context(self.rig.log_tail()))?;
         self.rig.restart_meter();
         self.confessed = false;
@@ -57,6 +62,19 @@ impl<'a> Keeper<'a> {
         let disk = self.bank.journal().disk;
         self.bank.set_line(Some(Line { api, life: self.rig.life(), disk }));
         self.bank.note(Event::Back)
+    }
+
+    /// An old release would refuse this setting.
+    fn listen_for_filers(&self) -> Result<()> {
+        let path = self.bank.folder.path().join("node.toml");
+        let setting =
+            format!("[filers]\nlisten = \"{}\"\n", self.run.plan.listener(self.bank.index));
+        if !fs::read_to_string(&path)?.contains(&setting) {
+            let mut file = File::options().append(true).open(&path)?;
+            file.write_all(setting.as_bytes())?;
+            file.sync_all()?;
+        }
+        Ok(())
     }
 
     fn watch(&mut self) -> Result<()> {

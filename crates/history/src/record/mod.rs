@@ -1,12 +1,15 @@
 //! Runs this host's banks. Each has a `client` with its `reader`, a `keeper` of its node, and a `journal` for all.
+//! A `filer` runs on the host of one bank, and writes to its journal.
 //!
 //! Hosts tell each other nothing, so any of them may die and resume at any time.
 
 mod api;
 mod client;
+mod filer;
 mod journal;
 mod keeper;
 mod reader;
+mod votes;
 
 use crate::{
     bank_name,
@@ -44,9 +47,9 @@ pub struct RecordArgs {
     /// Keep the histories and the nodes' logs here [default: DIR/records]
     #[arg(long, value_name = "DIR")]
     records: Option<PathBuf>,
-    /// The `tidewater` of the first release, for a plan with an upgrade
+    /// The old release's executable that has the lab, for a plan with an upgrade
     #[arg(long, value_name = "FILE")]
-    first_release: Option<PathBuf>,
+    old_release: Option<PathBuf>,
     /// Never call this night's cut-off, so that a fault from outside can follow its receipts
     #[arg(long, value_name = "NIGHT")]
     hold: Option<usize>,
@@ -103,10 +106,11 @@ impl<'a> Bank<'a> {
 
 struct Run<'a> {
     plan: &'a Plan,
+    dir: PathBuf,
     banks: Vec<Bank<'a>>,
     /// Each era's.
     fingerprints: Vec<String>,
-    first_release: Option<PathBuf>,
+    old_release: Option<PathBuf>,
     hold: Option<usize>,
     ended: AtomicBool,
 }
@@ -115,8 +119,8 @@ pub(crate) fn run(args: &RecordArgs) -> Result<()> {
     let plan = &Plan::read(&args.dir)?;
     ensure!(args.host_index < plan.hosts, "--host-index must be below {}", plan.hosts);
     ensure!(
-        plan.calendar.upgrade.is_none() || args.first_release.is_some(),
-        "this plan has an upgrade, so give --first-release"
+        plan.calendar.upgrade.is_none() || args.old_release.is_some(),
+        "this plan has an upgrade, so give --old-release"
     );
     let records = args.records.clone().unwrap_or(args.dir.join("records"));
     fs::create_dir_all(&records)?;
@@ -134,12 +138,13 @@ pub(crate) fn run(args: &RecordArgs) -> Result<()> {
     let banks = banks.collect::<Result<_>>()?;
     let fingerprints =
         Signers::of_each(&plan.rosters).into_iter().map(|era| era.fingerprint).collect();
-    let first_release = args.first_release.clone();
+    let old_release = args.old_release.clone();
     let run = &Run {
         plan,
+        dir: args.dir.clone(),
         banks,
         fingerprints,
-        first_release,
+        old_release,
         hold: args.hold,
         ended: AtomicBool::default(),
     };
@@ -149,6 +154,9 @@ pub(crate) fn run(args: &RecordArgs) -> Result<()> {
             for work in [keeper::Keeper::work, client::Client::work] {
                 let work = move || work(run, bank).with_context(|| bank_name(bank.index));
                 workers.push(scope.spawn(move || run.end_with(work())));
+            }
+            for filer in (0..plan.load.filers).filter(|filer| plan.patron(*filer) == bank.index) {
+                workers.push(scope.spawn(move || run.end_with(filer::work(run, bank, filer))));
             }
         }
         let outcome = run.end_with(run.supervise(Duration::from_secs(args.patience_s)));

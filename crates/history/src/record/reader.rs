@@ -2,10 +2,10 @@
 
 use super::{
     Bank, Line, Run,
-    api::{Evidence, Overview, Readiness, Status, Submission, Summary, Term, code},
+    api::{Evidence, Overview, OwnBook, Readiness, Status, Submission, Summary, Term, code},
 };
 use crate::{
-    event::{Acceptance, Delivery, Event},
+    event::{Acceptance, Delivery, Event, SEATS},
     night_name,
 };
 use anyhow::{Context, Result};
@@ -97,12 +97,37 @@ impl<'a> Reader<'a> {
                 let successions = terms.into_iter().filter_map(|term| term.succession).collect();
                 self.bank.note(Event::Serving { era, successions })?;
             }
+            self.ask_about(line, &results[..fetched.min(results.len())])?;
             self.listed = Some((line.life, era));
         }
         for summary in results.iter().skip(fetched) {
             self.bank.note(Event::Delivered { disk, result: read_result(line, summary)? })?;
+            self.ask_about(line, std::slice::from_ref(summary))?;
         }
         Ok(())
+    }
+
+    /// Asks which of the bank's books counts in each of these results, and which result is the latest.
+    fn ask_about(&self, line: &Line, results: &[Summary]) -> Result<()> {
+        if results.is_empty() || self.bank.journal().runs_old_release {
+            return Ok(());
+        }
+        let disk = line.disk;
+        for night in 0..self.run.plan.load.nights {
+            let name = night_name(night);
+            if results.iter().any(|result| result.name == name && !result.abandoned) {
+                let OwnBook { counts, counted } = line.api.get(&format!("sessions/{name}/book"))?;
+                let input = counted.and_then(|book| Some(book.receipt?.statement.input));
+                self.bank.note(Event::Vouched { night, disk, counts, input })?;
+            }
+        }
+        let session = match line.api.get::<Overview>("results/latest") {
+            Ok(latest) => latest.summary.name,
+            // It was abandoned.
+            Err(error) if code(&error) == "closed" => return Ok(()),
+            Err(error) => return Err(error),
+        };
+        self.bank.note(Event::Latest { disk, session })
     }
 
     /// The accepted versions that the node shows, in each night for which this disk gave a receipt.
@@ -131,22 +156,29 @@ pub(super) fn receipts(line: &Line, night: usize) -> Result<Vec<Acceptance>> {
 
 fn read_result(line: &Line, summary: &Summary) -> Result<Box<Delivery>> {
     let (api, path) = (&line.api, format!("results/{}", summary.name));
-    let (mut tables, mut padded) = (BTreeMap::new(), Vec::new());
+    let mut tables = BTreeMap::new();
+    let mut padded = Vec::new();
+    let mut seats = Vec::new();
     if !summary.abandoned {
         for table in api.get::<Overview>(&path)?.tables {
             let csv = api.send("GET", &format!("{path}/tables/{table}"), None, "")?;
             tables.insert(table, csv);
         }
-        let outputs = api.get::<Evidence>(&format!("{path}/evidence"))?.outcome.outputs;
-        let private = outputs.into_iter().filter(|output| output.private);
-        padded.extend(private.flat_map(|output| output.values).map(in_decimal));
+        for output in api.get::<Evidence>(&format!("{path}/evidence"))?.outcome.outputs {
+            let values = output.values.into_iter().map(in_decimal);
+            if output.private {
+                padded.extend(values);
+            } else if output.name == SEATS {
+                seats.extend(values);
+            }
+        }
     }
     let certificate = api.get(&format!("{path}/certificate"))?;
     let (index, session) = (summary.index, summary.name.clone());
-    Ok(Box::new(Delivery { index, session, certificate, tables, padded }))
+    Ok(Box::new(Delivery { index, session, certificate, tables, padded, seats }))
 }
 
-/// The first release gave numbers, and this one gives strings.
+/// The first release gave numbers, and later ones give strings.
 fn in_decimal(value: Option<serde_json::Value>) -> Option<String> {
     value.map(|value| value.as_str().map_or(value.to_string(), str::to_owned))
 }

@@ -1,0 +1,66 @@
+//! A session and a book stay what they are, across restarts, restores and rosters.
+
+use super::{
+    Records,
+    report::{Promise::*, Report},
+};
+use crate::{
+    event::{Delivery, Event, Fate},
+    night_name,
+};
+use std::collections::BTreeSet;
+
+pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
+    let mut receipted = BTreeSet::new();
+    let mut delivered = BTreeSet::new();
+    for event in records.events(bank) {
+        match event {
+            Event::Settled { disk, fate: Fate::Accepted(receipt), .. } => {
+                receipted.insert((*disk, &receipt.statement.input));
+            }
+            Event::Delivered { disk, result } => {
+                delivered.insert((*disk, place(records, result)));
+            }
+            Event::Vouched { night, disk, counts, input } => {
+                let name = night_name(*night);
+                let inputs = records.result(&name).map(|it| &it.certificate.statement.inputs);
+                let certified = inputs.and_then(|inputs| inputs.get(bank)?.as_ref());
+                // A disk shows the receipt that it gave, and another may lack it.
+                let is_held = certified.is_some_and(|input| receipted.contains(&(*disk, input)));
+                let is_right = input.as_ref() == certified || input.is_none() && !is_held;
+                report.expect(Identity, is_right && *counts == certified.is_some(), || {
+                    format!("{name}: bank {bank}'s node does not vouch for the book that counts")
+                });
+            }
+            Event::Reused { night, answer } => {
+                let is_refused = matches!(answer.as_deref(), Some("closed" | "conflict"));
+                report.expect(Identity, is_refused, || {
+                    format!("bank {bank} approved night {night} again, and got {answer:?}")
+                });
+            }
+            Event::Latest { disk, session } => {
+                let latest = records.result(session).and_then(|result| place(records, result));
+                let mut known = delivered.iter().filter(|(giver, _)| giver == disk);
+                report.expect(Order, known.all(|(_, place)| *place <= latest), || {
+                    format!("bank {bank} calls {session} the latest, and has a later result")
+                });
+            }
+            Event::Evaluating { night, unsealed, .. } => {
+                let name = night_name(*night);
+                let Some(sealed) = records.result(&name) else { continue };
+                for later in unsealed.iter().filter_map(|other| records.result(other)) {
+                    report.expect(Order, place(records, sealed) < place(records, later), || {
+                        format!("{} comes before {name}, and was sealed after it", later.session)
+                    });
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// A result's era, and its place in that roster's chain.
+fn place(records: &Records, result: &Delivery) -> Option<(usize, usize)> {
+    let era = records.plan.calendar.era(records.night(&result.session)?);
+    Some((era, result.certificate.statement.sequence))
+}

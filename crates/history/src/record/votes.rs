@@ -1,0 +1,236 @@
+//! The part of a client that steers a night: when it files, and how it votes.
+//!
+//! Banks cannot talk, so whatever must come after another bank's step waits until the bank's own
+//! node shows that step.
+
+use super::{
+    Line,
+    api::{Liar, Session, code},
+    client::Client,
+};
+use crate::{
+    bank_name,
+    event::{CONVICTION, Event, Vote, extension_s},
+    faults::Moment,
+    night_name,
+    plan::Load,
+};
+use anyhow::Result;
+use serde_json::json;
+use std::time::{Duration, Instant};
+
+/// How long a bank that has filed waits for the others before it calls the cut-off.
+const LINGER: Duration = Duration::from_secs(3);
+/// How long it waits for filers, which is two folds and some.
+const FILERS: Duration = Duration::from_secs(75);
+/// How long a vote to abandon stands without a verdict.
+const RELENT: Duration = Duration::from_secs(60);
+/// The extension that t banks ask for. No run lasts so long, so it must not count.
+const OVERLONG_S: u64 = 24 * 60 * 60;
+
+/// What a wait is counted from.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Wait {
+    Filed,
+    /// Every filer has a book, and none is on its way.
+    FilersSettled,
+    /// The bank has voted to cancel, and is going to take that back.
+    Cancelled,
+    /// The banks that go before this one have filed.
+    Turn,
+    Sealed,
+}
+
+/// The banks of a reprieved night, who are a quorum together.
+struct Reprieve {
+    /// They vote to cancel, take it back, and only then file.
+    waverers: Vec<usize>,
+    /// They vote to cancel after that. Even with every liar they are one short of a quorum.
+    opponents: Vec<usize>,
+}
+
+impl Client<'_> {
+    /// Starts a wait, unless it has begun, and says how long it has lasted.
+    fn waited(&mut self, night: usize, wait: Wait) -> Duration {
+        self.waits.entry((night, wait)).or_insert_with(Instant::now).elapsed()
+    }
+
+    /// Whether these banks filed a while ago.
+    fn is_after(&mut self, night: usize, session: &Session, banks: &[usize]) -> bool {
+        have_filed(session, banks) && self.waited(night, Wait::Turn) > LINGER
+    }
+
+    fn reprieve(&self, night: usize) -> Option<Reprieve> {
+        let plan = self.run.plan;
+        let mut waverers = Vec::from_iter(plan.honest_in(night).take(plan.quorum(night)));
+        let opponents = waverers.split_off(plan.liars().count() + 1);
+        plan.calendar.reprieved.contains(&night).then_some(Reprieve { waverers, opponents })
+    }
+
+    /// A liar's vote may move the cut-off by less at first.
+    fn awaits_extension(&self, night: usize) -> bool {
+        let known = &self.bank.journal().nights[night];
+        let wanted = known.cutoff_unix_s.map(|first| first + extension_s(&self.run.plan.load));
+        known.extended_unix_s < wanted
+    }
+
+    /// Whether the bank is not to file yet.
+    pub fn holds_back(&mut self, night: usize, session: Option<&Session>) -> bool {
+        let plan = self.run.plan;
+        let me = self.bank.index;
+        let known = self.bank.journal().nights[night].clone();
+        // These are too few to seal a night.
+        let is_early = me < plan.t(night);
+        if plan.calendar.parked.contains(&night) {
+            return !is_early && !self.bank.journal().nights[night + 1].over;
+        }
+        // A bank that is away for the whole night still finds it sealed, and is refused.
+        if known.moment >= Some(Moment::Evaluating) {
+            return false;
+        }
+        if plan.calendar.extended.contains(&night) {
+            return !is_early && self.awaits_extension(night);
+        }
+        if plan.calendar.late.contains(&night) && me == 0 {
+            let others = Vec::from_iter(plan.honest_in(night).skip(1));
+            return !session.is_some_and(|session| self.is_after(night, session, &others));
+        }
+        if plan.calendar.late.contains(&night) {
+            return !is_early && known.overdue_unix_s.is_none();
+        }
+        let wavers = self.reprieve(night).is_some_and(|banks| banks.waverers.contains(&me));
+        wavers && !known.has_voted(Vote::Reprieve)
+    }
+
+    /// What a bank does in an open night, whether or not it has filed.
+    pub fn open(&mut self, line: &Line, night: usize) -> Result<()> {
+        let me = self.bank.index;
+        let known = self.bank.journal().nights[night].clone();
+        if self.run.plan.calendar.extended.contains(&night) && self.awaits_extension(night) {
+            return self.vote(line, night, Vote::Extend);
+        }
+        let wavers = self.reprieve(night).is_some_and(|banks| banks.waverers.contains(&me));
+        if !wavers || known.has_voted(Vote::Reprieve) {
+            return Ok(());
+        }
+        if !known.has_voted(Vote::Cancel) {
+            return self.vote(line, night, Vote::Cancel);
+        }
+        if self.waited(night, Wait::Cancelled) > LINGER {
+            let vote = Vote::Reprieve;
+            self.approve(line, night, None)?;
+            self.bank.note(Event::Voted { night, disk: line.disk, vote, refused: false })?;
+        }
+        Ok(())
+    }
+
+    /// What a bank that has filed does to end an open night.
+    ///
+    /// A quorum's word is enough, so the slowest banks' corrections race with the seal.
+    pub fn close(
+        &mut self,
+        line: &Line,
+        night: usize,
+        session: &Session,
+        liars: &[Liar],
+    ) -> Result<()> {
+        let plan = self.run.plan;
+        let calendar = &plan.calendar;
+        let me = self.bank.index;
+        // Those who filed early give up on a parked night, and are too few to end it.
+        if calendar.parked.contains(&night) && me < plan.t(night) {
+            self.vote(line, night, Vote::Cancel)?;
+        }
+        if self.bank.journal().nights[night].cut_off == Some(line.disk) {
+            return Ok(());
+        }
+        if self.run.hold == Some(night) && !self.waits.contains_key(&(night, Wait::Filed)) {
+            println!("bank {me} has filed, and holds night {night}");
+        }
+        let has_lingered = self.waited(night, Wait::Filed) > LINGER;
+        if calendar.cancelled.contains(&night) {
+            return self.vote(line, night, Vote::Cancel);
+        }
+        if let Some(Reprieve { waverers, opponents }) = self.reprieve(night) {
+            if opponents.contains(&me) && self.is_after(night, session, &waverers) {
+                self.vote(line, night, Vote::Cancel)?;
+            }
+            // So the seal comes after every one of those votes.
+            if !self.bank.journal().nights[night].has_voted(Vote::Cancel) {
+                return Ok(());
+            }
+        }
+        let is_time = if calendar.is_timed(night) {
+            // A liar that never files would cost a late night five minutes.
+            let honest = Vec::from_iter(plan.honest_in(night));
+            session.late && have_filed(session, &honest)
+        } else {
+            let is_stocked = Load::terms(night).1 || session.is_stocked();
+            let all_filed = session.filed.len() == plan.members(night);
+            let has_filers_books = self.has_waited_for_filers(night, session);
+            is_stocked && (all_filed || has_lingered) && has_filers_books
+        };
+        if is_time && !self.run.holds(night) {
+            let convicts = liars.iter().filter(|liar| liar.offence == CONVICTION);
+            let convicts = convicts.map(|liar| liar.bank.clone()).collect();
+            self.bank.note(Event::CuttingOff { night, convicts })?;
+            line.api.send("POST", &format!("sessions/{}/cutoff", night_name(night)), None, "")?;
+            self.bank.note(Event::CutOff { night, disk: line.disk })?;
+        }
+        Ok(())
+    }
+
+    fn has_waited_for_filers(&mut self, night: usize, session: &Session) -> bool {
+        let Some(filers) = &session.filers else { return true };
+        if filers.filed < filers.registered || filers.pending > 0 {
+            self.waits.remove(&(night, Wait::FilersSettled));
+        }
+        self.waited(night, Wait::FilersSettled) > LINGER || self.waited(night, Wait::Filed) > FILERS
+    }
+
+    /// What a bank does in a sealed night. A node that is to be restored now is asked only after that.
+    pub fn abandon(&mut self, line: &Line, night: usize) -> Result<()> {
+        let is_struck_first = self.run.is_due(self.bank, night, Moment::Evaluating);
+        let is_lost = line.disk != self.bank.journal().disk;
+        if !self.run.plan.calendar.abandoned.contains(&night) || is_struck_first || is_lost {
+            return Ok(());
+        }
+        let relents = self.waited(night, Wait::Sealed) > RELENT;
+        self.vote(line, night, if relents { Vote::Withdraw } else { Vote::Abandon })
+    }
+
+    /// Casts a vote once. The seal or the result may come first.
+    fn vote(&self, line: &Line, night: usize, vote: Vote) -> Result<()> {
+        if self.bank.journal().nights[night].votes.contains(&(vote, line.disk)) {
+            return Ok(());
+        }
+        let (method, action, body) = match vote {
+            Vote::Cancel => ("POST", "cancel", String::new()),
+            Vote::Extend => ("POST", "extend", self.extension(night)),
+            Vote::Abandon => ("POST", "abandon", String::new()),
+            Vote::Withdraw => ("DELETE", "abandon", String::new()),
+            Vote::Reprieve => unreachable!("an approval does that"),
+        };
+        self.bank.note(Event::Voting { night, vote })?;
+        let path = format!("sessions/{}/{action}", night_name(night));
+        let refused = match line.api.send(method, &path, None, &body) {
+            Ok(_) => false,
+            Err(error) if ["closed", "conflict"].contains(&code(&error)) => true,
+            Err(error) => return Err(error),
+        };
+        self.bank.note(Event::Voted { night, disk: line.disk, vote, refused })
+    }
+
+    fn extension(&self, night: usize) -> String {
+        let plan = self.run.plan;
+        let first = self.bank.journal().nights[night].cutoff_unix_s;
+        let first = first.expect("a timed night is approved only once its cut-off is known");
+        let is_greedy = self.bank.index < plan.t(night);
+        let more_s = if is_greedy { OVERLONG_S } else { extension_s(&plan.load) };
+        json!({"cutoff_unix_s": first + more_s}).to_string()
+    }
+}
+
+fn have_filed(session: &Session, banks: &[usize]) -> bool {
+    banks.iter().all(|bank| session.filed.contains(&bank_name(*bank)))
+}
