@@ -6,10 +6,10 @@
 use super::{Cut, LotState, LotUse};
 use crate::{
     BlobId, LotId, Rejected,
-    ledger::{Env, Ledger, Session},
+    ledger::{Env, Session},
 };
 use std::collections::BTreeMap;
-use tidewater_base::{Committee, Party, PartySet};
+use tidewater_base::{Party, PartySet};
 use tidewater_sharing::reduction::Dropped;
 
 /// What a lot's check has found, or its closing if it needs none.
@@ -20,25 +20,6 @@ pub(super) struct Grading {
     pub dropped: Dropped,
     /// The kings that gave up, or whose slices did not pass. Those that were late are not among them.
     pub failed: PartySet,
-}
-
-impl Ledger {
-    /// The debts, but for those of lots that have only just been burnt, and that most still owe.
-    pub fn overdue_debts(&self, committee: Committee) -> BTreeMap<Party, u32> {
-        let mut spoilage = self.record.spoilage.clone();
-        for session in self.sessions.values() {
-            for id in &session.online.attempt.setbacks.burnt {
-                let lot = &session.preprocessing.lots[id];
-                if let (LotState::Burnt { seeds, .. }, LotUse::Stock(_)) = (&lot.state, &lot.usage)
-                    && seeds.len() + committee.t() < lot.dealings.len()
-                {
-                    let owing = lot.dealings.keys().filter(|dealer| !seeds.contains_key(dealer));
-                    owing.for_each(|dealer| spoilage.credit(*dealer));
-                }
-            }
-        }
-        spoilage.debts
-    }
 }
 
 impl Session {

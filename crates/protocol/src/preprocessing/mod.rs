@@ -16,6 +16,7 @@ mod answerer;
 mod audits;
 mod burning;
 mod check;
+mod debts;
 mod king;
 pub(crate) mod lots;
 mod products;
