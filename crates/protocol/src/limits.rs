@@ -103,6 +103,8 @@ pub struct Sizing {
     pub spare_one_in: u64,
     /// One dealer in this many may be left out of a lot without making it smaller.
     pub spare_dealer_one_in: usize,
+    /// Likewise one king in this many.
+    pub spare_king_one_in: usize,
     /// When all the stock is small, there is one further spare for this many items.
     pub cheap_spare_one_in: u64,
     /// For this many doubtful dealers, one dealer's part is made again as spares.
@@ -126,6 +128,7 @@ impl Default for Sizing {
             dropped_bytes: 40 << 10,
             spare_one_in: 32,
             spare_dealer_one_in: 24,
+            spare_king_one_in: 32,
             cheap_spare_one_in: 2,
             absentees_per_spare: 2,
             setback_spare_one_in: 8,
@@ -260,7 +263,7 @@ impl Limits {
         Self {
             lot_bytes: 16 << 10,
             lots_at_once: 3,
-            sizing: Sizing { spare_dealer_one_in: 8, ..Sizing::default() },
+            sizing: Sizing { spare_dealer_one_in: 8, spare_king_one_in: 11, ..Sizing::default() },
             window_bytes: 16 << 10,
             checkpoint_bytes: 1 << 10,
             replayed_checkpoints: 16,

@@ -1,12 +1,19 @@
 //! Whom a dealer seeds. An unseeded party that does not ack costs a dispersal: two more trips
 //! through the log, and up to three times its Δ. So the seeds go to those least likely to ack.
 
+use super::Slot;
 use crate::{
-    ledger::Session,
+    DealingId,
+    ledger::{Dealing, Session},
     runtime::{context::Cx, ranking::Ties},
 };
+use std::cmp::Reverse;
 use tidewater_base::{Committee, Digest, Party, PartySet};
 use tidewater_sharing::dealing::Shape;
+
+/// One party in this many is seeded for being behind with its own dealings. If more were, all dealers
+/// would load the same few receivers.
+const TRAILING_ONE_IN: usize = 8;
 
 /// What the newest dealings of a session say about who acks.
 #[derive(Clone, Copy, Default)]
@@ -15,6 +22,9 @@ pub(crate) struct Holdouts {
     pub silent: PartySet,
     /// More than t dealers, so an honest one, have dispersed their Δ in vain hope of an ack.
     slow: PartySet,
+    /// They are furthest behind with their own dealings. That shows a slow machine before any ack is
+    /// missed, and every dealing that does not seed it would wait for it.
+    trailing: PartySet,
 }
 
 impl Holdouts {
@@ -35,6 +45,7 @@ impl Holdouts {
             slow: (0..committee.n)
                 .filter(|party| dispersers[*party].len() > committee.t())
                 .collect(),
+            trailing: trailing(session, committee),
         }
     }
 
@@ -48,6 +59,21 @@ impl Holdouts {
         let new = self.slow.iter().filter(|party| reputation.missed_acks(*party) == 0).collect();
         reputation.note_missed_acks(cx.disk, new);
     }
+}
+
+/// The few parties that have posted the fewest of the open dealings, and their newest last.
+fn trailing(session: &Session, committee: Committee) -> PartySet {
+    let mut progress: Vec<_> =
+        (0..committee.n).map(|party| (0, Reverse(DealingId(0)), party)).collect();
+    let is_own = |it: &&Dealing| matches!(it.slot(), Slot::Input(_) | Slot::Lot(_));
+    for dealing in session.recent_dealings().filter(is_own) {
+        let (posted, newest, _) = &mut progress[dealing.dealer];
+        *posted += 1;
+        *newest = Reverse(dealing.id).min(*newest);
+    }
+    let (last, (next_posted, ..), _) = progress.select_nth_unstable(committee.n / TRAILING_ONE_IN);
+    // While more than those have posted nothing, nothing tells them apart.
+    last.iter().filter(|_| *next_posted > 0).map(|(_, _, party)| *party).collect()
 }
 
 /// `unheard` are the parties that have said nothing since the session opened.
@@ -73,6 +99,7 @@ fn ranked(cx: &Cx, context: Digest, holdouts: Holdouts, unheard: PartySet) -> Ve
             reputation.missed_acks(party),
             unheard.contains(party),
             is_rationed,
+            holdouts.trailing.contains(party),
         )
     };
     let mut parties = cx.ranked(cx.others(), against, Ties::Lottery(cx.lottery(&context)));

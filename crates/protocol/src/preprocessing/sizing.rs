@@ -206,6 +206,11 @@ pub(super) fn spare_dealers(env: &Env) -> usize {
     env.committee.n / env.limits.sizing.spare_dealer_one_in
 }
 
+/// The punctual kings that a lot is planned to do without. A few machines are always much slower.
+pub(super) fn spare_kings(env: &Env) -> usize {
+    env.committee.n / env.limits.sizing.spare_king_one_in
+}
+
 /// The dealers that a new lot is planned for.
 pub(super) fn enough_dealers(env: &Env) -> usize {
     (env.record.dealers - spare_dealers(env)).max(env.committee.quorum())
@@ -218,7 +223,8 @@ fn dealt(env: &Env, wanted: &Demand) -> Dealt {
     let is_small = bytes(wanted) < env.limits.lot_bytes / sizing.small_one_in;
     let dealers = if is_small { quorum } else { enough_dealers(env) };
     let plan = |sealed: usize, part: u64| {
-        let trusted = sealed - probation(sizing, committee, env.record.bad_kings.len());
+        let trusted =
+            sealed - probation(sizing, committee, env.record.bad_kings.len()) - spare_kings(env);
         Dealt::new(committee, &Layout::new(&each(sizing, wanted, trusted, part)), sealed, sealed)
     };
     // Fewer dealers must make a lot smaller only in proportion, though its check does not shrink and
@@ -256,7 +262,8 @@ impl Lot {
         queue.truncate(on_probation.max(committee.quorum().saturating_sub(good.len())));
         let kings = good | queue.into_iter().collect();
 
-        let candidates = |part| each(sizing, wanted, kings.len() - on_probation, part);
+        let candidates =
+            |part| each(sizing, wanted, kings.len() - on_probation - spare_kings(env), part);
         let fits = |part| {
             let layout = Layout::new(&candidates(part));
             self.dealt.max(&Dealt::new(committee, &layout, dealers.len(), kings.len()))

@@ -66,7 +66,10 @@ impl Bench {
         let proof = vec![0; self.length(lot, Stage::Check)];
         for king in kings {
             assert_eq!(self.cast([king], Motion::Product(lot, root)), None);
-            self.cast(0..7, dispersal::Motion::Hold(self.lot(lot).product(king).unwrap()));
+            self.cast(
+                0..self.committee.n,
+                dispersal::Motion::Hold(self.lot(lot).product(king).unwrap()),
+            );
             assert_eq!(self.cast([king], Motion::Proof(lot, proof.clone().into())), None);
         }
     }
