@@ -3,7 +3,7 @@
 //! A slice fails only if its king cheats or is lied to. So once more than t kings have failed, some
 //! honest one was lied to, and an audit will name a liar.
 
-use super::{Cut, LotState, LotUse};
+use super::{Cut, LotPhase, LotState, LotUse};
 use crate::{
     BlobId, LotId, Rejected,
     ledger::{Env, Session},
@@ -28,6 +28,10 @@ impl Session {
         let Grading { cut, good, dropped, failed } = grading;
         let t = env.committee.t();
         let blamed = env.record.blamed(env.committee).len();
+        // No king has heard an answer for a lot that is still dealt, so that belongs to the next round.
+        let unsealed = self.lots_in_flight().find(|lot| lot.phase() == LotPhase::Dealing);
+        let next_round =
+            unsealed.map_or(env.record.next_id.id(), |lot| lot.id).max(LotId(id.0 + 1));
         let record = &mut *env.record;
         let setbacks = &mut self.online.attempt.setbacks;
         let passed: PartySet = good.keys().copied().collect();
@@ -45,11 +49,11 @@ impl Session {
         let mut is_due = false;
         if is_thin && id >= setbacks.counted_at {
             setbacks.count += 1;
-            setbacks.counted_at = record.next_id;
+            setbacks.counted_at = next_round;
             is_due = record.spoilage.counts_a_burn(blamed, env.limits.max_burn_gap);
         }
         if (is_ruined || is_due) && id >= setbacks.burnt_at {
-            setbacks.burnt_at = record.next_id;
+            setbacks.burnt_at = next_round;
             record.spoilage.failed = PartySet::default();
             let dealers = self.preprocessing.lots[&id].dealings.keys();
             dealers.for_each(|dealer| record.spoilage.charge(*dealer));

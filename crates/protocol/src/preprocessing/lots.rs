@@ -83,7 +83,9 @@ impl Lots {
             let work = self.in_flight.entry(lot.id).or_insert_with(|| InFlight::new(cx, lot));
             work.king.awaits_audit = awaits_audit;
             work.advance(cx, session, lot, (stock, from), &mut self.drafts);
-            awaits_audit |= work.king.has_given_up && matches!(lot.usage, LotUse::Stock(_));
+            let may_burn = matches!(lot.usage, LotUse::Stock(_))
+                && lot.id >= session.online.attempt.setbacks.burnt_at;
+            awaits_audit |= work.king.has_given_up && may_burn;
         }
     }
 

@@ -222,10 +222,13 @@ fn dealt(env: &Env, wanted: &Demand) -> Dealt {
     let sizing = &env.limits.sizing;
     let is_small = bytes(wanted) < env.limits.lot_bytes / sizing.small_one_in;
     let dealers = if is_small { quorum } else { enough_dealers(env) };
+    let bad = (env.record.bad_kings | env.record.blamed(committee)).len();
+    let on_probation = probation(sizing, committee, bad);
     let plan = |sealed: usize, part: u64| {
-        let trusted =
-            sealed - probation(sizing, committee, env.record.bad_kings.len()) - spare_kings(env);
-        Dealt::new(committee, &Layout::new(&each(sizing, wanted, trusted, part)), sealed, sealed)
+        // The fewer kings, the longer each one's masks.
+        let kings = (sealed + on_probation).saturating_sub(bad).max(quorum);
+        let trusted = kings - on_probation - spare_kings(env);
+        Dealt::new(committee, &Layout::new(&each(sizing, wanted, trusted, part)), sealed, kings)
     };
     // Fewer dealers must make a lot smaller only in proportion, though its check does not shrink and
     // its masks run short faster. Past half way to a quorum, masks for that would cost too much.

@@ -1,6 +1,6 @@
 //! A lot as the ledger has it.
 
-use crate::{BlobId, DealingId, IdMark, LotId, SessionId};
+use crate::{BlobId, DealingId, LotId, SessionId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -244,12 +244,12 @@ impl Lot {
 pub struct Setbacks {
     /// The rounds of lots that were thin: some slice failed, and more than t kings lost theirs.
     pub count: u32,
-    /// Lots below this id were opened before the last of those, and do not count as another.
-    pub counted_at: IdMark,
+    /// Lots below this id were sealed before the last of those, and do not count as another.
+    pub counted_at: LotId,
     /// The burnt lots.
     pub burnt: Vec<LotId>,
-    /// Lots below this id were opened before the last lot of stock was burnt, and are not burnt too.
-    pub burnt_at: IdMark,
+    /// Lots below this id were sealed before the last lot of stock was burnt, and are not burnt too.
+    pub burnt_at: LotId,
     /// The kings that have had to correct an answer.
     pub doubts: PartySet,
     /// Whether the attempt has had its one trial.

@@ -4,16 +4,12 @@ use crate::*;
 use tidewater_protocol::{Lack, Missing, Motion, Vote, preprocessing};
 use tidewater_sim::Milestone;
 
-/// Seven parties whose stock is full, and a dealer that party 1 needs for its shares of it.
-fn stocked(cutoff: u64) -> Result<(World, Party), Breach> {
-    let mut world = World::new(long_night(7, PRODUCTS, cutoff));
+/// Seven parties whose stock of several lots is full.
+fn stocked(cutoff: u64) -> Result<World, Breach> {
+    let mut world = World::new(long_night(7, Program { lanes: 400, ..PRODUCTS }, cutoff));
     world.run_for(seconds(30))?;
-    let session = world.session(0).unwrap();
     assert!(is_full(&world));
-    let of_lots = session.preprocessing.lots.values().flat_map(|lot| lot.dealings.values());
-    let mut dealings = of_lots.map(|id| &session.avss.dealings[id]);
-    let dealer = dealings.find(|it| it.dealer > 1 && !it.seeded.contains(1)).unwrap().dealer;
-    Ok((world, dealer))
+    Ok(world)
 }
 
 fn is_full(world: &World) -> bool {
@@ -21,7 +17,12 @@ fn is_full(world: &World) -> bool {
     session.terms.demand.iter().all(|(item, count)| session.online.attempt.stock.get(item) >= count)
 }
 
-fn wipe(world: &mut World, dead: Party) -> Outcome {
+/// Kills a dealer that party 1 needs for its shares of the stock, wipes party 1, and returns that dealer.
+fn strand(world: &mut World) -> Result<Party, Breach> {
+    let session = world.session(0).unwrap();
+    let of_lots = session.preprocessing.lots.values().flat_map(|lot| lot.dealings.values());
+    let mut dealings = of_lots.map(|id| &session.avss.dealings[id]);
+    let dead = dealings.find(|it| it.dealer > 1 && !it.seeded.contains(1)).unwrap().dealer;
     world.play([Step::Crash(set([dead]))])?;
     world.play(replace(1, Loss::Empty))?;
     world.run_for(seconds(25))?;
@@ -29,13 +30,13 @@ fn wipe(world: &mut World, dead: Party) -> Outcome {
     let status = world.status(1).unwrap();
     assert_eq!(status.lacks, [Lack { what: Missing::StockShares, session, from: vec![dead] }]);
     assert!(!status.caught_up);
-    Ok(())
+    Ok(dead)
 }
 
 #[test]
 fn it_says_what_it_lacks_and_gets_new_stock_before_the_cutoff() -> Outcome {
-    let (mut world, dead) = stocked(600)?;
-    wipe(&mut world, dead)?;
+    let mut world = stocked(600)?;
+    let dead = strand(&mut world)?;
     world.run_for(seconds(60))?;
     assert!(world.status(1).unwrap().caught_up && is_full(&world));
     assert_eq!(world.tally().of("new attempts"), 1);
@@ -50,8 +51,8 @@ fn it_says_what_it_lacks_and_gets_new_stock_before_the_cutoff() -> Outcome {
 
 #[test]
 fn stock_that_would_be_late_for_the_cutoff_is_not_made_anew() -> Outcome {
-    let (mut world, dead) = stocked(110)?;
-    wipe(&mut world, dead)?;
+    let mut world = stocked(110)?;
+    strand(&mut world)?;
     world.finish()?;
     assert_eq!(world.tally().of("new attempts"), 0);
     Ok(())
@@ -59,7 +60,7 @@ fn stock_that_would_be_late_for_the_cutoff_is_not_made_anew() -> Outcome {
 
 #[test]
 fn a_loss_that_the_dealers_make_good_costs_no_stock() -> Outcome {
-    let (mut world, _) = stocked(600)?;
+    let mut world = stocked(600)?;
     world.play(replace(1, Loss::Empty))?;
     world.run_for(seconds(60))?;
     assert!(world.status(1).unwrap().caught_up && world.session(0).unwrap().online.attempt.tainted);
@@ -70,7 +71,7 @@ fn a_loss_that_the_dealers_make_good_costs_no_stock() -> Outcome {
 
 #[test]
 fn a_party_past_its_ration_of_losses_still_says_what_it_lacks() -> Outcome {
-    let (mut world, _) = stocked(1200)?;
+    let mut world = stocked(1200)?;
     for _ in 0..2 {
         let session = world.session(0).unwrap();
         let motion = preprocessing::Motion::Stranded(session.online.attempt.id);
@@ -78,11 +79,7 @@ fn a_party_past_its_ration_of_losses_still_says_what_it_lacks() -> Outcome {
         world.run_for(seconds(120))?;
     }
     assert!(world.tally().of("new attempts") == 2 && is_full(&world));
-    let session = world.session(0).unwrap();
-    let lot = session.preprocessing.lots.values().next().unwrap();
-    let needs = |dealer: &Party| !session.avss.dealings[&lot.dealings[dealer]].seeded.contains(1);
-    let dead = (2..7).find(needs).unwrap();
-    wipe(&mut world, dead)?;
+    let dead = strand(&mut world)?;
     world.run_for(seconds(600))?;
     assert_eq!(world.status(1).unwrap().lacks[0].from, [dead]);
     assert_eq!(world.tally().of("new attempts"), 2);
