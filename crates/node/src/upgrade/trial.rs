@@ -121,9 +121,10 @@ impl Trial {
     fn roster_stores(&self) -> Result<Vec<(PathBuf, Release)>, Error> {
         let mut stores = Vec::new();
         for store in folders_in(self.folder.data_path())? {
-            // A damaged store is reported if it is ever opened.
-            if store != self.folder.archive_path()
-                && let Ok(Some(owner)) = Owner::of(&store)
+            // A damaged store is reported if it is ever opened. One under another name than its
+            // roster's is the archive, or a copy that the operator has made.
+            if let Ok(Some(owner)) = Owner::of(&store)
+                && store == self.folder.store_path(owner.roster)
             {
                 stores.push((store, owner.release));
             }

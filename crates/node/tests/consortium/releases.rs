@@ -235,6 +235,20 @@ fn a_processor_that_gets_the_rulebook_wrong_takes_no_part_in_an_upgrade() {
 }
 
 #[test]
+fn an_upgrade_leaves_a_backup_that_lies_in_the_data_folder() {
+    let mut consortium = unpack("second-settled");
+    let data = consortium.banks[0].folder.data_path();
+    let backup = data.join("archive.before-upgrade");
+    copy_folder(&data.join("archive"), &backup);
+    let before = files(&backup);
+    let old_store = data.join(consortium.roster.id().to_string());
+    start(&mut consortium, &[0, 1, 2]);
+    eventually("the old store is erased", || !old_store.exists());
+    consortium.banks[0].stop();
+    assert!(backup.exists() && files(&backup) == before);
+}
+
+#[test]
 fn the_upgrade_drops_a_setting_that_only_the_first_release_had() {
     let mut consortium = unpack("founding");
     let path = consortium.banks[0].folder.path().join("node.toml");
