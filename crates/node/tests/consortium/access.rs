@@ -75,6 +75,21 @@ fn each_token_has_only_its_rights_and_the_audit_log_says_who_did_what() {
 }
 
 #[test]
+fn the_audit_log_has_a_sessions_name_as_it_is_however_the_client_escaped_it() {
+    let consortium = Consortium::found(4);
+    let bank = &consortium.banks[0];
+    bank.client().approve(&clearing("night-1.a_b", CATALOGUE)).unwrap();
+    bank.client().cancel("night-1.a_b").unwrap();
+    assert!(bank.client().cancel("forged\nline").is_err());
+    let lines = bank.client().audit(9).unwrap();
+    let cancels = lines.iter().map(|line| &*line.request).filter(|it| it.ends_with("/cancel"));
+    assert_eq!(
+        Vec::from_iter(cancels),
+        ["POST /v1/sessions/night-1.a_b/cancel", "POST /v1/sessions/forged\u{fffd}line/cancel"]
+    );
+}
+
+#[test]
 fn the_port_speaks_tls_and_takes_a_renewed_certificate() {
     let mut consortium = Consortium::create(4);
     let bank = &mut consortium.banks[0];
