@@ -26,6 +26,18 @@ moved two cells and read two banks' figures to the cent.
 A follower's own file counts as its word only if it was set since the last night's approval. Otherwise the followed member
 could bring a first catalogue back, months later, on the strength of every follower's old file.
 
+A second reading found four more ways back to an earlier catalogue on one member's word.
+
+| The way | What closes it |
+| --- | --- |
+| With several cut-offs a day, a session is due before the last one has its result. It was compared with the one before that, so the followed member could undo a regrouping, and then alternate for good. | Last night is the newest session that a quorum has opened. Waiting for its result instead would let one stuck night hold up the next until halfway. |
+| A file counted for the whole lead time before the last cut-off, though with several cut-offs a session is due much later. | It counts from when that session was really due. |
+| A follower that added a holiday gave its first file again, and so vouched for it. | The same job with another timetable keeps its age. The same job and timetable do count again, or a catalogue that once fell back could never be tried a second time. |
+| An order that was set while the clock ran ahead stayed new for that long. | A file from the future does not count. |
+
+After a cut-off, an order also joined a night on one member's offer, even a night from before the order was set. A liar could so open a
+week of sessions on a new order's first day. Such a night now takes t+1.
+
 ### Meeting again after halfway
 
 An unopened approval used never to be replaced, since that withdraws the filed book. But with t members down, a session

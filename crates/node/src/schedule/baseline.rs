@@ -3,8 +3,8 @@
 use super::changes::with_tables;
 use crate::{
     api::{Code, Problem, ResultSummary},
-    hub::{Hub, View},
-    proposals::cutoff_unix_s,
+    hub::{Hub, View, unix_ms},
+    proposals::{cutoff_unix_s, stored},
     results,
     standing::Standing,
 };
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_base::{Digest, Table};
 use tidewater_program::Job;
-use tidewater_protocol::name_digest;
+use tidewater_protocol::{Phase, SessionStatus, name_digest};
 use tidewater_upgrade::renewed;
 
 /// The newest night of each prefix, by its digest. It outlasts a result that is discarded.
@@ -20,7 +20,7 @@ const LAST_NIGHTS: Table<Digest, Baseline> = Table::public("last-night", 1);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Baseline {
-    name: String,
+    pub name: String,
     pub cutoff_unix_s: u64,
     pub job: Arc<Job>,
 }
@@ -40,11 +40,48 @@ impl Standing {
         let ran = self.results_before(view, name).filter(|result| !result.abandoned);
         ran.max_by_key(|result| &result.name)
     }
+
+    /// The last session before `name` that a quorum has opened, if it has no result yet. With several
+    /// cut-offs a day that is the usual case. Were it passed over, one member could go back to the
+    /// catalogue before it.
+    pub(super) fn running_before<'a>(
+        &self,
+        view: &'a View,
+        name: &str,
+    ) -> Option<&'a SessionStatus> {
+        let opened = view.engine.sessions.iter().filter(|it| it.phase != Phase::Approving);
+        let earlier = opened.filter(|it| *it.name < *name && self.is_of_series(&it.name));
+        let delivered = self.night_before(view, name).map(|last| &last.name);
+        earlier.filter(|it| Some(&it.name) > delivered).max_by_key(|it| &it.name)
+    }
 }
 
 /// The night before the session `name`, with the order's program, if its tables fit that. The answer
-/// is `unavailable` while that night's result is being fetched again.
+/// is `unavailable` while that night's terms or result are being fetched.
 pub(super) fn before(hub: &Hub, order: &Standing, name: &str) -> Result<Option<Baseline>, Problem> {
+    let last = match order.running_before(&hub.view(), name) {
+        Some(session) => Some(running(hub, session)?),
+        None => delivered_before(hub, order, name)?,
+    };
+    Ok(last.and_then(|last| fitted(last, order)))
+}
+
+fn running(hub: &Hub, session: &SessionStatus) -> Result<Baseline, Problem> {
+    let proposal = stored(hub, session.proposal)?
+        .ok_or_else(|| Problem::new(Code::Unavailable, "last night's terms have yet to arrive"))?;
+    Ok(Baseline {
+        name: proposal.name,
+        cutoff_unix_s: cutoff_unix_s(proposal.cutoff).unwrap_or_else(|| unix_ms() / 1000),
+        job: proposal.job,
+    })
+}
+
+/// The last night before `name` that has a result. This also saves it.
+pub(super) fn delivered_before(
+    hub: &Hub,
+    order: &Standing,
+    name: &str,
+) -> Result<Option<Baseline>, Problem> {
     let key = name_digest(&order.timetable.prefix);
     let saved = hub.transact(|disk| LAST_NIGHTS.salvage(disk, &key))?;
     let view = hub.view();
@@ -54,8 +91,7 @@ pub(super) fn before(hub: &Hub, order: &Standing, name: &str) -> Result<Option<B
     if let Some(fresh) = &fresh {
         hub.transact(|disk| LAST_NIGHTS.put(disk, &key, fresh))?;
     }
-    let last = fresh.or(saved.filter(|saved| *saved.name < *name));
-    Ok(last.and_then(|last| fitted(last, order)))
+    Ok(fresh.or(saved.filter(|saved| *saved.name < *name)))
 }
 
 /// The newest result of any name, with the order's program, if its tables fit that.

@@ -99,7 +99,7 @@ async fn save_last_night(
     let prefix = order.timetable.prefix.clone();
     if last_saved.get(&prefix) != Some(&last.index) {
         let (hub, order) = (hub.clone(), order.clone());
-        if blocking(move || baseline::before(&hub, &order, &next)).await.is_ok() {
+        if blocking(move || baseline::delivered_before(&hub, &order, &next)).await.is_ok() {
             last_saved.insert(prefix, last.index);
         }
     }

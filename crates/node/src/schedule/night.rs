@@ -105,9 +105,12 @@ impl Night {
             fallback: is_sure.then_some(scales.fallback.digest),
         };
         let approved = situation.approved.map(|offer| offer.digest);
-        // After the cut-off a bank only joins others, or one liar could bring a missed night back.
+        // After the cut-off a bank only joins others. For a night from before its order that takes an
+        // honest one, or one liar could open a week of sessions that nobody meant to run.
+        let was_ordered = self.order.since_unix_ms / 1000 < self.night.cutoff_unix_s;
+        let needed = if was_ordered { 1 } else { committee.t() + 1 };
         let may_approve = |digest: &Digest| {
-            let is_offered = offers.iter().any(|offer| offer.digest == *digest);
+            let is_offered = offers.iter().any(|it| it.digest == *digest && it.by.len() >= needed);
             now_s < self.night.cutoff_unix_s || approved.is_some() || is_offered
         };
         let choice = situation.choose().filter(|digest| Some(*digest) != approved);
@@ -178,7 +181,9 @@ impl Night {
     async fn scales(&mut self, hub: &Arc<Hub>) -> Result<Arc<Scales>, Problem> {
         let view = hub.view();
         let roster = view.service()?.identity.roster.id();
-        let last = self.order.night_before(&view, &self.night.name).map(|last| last.name.clone());
+        let running = self.order.running_before(&view, &self.night.name).map(|last| &last.name);
+        let delivered = self.order.night_before(&view, &self.night.name).map(|last| &last.name);
+        let last = running.or(delivered).cloned();
         if let Some((then, under, scales)) = &self.scales
             && (then, *under) == (&last, roster)
             && scales.is_sure

@@ -3,7 +3,7 @@
 use super::{baseline, changes, choice::Kind};
 use crate::{
     api::{DEFAULT_MAX_CHANGE_PERCENT, Problem, Scheduled},
-    hub::Hub,
+    hub::{Hub, unix_ms},
     proposals,
     standing::Standing,
 };
@@ -47,9 +47,9 @@ impl Scales {
 
         let follows = order.timetable.follow.is_some();
         // A follower's own file is no copy of the day's once a night has been approved since.
-        let is_outdated = last.as_ref().is_some_and(|last| {
-            order.set_unix_ms / 1000 < last.cutoff_unix_s.saturating_sub(order.lead_s())
-        });
+        let now_s = unix_ms() / 1000;
+        let is_outdated =
+            last.as_ref().is_some_and(|it| !order.is_newer_than(&it.name, it.cutoff_unix_s, now_s));
         let mut vouched = Vec::new();
         if !(follows && is_outdated) {
             vouched.push(order.job.clone());

@@ -12,6 +12,8 @@ use tidewater_protocol::{Cutoff, Proposal};
 
 /// How many cancelled sessions an order remembers. That covers a week of hourly cut-offs.
 const MAX_SKIPPED: usize = 256;
+/// How far the clock may be set back without casting doubt on an order that has just been set.
+const CLOCK_SLACK_S: u64 = 60;
 
 /// A bank's standing orders, by their prefixes.
 pub(crate) type Orders = BTreeMap<String, Arc<Standing>>;
@@ -39,6 +41,7 @@ pub(crate) struct Remark {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub timetable: Timetable,
+    /// When the bank gave this job as its own copy of the day's.
     pub set_unix_ms: u64,
     /// Since when the prefix has had these cut-offs. A night is missing only after that.
     pub since_unix_ms: u64,
@@ -58,13 +61,26 @@ impl Standing {
     }
 
     /// The same order, as set at this time in place of any earlier one of its prefix.
-    pub fn set_at(self, set_unix_ms: u64, earlier: Option<&Self>) -> Self {
-        let earlier = earlier.filter(|earlier| {
+    pub fn set_at(self, now_unix_ms: u64, earlier: Option<&Self>) -> Self {
+        let alike = earlier.filter(|earlier| {
             let (old, new) = (&earlier.timetable, &self.timetable);
             old.cutoff == new.cutoff && old.cutoff_utc == new.cutoff_utc && old.days == new.days
         });
-        let since_unix_ms = earlier.map_or(set_unix_ms, |it| it.since_unix_ms.min(set_unix_ms));
+        let since_unix_ms = alike.map_or(now_unix_ms, |it| it.since_unix_ms.min(now_unix_ms));
+        // A bank that gives its old file again to change the timetable says nothing of the day's.
+        let amended = earlier.filter(|it| it.job == self.job && it.timetable != self.timetable);
+        let set_unix_ms = amended.map_or(now_unix_ms, |it| it.set_unix_ms);
         Self { set_unix_ms, since_unix_ms, ..self }
+    }
+
+    /// Whether the bank gave its job after the session with this name and cut-off was due. If not, that
+    /// session had its chance to take the job, which is then no copy of the day's.
+    pub fn is_newer_than(&self, name: &str, cutoff_unix_s: u64, now_unix_s: u64) -> bool {
+        let usual_s = cutoff_unix_s.saturating_sub(calendar::lead_s(&self.timetable));
+        // With several cut-offs a day, a session is due only after the one before it.
+        let due_s = self.named(name).map_or(usual_s, |night| night.approval_unix_s.max(usual_s));
+        // A job that was given while the clock ran ahead must not count for all that time.
+        (due_s..=now_unix_s + CLOCK_SLACK_S).contains(&(self.set_unix_ms / 1000))
     }
 
     /// The same order, also passing over the session of this name.
@@ -102,10 +118,6 @@ impl Standing {
         calendar::date_in(name, &self.timetable.prefix).is_some()
     }
 
-    pub fn lead_s(&self) -> u64 {
-        calendar::lead_s(&self.timetable)
-    }
-
     pub fn proposal(&self, night: &Scheduled) -> Proposal {
         Proposal {
             name: night.name.clone(),
@@ -138,6 +150,43 @@ mod tests {
         assert_eq!(daily.next(0), second);
         let daily = daily.skipping(Some(second.name.clone()));
         assert_eq!((daily.next(0), daily.named(&second.name)), (third, None));
+    }
+
+    const HOUR_S: u64 = 3600;
+
+    fn set_at_hour(order: Standing, hour: u64, earlier: Option<&Standing>) -> Standing {
+        order.set_at(hour * HOUR_S * 1000, earlier)
+    }
+
+    #[test]
+    fn a_job_is_the_days_only_until_a_session_could_have_taken_it() {
+        let thrice = set_at_hour(order("10:00,14:00,18:00 UTC").unwrap(), 8, None);
+        let is_newer_than = |hour: u64| {
+            let name = format!("night-1970-01-01-{hour}00");
+            thrice.is_newer_than(&name, hour * HOUR_S, 24 * HOUR_S)
+        };
+        assert_eq!([10, 14, 18].map(is_newer_than), [true, false, false]);
+    }
+
+    #[test]
+    fn a_job_that_was_given_while_the_clock_ran_ahead_is_not_the_days() {
+        let daily = set_at_hour(order("18:00 UTC").unwrap(), 9000, None);
+        assert!(!daily.is_newer_than("night-1970-01-01", 18 * HOUR_S, 24 * HOUR_S));
+    }
+
+    #[test]
+    fn an_old_job_does_not_become_the_days_by_a_change_of_the_timetable() {
+        let first = set_at_hour(order("18:00 UTC").unwrap(), 1, None);
+        let is_the_days = |again: Standing| {
+            let again = set_at_hour(again, 20, Some(&first));
+            again.is_newer_than("night-1970-01-01", 18 * HOUR_S, 24 * HOUR_S)
+        };
+        let mut amended = first.clone();
+        amended.timetable.holidays.push("2030-12-25".into());
+        assert!(!is_the_days(amended.clone()));
+        assert!(is_the_days(first.clone()));
+        amended.job = Job { source: "another".into(), ..Job::default() }.into();
+        assert!(is_the_days(amended));
     }
 
     #[test]

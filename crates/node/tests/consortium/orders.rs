@@ -87,6 +87,50 @@ fn a_regrouped_cell_waits_for_more_members_than_can_be_faulty() {
     assert_eq!(opened_on(&consortium, &name), regrouped());
 }
 
+/// The leader has gone back to `catalogue()`, and bank 1 must not follow on its word.
+fn assert_waits_for_backing(consortium: &Consortium) {
+    let follower = &consortium.banks[1];
+    let name = scheduled(follower).name;
+    eventually("the plea", || {
+        let sessions = follower.client().status().unwrap().sessions;
+        assert!(sessions.iter().all(|it| it.name != name), "it approved on one member's word");
+        scheduled(follower).error.is_some_and(|it| it.contains("loan: house to zenith"))
+    });
+}
+
+/// With several cut-offs a day, each session is due while the one before it is still running.
+#[test]
+fn one_member_cannot_undo_a_regrouping_while_its_first_session_is_running() {
+    let consortium = Consortium::found(4);
+    consortium.night(&clearing("night-2020-01-01-1000", &catalogue()), "");
+    consortium.approve(&clearing("night-2020-01-01-1400", &regrouped()));
+    consortium.banks[1].reach("night-2020-01-01-1400", Milestone::Open);
+    let cutoff = halfway_in(290);
+    set(&consortium.banks[0], cutoff, &catalogue(), None);
+    set(&consortium.banks[1], cutoff, &regrouped(), LEADER);
+    assert_waits_for_backing(&consortium);
+}
+
+#[test]
+fn one_member_cannot_open_a_night_from_before_the_orders_were_set() {
+    let consortium = Consortium::found(4);
+    let (first, cutoff) = (&consortium.banks[0], now() + 5);
+    let name = set(first, cutoff, &catalogue(), None);
+    eventually("the cut-off", || now() > cutoff + 1);
+    let late = &consortium.banks[1];
+    eventually("the offer", || !late.client().status().unwrap().proposals.is_empty());
+    set(late, cutoff, &catalogue(), LEADER);
+    set(&consortium.banks[2], cutoff, &catalogue(), None);
+    for bank in &consortium.banks[1..3] {
+        assert_eq!(bank.client().status().unwrap().sessions.len(), 0);
+    }
+
+    // With a second member's word it is a night that others really wait with.
+    let by_hand = SessionRequest { cutoff_unix_s: Some(cutoff), ..clearing(&name, &catalogue()) };
+    consortium.banks[3].client().approve(&by_hand).unwrap();
+    assert_eq!(opened_on(&consortium, &name), catalogue());
+}
+
 #[test]
 fn with_t_members_down_every_order_falls_back_on_last_nights_catalogue() {
     let mut consortium = Consortium::found(7);
