@@ -259,6 +259,7 @@ impl Replica {
             rationed: self.cursor.usage.rationed(&self.config) | self.depot.rationed(),
         };
         if rations != self.rations {
+            tracing::debug!(?rations, "the log's rations have changed");
             self.rations = rations;
             self.events.push(Event::Rations(rations));
         }

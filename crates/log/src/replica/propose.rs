@@ -30,6 +30,8 @@ const LONGEST_REST: Duration = Duration::from_millis(1500);
 /// Inputs may gather for this long for each block that the round's quorum lacks, up to the most. On
 /// a wide-area network of 100, a block comes every 3 ms.
 const SLACK_PER_BLOCK: Duration = Duration::from_micros(600);
+/// A nap that gathers nothing costs a second waking. With fewer blocks to come, most would.
+const WORTH_A_NAP: usize = 20;
 const MOST_SLACK: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
@@ -65,6 +67,9 @@ impl Replica {
             return Duration::ZERO;
         }
         let missing = self.dag.committee().quorum().saturating_sub(self.dag.authors(round).len());
+        if missing < WORTH_A_NAP {
+            return Duration::ZERO;
+        }
         (SLACK_PER_BLOCK * missing as u32).min(MOST_SLACK)
     }
 
