@@ -1,0 +1,43 @@
+# What the log and the transport take of a thin uplink
+
+## The first transfer
+
+Behind kernel queues of 10 Mbit/s, four banks with default settings lost a third of a short night's packets. A node starts at 1,000 Mbit/s, and for a round trip
+and a report nothing can tell it otherwise.
+
+| Option | Verdict |
+|---|---|
+| Start low, or bound the first flight | It costs every healthy first night two or three round trips. |
+| Time a train on each link | [Rejected before](uplink.md): a token bucket passes it unspread. |
+| **Send padding at the full rate when the links come up** | Kept. The rule that learns from a transfer learns from it, and nothing is resent. |
+
+A queue lets more through than the uplink carries, so each sounding gives too high a rate: 1,000, 62, 26, 17, 16 and 10.6 Mbit/s in one run. Links take turns with two
+frames, so that all meet the same queue. With whole bursts the first link would lose nothing and the rest everything.
+
+Four banks behind `tbf` at 10 Mbit/s, a night of about 100 MB each, one run:
+
+| | Packets lost, by bank, since the start |
+|---|---|
+| Before | 4.6 to 15.4% |
+| Sounded, and the night begins at once | 3.9 to 9.6% |
+| Sounded, and it begins 6 s later | 0.6 to 0.9% |
+
+That night is twice as long as the one that lost a third, and its round trips are short. It took 106 to 116 s either way. An uplink that narrows after the sounding is
+learnt from a transfer, as before. So is one whose queue holds the whole sounding, which is 380 kB among a few banks and 3.5 MB among 100.
+
+My first version repeated a sounding after any sample that had lost a third, even one frame of two. Among 100 nodes each then sounded three and a half times. It
+also let the padding's losses cut a link's own cap, which so few frames cannot justify.
+
+## The log's blocks
+
+A block of 300 bytes goes to 99 peers, three times for parity, in each of 3.3 rounds a second. That is 3.2 Mbit/s (calculated), in the most urgent lane. A far bank also sent
+every vote again in a parcel, since its blocks always looked overdue.
+
+| Option | Verdict |
+|---|---|
+| No parity on a thin uplink | One lost block in a hundred would stall some peer in every round, as others have built on it. |
+| Fewer blocks from every party that the order does not wait for | It would delay the votes of far banks with wide links, for nothing. |
+| **A party that is not among the quick spends a 25th of its uplink on blocks** | Kept. If it is needed it becomes quick within three rounds. |
+
+At 20 Mbit/s among 100 that is a block every 1.2 s, or 0.8 Mbit/s (calculated). In the log's tests such a party sent each peer 19 messages in 144 rounds. Its own votes wait 0.6 s longer
+on average. It relies on a dead slot being [skipped at no cost](log-fates.md).
