@@ -49,8 +49,17 @@ impl Agreement {
         let leaders = Leaders::Hashed(log_name(&identity.roster));
         let for_log = Digest::of("tidewater 1 founding log entropy", &entropy).0;
         let log = Log::new(identity.clone(), config, leaders, for_log, disk);
-        let (tally, caught_up, dealt, examined, signed, download) = Default::default();
-        Self { identity, entropy, log, tally, caught_up, dealt, examined, signed, download }
+        Self {
+            identity,
+            entropy,
+            log,
+            tally: Tally::default(),
+            caught_up: false,
+            dealt: false,
+            examined: PartySet::default(),
+            signed: false,
+            download: None,
+        }
     }
 
     pub fn waiting_for(&self) -> PartySet {
@@ -77,7 +86,8 @@ impl Agreement {
                 if !charter.is_valid(&self.identity.roster) {
                     return self.identity.committee().quorum() * CHECK_COST;
                 }
-                let (dealings, unasked) = (BTreeMap::new(), PartySet::from_iter([from]));
+                let dealings = BTreeMap::new();
+                let unasked = PartySet::from_iter([from]);
                 let next_request = now + PATIENCE * u32::from(!self.tally.posted.is_empty());
                 self.download = Some(Download { charter, dealings, unasked, next_request });
             }
@@ -143,7 +153,8 @@ impl Agreement {
 
     /// The votes that the tally calls for, and that this process has not cast.
     fn votes(&mut self) -> Vec<Vote> {
-        let (identity, committee) = (&self.identity, self.identity.committee());
+        let identity = &self.identity;
+        let committee = self.identity.committee();
         let mut votes = Vec::new();
         if !self.caught_up || self.signed {
             return votes;

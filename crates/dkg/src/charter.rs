@@ -20,7 +20,8 @@ impl Charter {
 
     /// Whether a quorum of `roster` signed it.
     pub fn is_valid(&self, roster: &Roster) -> bool {
-        let (digest, mut signatures) = (self.digest(), self.signatures.iter());
+        let digest = self.digest();
+        let mut signatures = self.signatures.iter();
         signatures.len() == roster.committee().quorum()
             && signatures.all(|(party, signature)| roster.verify(*party, digest, signature))
     }

@@ -36,7 +36,8 @@ pub struct Founding {
 impl Founding {
     /// Starts from what the disk holds, which may be old or nothing. `entropy` must be fresh.
     pub fn new(identity: Identity, config: Config, entropy: [u8; 32], disk: &mut dyn Disk) -> Self {
-        let (throttle, ungreeted) = (Throttle::new(&identity, &config), others(&identity));
+        let throttle = Throttle::new(&identity, &config);
+        let ungreeted = others(&identity);
         let phase = match Holder::load(&identity, disk) {
             Some(holder) => Phase::Holding(holder.into()),
             None => Phase::Agreeing(Agreement::new(identity.clone(), config, entropy, disk).into()),
@@ -77,7 +78,8 @@ impl Founding {
     /// which hold no events.
     #[must_use]
     pub fn turn(&mut self, now: Duration, disk: &mut dyn Disk) -> Effects {
-        let (mut alarm, out) = (Alarm { now, wake: None }, &mut self.out);
+        let mut alarm = Alarm { now, wake: None };
+        let out = &mut self.out;
         let recovered = self.throttle.take_recovered(&mut alarm);
         out.multicast(recovered, &Message::Again);
         let mut ungreeted = std::mem::take(&mut self.ungreeted) | recovered;

@@ -75,7 +75,8 @@ impl Holder {
 
     /// One check of the sum stands for those of all dealings, unless it fails.
     fn open(&self) -> Share {
-        let (identity, committee) = (&self.identity, self.identity.committee());
+        let identity = &self.identity;
+        let committee = self.identity.committee();
         let mut sum = vec![G2Projective::identity(); committee.t() + 1];
         for dealing in self.dealings.values() {
             let points = dealing.commitments().into_iter().flatten();
@@ -155,7 +156,8 @@ impl Holder {
             let right = share.filter(|share| self.dealings[dealer].is_share(from, *share));
             one.helpers.extend(right.map(|share| (from, share)));
         }
-        let (t, me) = (self.identity.committee().t(), self.identity.me);
+        let t = self.identity.committee().t();
+        let me = self.identity.me;
         for (dealer, Wrong { helpers, .. }) in wrong.extract_if(.., |_, one| one.helpers.len() > t)
         {
             let weights = lagrange(helpers.keys().copied(), point(me));

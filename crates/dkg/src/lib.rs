@@ -101,7 +101,8 @@ impl FoundedLog {
         if let Phase::Founding(votes) = &mut self.phase
             && let Some(coin) = self.founding.coin()
         {
-            let (identity, config) = (self.identity.clone(), self.config.clone());
+            let identity = self.identity.clone();
+            let config = self.config.clone();
             let leaders = Leaders::Coin(coin.clone().into());
             let mut log = Log::new(identity, config, leaders, self.entropy, disk);
             votes.drain(..).for_each(|vote| log.handle(now, disk, Input::Vote(vote)));

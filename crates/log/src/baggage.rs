@@ -66,7 +66,8 @@ impl Baggage {
             return 0;
         }
         *self.weighed.entry(root).or_insert_with(|| {
-            let (mut found, mut unread) = (BTreeSet::from([root]), vec![root]);
+            let mut found = BTreeSet::from([root]);
+            let mut unread = vec![root];
             let (mut odd, mut most) = (vec![0; dag.committee().n], 0);
             while most < MOST
                 && let Some(place) = unread.pop()
@@ -90,7 +91,8 @@ impl Baggage {
         let mut weights: Vec<_> = suspects.iter().filter_map(weigh).collect();
         weights.retain(|(weight, _)| *weight > FREE);
         weights.sort_unstable_by(|a, b| b.cmp(a));
-        let (committee, previous) = (dag.committee(), dag.authors(round - 1) & authors);
+        let committee = dag.committee();
+        let previous = dag.authors(round - 1) & authors;
         let heaviest_but = |count: usize| {
             let mut needed = weights.iter().filter(|(_, author)| previous.contains(*author));
             needed.nth(count).map_or(FREE, |(weight, _)| *weight)

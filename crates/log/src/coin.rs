@@ -109,8 +109,14 @@ impl Coin {
     ) -> Option<Self> {
         let valid = commitments.iter().all(|point| G2Affine::from(point).is_torsion_free().into())
             && public_share(&commitments, me) == G2Projective::generator() * secret;
-        let (public_shares, cheats) = Default::default();
-        valid.then_some(Self { committee, log, secret, commitments, public_shares, cheats })
+        valid.then_some(Self {
+            committee,
+            log,
+            secret,
+            commitments,
+            public_shares: BTreeMap::new(),
+            cheats: PartySet::default(),
+        })
     }
 
     fn base(&self, round: u64) -> G1Projective {
@@ -133,7 +139,8 @@ impl Coin {
             }
             let points: Vec<_> =
                 chosen.iter().map(|(party, share)| (**party, parse(share))).collect();
-            let (base, signature) = (self.base(round).into(), interpolate(&points).into());
+            let base = self.base(round).into();
+            let signature = interpolate(&points).into();
             if verify(&self.commitments[0].into(), &base, &signature) {
                 let hash = Digest::of_bytes("tidewater 1 leader", &signature.to_compressed());
                 return Some(draw(self.committee, hash));

@@ -218,7 +218,8 @@ impl Dag {
 
     /// Checks that all parents of a well-formed block are here, and returns the hints to keep.
     pub fn resolve(&self, hinted: &Hinted) -> Result<BTreeMap<Party, Digest>, Gap> {
-        let (mut digests, mut kept) = (Vec::with_capacity(self.committee.n), BTreeMap::new());
+        let mut digests = Vec::with_capacity(self.committee.n);
+        let mut kept = BTreeMap::new();
         for (round, author) in hinted.block.body.parent_slots() {
             let first = self.first_digest(round, author);
             let gap = if round < self.horizon { Gap::Hints } else { Gap::Parent(round, author) };

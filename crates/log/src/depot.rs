@@ -162,7 +162,8 @@ impl Depot {
             self.served[label.author] = round;
         }
         self.held.values_mut().for_each(|held| held.chances += 1);
-        (body.lacks, body.pledges) = (lacks, spelled);
+        body.lacks = lacks;
+        body.pledges = spelled;
     }
 
     fn promise(&mut self, disk: &mut dyn Disk, label: &Label, round: u64) {

@@ -18,7 +18,8 @@ use tidewater_base::{Digest, Party, PartySet, codec};
 /// How long a parent may be merely in flight, and the time between turning to different peers.
 const PATIENCE: Duration = Duration::from_millis(100);
 /// How far back in the queue each strike puts a peer, and the most strikes that count.
-const STRIKE: (Duration, u32) = (Duration::from_secs(1), 8);
+const STRIKE: Duration = Duration::from_secs(1);
+const MAX_STRIKES: u32 = 8;
 /// How often a block that needs hints is tried again because another fork has come.
 const MAX_RETRIES: u32 = 4;
 /// What a block walked over to answer a pull costs, in bytes.
@@ -64,7 +65,9 @@ impl Pull {
             .skip_while(|key| *key < from);
         let listed = keys.by_ref().take(config.listed_blocks);
         let held = listed.map(|(_, digest)| fingerprint(&salt, &digest)).collect();
-        let (until, horizon, top) = (keys.next(), dag.horizon(), dag.top());
+        let until = keys.next();
+        let horizon = dag.horizon();
+        let top = dag.top();
         Self { from, until, horizon, top, forkers, salt, held }
     }
 
@@ -155,7 +158,8 @@ impl Peer {
 
     fn first_wanted(&self, dag: &Dag) -> u64 {
         let oldest = self.orphans.keys().next().map_or(u64::MAX, |(round, _)| *round);
-        // A fork that nobody knew of may be the end of a short chain.
+        // Each miss reaches further: 2, 8 and 32 rounds, and then 128 more each time. A fork that
+        // nobody knew of may be the end of a short chain, so it starts a step on.
         let depth = match u64::from(self.misses) + u64::from(self.owes_hints()) {
             misses @ 0..3 => 2 << (2 * misses),
             misses => 128 * (misses - 2),
@@ -179,8 +183,14 @@ pub(crate) struct Fetcher {
 impl Fetcher {
     pub fn new(n: usize, config: Config, entropy: Digest) -> Self {
         let peers = (0..n).map(|_| Peer::default()).collect();
-        let (showing, next_pull, favourite) = Default::default();
-        Self { config, peers, showing, salt: entropy, next_pull, favourite }
+        Self {
+            config,
+            peers,
+            showing: PartySet::default(),
+            salt: entropy,
+            next_pull: Duration::ZERO,
+            favourite: None,
+        }
     }
 
     #[cfg(test)]
@@ -247,13 +257,15 @@ impl Fetcher {
     /// A request to this peer, or its answer, may have been lost.
     pub fn relink(&mut self, peer: Party) {
         let peer = &mut self.peers[peer];
-        (peer.asked, peer.failures) = (None, 0);
+        peer.asked = None;
+        peer.failures = 0;
     }
 
     /// The horizon has risen, so what was hopeless may now work.
     pub fn forgive(&mut self) {
         for peer in &mut self.peers {
-            (peer.misses, peer.failures) = (0, 0);
+            peer.misses = 0;
+            peer.failures = 0;
         }
     }
 
@@ -267,7 +279,8 @@ impl Fetcher {
         &mut self,
         now: Duration,
         from: Party,
-        (salt, rest): (Digest, Option<Key>),
+        salt: Digest,
+        rest: Option<Key>,
         outcome: Outcome,
     ) -> bool {
         let peer = &mut self.peers[from];
@@ -289,12 +302,15 @@ impl Fetcher {
         {
             peer.pass = Some(Pass { from: next.max(pass.from), ..pass });
             if outcome.added || rest.is_none() {
-                (peer.strikes, self.favourite) = (peer.strikes.saturating_sub(1), Some(from));
+                peer.strikes = peer.strikes.saturating_sub(1);
+                self.favourite = Some(from);
             }
             return false;
         }
         if added && !gaps {
-            (peer.misses, peer.failures, peer.strikes) = (0, 0, 0);
+            peer.misses = 0;
+            peer.failures = 0;
+            peer.strikes = 0;
             self.favourite = Some(from);
         } else if pass.is_from_horizon {
             peer.failures += u32::from(!added);
@@ -322,7 +338,7 @@ impl Fetcher {
         let due = self.showing.iter().filter_map(|party| {
             let peer = &self.peers[party];
             let due = peer.due().filter(|due| alarm.is_due(*due))?;
-            Some((due + STRIKE.0 * peer.strikes, party))
+            Some((due + STRIKE * peer.strikes, party))
         });
         if let Some((_, peer)) = due.min()
             && alarm.is_due(self.next_pull)
@@ -338,12 +354,14 @@ impl Fetcher {
         let salt = Digest::of("tidewater 1 pull salt", &self.salt);
         let peer = &mut self.peers[to];
         let first = peer.first_wanted(dag);
-        let (is_from_horizon, so_far) = (first == dag.horizon(), Outcome::default());
+        let is_from_horizon = first == dag.horizon();
+        let so_far = Outcome::default();
         let new = Pass { is_from_horizon, from: (first, Digest::default()), so_far };
         let from = peer.pass.get_or_insert(new).from.max((dag.horizon(), Digest::default()));
         let pull = Pull::new(dag, from, forkers, salt, &self.config);
         peer.asked = Some((salt, pull.until));
-        (peer.not_before, peer.strikes) = (now, (peer.strikes + 1).min(STRIKE.1));
+        peer.not_before = now;
+        peer.strikes = (peer.strikes + 1).min(MAX_STRIKES);
         out.send(to, &Message::Pull(pull));
     }
 }

@@ -104,8 +104,8 @@ mod tests {
 
     #[test]
     fn the_sentence_doubles_with_each_new_offence_up_to_the_longest() {
-        let (mut forks, mut now) =
-            (Forks::new(Committee { n: 4 }, &Config::default()), Duration::ZERO);
+        let mut forks = Forks::new(Committee { n: 4 }, &Config::default());
+        let mut now = Duration::ZERO;
         for factor in [1, 2, 4, 8, 16, 32, 64, 64] {
             forks.record(now, 0, 2);
             forks.record(now + PATIENCE / 2, 1, 2);
@@ -117,8 +117,8 @@ mod tests {
 
     #[test]
     fn a_stalled_round_pardons_after_the_same_wait_every_time() {
-        let (mut forks, mut now) =
-            (Forks::new(Committee { n: 4 }, &Config::default()), Duration::ZERO);
+        let mut forks = Forks::new(Committee { n: 4 }, &Config::default());
+        let mut now = Duration::ZERO;
         for _ in 0..4 {
             forks.record(now, 0, 2);
             let stalled = now + PATIENCE;

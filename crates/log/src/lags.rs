@@ -19,7 +19,8 @@ pub fn serialize<S: Serializer>(lags: &Bytes, serializer: S) -> Result<S::Ok, S:
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
     let packed = Bytes::deserialize(deserializer)?;
-    let (mut lags, mut rank) = (Vec::new(), 0u8);
+    let mut lags = Vec::new();
+    let mut rank = 0u8;
     for is_end in packed.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1)) {
         if !is_end {
             rank = rank.saturating_add(1);

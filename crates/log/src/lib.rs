@@ -77,8 +77,9 @@ impl Log {
         entropy: [u8; 32],
         disk: &mut dyn Disk,
     ) -> Self {
-        let (peers, throttle, mut out) =
-            (others(&identity), Throttle::new(&identity, &config), Outbox::default());
+        let peers = others(&identity);
+        let throttle = Throttle::new(&identity, &config);
+        let mut out = Outbox::default();
         out.multicast(peers, &Message::Again);
         let replica = Replica::new(identity, config, leaders, Digest(entropy), disk);
         Self { replica, peers, throttle, ungreeted: peers, out }

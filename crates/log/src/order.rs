@@ -221,7 +221,8 @@ impl Cursor {
         self.bytes_since_snapshot += (in_blocks + in_parcels) as u64;
         let snapshot = self.round == round && round >= self.next_snapshot(dag.committee(), config);
         if snapshot {
-            (self.snapshot_round, self.bytes_since_snapshot) = (self.round, 0);
+            self.snapshot_round = self.round;
+            self.bytes_since_snapshot = 0;
         }
         let is_commit = snapshot || !votes.is_empty() || !parcels.is_empty();
         self.index += u64::from(is_commit);
@@ -240,7 +241,8 @@ impl Cursor {
         blocks.retain(|&place| self.claim(place.round, dag.node(place).body().author));
         let mut next = 0;
         while let Some(&place) = blocks.get(next) {
-            let (body, horizon) = (dag.node(place).body(), horizon_after(self.begun()));
+            let body = dag.node(place).body();
+            let horizon = horizon_after(self.begun());
             for (author, parent) in dag.parents(place) {
                 if self.claim(parent.round, author) {
                     blocks.push(parent);

@@ -51,8 +51,8 @@ impl Parcel {
     /// Its name.
     pub fn label(&self) -> Label {
         let Self { author, sequence, ref votes } = *self;
-        let (weight, digest) =
-            (votes.iter().map(weight).sum(), Digest::of("tidewater 1 parcel", self));
+        let weight = votes.iter().map(weight).sum();
+        let digest = Digest::of("tidewater 1 parcel", self);
         Label { author, sequence, weight, digest }
     }
 

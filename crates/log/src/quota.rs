@@ -57,7 +57,8 @@ pub struct Throttle {
 impl Throttle {
     /// Gives each of this party's peers its part.
     pub fn new(identity: &Identity, config: &Config) -> Self {
-        let (n, peers) = (identity.committee().n, crate::wire::others(identity));
+        let n = identity.committee().n;
+        let peers = crate::wire::others(identity);
         Self {
             peers,
             buckets: vec![Bucket::for_messages(n, config); n],

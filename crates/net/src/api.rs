@@ -71,7 +71,8 @@ pub struct Membership {
 impl Membership {
     /// The place that `identity` has.
     pub fn new(identity: &Identity, addresses: Vec<String>, rules: Digest) -> Self {
-        let (roster, link_key) = (identity.roster.clone(), identity.secrets.link_key());
+        let roster = identity.roster.clone();
+        let link_key = identity.secrets.link_key();
         Self { roster, me: identity.me, link_key, addresses, rules }
     }
 }

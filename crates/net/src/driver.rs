@@ -51,7 +51,8 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub fn new(config: Config, udp: Udp, shared: Arc<Shared>) -> Self {
-        let (now, budget) = (Instant::now(), bytes_per_second(config.mbit_s));
+        let now = Instant::now();
+        let budget = bytes_per_second(config.mbit_s);
         let socket = Socket::new(udp, config.impairment.clone(), now);
         Self {
             board: Switchboard::new(Wire::new(socket, Pacer::new(now, budget))),
@@ -92,7 +93,8 @@ impl Driver {
 
     /// Takes packets through the parity layer to their connections.
     fn dispatch(&mut self, inbox: &Inbox) {
-        let (now, mut packets) = (Instant::now(), Vec::new());
+        let now = Instant::now();
+        let mut packets = Vec::new();
         for (route, datagrams) in inbox.bursts(now) {
             // A burst is nearly always one link's.
             let mut known = None;
@@ -126,7 +128,8 @@ impl Driver {
         let is_due = |link: &Link| link.repairs.deadline().is_some_and(|due| due <= now);
         for id in self.board.links.find_busy(is_due) {
             let Some(link) = self.board.links.get_mut(id) else { continue };
-            let (route, mut packets) = (link.route(), Vec::new());
+            let route = link.route();
+            let mut packets = Vec::new();
             link.repairs.expire(now, &mut packets);
             self.hand_over(now, route, &mut packets);
         }
@@ -150,7 +153,8 @@ impl Driver {
             DatagramEvent::ConnectionEvent(handle, event) => {
                 let link = self.board.links.get_mut(handle.0)?;
                 link.connection.handle_event(event);
-                (link.heard, link.stirred) = (now, true);
+                link.heard = now;
+                link.stirred = true;
                 return Some(handle.0);
             }
             DatagramEvent::NewConnection(call) => self.answer(now, call)?,
@@ -162,7 +166,8 @@ impl Driver {
 
     /// Gives a call to the roster that it asks for. Any reply is left in the switchboard.
     fn answer(&mut self, now: Instant, call: Incoming) -> Option<Transmit> {
-        let (endpoint, buffer) = (&mut self.board.endpoint, &mut self.board.reply);
+        let endpoint = &mut self.board.endpoint;
+        let buffer = &mut self.board.reply;
         let Some(mesh) = self.meshes.values().find(|mesh| mesh.is_called(&call)) else {
             return Some(endpoint.refuse(call, buffer));
         };
@@ -178,14 +183,16 @@ impl Driver {
 
     fn attend(&mut self, now: Instant, id: usize) {
         let Some(link) = self.board.links.get_mut(id) else { return };
-        (link.stirred, link.has_chores) = (false, true);
+        link.stirred = false;
+        link.has_chores = true;
         let mesh = self.meshes.get_mut(&link.mesh).expect("a roster outlives its connections");
         mesh.attend(now, id, &mut self.board);
     }
 
     fn obey(&mut self, now: Instant) -> ControlFlow<()> {
         let mut orders = self.shared.orders.lock();
-        let (commands, close) = (mem::take(&mut orders.commands), orders.close);
+        let commands = mem::take(&mut orders.commands);
+        let close = orders.close;
         drop(orders);
         for (id, command) in commands {
             let board = &mut self.board;
@@ -229,7 +236,8 @@ impl Driver {
 
     /// Reviews the budget, by the roster that has the most links.
     fn review(&mut self, now: Instant) {
-        (self.next_review, self.board.wire.alarmed) = (now + REVIEW, false);
+        self.next_review = now + REVIEW;
+        self.board.wire.alarmed = false;
         let Switchboard { links, wire, .. } = &mut self.board;
         let up = |mesh: &&Mesh| links.iter().filter(|(_, it)| it.up && it.mesh == mesh.id).count();
         if let Some(mesh) = self.meshes.values().max_by_key(up) {

@@ -94,7 +94,8 @@ impl Bottleneck {
         queue: Option<Duration>,
     ) -> Option<Instant> {
         let Some(mbit_s) = mbit_s else { return Some(now) };
-        let (rate, queued) = (bytes_per_second(mbit_s.max(1)), self.0 - now);
+        let rate = bytes_per_second(mbit_s.max(1));
+        let queued = self.0 - now;
         if queued > queue.unwrap_or(QUEUE_TIME) && queued.as_secs_f64() * rate > QUEUE_BYTES {
             return None;
         }
@@ -117,7 +118,8 @@ pub(crate) struct Imitation {
 
 impl Imitation {
     pub fn new(handle: Impairment, now: Instant) -> Self {
-        let (conditions, rng) = (handle.get(), SmallRng::from_os_rng());
+        let conditions = handle.get();
+        let rng = SmallRng::from_os_rng();
         Self {
             handle,
             conditions,
@@ -133,7 +135,9 @@ impl Imitation {
     /// Moves the clock on and picks up changed conditions.
     pub fn advance(&mut self, now: Instant) {
         let (conditions, traffic) = &mut *self.handle.0.lock();
-        (self.conditions, *traffic, self.now) = (*conditions, self.traffic, now);
+        self.conditions = *conditions;
+        *traffic = self.traffic;
+        self.now = now;
     }
 
     /// Whether a packet of `len` bytes gets out.

@@ -211,7 +211,9 @@ impl Mesh {
         if let Ok(address) = peer.address.parse() {
             return self.dial(now, party, Ok(vec![address]), board);
         }
-        let (name, shared, id) = (peer.address.clone(), self.shared.clone(), self.id);
+        let name = peer.address.clone();
+        let shared = self.shared.clone();
+        let id = self.id;
         // The system's resolver blocks, at times for many seconds.
         let lookup = thread::Builder::new().name("resolver".into()).spawn(move || {
             let found = name.to_socket_addrs().map(Vec::from_iter);
@@ -248,7 +250,8 @@ impl Mesh {
         let peer = &mut self.peers[party];
         let turn = peer.dials.checked_rem(found.len());
         let mut address = found[turn.ok_or("it has no IPv4 address, and we listen on IPv4")?];
-        (peer.dials, peer.ip) = (peer.dials + 1, Some(address.ip()));
+        peer.dials += 1;
+        peer.ip = Some(address.ip());
         if let (true, IpAddr::V4(ip)) = (self.ipv6, address.ip()) {
             address.set_ip(ip.to_ipv6_mapped().into());
         }

@@ -54,7 +54,8 @@ impl Port {
         let poll = Poll::new()?;
         let udp = Udp::bind(config.listen, config.members.saturating_sub(1), poll.registry())
             .map_err(|error| StartError::Listen(config.listen, error))?;
-        let (buffers, waker) = (udp.buffers()?, Waker::new(poll.registry(), WAKER)?);
+        let buffers = udp.buffers()?;
+        let waker = Waker::new(poll.registry(), WAKER)?;
         let shared = Arc::new(Shared::new(waker, bytes_per_second(config.mbit_s)));
         let driver = Driver::new(config, udp, shared.clone());
         let (alive, running) = watch::channel(());

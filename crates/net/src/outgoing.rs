@@ -169,7 +169,8 @@ impl Outgoing {
         mut room: usize,
     ) -> (usize, bool) {
         let queue = &mut self.lanes[lane as usize];
-        let (round, queued) = (queue.round, queue.queued);
+        let round = queue.round;
+        let queued = queue.queued;
         while let Some(index) = queue.next_stream().filter(|_| room > 0 && queue.round == round) {
             let stream = &mut queue.streams[index];
             if stream.message.is_none() {
@@ -181,7 +182,8 @@ impl Outgoing {
             queue.stint += written;
             queue.current = index;
             if stream.message.is_none() && queue.stint >= STINT {
-                (queue.current, queue.stint) = ((index + 1) % queue.streams.len(), 0);
+                queue.current = (index + 1) % queue.streams.len();
+                queue.stint = 0;
                 queue.round += 1;
             }
         }

@@ -50,7 +50,8 @@ impl Pacer {
 
     pub fn pay(&mut self, now: Instant, bytes: usize) {
         let start = self.free_at.max(now.checked_sub(CATCH_UP).unwrap_or(now));
-        let (waited, cost) = (start - self.free_at, bytes as f64 / self.rate);
+        let waited = start - self.free_at;
+        let cost = bytes as f64 / self.rate;
         self.spent.bytes += bytes as f64;
         self.spent.seconds += cost + if self.backlog { waited.as_secs_f64() } else { 0.0 };
         self.free_at = start + Duration::from_secs_f64(cost);

@@ -173,7 +173,8 @@ impl Scheduler {
                 let free_at = wire.budget.free_at.max(link.pacer.free_at);
                 if free_at <= now + lead && sent < MAX_RUN {
                     let bytes = link.send(now, turn, wire);
-                    (sent, sent_in_class) = (sent + bytes, sent_in_class + bytes);
+                    sent += bytes;
+                    sent_in_class += bytes;
                     if let (Turn::Lane(lane), Place::Stint { absent: false, round, .. }) =
                         (turn, place)
                     {

@@ -40,7 +40,8 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(n: usize, seed: u64) -> Self {
-        let (members, rng) = (Identity::for_tests(n, seed), ChaCha8Rng::seed_from_u64(seed));
+        let members = Identity::for_tests(n, seed);
+        let rng = ChaCha8Rng::seed_from_u64(seed);
         let (hosts, (seen, now, flying)) =
             ((0..n).map(|_| Host::default()).collect(), Default::default());
         Self { members, rng, seen, now, hosts, flying }
@@ -48,23 +49,26 @@ impl Cluster {
 
     pub fn start(&mut self, parties: impl IntoIterator<Item = Party>) {
         for party in parties {
-            let (identity, disk) = (self.members[party].clone(), &mut self.hosts[party].disk);
+            let identity = self.members[party].clone();
+            let disk = &mut self.hosts[party].disk;
             let log = FoundedLog::new(identity, Config::tiny(), self.rng.random(), disk);
             self.launch(party, Process::Honest(log.into()));
         }
     }
 
     pub fn start_cheat(&mut self, dealing: Dealing) {
-        let (party, identity) = (dealing.dealer, self.members[dealing.dealer].clone());
-        let (leaders, disk) =
-            (Leaders::Hashed(log_name(&identity.roster)), &mut self.hosts[party].disk);
+        let party = dealing.dealer;
+        let identity = self.members[dealing.dealer].clone();
+        let leaders = Leaders::Hashed(log_name(&identity.roster));
+        let disk = &mut self.hosts[party].disk;
         let log = Log::new(identity, Config::tiny(), leaders, self.rng.random(), disk);
         self.launch(party, Process::Cheat(log.into(), Tally::default()));
         self.feed(party, Some(Input::Vote(codec::encode(&Vote::Deal(dealing)).into())));
     }
 
     fn launch(&mut self, party: Party, process: Process) {
-        (self.hosts[party].process, self.hosts[party].ordered) = (Some(process), Vec::new());
+        self.hosts[party].process = Some(process);
+        self.hosts[party].ordered = Vec::new();
         self.feed(party, None);
         for peer in (0..self.hosts.len()).filter(|peer| *peer != party) {
             self.feed(peer, Some(Input::LinkUp(party)));
@@ -72,7 +76,8 @@ impl Cluster {
     }
 
     pub fn crash(&mut self, party: Party) {
-        (self.hosts[party].process, self.hosts[party].wake) = (None, None);
+        self.hosts[party].process = None;
+        self.hosts[party].wake = None;
         self.flying.retain(|_, (from, to, _)| party != *from && party != *to);
     }
 
@@ -86,7 +91,8 @@ impl Cluster {
     }
 
     pub fn feed(&mut self, party: Party, input: Option<Input>) {
-        let (now, host) = (self.now, &mut self.hosts[party]);
+        let now = self.now;
+        let host = &mut self.hosts[party];
         let mut inputs = Vec::new();
         let effects = match &mut host.process {
             None => return,

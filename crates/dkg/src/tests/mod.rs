@@ -116,9 +116,10 @@ fn a_charter_needs_a_quorum_of_signatures_on_its_dealings() {
     let mut cluster = Cluster::new(4, 6);
     cluster.start(0..4);
     cluster.settle();
-    let (genuine, roster) =
-        (cluster.log(0).founding.charter().unwrap(), &cluster.members[0].roster);
-    let (mut thin, mut altered) = (genuine.clone(), genuine.clone());
+    let genuine = cluster.log(0).founding.charter().unwrap();
+    let roster = &cluster.members[0].roster;
+    let mut thin = genuine.clone();
+    let mut altered = genuine.clone();
     thin.signatures.pop_first();
     altered.dealings.pop_first();
     assert!(genuine.is_valid(roster) && !thin.is_valid(roster) && !altered.is_valid(roster));
@@ -127,7 +128,8 @@ fn a_charter_needs_a_quorum_of_signatures_on_its_dealings() {
 
 #[test]
 fn each_refused_vote_has_its_reason() {
-    let (members, mut tally) = (Identity::for_tests(4, 8), Tally::default());
+    let members = Identity::for_tests(4, 8);
+    let mut tally = Tally::default();
     let roster = &members[0].roster;
     let deal = |party: Party, entropy| Vote::Deal(Dealing::new(&members[party], [entropy; 32]));
     let mut copied = Dealing::new(&members[0], [0; 32]);

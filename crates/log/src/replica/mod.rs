@@ -68,7 +68,8 @@ impl Replica {
         entropy: Digest,
         disk: &mut dyn Disk,
     ) -> Self {
-        let (committee, log) = (identity.committee(), leaders.log());
+        let committee = identity.committee();
+        let log = leaders.log();
         let snapshot = Snapshot::load(disk, log);
         let (cursor, events) = match snapshot.as_ref().and_then(Snapshot::contents) {
             Some((cursor @ Cursor { index, .. }, state)) => {
@@ -266,7 +267,8 @@ impl Replica {
     }
 
     fn decide(&mut self) -> Option<Vec<Place>> {
-        let (dag, leaders) = (&self.dag, &mut self.leaders);
+        let dag = &self.dag;
+        let leaders = &mut self.leaders;
         self.rule.answer(dag, self.cursor.question(), &mut |round| {
             let round = round + REACH as u64;
             let bodies = dag.nodes(round).iter().map(|node| node.body());
@@ -286,7 +288,7 @@ impl Replica {
         if self.delivery.is_application_behind() {
             return false;
         }
-        let Some(snapshot) = self.snapshots.advance(alarm, disk, (delivered, self.dag.top()), out)
+        let Some(snapshot) = self.snapshots.advance(alarm, disk, delivered, self.dag.top(), out)
         else {
             return false;
         };

@@ -16,7 +16,8 @@ const PACE_PER_PARTY: Duration = Duration::from_millis(2);
 const SLOWEST_PACE: Duration = Duration::from_millis(250);
 /// A party that has its quorum lingers for the quick authors for this part of the time that the
 /// quorum took, and at most this long. One that it leaves out holds the order up for a whole round.
-const LINGER: (u32, Duration) = (6, Duration::from_millis(60));
+const LINGER_PART: u32 = 6;
+const LONGEST_LINGER: Duration = Duration::from_millis(60);
 /// How long a party whose disk was behind keeps out of the rounds that it may have signed. It
 /// cannot wait for ever, because the others may need it.
 const CAUTION: Duration = Duration::from_secs(2);
@@ -44,8 +45,9 @@ pub struct Pace {
     last_block: Option<Duration>,
     /// Since when its next has been possible.
     possible: Option<Duration>,
-    /// The rounds up to this one are avoided until this time.
-    caution: (u64, Duration),
+    /// The rounds up to this one are avoided for a while.
+    avoided: u64,
+    avoided_until: Duration,
     /// Rounds are made up to this one even without votes.
     run_until: u64,
     /// Since when a round has been wanted, and no quorum of trusted parents has been there.
@@ -98,7 +100,8 @@ impl Replica {
         let is_due = alarm.is_due(since + wait) && self.is_time_for(alarm, round, since);
         if is_due {
             self.make_block(alarm.now, disk, round, self.without_own_chain(round, parents), out);
-            (self.pace.last_block, self.pace.possible) = (Some(alarm.now), None);
+            self.pace.last_block = Some(alarm.now);
+            self.pace.possible = None;
         }
         is_due
     }
@@ -157,7 +160,8 @@ impl Replica {
         // An earlier incarnation may have signed a block in the round after the newest.
         let last_signed = self.dag.top() + 1;
         if joining.was_behind {
-            self.pace.caution = (last_signed, now + CAUTION);
+            self.pace.avoided = last_signed;
+            self.pace.avoided_until = now + CAUTION;
         }
         self.arrival = Some(Arrival {
             index: None,
@@ -203,15 +207,15 @@ impl Replica {
         let is_possible =
             |round: &u64| *round == 1 || (self.dag.authors(round - 1) & trusted).len() >= quorum;
         let mut wanted = self.wanted_rounds();
-        let (next, highest) = (*wanted.start(), wanted.rfind(is_possible)?);
+        let next = *wanted.start();
+        let highest = wanted.rfind(is_possible)?;
         // An empty slot takes longer to decide than a slightly late block.
-        let fill = highest == next + 1 && is_possible(&next) && next > self.pace.caution.0;
+        let fill = highest == next + 1 && is_possible(&next) && next > self.pace.avoided;
         Some(if fill { next } else { highest })
     }
 
     fn is_time_for(&self, alarm: &mut Alarm, round: u64, possible: Duration) -> bool {
-        let (avoided, until) = self.pace.caution;
-        if round <= avoided && !alarm.is_due(until) {
+        if round <= self.pace.avoided && !alarm.is_due(self.pace.avoided_until) {
             return false;
         }
         let Some(last) = self.pace.last_block else { return true };
@@ -228,7 +232,7 @@ impl Replica {
         }
         let running = self.dag.authors(round.saturating_sub(2));
         let absent = (quick & running) - self.dag.authors(round - 1);
-        let linger = (possible.saturating_sub(last) / LINGER.0).min(LINGER.1);
+        let linger = (possible.saturating_sub(last) / LINGER_PART).min(LONGEST_LINGER);
         let lingered = if absent.is_empty() { possible } else { possible + linger };
         alarm.is_due(lingered.max(last + pace))
     }

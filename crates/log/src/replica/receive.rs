@@ -66,8 +66,9 @@ impl Replica {
                 if self.fetcher.awaits(from, &salt) {
                     self.tell_forks(self.forks.ignored(now) - known, out);
                 }
+                let was_in_vain = self.fetcher.answered(now, from, salt, rest, outcome);
                 // The block that it reported may have dropped out of its history since.
-                if self.fetcher.answered(now, from, (salt, rest), outcome)
+                if was_in_vain
                     && let Some(joining) = &self.joining
                     && !joining.confirmed(&self.dag, me).contains(from)
                 {
@@ -106,7 +107,8 @@ impl Replica {
 
     /// Answers a request for parcels. Those that are gone are in our snapshot.
     fn serve(&self, to: Party, labels: &[Label], out: &mut Outbox) {
-        let (mut parcels, mut weight) = (Vec::new(), 0);
+        let mut parcels = Vec::new();
+        let mut weight = 0;
         for label in labels.iter().take(MAX_WANTED) {
             if let Some(parcel) =
                 self.depot.get(label).filter(|_| weight <= self.config.answer_bytes)
@@ -133,7 +135,8 @@ impl Replica {
 
     /// Takes a block whose history `from` should have, and returns its round and digest.
     fn show(&mut self, now: Duration, from: Party, hinted: Hinted) -> (u64, Digest) {
-        let (round, digest) = (hinted.block.body.round, hinted.block.body.digest());
+        let round = hinted.block.body.round;
+        let digest = hinted.block.body.digest();
         if self.is_well_formed(from, &hinted) {
             self.add_or_keep(now, from, Orphan { digest, hinted, since: now, retries: 0 });
         }

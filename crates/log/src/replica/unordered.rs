@@ -24,7 +24,8 @@ pub struct Unordered {
 
 impl Unordered {
     pub fn add(&mut self, dag: &Dag, cursor: &Cursor, place: Place) {
-        let (body, committee) = (dag.node(place).body(), dag.committee());
+        let body = dag.node(place).body();
+        let committee = dag.committee();
         if !cursor.is_open(body.round, body.author) {
             return;
         }

@@ -227,7 +227,8 @@ impl Snapshots {
         &mut self,
         alarm: &mut Alarm,
         disk: &mut dyn Disk,
-        (ordered, top): (u64, u64),
+        ordered: u64,
+        top: u64,
         out: &mut Outbox,
     ) -> Option<Snapshot> {
         // Without a snapshot that others rest on, we may be unable to take in their blocks.

@@ -20,7 +20,8 @@ fn silent_for(n: usize, liars: usize, depth: u64, config: Config) -> Cluster {
 /// Gives each honest party a chain of its own by each liar, of blocks that are as large as can be.
 /// No party sees a fork before it has signed a block, which the last of each chain calls for.
 fn show_chains(cluster: &mut Cluster, liars: usize, depth: u64) {
-    let (n, top) = (cluster.nodes.len(), dag(cluster.log(liars)).top());
+    let n = cluster.nodes.len();
+    let top = dag(cluster.log(liars)).top();
     let below: Vec<_> = (top - depth..top).map(|round| blocks(cluster.log(liars), round)).collect();
     let mut last = vec![vec![None::<Block>; liars]; n];
     cluster.frozen = true;
@@ -50,7 +51,9 @@ fn show_chains(cluster: &mut Cluster, liars: usize, depth: u64) {
 
 /// The time that the last party's vote takes, and the bytes that each party sends for it.
 fn one_vote(cluster: &mut Cluster) -> (Duration, usize) {
-    let (began, bytes, last) = (cluster.now, cluster.bytes_sent, cluster.nodes.len() - 1);
+    let began = cluster.now;
+    let bytes = cluster.bytes_sent;
+    let last = cluster.nodes.len() - 1;
     let id = cluster.vote(last, 8);
     while cluster.timings[id as usize].1.len() < cluster.running().len() {
         assert!(cluster.step(began + ms(60_000)), "the vote is not ordered");
@@ -115,7 +118,8 @@ fn a_party_with_baggage_is_pointed_at_once_it_is_needed() {
 fn a_pile_of_forks_does_not_keep_a_pull_from_the_blocks_beyond_it() {
     let config = Config { listed_blocks: 16, answer_bytes: 1000, ..Config::default() };
     let mut cluster = silent_for(4, 1, 12, Config { forks_per_author: 300, ..config });
-    let (liar, top) = (cluster.nodes[0].identity.clone(), dag(cluster.log(1)).top());
+    let liar = cluster.nodes[0].identity.clone();
+    let top = dag(cluster.log(1)).top();
     let mut chain = Vec::<Hinted>::new();
     for round in top - 1..=top {
         let mut parents = blocks(cluster.log(1), round - 1);

@@ -80,7 +80,8 @@ fn finish(cluster: &mut Cluster, n: usize, twinned: usize) {
 fn every_seed_ends_in_agreement_with_all_votes_ordered() {
     let seeds = std::env::var("LOG_SEEDS").unwrap_or("0..42".to_owned());
     let (first, end) = seeds.split_once("..").expect("a range");
-    let (mut forked, mut restored) = (false, false);
+    let mut forked = false;
+    let mut restored = false;
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
         let cluster = run(seed);
@@ -93,6 +94,7 @@ fn every_seed_ends_in_agreement_with_all_votes_ordered() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    let (a, b) = (run(1), run(1));
+    let a = run(1);
+    let b = run(1);
     assert_eq!((a.now, a.bytes_sent, a.timings), (b.now, b.bytes_sent, b.timings));
 }

@@ -90,7 +90,8 @@ impl Adversary {
     /// How much it would rather not deliver this now.
     fn reluctance(&self, cluster: &Cluster, packet: &Packet) -> u32 {
         let Message::Block(hinted) = packet.message() else { return u32::MAX };
-        let (body, n) = (&hinted.block.body, self.coins.len());
+        let body = &hinted.block.body;
+        let n = self.coins.len();
         let at = cluster.log(packet.to).status().round;
         // Half of the parties will support a hidden block, and half will not.
         let shows = |round: u64, party: Party| {

@@ -34,7 +34,8 @@ fn blocks_without_a_history_fill_only_a_small_buffer() {
 #[test]
 fn a_block_that_breaks_a_rule_is_refused() {
     let mut cluster = with_liar(2, Config::default());
-    let (liar, round) = (cluster.nodes[0].identity.clone(), dag(cluster.log(1)).top());
+    let liar = cluster.nodes[0].identity.clone();
+    let round = dag(cluster.log(1)).top();
     let parents = blocks(cluster.log(1), round - 1);
     let good = forge(&liar, round, &Vec::from_iter(&parents), tag(0));
     let changed = |change: &dyn Fn(&mut Body)| {
@@ -86,7 +87,8 @@ fn a_flood_of_requests_gets_bounded_answers_and_the_link_mends_afterwards() {
 #[test]
 fn an_idle_party_runs_rounds_to_prune_a_pile_of_forks() {
     let mut cluster = with_liar(4, Config::tiny());
-    let (liar, round) = (cluster.nodes[0].identity.clone(), dag(cluster.log(1)).top());
+    let liar = cluster.nodes[0].identity.clone();
+    let round = dag(cluster.log(1)).top();
     let parents = blocks(cluster.log(1), round - 16);
     let Hinted { block, hints } = forge(&liar, round - 15, &Vec::from_iter(&parents), None);
     for variant in 0..40 {

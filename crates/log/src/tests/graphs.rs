@@ -14,7 +14,8 @@ const ROUNDS: u64 = 24;
 /// Blocks favour their own camp, so that support for a slot often ends near a threshold.
 fn graph(members: &[Identity], rng: &mut ChaCha8Rng) -> Vec<Hinted> {
     let committee = members[0].committee();
-    let (mut all, mut previous) = (Vec::new(), Vec::<Vec<Block>>::new());
+    let mut all = Vec::new();
+    let mut previous = Vec::<Vec<Block>>::new();
     let shunned_for = rng.random_range(2..6);
     for round in 1..=ROUNDS {
         let shunned =
@@ -85,10 +86,12 @@ fn view(
 
 #[test]
 fn every_view_of_a_forked_graph_gives_each_slot_the_same_fate() {
-    let (mut taken, mut skipped) = (0, 0);
+    let mut taken = 0;
+    let mut skipped = 0;
     for seed in 0..150 {
         let members = Identity::for_tests([4, 4, 4, 5, 7][seed as usize % 5], seed);
-        let (mut rng, mut fates) = (ChaCha8Rng::seed_from_u64(seed), Fates::new());
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut fates = Fates::new();
         let blocks = graph(&members, &mut rng);
         (0..6).for_each(|_| view(&members, blocks.clone(), &mut rng, &mut fates, seed));
         taken += fates.values().flatten().count();

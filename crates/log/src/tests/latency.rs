@@ -16,7 +16,8 @@ const PARITY: usize = 2;
 /// trips, and so does each loss of what is sent again.
 fn wide_area(delays: Vec<Duration>, parity: usize) -> Scheduler {
     Box::new(move |_, packet, rng| {
-        let (there, back) = (delays[packet.from], delays[packet.to]);
+        let there = delays[packet.from];
+        let back = delays[packet.to];
         let mut lose = |count| (0..count).filter(|_| rng.random_ratio(1, 100)).count();
         let missing = lose(packet.bytes.len().div_ceil(1400) + parity).saturating_sub(parity);
         let tries = successors(Some(missing), |count| Some(lose(*count)));
@@ -64,7 +65,9 @@ fn measure(
     let faulty = dead + twins + splitters;
     (0..dead).for_each(|node| cluster.crash(node));
     (0..twins).for_each(|node| _ = cluster.twin(node));
-    let (voters, started, bytes) = (cluster.running(), Instant::now(), cluster.bytes_sent);
+    let voters = cluster.running();
+    let started = Instant::now();
+    let bytes = cluster.bytes_sent;
     // About one vote a second for each process. Twins differ in their parents alone.
     for _ in 0..15 * voters.len() {
         let voter = cluster.rng.random_range(faulty..n);
@@ -137,7 +140,8 @@ fn seal(n: usize, trouble: Trouble, runs: u64) -> f64 {
             }
             Trouble::None | Trouble::Straggler(_) => {}
         }
-        let (began, first) = (cluster.now, cluster.timings.len());
+        let began = cluster.now;
+        let first = cluster.timings.len();
         cluster.running().into_iter().for_each(|node| _ = cluster.vote(node, 8));
         cluster.settle();
         let sealed_at = |party| {

@@ -22,7 +22,8 @@ fn with_liar(seed: u64) -> Cluster {
 
 /// Has party 0 pledge parcels in a block, and returns how many unnumbered votes are then ordered.
 fn pledge(cluster: &mut Cluster, labels: &[Label]) -> u64 {
-    let (liar, round) = (cluster.nodes[0].identity.clone(), dag(cluster.log(1)).top());
+    let liar = cluster.nodes[0].identity.clone();
+    let round = dag(cluster.log(1)).top();
     let parents = blocks(cluster.log(1), round);
     let Hinted { mut block, hints } = forge(&liar, round + 1, &Vec::from_iter(&parents), None);
     block.body.pledges = labels.to_vec();
@@ -53,7 +54,8 @@ fn a_liar_can_neither_forge_a_parcel_nor_have_one_ordered_that_it_withholds() {
         cluster.inject(0, to, &Message::Parcels(vec![parcel(1, 1)]));
     }
     assert_eq!(pledge(&mut cluster, &[parcel(1, 1).label()]), 0);
-    let (liar, round) = (cluster.nodes[0].identity.clone(), dag(cluster.log(1)).top());
+    let liar = cluster.nodes[0].identity.clone();
+    let round = dag(cluster.log(1)).top();
     let parents = blocks(cluster.log(1), round);
     let Hinted { mut block, hints } = forge(&liar, round + 1, &Vec::from_iter(&parents), None);
     block.body.parcel = Some(parcel(0, 1).label());
@@ -109,7 +111,8 @@ fn a_party_whose_application_is_far_behind_makes_no_blocks_and_gives_it_no_more(
     let mut cluster = Cluster::started(4, 5, Config::tiny());
     cluster.nodes[3].owed = Some(Vec::new());
     cluster.load(&[0], ms(3000));
-    let (stuck, ahead) = (cluster.log(3).status().round, cluster.log(0).status().round);
+    let stuck = cluster.log(3).status().round;
+    let ahead = cluster.log(0).status().round;
     assert!((32..40).contains(&stuck) && ahead > 100 && cluster.nodes[3].app.index <= 32);
     let owed: Vec<Input> = cluster.nodes[3].owed.take().unwrap();
     assert_eq!(owed.len(), 2);

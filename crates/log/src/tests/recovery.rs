@@ -161,7 +161,8 @@ fn an_offer_without_t_plus_one_true_signatures_is_not_followed() {
     let mut cluster = with_laggard(9, 0);
     let genuine: crate::wire::Vouched =
         store::SNAPSHOT.get(&mut cluster.nodes[0].disk, &super::LOG).unwrap();
-    let (mut altered, mut thin) = (genuine.clone(), genuine.clone());
+    let mut altered = genuine.clone();
+    let mut thin = genuine.clone();
     altered.manifest.round += 1;
     thin.signatures.pop_first();
     cluster.scheduler = Box::new(|_, _, _| None);

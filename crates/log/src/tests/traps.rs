@@ -54,7 +54,8 @@ fn trap_a_slow_partys_blocks_always_arrive_below_the_horizon() {
 /// Every block points at a fork of its own by each liar, so the last has 2^depth in its history.
 fn fork_tree(cluster: &Cluster, liars: &[Identity], depth: u64) -> Vec<Hinted> {
     let top = dag(cluster.log(2)).top();
-    let (mut all, mut below) = (Vec::new(), Vec::<Block>::new());
+    let mut all = Vec::new();
+    let mut below = Vec::<Block>::new();
     for level in (0..=depth).rev() {
         let honest = blocks(cluster.log(2), top - level - 1);
         let layer = (0..1 << level).map(|i| {

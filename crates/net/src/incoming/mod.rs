@@ -53,7 +53,8 @@ impl Reader {
 
 /// Reads until `bytes` is `len` long, and says whether it is.
 fn fill(chunks: &mut Chunks<'_>, bytes: &mut Vec<u8>, len: usize) -> Result<bool, Violation> {
-    let (mut pieces, mut wanted) = (Vec::new(), len - bytes.len());
+    let mut pieces = Vec::new();
+    let mut wanted = len - bytes.len();
     while wanted > 0 {
         match chunks.next(wanted) {
             Ok(Some(chunk)) => {

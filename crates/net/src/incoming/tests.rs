@@ -29,7 +29,8 @@ impl Side {
     fn send_to(&mut self, other: &mut Self, now: Instant) {
         let Some(connection) = &mut self.connection else { return };
         connection.handle_timeout(now);
-        let (mut packet, mut reply) = (Vec::new(), Vec::new());
+        let mut packet = Vec::new();
+        let mut reply = Vec::new();
         while connection.poll_transmit(now, 1, &mut packet).is_some() {
             let bytes = mem::take(&mut packet)[..].into();
             match other.endpoint.handle(now, self.address, None, None, bytes, &mut reply) {
@@ -60,7 +61,9 @@ struct Pair {
 
 impl Pair {
     fn new() -> Self {
-        let (identities, layout, now) = (Identity::for_tests(N, 1), Layout::new(N), Instant::now());
+        let identities = Identity::for_tests(N, 1);
+        let layout = Layout::new(N);
+        let now = Instant::now();
         let member = |party: usize| Membership::new(&identities[party], Vec::new(), RULES);
         let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
         let config = Config {
@@ -80,7 +83,8 @@ impl Pair {
         server.transport_config(transport.clone());
         let mut client = ClientConfig::new(Tls::new(&member(1)).client(0));
         client.transport_config(transport);
-        let (honest, mut rogue) = (side(1, Some(Arc::new(server))), side(2, None));
+        let honest = side(1, Some(Arc::new(server)));
+        let mut rogue = side(2, None);
         let (_, dialled) =
             rogue.endpoint.connect(now, client, honest.address, "tidewater").unwrap();
         rogue.connection = Some(dialled);
@@ -174,7 +178,8 @@ fn an_overlong_message_is_refused_before_anything_is_reserved() {
 
 #[test]
 fn a_stream_that_ends_anywhere_is_a_violation_and_yields_no_part_of_a_message() {
-    let (whole, index) = (frame(b"abc"), first_stream(Lane::Prompt));
+    let whole = frame(b"abc");
+    let index = first_stream(Lane::Prompt);
     for cut in 0..whole.len() {
         for reset in [false, true] {
             let mut pair = Pair::new();
@@ -206,7 +211,8 @@ fn a_short_greeting_is_none_and_a_long_one_is_read_no_further() {
 
 #[test]
 fn a_trickled_message_arrives_whole_and_holds_up_no_other_stream() {
-    let (mut pair, index) = (Pair::new(), first_stream(Lane::Log));
+    let mut pair = Pair::new();
+    let index = first_stream(Lane::Log);
     for (count, byte) in frame(b"slow").into_iter().enumerate() {
         assert_eq!(pair.messages(), vec![(Lane::Log, &b""[..]); count]);
         pair.write(index + 1, &frame(b""));
@@ -218,7 +224,8 @@ fn a_trickled_message_arrives_whole_and_holds_up_no_other_stream() {
 
 #[test]
 fn messages_that_never_finish_reserve_no_more_than_the_allowances() {
-    let (mut pair, layout) = (Pair::new(), Layout::new(N));
+    let mut pair = Pair::new();
+    let layout = Layout::new(N);
     for index in first_stream(Lane::Log)..layout.total() {
         pair.write(index, &prefix(MAX_MESSAGE));
     }
@@ -246,11 +253,14 @@ fn a_flood_of_empty_messages_pauses_only_its_lane_until_they_are_handled() {
 #[test]
 fn noise_is_cut_exactly_as_its_prefixes_say() {
     for seed in 0..40 {
-        let (mut pair, mut rng) = (Pair::new(), StdRng::seed_from_u64(seed));
+        let mut pair = Pair::new();
+        let mut rng = StdRng::seed_from_u64(seed);
         // Mostly zeros, or nearly every prefix would be too long.
         let mut byte = || if rng.random_bool(0.97) { 0 } else { rng.random() };
         let noise: Vec<u8> = (0..2000).map(|_| byte()).collect();
-        let (mut rest, mut expected, mut outcome) = (&noise[..], Vec::new(), Ok(false));
+        let mut rest = &noise[..];
+        let mut expected = Vec::new();
+        let mut outcome = Ok(false);
         while let Some((prefix, tail)) = rest.split_first_chunk() {
             let len = u32::from_le_bytes(*prefix) as usize;
             if len > MAX_MESSAGE {

@@ -90,8 +90,14 @@ pub(super) struct Arrears {
 
 impl Arrears {
     pub fn new(connection: &Connection, now: Instant) -> Self {
-        let (owed, flying, recent_rtt) = Default::default();
-        Self { notes: Notes::of(connection), owed, flying, clock: now, least_rtt: None, recent_rtt }
+        Self {
+            notes: Notes::of(connection),
+            owed: [0; Lane::ALL.len()],
+            flying: VecDeque::new(),
+            clock: now,
+            least_rtt: None,
+            recent_rtt: Least::default(),
+        }
     }
 
     /// Has QUIC start again from its smallest packets, which it also takes for a new path.
@@ -121,7 +127,8 @@ impl Arrears {
         }
         for owed in &mut self.owed {
             let paid = payload.min(*owed);
-            (*owed, payload) = (*owed - paid, payload - paid);
+            *owed -= paid;
+            payload -= paid;
         }
     }
 

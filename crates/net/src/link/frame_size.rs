@@ -35,7 +35,8 @@ impl FrameSize {
     }
 
     fn longer(&self) -> impl Iterator<Item = usize> + use<> {
-        let (headers, len) = (self.headers, self.len);
+        let headers = self.headers;
+        let len = self.len;
         MTUS.into_iter().filter_map(move |mtu| Some(mtu - headers?)).filter(move |&it| it > len)
     }
 
@@ -63,7 +64,8 @@ impl FrameSize {
     pub fn confirm(&mut self, len: usize) {
         self.len = self.longer().find(|&tried| tried == len).unwrap_or(self.len);
         if len >= self.len {
-            (self.proven, self.unanswered) = (true, None);
+            self.proven = true;
+            self.unanswered = None;
         }
     }
 

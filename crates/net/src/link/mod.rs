@@ -2,6 +2,7 @@
 
 mod arrears;
 mod frame_size;
+mod hold;
 mod outages;
 mod sending;
 mod wire;
@@ -23,6 +24,7 @@ use crate::{
 use arrears::Arrears;
 use bytes::BytesMut;
 use frame_size::FrameSize;
+use hold::Hold;
 use outages::Outages;
 use quinn_proto::{Connection, ConnectionError, Event, StreamEvent, TransportErrorCode};
 use rustls::AlertDescription;
@@ -31,10 +33,6 @@ use tidewater_base::{Party, PartySet, codec};
 
 /// A peer whose report is this late has stalled, or else the path is swamped.
 const STALL: Duration = Duration::from_millis(250);
-/// What is lost must be resent whether it is still wanted or not. So on paths that no transfer has
-/// tried, bulk waits for a report once this much is under way to all peers, or the least to one.
-const FIRST_FLIGHT: usize = 16 << 20;
-const LEAST_FIRST_FLIGHT: usize = 160 << 10;
 /// How long a receiver may put off an acknowledgement. By then it can mostly ride with a message.
 pub(crate) const ACK_DELAY: Duration = Duration::from_millis(250);
 
@@ -99,11 +97,9 @@ pub(crate) struct Link {
     /// While there are arrears, when chores may next be done and whether some wait for that.
     next_chores: Instant,
     chores_wait: bool,
-    /// The bytes of bulk that may be unreported until a transfer has got through, and whether they are.
+    /// See [`Hold::first_flight`].
     first_flight: usize,
-    untried: bool,
-    /// Reports are overdue, so large transfers wait.
-    stalled: bool,
+    hold: Hold,
     /// The rate at which the peer says that it may send.
     incoming_rate: Option<f64>,
 }
@@ -145,9 +141,8 @@ impl Link {
             block_ends: None,
             next_chores: now,
             chores_wait: false,
-            first_flight: (FIRST_FLIGHT / terms.members).max(LEAST_FIRST_FLIGHT),
-            untried: false,
-            stalled: false,
+            first_flight: Hold::first_flight(terms.members),
+            hold: Hold::Nothing,
             incoming_rate: None,
         }
     }
@@ -168,7 +163,9 @@ impl Link {
     /// Puts the link in service. Its delay is read at once, before it has filled any queue.
     pub fn open(&mut self, now: Instant) {
         self.reporter.ask(now);
-        (self.up, self.asked, self.has_chores) = (true, now, true);
+        self.up = true;
+        self.asked = now;
+        self.has_chores = true;
     }
 
     /// Whether the path's delay has been read, so that a queue would show.
@@ -250,8 +247,13 @@ impl Link {
     /// Decides which large transfers must wait for a report.
     fn hold_back(&mut self, now: Instant) {
         let unreported = self.gauge.unreported() as usize * self.frame_size.len;
-        self.untried = unreported > self.first_flight && !self.gauge.is_tried(now);
-        self.stalled = self.has_stalled(now);
+        self.hold = if self.has_stalled(now) {
+            Hold::Transfers
+        } else if unreported > self.first_flight && !self.gauge.is_tried(now) {
+            Hold::Bulk
+        } else {
+            Hold::Nothing
+        };
     }
 
     /// Probes the peer or the path, and tells the peer of a new rate and of whom we cannot reach.
@@ -265,7 +267,8 @@ impl Link {
         // apart during a stall, and after it too, as it takes the stall for a long round trip.
         if self.needs_probe(now) {
             self.reporter.ask(now);
-            (self.asked, self.has_chores) = (now, true);
+            self.asked = now;
+            self.has_chores = true;
         } else if self.reporter.is_new(self.rate(wire.budget.rate)) {
             self.reporter.owe(now);
         }
@@ -338,7 +341,8 @@ impl Link {
     pub fn measure(&self, now: Instant, budget: f64, status: &mut PeerStatus) {
         let path = self.connection.stats().path;
         status.rtt = Some(path.rtt.max(self.least_rtt()));
-        (status.packets_sent, status.packets_lost) = (path.sent_packets, path.lost_packets);
+        status.packets_sent = path.sent_packets;
+        status.packets_lost = path.lost_packets;
         status.mbit_s = mbit_s(self.rate(budget));
         status.incoming_mbit_s = self.incoming_rate.map(mbit_s);
         status.unreached = self.outages.theirs(now);

@@ -22,7 +22,8 @@ impl Outages {
     }
 
     pub fn tell(&mut self, now: Instant, ours: PartySet) {
-        (self.told, self.to_tell) = (Some((now, ours)), Some(ours));
+        self.told = Some((now, ours));
+        self.to_tell = Some(ours);
     }
 
     /// What the next report carries.

@@ -41,8 +41,7 @@ impl Link {
     /// Whether the link may have something to send in such a turn.
     pub fn wants(&self, turn: Turn) -> bool {
         match turn {
-            Turn::Lane(lane) if self.untried && lane >= Lane::Bulk => false,
-            Turn::Lane(lane) if self.stalled && !lane.is_urgent() => false,
+            Turn::Lane(lane) if self.hold.stops(lane) => false,
             Turn::Lane(lane) => {
                 self.arrears.owed(|other| other == lane) > 0
                     || self.outgoing.as_ref().is_some_and(|queues| queues.is_ready(lane))
@@ -60,8 +59,9 @@ impl Link {
     /// Sends one burst, and returns its size on the wire.
     pub fn send(&mut self, now: Instant, turn: Turn, wire: &mut Wire) -> usize {
         self.has_chores &= turn == Turn::Padding;
-        let (first, spent, before) =
-            (self.parity.next(), self.pacer.spent, wire.socket.wire_bytes());
+        let first = self.parity.next();
+        let spent = self.pacer.spent;
+        let before = wire.socket.wire_bytes();
         let mut goes_on = false;
         if turn == Turn::Padding {
             self.send_padding(now, wire);
@@ -71,16 +71,19 @@ impl Link {
             self.send_plain(now, wire);
         }
         wire.socket.flush();
-        let (bytes, node_spent) = ((wire.socket.wire_bytes() - before) as usize, wire.budget.spent);
+        let bytes = (wire.socket.wire_bytes() - before) as usize;
+        let node_spent = wire.budget.spent;
         if bytes == 0 {
             return 0;
         }
         self.pacer.pay(now, bytes);
         wire.budget.pay(now, bytes);
-        let (end, had_backlog) = (self.parity.next(), self.pacer.backlog);
+        let end = self.parity.next();
+        let had_backlog = self.pacer.backlog;
         if end != first {
             let is_data = goes_on || had_backlog || end.wrapping_sub(first) >= DATA;
-            let (link, node) = ([spent, self.pacer.spent], [node_spent, wire.budget.spent]);
+            let link = [spent, self.pacer.spent];
+            let node = [node_spent, wire.budget.spent];
             self.gauge.sent(Burst { end, at: now, is_data, link, node });
             self.ballot.sent(end.wrapping_sub(first));
             self.hold_back(now);
@@ -88,7 +91,8 @@ impl Link {
         if let Turn::Lane(_) = turn {
             self.pacer.backlog = goes_on && self.wants(turn);
             if !self.pacer.backlog && self.block_ends.is_some() {
-                (self.block_ends, self.has_chores) = (Some(now), true);
+                self.block_ends = Some(now);
+                self.has_chores = true;
             }
         }
         bytes
@@ -139,7 +143,8 @@ impl Link {
             let _ = self.connection.datagrams().send(codec::encode(&report).into(), true);
         }
         let room = self.room(rate);
-        let (mut count, mut to_come) = (0, 0);
+        let mut count = 0;
+        let mut to_come = 0;
         let guard = match turn {
             Turn::Lane(lane) => {
                 let stint_goes_on = self.feed(lane, room);
@@ -176,7 +181,8 @@ impl Link {
             to_come = MAX_BATCH;
         }
         if count > 0 {
-            (self.next_chores, self.chores_wait) = (now + ACK_DELAY, false);
+            self.next_chores = now + ACK_DELAY;
+            self.chores_wait = false;
         }
         self.emit(now, guard, to_come, count, wire);
         goes_on
@@ -187,7 +193,8 @@ impl Link {
         let frame = self.frame_size.len;
         let frames =
             ((rate * BURST_TIME) as usize / (frame + PACKET_OVERHEAD)).clamp(2, MAX_BATCH / frame);
-        let (shard, small) = (frame - FIELDS, usize::from(self.small_packet));
+        let shard = frame - FIELDS;
+        let small = usize::from(self.small_packet);
         if self.has_long_packets() {
             let bytes = frames * (shard - RECORD);
             bytes - bytes.div_ceil(MAX_PACKET) * (RECORD + QUIC_OVERHEAD) - CHORES / 2
@@ -214,7 +221,8 @@ impl Link {
         rate: f64,
         packets: &mut Vec<Vec<u8>>,
     ) -> usize {
-        let (mut count, mut payload) = (0, 0);
+        let mut count = 0;
+        let mut payload = 0;
         let is_due = |other: Lane| Some(other) <= lane;
         loop {
             let only_later = self.arrears.owed(is_due) == 0 && self.arrears.owed(|_| true) > 0;
@@ -240,12 +248,15 @@ impl Link {
             }
             let overhead = QUIC_OVERHEAD + if count == 0 { CHORES } else { 0 };
             self.arrears.sent(packet.len(), packet.len().saturating_sub(overhead));
-            (count, payload) = (count + 1, payload + packet.len().saturating_sub(QUIC_OVERHEAD));
+            count += 1;
+            payload += packet.len().saturating_sub(QUIC_OVERHEAD);
         }
     }
 
     fn emit(&mut self, now: Instant, guard: Guard, to_come: usize, count: usize, wire: &mut Wire) {
-        let (route, frame_len, first) = (self.route(), self.frame_size.len, self.parity.block());
+        let route = self.route();
+        let frame_len = self.frame_size.len;
+        let first = self.parity.block();
         let plan = Plan {
             guard,
             frame_len,
@@ -261,7 +272,8 @@ impl Link {
 
     /// Sends frames that are not yet known to pass.
     pub(super) fn probe_path(&mut self, now: Instant, wire: &mut Wire) {
-        let (route, before) = (self.route(), wire.socket.wire_bytes());
+        let route = self.route();
+        let before = wire.socket.wire_bytes();
         for len in self.frame_size.probes(now, self.rtt() + STALL) {
             // The kernel may refuse a probe, and would refuse its whole batch with it.
             wire.socket.flush();

@@ -17,7 +17,8 @@ static COEFFICIENTS: [[u8; MAX_PARITIES]; MAX_SOURCES] = {
     let mut table = [[0; MAX_PARITIES]; MAX_SOURCES];
     let mut cell = 0;
     while cell < MAX_SOURCES * MAX_PARITIES {
-        let (i, j) = (cell / MAX_PARITIES, cell % MAX_PARITIES);
+        let i = cell / MAX_PARITIES;
+        let j = cell % MAX_PARITIES;
         let x = 255 - j as u8;
         table[i][j] = field::mul(x, field::inverse(x ^ i as u8));
         cell += 1;

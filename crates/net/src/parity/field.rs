@@ -18,7 +18,9 @@ pub(super) const fn mul(mut a: u8, mut b: u8) -> u8 {
 /// The inverse of a non-zero element.
 pub(super) const fn inverse(a: u8) -> u8 {
     // a²⁵⁴ = a² · a⁴ · … · a¹²⁸
-    let (mut square, mut product, mut step) = (a, 1, 0);
+    let mut square = a;
+    let mut product = 1;
+    let mut step = 0;
     while step < 7 {
         square = mul(square, square);
         product = mul(product, square);
@@ -32,7 +34,8 @@ static HALVES: [[[u8; 16]; 2]; 256] = {
     let mut table = [[[0; 16]; 2]; 256];
     let mut i = 0;
     while i < 256 * 16 {
-        let (factor, half) = (i / 16, i % 16);
+        let factor = i / 16;
+        let half = i % 16;
         table[factor][0][half] = mul(factor as u8, half as u8);
         table[factor][1][half] = mul(factor as u8, (half as u8) << 4);
         i += 1;

@@ -56,7 +56,8 @@ impl Frame {
             _ if sources == 0 => Kind::Source { rows, index },
             _ => Kind::Parity { rows, row: index, sources },
         };
-        let (tag, serial) = (u32::from_le_bytes([t0, t1, t2, t3]), u32::from_le_bytes(serial));
+        let tag = u32::from_le_bytes([t0, t1, t2, t3]);
+        let serial = u32::from_le_bytes(serial);
         (datagram.len() <= MAX_FRAME).then_some((Self { kind, tag, serial }, shard))
     }
 
@@ -73,8 +74,8 @@ impl Frame {
             Kind::Source { rows, index } => (CODED + rows, index, 0),
             Kind::Parity { rows, row, sources } => (CODED + rows, row, sources),
         };
-        let ([t0, t1, t2, t3], [s0, s1, s2, s3]) =
-            (self.tag.to_le_bytes(), self.serial.to_le_bytes());
+        let [t0, t1, t2, t3] = self.tag.to_le_bytes();
+        let [s0, s1, s2, s3] = self.serial.to_le_bytes();
         [first, t0, t1, t2, t3, s0, s1, s2, s3, index, sources]
     }
 }

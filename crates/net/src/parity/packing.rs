@@ -27,7 +27,8 @@ pub(super) fn pack(
     shard.clear();
     for packet in packets {
         let least = if whole && packet.len() + RECORD <= room { packet.len() } else { 1 };
-        let (mut rest, mut flags) = (&packet[..], BEGINS);
+        let mut rest = &packet[..];
+        let mut flags = BEGINS;
         while !rest.is_empty() {
             if shard.len() + RECORD + least > room {
                 emit(shard);
@@ -50,7 +51,8 @@ pub(super) fn pack(
 fn records(mut shard: &[u8]) -> impl Iterator<Item = (u16, &[u8])> {
     iter::from_fn(move || {
         let (head, rest) = shard.split_first_chunk()?;
-        let (head, piece) = (u16::from_le_bytes(*head), rest);
+        let head = u16::from_le_bytes(*head);
+        let piece = rest;
         let (piece, rest) = piece.split_at_checked(usize::from(head & !(BEGINS | ENDS)))?;
         shard = rest;
         (!piece.is_empty()).then_some((head & (BEGINS | ENDS), piece))

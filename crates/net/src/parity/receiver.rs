@@ -114,7 +114,8 @@ impl Receiver {
     }
 
     pub fn progress(&self) -> Progress {
-        let (passed, arrived) = (self.sequencer.passed, self.sequencer.arrived);
+        let passed = self.sequencer.passed;
+        let arrived = self.sequencer.arrived;
         Progress { passed, arrived, newest: self.newest, longest_probe: self.longest_probe }
     }
 

@@ -46,7 +46,8 @@ impl Plan {
         // The block needs exactly `extra` more frames when the last of them is the `sources`th to
         // arrive: a negative binomial distribution.
         let mut chance = (1.0 - self.loss).powi(sources as i32);
-        let (mut success, mut extra) = (chance, 0);
+        let mut success = chance;
+        let mut extra = 0;
         while success < 1.0 - failure && extra <= MAX_PARITIES {
             extra += 1;
             chance *= self.loss * (sources + extra - 1) as f64 / extra as f64;
@@ -151,7 +152,8 @@ impl Sender {
             self.sums = Sums::new(plan.parities(self.capacity));
         }
         self.sums.add_source(self.sources, shard);
-        let (rows, index) = (self.sums.rows() as u8, self.sources as u8);
+        let rows = self.sums.rows() as u8;
+        let index = self.sources as u8;
         emit(&self.fields(Kind::Source { rows, index }), shard);
         self.sources += 1;
         if self.sources == self.capacity {
@@ -164,7 +166,8 @@ impl Sender {
         if !self.is_open() {
             return;
         }
-        let (sums, sources) = (mem::take(&mut self.sums), mem::take(&mut self.sources));
+        let sums = mem::take(&mut self.sums);
+        let sources = mem::take(&mut self.sources);
         for row in 0..plan.parities(sources).min(sums.rows()) {
             let kind =
                 Kind::Parity { rows: sums.rows() as u8, row: row as u8, sources: sources as u8 };

@@ -24,7 +24,8 @@ fn random_bytes(rng: &mut StdRng, len: usize) -> Vec<u8> {
 
 /// Sends packets in bursts of four.
 fn frames(sender: &mut Sender, packets: &[Vec<u8>], plan: Plan) -> Vec<Vec<u8>> {
-    let (mut frames, mut to_come) = (Vec::new(), packets.iter().map(Vec::len).sum());
+    let mut frames = Vec::new();
+    let mut to_come = packets.iter().map(Vec::len).sum();
     let mut emit = |head: &[u8], body: &[u8]| frames.push([head, body].concat());
     for burst in packets.chunks(4) {
         to_come -= burst.iter().map(Vec::len).sum::<usize>();
@@ -36,7 +37,9 @@ fn frames(sender: &mut Sender, packets: &[Vec<u8>], plan: Plan) -> Vec<Vec<u8>> 
 
 /// What comes out at once, and what only after the wait for missing sources.
 fn receive(receiver: &mut Receiver, frames: &[Vec<u8>]) -> [Vec<Vec<u8>>; 2] {
-    let (now, mut prompt, mut late) = (Instant::now(), Vec::new(), Vec::new());
+    let now = Instant::now();
+    let mut prompt = Vec::new();
+    let mut late = Vec::new();
     for (frame, shard) in frames.iter().filter_map(|frame| Frame::parse(frame)) {
         receiver.take(now, now, frame, shard, &mut prompt);
     }
@@ -86,7 +89,8 @@ fn a_failed_repair_costs_only_the_packets_that_it_touches() {
 #[test]
 fn a_burst_that_comes_after_it_was_given_up_still_counts() {
     let packets = long_packets(&mut StdRng::seed_from_u64(6), 12);
-    let (mut sender, mut receiver) = (Sender::default(), Receiver::default());
+    let mut sender = Sender::default();
+    let mut receiver = Receiver::default();
     let bursts: Vec<_> = packets.chunks(4).map(|burst| frames(&mut sender, burst, PLAN)).collect();
     assert!(receive(&mut receiver, &bursts[2]).concat() == packets[8..]);
     assert!(receive(&mut receiver, &bursts[..2].concat()).concat() == packets[..8]);
@@ -96,7 +100,8 @@ fn a_burst_that_comes_after_it_was_given_up_still_counts() {
 #[test]
 fn any_frames_in_any_order_rebuild_a_block_if_there_are_enough() {
     let mut rng = StdRng::seed_from_u64(1);
-    let (mut sender, mut receiver) = (Sender::default(), Receiver::default());
+    let mut sender = Sender::default();
+    let mut receiver = Receiver::default();
     for _ in 0..2000 {
         let plan = Plan {
             guard: if rng.random() { Guard::Urgent } else { Guard::Parity },

@@ -148,7 +148,8 @@ impl Cap {
     }
 
     fn drain(&mut self, now: Instant, binds: bool, next: u32) {
-        (self.since, self.calm) = (now, Duration::ZERO);
+        self.since = now;
+        self.calm = Duration::ZERO;
         let has_lasted = binds && now - *self.queued_since.get_or_insert(now) > LASTING_QUEUE;
         if has_lasted && self.drains < MAX_DRAINS {
             self.drains += 1;
@@ -194,7 +195,9 @@ impl Cap {
     }
 
     fn set(&mut self, now: Instant, rate: f64, next: u32) {
-        (self.rate, self.since, self.tally) = (rate, now, Tally::starting_at(next));
+        self.rate = rate;
+        self.since = now;
+        self.tally = Tally::starting_at(next);
         self.queued_since = None;
     }
 }

@@ -58,7 +58,8 @@ mod tests {
 
     /// How many of 200 readings show a standing queue, after one with none.
     fn queued(mut above_ms: impl FnMut() -> i64) -> usize {
-        let (start, mut delay) = (Instant::now(), Delay::default());
+        let start = Instant::now();
+        let mut delay = Delay::default();
         delay.read(start, 0);
         let shows = |step: &u64| {
             delay.read(start + Duration::from_millis(45 * step), 1000 * above_ms());

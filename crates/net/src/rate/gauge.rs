@@ -83,15 +83,14 @@ fn after(serial: u32, earlier: u32) -> u32 {
 
 impl Gauge {
     pub fn new(origin: Instant) -> Self {
-        let (bursts, delay) = Default::default();
         Self {
             origin,
-            bursts,
+            bursts: VecDeque::new(),
             passed: 0,
             arrived: 0,
             reached: 0,
             excused: 0,
-            delay,
+            delay: Delay::default(),
             calm: Loss::default(),
             queued: Loss::default(),
             may_excuse: true,
@@ -148,7 +147,8 @@ impl Gauge {
         round_trip: Duration,
         lateness: &Lateness,
     ) -> Option<Sample> {
-        let (first, next) = (self.passed, self.bursts.back()?.end);
+        let first = self.passed;
+        let next = self.bursts.back()?.end;
         let frames = report.passed.wrapping_sub(first);
         if frames > after(next, first) {
             return None;
@@ -182,7 +182,8 @@ impl Gauge {
             lagged: report.lagged,
         });
 
-        (self.passed, self.arrived) = (report.passed, report.arrived);
+        self.passed = report.passed;
+        self.arrived = report.arrived;
         for serial in
             newest.map(|(serial, _)| serial.wrapping_add(1)).into_iter().chain([self.passed])
         {

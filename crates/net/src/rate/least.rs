@@ -19,7 +19,9 @@ impl<T: Copy + Ord> Least<T> {
     pub fn add(&mut self, now: Instant, reading: T) -> T {
         let ([this, last], began) = self.0.get_or_insert(([reading; 2], now));
         if now - *began > PERIOD {
-            (*last, *this, *began) = (*this, reading, now);
+            *last = *this;
+            *this = reading;
+            *began = now;
         }
         *this = reading.min(*this);
         (*this).min(*last)

@@ -88,7 +88,8 @@ impl Reporter {
 
     /// Makes the next report due now, and has it ask for one.
     pub fn ask(&mut self, now: Instant) {
-        (self.due, self.asks) = (Some(now), true);
+        self.due = Some(now);
+        self.asks = true;
     }
 
     pub fn report(&mut self, now: Instant, progress: Progress, rate: f64) -> Report {
@@ -104,7 +105,8 @@ impl Reporter {
             asks: self.asks,
             unreached: None,
         };
-        (self.due, self.asks) = (None, false);
+        self.due = None;
+        self.asks = false;
         self.last
     }
 }

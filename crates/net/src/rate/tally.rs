@@ -86,8 +86,8 @@ impl Tally {
             // Serial numbers wrap, so the start must not be left far behind.
             self.from = sample.first;
         }
-        let (frames, lost) =
-            (sample.frames.saturating_sub(early), sample.lost.saturating_sub(early));
+        let frames = sample.frames.saturating_sub(early);
+        let lost = sample.lost.saturating_sub(early);
         (frames >= early.max(1)).then_some(Sample { frames, lost, ..*sample })
     }
 
@@ -118,7 +118,8 @@ impl Tally {
     fn kept_up(&mut self, sample: &Sample) -> Option<f64> {
         let (delay, busy) = sample.delay?;
         let (least, busy_then) = self.least_delay.get_or_insert((delay, busy));
-        let (growth, sending) = ((delay - *least) as f64 / 1e6, busy - *busy_then);
+        let growth = (delay - *least) as f64 / 1e6;
+        let sending = busy - *busy_then;
         let grown = growth > GROWN_QUEUE && sample.is_data;
         if grown || !sample.is_data || growth < STANDING_QUEUE.as_secs_f64() {
             *least = if grown || !sample.is_data { delay } else { delay.min(*least) };

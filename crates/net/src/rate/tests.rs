@@ -54,14 +54,17 @@ impl Model {
 
     fn send(&mut self, capacity: f64, lie: impl Fn(Sample) -> Sample) {
         let budget = self.uplink.budget;
-        let (bytes, queue) = (budget * STEP.as_secs_f64(), self.queue);
+        let bytes = budget * STEP.as_secs_f64();
+        let queue = self.queue;
         let wanted = queue + (budget / capacity - 1.0) * STEP.as_secs_f64();
         self.queue = wanted.clamp(0.0, QUEUE);
         let loss = 0.01 + 0.99 * (wanted - QUEUE).max(0.0) * capacity / bytes;
-        let (end, mut samples) = (self.sent + bytes, Vec::new());
+        let end = self.sent + bytes;
+        let mut samples = Vec::new();
         while self.sent < end {
             let stint = (self.sent / STINT).floor();
-            let (peer, until) = (stint as usize % PEERS, end.min((stint + 1.0) * STINT));
+            let peer = stint as usize % PEERS;
+            let until = end.min((stint + 1.0) * STINT);
             let frames = ((until - self.sent) / 1500.0).ceil() as u32;
             let sample = Sample {
                 first: self.serials[peer],
@@ -73,9 +76,10 @@ impl Model {
                 noise: 0.01,
                 ..Sample::default()
             };
-            samples.push((peer, if peer % 3 == 0 { lie(sample) } else { sample }));
+            samples.push((peer, if peer.is_multiple_of(3) { lie(sample) } else { sample }));
             self.ballots[peer].sent(frames);
-            (self.serials[peer], self.sent) = (self.serials[peer] + frames, until);
+            self.serials[peer] += frames;
+            self.sent = until;
         }
         self.uplink.strain(self.now, bytes as usize, false);
         self.in_flight.push(samples);
@@ -139,7 +143,8 @@ fn receivers_that_overflow_do_not_lower_it_however_many_they_are() {
 fn a_small_cut_does_not_silence_word_of_a_swamped_uplink() {
     let mut model = Model::new();
     model.run(3, CEILING / 2.0, truth);
-    let (budget, serials) = (model.uplink.budget, model.serials.clone());
+    let budget = model.uplink.budget;
+    let serials = model.serials.clone();
     let sample =
         |peer: usize| Sample { first: serials[peer], node_pace: budget, ..Sample::default() };
     // Small messages meet the queue and are reported first. The data before them was mostly lost.

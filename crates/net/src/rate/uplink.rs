@@ -109,7 +109,8 @@ impl Ballot {
             self.clear += frames;
             // Small messages get through between the bursts that fill the uplink.
             if sample.is_data {
-                (self.troubled_at, self.congested) = (None, 0.0);
+                self.troubled_at = None;
+                self.congested = 0.0;
             }
             return false;
         }
@@ -118,8 +119,9 @@ impl Ballot {
             let estimate = sample.node_pace * share * BACK_OFF;
             self.estimate += (estimate - self.estimate) * frames / self.congested;
         }
-        (self.troubled, self.troubled_at, self.queue) =
-            (self.troubled + frames, Some(now), sample.queue);
+        self.troubled += frames;
+        self.troubled_at = Some(now);
+        self.queue = sample.queue;
         true
     }
 }
@@ -216,17 +218,23 @@ impl Uplink {
         let budget = estimate.min(least_cut).max(self.minimum);
         let budget = budget.max(self.budget / DEEPEST_CUT);
         if self.before.take().is_some() {
-            (self.step, self.next_trial, self.failed_at) = (STEPS.0, now + self.rest, Some(now));
+            self.step = STEPS.0;
+            self.next_trial = now + self.rest;
+            self.failed_at = Some(now);
             self.rest = (2 * self.rest).min(RESTS.1);
         } else if budget < DEEP_CUT * self.budget {
             // A deep cut is a poor estimate, so the search for the true rate starts at once.
-            (self.step, self.rest, self.next_trial) = (2.0 * STEPS.0, RESTS.0, now);
+            self.step = 2.0 * STEPS.0;
+            self.rest = RESTS.0;
+            self.next_trial = now;
             self.failed_at = None;
         } else {
-            (self.step, self.failed_at) = (STEPS.0, Some(now));
+            self.step = STEPS.0;
+            self.failed_at = Some(now);
             self.next_trial = self.next_trial.max(now + RESTS.0);
         }
-        (self.budget, self.strained) = (budget, 0.0);
+        self.budget = budget;
+        self.strained = 0.0;
     }
 
     fn is_proven(&self, now: Instant) -> bool {
@@ -237,15 +245,17 @@ impl Uplink {
     fn rise(&mut self) -> Option<Change> {
         if self.before.take().is_some() {
             self.step = (2.0 * self.step).min(STEPS.1);
-            (self.rest, self.failed_at) = ((self.rest / 2).max(RESTS.0), None);
+            self.rest = (self.rest / 2).max(RESTS.0);
+            self.failed_at = None;
         }
         if self.budget == self.ceiling {
             self.minimum = self.ceiling;
             return None;
         }
-        (self.before, self.minimum) =
-            (Some(self.budget), self.minimum.max(PROVEN_MINIMUM * self.budget));
-        (self.budget, self.strained) = ((self.budget * (1.0 + self.step)).min(self.ceiling), 0.0);
+        self.before = Some(self.budget);
+        self.minimum = self.minimum.max(PROVEN_MINIMUM * self.budget);
+        self.budget = (self.budget * (1.0 + self.step)).min(self.ceiling);
+        self.strained = 0.0;
         Some(Change::Rose)
     }
 }
