@@ -16,7 +16,7 @@ use crate::forks::Forks;
 use crate::order::{Cursor, WINDOW, horizon_after};
 use crate::parcel::MAX_WEIGHT;
 use crate::quota::Alarm;
-use crate::rule::{REACH, Rule};
+use crate::rule::{Question, REACH, Rule};
 use crate::snapshot::{Snapshot, Snapshots};
 use crate::sprint::Sprint;
 use crate::store::{BEHIND, STUMPS, Segments};
@@ -210,7 +210,19 @@ impl Replica {
                 return;
             }
             let Some(taken) = self.decide() else { return };
+            let Question { round, authors, patience } = self.cursor.question();
+            let skipped = authors.len() - taken.len();
             let step = self.cursor.advance(&self.dag, taken, &self.config);
+            tracing::debug!(
+                round,
+                patience,
+                skipped,
+                age = self.dag.top().saturating_sub(round),
+                booked = step.booked.len(),
+                undelivered =
+                    self.cursor.round.saturating_sub(self.delivery.round(self.cursor.round)),
+                "ordered a step"
+            );
             for place in step.blocks {
                 let node = self.dag.node(place);
                 if node.body().author == self.identity.me {

@@ -262,6 +262,15 @@ impl Replica {
             postpones: self.pleas.is_heeding(now),
         };
         self.depot.pledge(disk, &self.dag, &mut body);
+        tracing::debug!(
+            round,
+            late = body.tardy.len(),
+            votes = body.votes.len(),
+            parcel = body.parcel.map(|label| label.weight),
+            lacks = body.lacks.len(),
+            is_pulling = self.fetcher.is_waiting(),
+            "made a block"
+        );
         let digest = body.digest();
         self.own.sent(round, digest, &body.votes);
         let place =
