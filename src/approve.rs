@@ -31,7 +31,12 @@ pub struct Terms {
 impl Terms {
     /// The job's files.
     pub fn program(&self) -> Result<Program> {
-        Ok(self.job.program(&self.format)?.expect("the argument group requires one"))
+        Ok(self.program_if_any()?.expect("the argument group requires one"))
+    }
+
+    /// The same, for a command that may do without them.
+    pub fn program_if_any(&self) -> Result<Option<Program>> {
+        self.job.program(&self.format)
     }
 
     /// Shows the terms, and returns only if the bank agrees to them.

@@ -3,12 +3,14 @@
 use crate::{
     approve::{Terms, describe, warn},
     context::{Context, utc},
+    failure::Kind,
 };
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use std::path::PathBuf;
+use jiff::civil::Date;
+use std::{collections::BTreeSet, path::PathBuf};
 use tidewater_node::api::{
-    self, DEFAULT_MAX_CHANGE_PERCENT, ScheduleRequest, SessionRequest, Timetable,
+    self, DEFAULT_MAX_CHANGE_PERCENT, Program, ScheduleRequest, SessionRequest, Timetable,
 };
 use tidewater_tables::{Error, Source};
 
@@ -17,6 +19,8 @@ use tidewater_tables::{Error, Source};
 pub enum Schedule {
     /// Show what the sessions reveal and cost, and set the standing order of a prefix
     Set(Box<Order>),
+    /// Add or remove holidays, and leave the rest of a standing order as it is
+    Holidays(Holidays),
     /// List the standing orders, each with its next session
     List,
     /// Show a standing order, and what its next session reveals and costs
@@ -32,8 +36,65 @@ pub struct Which {
     prefix: Option<String>,
 }
 
+impl Which {
+    fn find(&self, context: &Context) -> Result<Option<api::Schedule>> {
+        context.ask(|node| match &self.prefix {
+            Some(prefix) => node.schedule_of(prefix),
+            None => node.schedule(),
+        })
+    }
+}
+
+/// The arguments of `schedule holidays`.
+#[derive(Args)]
+#[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
+pub struct Holidays {
+    #[command(flatten)]
+    which: Which,
+    /// Further dates without a session, such as 2030-12-25,2030-12-26
+    #[arg(long, value_name = "DATES", value_delimiter = ',', group = "change")]
+    add: Vec<Date>,
+    /// Dates that have a session after all
+    #[arg(long, value_name = "DATES", value_delimiter = ',', group = "change")]
+    remove: Vec<Date>,
+}
+
+impl Holidays {
+    fn change(self, context: &Context) -> Result<()> {
+        let Some(order) = self.which.find(context)? else {
+            return Err(Kind::Invalid.because(no_order(self.which.prefix)));
+        };
+        // The node takes months and days of one digit too.
+        let listed = order.timetable.holidays.iter().map(|text| Date::strptime("%Y-%m-%d", text));
+        let mut dates = listed.collect::<Result<BTreeSet<_>, _>>()?;
+        if let Some(date) = self.remove.iter().find(|date| !dates.contains(date)) {
+            return Err(Kind::Invalid.because(format!("{date} is no holiday of this order")));
+        }
+        dates.retain(|date| !self.remove.contains(date));
+        dates.extend(&self.add);
+        let prefix = order.timetable.prefix.clone();
+        let holidays = dates.iter().map(Date::to_string).collect();
+        let request = ScheduleRequest {
+            timetable: Timetable { holidays, ..order.timetable },
+            program: Program::Order(prefix.clone()),
+            cold: order.next.cold,
+        };
+        let set = context.ask(|node| node.set_schedule(&request))?;
+        for session in context.ask(|node| node.status())?.sessions {
+            let name = session.name;
+            if self.add.iter().any(|date| name.starts_with(&format!("{prefix}-{date}"))) {
+                eprintln!("warning: {name} has begun, and goes on unless a quorum cancels it");
+            }
+        }
+        context.print(&set, summary(&set))
+    }
+}
+
 /// The arguments of `schedule set`.
 #[derive(Args)]
+#[command(mut_group("job", |group| group.required(false)))]
+#[command(mut_arg("disclose", |level| level.requires("job")))]
+#[command(mut_arg("tables", |tables| tables.requires("job")))]
 #[command(group = clap::ArgGroup::new("time").required(true))]
 pub struct Order {
     /// Sessions are named PREFIX-YYYY-MM-DD, by the date of their cut-off in its time zone. With
@@ -57,7 +118,8 @@ pub struct Order {
     /// How long before its cut-off each session is approved [default: 720]
     #[arg(long, value_name = "MINUTES")]
     lead_minutes: Option<u32>,
-    /// Take each night's catalogue or tables from the terms that this member approves
+    /// Take each night's catalogue or tables from the terms that this member approves. The job may
+    /// then be left out, if the prefix has an order or has had a night
     #[arg(long, value_name = "BANK")]
     follow: Option<String>,
     /// How many limits that member alone may change, or cells remove, in per cent of the rows
@@ -76,7 +138,12 @@ impl Order {
         if let Some(path) = &self.holidays_file {
             holidays.extend(read_holidays(&Source::open(path)?)?);
         }
-        let (name, program, cold) = (prefix.clone(), terms.program()?, terms.cold);
+        let followed = follow.as_ref().map(|_| Program::Order(prefix.clone()));
+        let Some(program) = terms.program_if_any()?.or(followed) else {
+            let cause = "give --catalogue or --program; only an order with --follow needs neither";
+            return Err(Kind::Invalid.because(cause));
+        };
+        let (name, cold) = (prefix.clone(), terms.cold);
         let timetable = Timetable {
             prefix,
             cutoff,
@@ -148,19 +215,17 @@ impl Schedule {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Set(order) => order.set(context),
+            Self::Holidays(holidays) => holidays.change(context),
             Self::List => {
                 let orders = context.ask(|node| node.schedules())?;
                 let texts: Vec<_> = orders.iter().map(summary).collect();
                 let text = if texts.is_empty() { NO_ORDER.into() } else { texts.join("\n\n") };
                 context.print(&orders, text)
             }
-            Self::Show(Which { prefix }) => {
-                let order = context.ask(|node| match &prefix {
-                    Some(prefix) => node.schedule_of(prefix),
-                    None => node.schedule(),
-                })?;
+            Self::Show(which) => {
+                let order = which.find(context)?;
                 let text = |own| format!("{}\n\n{}", summary(own), describe(&own.next));
-                context.print(&order, order.as_ref().map_or(no_order(prefix), text))
+                context.print(&order, order.as_ref().map_or(no_order(which.prefix), text))
             }
             Self::Clear(Which { prefix }) => {
                 context.ask(|node| match &prefix {

@@ -84,6 +84,11 @@ def test_a_schedule_and_a_cancellation(folders: list[Path]) -> None:
     order = node.set_schedule("n", CATALOGUE, cutoff=time, holidays=holidays, lead_minutes=1)
     assert order["timetable"]["holidays"] == ["2030-12-25"]
     assert json.loads(tidewater(folders[1], "schedule", "show", "--json")) == node.schedule()
+    changed = node.change_holidays(add=[date(2031, 1, 1)], remove=holidays)
+    assert changed["timetable"] == order["timetable"] | {"holidays": ["2031-01-01"]}
+    leader = Client.from_folder(folders[0]).status()["bank"]
+    following = node.set_schedule("n", cutoff=time, lead_minutes=1, follow=leader)
+    assert following["next"]["source"] == order["next"]["source"]
     other = node.set_schedule("m", CATALOGUE, cutoff="10:00,14:00 UTC", lead_minutes=1)
     assert other["next"]["name"][-5:] in ("-1000", "-1400")
     assert node.schedules() == [node.schedule("m"), node.schedule("n")]

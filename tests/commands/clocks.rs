@@ -3,7 +3,7 @@
 use crate::desk::Desk;
 use std::{
     fs::File,
-    process::{Command, Stdio},
+    process::{Child, Command, Stdio},
     thread::sleep,
     time::Duration,
 };
@@ -26,26 +26,33 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 }
 "#;
 
-fn set_ahead(desk: &Desk, seconds: u64) {
+pub fn set_ahead(desk: &Desk, seconds: u64) {
     File::create(desk.path("ahead")).unwrap().set_len(seconds).unwrap();
+}
+
+/// Starts a node whose clock [`set_ahead`] moves.
+pub fn start_shifted(desk: &Desk, bank: &str) -> Child {
+    if !desk.path("shift.so").exists() {
+        desk.write("shift.c", SHIFT);
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", "shift.c", "-o", "shift.so", "-ldl"]);
+        assert!(compiler.current_dir(desk.path("")).status().unwrap().success());
+    }
+    let mut node = desk.command(&format!("-C {bank} node"));
+    node.env("LD_PRELOAD", desk.path("shift.so")).stdout(Stdio::null()).stderr(Stdio::null());
+    node.spawn().unwrap()
 }
 
 /// Starts the first node again, with a clock that can be moved.
 fn restart(desk: &mut Desk) {
     desk.nodes[0].kill().and_then(|()| desk.nodes[0].wait()).unwrap();
-    let mut node = desk.command("-C a node");
-    node.env("LD_PRELOAD", desk.path("shift.so")).stdout(Stdio::null()).stderr(Stdio::null());
-    desk.nodes[0] = node.spawn().unwrap();
+    desk.nodes[0] = start_shifted(desk, "a");
     desk.ok("-C a status --wait --timeout 60");
 }
 
 #[test]
 fn a_wrong_clock_neither_discards_a_result_nor_approves_a_later_night() {
     let mut desk = Desk::running();
-    desk.write("shift.c", SHIFT);
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "shift.c", "-o", "shift.so", "-ldl"]);
-    assert!(compiler.current_dir(desk.path("")).status().unwrap().success());
     desk.each("approve night --catalogue catalogue.csv --yes");
     desk.each("submit night book.csv --timeout 60");
     desk.vote("cutoff night");

@@ -7,6 +7,7 @@ mod desk;
 #[cfg(target_os = "linux")]
 mod hardships;
 mod means;
+mod orders;
 mod paths;
 mod upgrade;
 

@@ -1,6 +1,9 @@
 //! The upgrade as an operator meets it. The node's own tests cover each kind of old folder.
 
-use crate::desk::Desk;
+use crate::{
+    clocks::{set_ahead, start_shifted},
+    desk::Desk,
+};
 use serde_json::Value;
 use std::{
     collections::BTreeMap,
@@ -11,6 +14,7 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
+use tidewater_program::library::{Disclosure, clearing_source};
 
 const BANKS: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
 
@@ -99,6 +103,36 @@ fn upgrade_in_mid_night(case: &str) {
     assert!(
         desk.ok("-C dogwood result again --wait --timeout 60 --table groups").contains("1093.80")
     );
+}
+
+/// Last night the followers took alder's limit of 275.00, where their own files have 250.00.
+#[test]
+fn a_followers_first_night_after_the_upgrade_has_last_nights_catalogue_and_todays_text() {
+    const DAY_S: u64 = 86_400;
+    let mut desk = unpack("second-settled");
+    // The nodes' clocks show 17:00 on a day after the recorded night, whatever today's date is.
+    let recorded_s = recorded(&desk, "/v1/schedule")["next"]["cutoff_unix_s"].as_u64().unwrap();
+    let now_s = tidewater_clock::unix().as_secs();
+    let shown_s = recorded_s.max(now_s).next_multiple_of(DAY_S) + 17 * 3600;
+    set_ahead(&desk, shown_s - now_s);
+    let night = jiff::Timestamp::from_second(shown_s as i64).unwrap().strftime("nightly-%F");
+    for bank in &BANKS[1..] {
+        desk.nodes.push(start_shifted(&desk, bank));
+    }
+
+    // Alder is away, and the night is past halfway. One follower gives its first file again.
+    let order = "schedule set nightly --cutoff-utc 18:00 --follow alder --yes";
+    for (bank, job) in BANKS[1..].iter().zip(["--catalogue catalogue.csv", "", ""]) {
+        desk.eventually(&format!("-C {bank} status"), |_, status| status.contains("caught-up"));
+        desk.ok(&format!("-C {bank} {order} {job}"));
+    }
+    for bank in &BANKS[1..] {
+        desk.ok(&format!("-C {bank} watch {night} --until open --timeout 60"));
+        desk.ok(&format!("-C {bank} terms {night} --out {bank}-terms"));
+        assert!(desk.read(&format!("{bank}-terms/catalogue.csv")).contains("zen/fx,zen,275"));
+        let terms = desk.json(&format!("-C {bank} terms {night}"));
+        assert_eq!(terms["preview"]["source"], clearing_source(Disclosure::Groups, false));
+    }
 }
 
 /// Starts alder again and again, and kills it after ever more changes to its data folder, until

@@ -24,8 +24,8 @@ pub(crate) fn job(program: Program, banks: &[String]) -> Result<Arc<Job>, Proble
                 tables.into_iter().map(Source::try_from).collect::<Result<_, _>>()?;
             Source::try_from(source)?.text().and_then(|text| read_job(&text, banks, &tables))
         }
-        Program::Proposed(_) => {
-            return Err(Problem::invalid("give the job itself here, and no digest"));
+        Program::Proposed(_) | Program::Order(_) => {
+            return Err(Problem::invalid("give the job itself here, and no digest or prefix"));
         }
         Program::Interrupted(_) => {
             return Err(Problem::invalid("only a single session can run an interrupted one again"));

@@ -129,21 +129,47 @@ class Client:
         """Sets the standing order of a prefix.
 
         `cutoff` is like `"17:00 America/New_York"`, or `"10:00,14:00 Europe/London"` for several.
+        With `follow`, the job may be left out, if the prefix has an order or has had a night.
         """
         timetable = {
             "prefix": prefix,
             "cutoff": cutoff,
             "days": list(days),
-            "holidays": [day if isinstance(day, str) else f"{day:%Y-%m-%d}" for day in holidays],
+            "holidays": _days(holidays),
             "lead_minutes": lead_minutes,
             "follow": follow,
             "max_change_percent": max_change_percent,
         }
-        request = {"timetable": timetable, "program": describe_job(catalogue, job), "cold": cold}
+        has_job = follow is None or catalogue is not None or bool(job)
+        program = describe_job(catalogue, job) if has_job else {"order": prefix}
+        request = {"timetable": timetable, "program": program, "cold": cold}
         answer = dict(self._line.ask("PUT", "/v1/schedule", request))
         for warning in answer["next"]["warnings"]:
             warnings.warn(warning, CatalogueWarning, stacklevel=2)
         return answer
+
+    def change_holidays(
+        self,
+        prefix: str | None = None,
+        *,
+        add: Iterable[date | str] = (),
+        remove: Iterable[date | str] = (),
+    ) -> Json:
+        """Adds or removes holidays, and leaves the rest of a standing order as it is."""
+        order = self.schedule(prefix)
+        if order is None:
+            raise ValueError("there is no such standing order")
+        timetable = order["timetable"]
+        holidays = set(timetable["holidays"])
+        removed = set(_days(remove))
+        if not removed <= holidays:
+            raise ValueError(f"{min(removed - holidays)} is no holiday of this order")
+        request = {
+            "timetable": timetable | {"holidays": sorted((holidays - removed).union(_days(add)))},
+            "program": {"order": timetable["prefix"]},
+            "cold": order["next"]["cold"],
+        }
+        return dict(self._line.ask("PUT", "/v1/schedule", request))
 
     def schedules(self) -> list[Json]:
         """The standing orders, each with its next session."""
@@ -374,6 +400,10 @@ def _has_reached(progress: Json, until: str) -> bool:
         return bool(session["phase"] != "approving")
     stocked = all(session["stock"].get(kind, 0) >= n for kind, n in session["demand"].items())
     return until == "open" or (until == "stocked" and stocked)
+
+
+def _days(days: Iterable[date | str]) -> list[str]:
+    return [day if isinstance(day, str) else f"{day:%Y-%m-%d}" for day in days]
 
 
 def _schedule(prefix: str | None) -> str:

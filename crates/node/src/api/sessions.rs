@@ -39,6 +39,9 @@ pub enum Program {
     /// That of the session of this name, which an upgrade interrupted. Approving it also files the
     /// figures that this bank had given that session.
     Interrupted(String),
+    /// That of this prefix's standing order, or else of the prefix's last night. A follower that sets
+    /// its order with it vouches for no catalogue.
+    Order(String),
 }
 
 /// A session to preview or approve. It opens when a quorum has approved exactly the same.

@@ -6,7 +6,7 @@ use crate::{
     hub::{Hub, View, unix_ms},
     proposals::{cutoff_unix_s, stored},
     results,
-    standing::Standing,
+    standing::{Standing, is_of_series},
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -100,6 +100,24 @@ pub(super) fn latest(hub: &Hub, order: &Standing) -> Result<Option<Baseline>, Pr
     let last = view.results.iter().rfind(|result| !result.abandoned);
     let last = last.map_or(Ok(None), |last| read(hub, last))?;
     Ok(last.and_then(|last| fitted(last, order)))
+}
+
+/// The job of a prefix's order, or else that of its last night.
+pub(crate) fn job_of(hub: &Hub, prefix: &str) -> Result<Arc<Job>, Problem> {
+    let view = hub.view();
+    if let Some(order) = view.orders.all.get(prefix) {
+        return Ok(order.job.clone());
+    }
+    let nights = view.results.iter().filter(|it| !it.abandoned && is_of_series(&it.name, prefix));
+    let last = nights.max_by_key(|night| &night.name);
+    let last = last.map_or(Ok(None), |last| read(hub, last))?.ok_or_else(|| {
+        let cause = format!(
+            "this bank has no standing order for {prefix:?}, and no result of such a night to take \
+             the job from; give a catalogue or a program"
+        );
+        Problem::new(Code::NotFound, cause)
+    })?;
+    Ok(renewed(&last.job).unwrap_or(last.job))
 }
 
 fn fitted(last: Baseline, order: &Standing) -> Option<Baseline> {

@@ -10,6 +10,8 @@ mod night;
 mod scales;
 mod status;
 
+pub(crate) use baseline::job_of;
+
 use crate::{
     api::{Problem, Scheduled},
     hub::{Hub, View, blocking, unix_ms},

@@ -8,7 +8,7 @@ use crate::{
     api::*,
     hub::{Hub, View, blocking, parsing, unix_ms},
     proposals,
-    schedule::change,
+    schedule::{change, job_of},
     standing::Standing,
     terms,
 };
@@ -118,12 +118,17 @@ fn read_order(hub: &Hub, body: &Bytes) -> Result<Standing, Problem> {
     }
     let earlier = view.orders.all.get(&timetable.prefix).map(Arc::as_ref);
     let blame = proposals::blame(&program);
-    let job = proposals::job(program, &banks).map_err(&blame)?;
+    let is_own_job = !matches!(program, Program::Order(_));
+    let job = match program {
+        Program::Order(prefix) if prefix == timetable.prefix => job_of(hub, &prefix)?,
+        program => proposals::job(program, &banks).map_err(&blame)?,
+    };
     let order = Standing::new(timetable, job, cold).map_err(Problem::invalid)?;
     let night = order.proposal(&order.next(unix_ms() / 1000));
     let means = hub.means(service.identity.roster.id());
     proposals::check_means(&night, banks.len(), &means).map_err(blame)?;
-    Ok(order.set_at(unix_ms(), earlier))
+    let order = order.set_at(unix_ms(), earlier);
+    Ok(if is_own_job { order } else { order.without_own_job(earlier) })
 }
 
 /// Gives the new terms to unopened sessions that the earlier order approved, and that are not due.

@@ -8,7 +8,7 @@ use crate::{
     api::*,
     hub::{Hub, View, parsing, unix_ms},
     proposals, report,
-    schedule::skip,
+    schedule::{job_of, skip},
     terms,
     upgrade::interrupted,
 };
@@ -108,6 +108,7 @@ async fn propose(
                 let terms = interrupted::terms(&hub, &old, &name)?;
                 (terms.job, terms.cold || cold, Some(old))
             }
+            Program::Order(prefix) => (job_of(&hub, &prefix)?, cold, None),
             program => (proposals::job(program, &banks)?, cold, None),
         };
         let proposal = Proposal { name, job, cutoff, cold };

@@ -73,6 +73,18 @@ impl Standing {
         Self { set_unix_ms, since_unix_ms, ..self }
     }
 
+    /// The same order, where the bank gave no job of its own. If it only changes the holidays of the
+    /// earlier order, the sessions that the bank has cancelled stay so.
+    pub fn without_own_job(self, earlier: Option<&Self>) -> Self {
+        let set_unix_ms = earlier.map_or(0, |earlier| earlier.set_unix_ms);
+        let amended = earlier.filter(|earlier| {
+            let holidays = self.timetable.holidays.clone();
+            self.timetable == Timetable { holidays, ..earlier.timetable.clone() }
+        });
+        let skipped = amended.map(|earlier| earlier.skipped.clone()).unwrap_or_default();
+        Self { set_unix_ms, skipped, ..self }
+    }
+
     /// Whether the bank gave its job after the session with this name and cut-off was due. If not, that
     /// session had its chance to take the job, which is then no copy of the day's.
     pub fn is_newer_than(&self, name: &str, cutoff_unix_s: u64, now_unix_s: u64) -> bool {
@@ -113,9 +125,9 @@ impl Standing {
         night.filter(|night| !self.skipped.contains(&night.name))
     }
 
-    /// Whether a name is the prefix and a date, and perhaps more, as that of a rerun is.
+    /// [`is_of_series`] for this order's prefix.
     pub fn is_of_series(&self, name: &str) -> bool {
-        calendar::date_in(name, &self.timetable.prefix).is_some()
+        is_of_series(name, &self.timetable.prefix)
     }
 
     pub fn proposal(&self, night: &Scheduled) -> Proposal {
@@ -126,6 +138,11 @@ impl Standing {
             cold: self.cold,
         }
     }
+}
+
+/// Whether a name is the prefix and a date, and perhaps more, as that of a rerun is.
+pub(crate) fn is_of_series(name: &str, prefix: &str) -> bool {
+    calendar::date_in(name, prefix).is_some()
 }
 
 #[cfg(test)]

@@ -112,6 +112,22 @@ fn one_member_cannot_undo_a_regrouping_while_its_first_session_is_running() {
 }
 
 #[test]
+fn a_follower_that_gives_no_job_takes_last_nights_and_vouches_for_none() {
+    let consortium = Consortium::found(4);
+    let (follower, cutoff) = (consortium.banks[1].client(), halfway_in(290));
+    let program = Program::Order("night".into());
+    let request = ScheduleRequest { program, ..order(cutoff, "", LEADER) };
+    assert!(refusal(follower.set_schedule(&request)).message.contains("give a catalogue"));
+    consortium.night(&clearing("night-2020-01-01", &catalogue()), "");
+    follower.set_schedule(&request).unwrap();
+    consortium.night(&clearing("night-2020-01-02", &regrouped()), "");
+    // Nor does setting it again make that first catalogue the day's.
+    follower.set_schedule(&request).unwrap();
+    set(&consortium.banks[0], cutoff, &catalogue(), None);
+    assert_waits_for_backing(&consortium);
+}
+
+#[test]
 fn one_member_cannot_open_a_night_from_before_the_orders_were_set() {
     let consortium = Consortium::found(4);
     let (first, cutoff) = (&consortium.banks[0], now() + 5);
@@ -234,31 +250,16 @@ fn each_prefix_has_its_own_order_and_an_order_may_have_several_cut_offs() {
 }
 
 #[test]
-fn the_second_releases_orders_get_todays_text_and_keep_last_nights_catalogue() {
+fn the_second_releases_orders_get_todays_text() {
     let mut consortium = unpack("second-settled");
     assert!(check_upgrade(&consortium.banks[1].folder).unwrap().order_renewed);
     start(&mut consortium, &[1, 2, 3]);
     let source = clearing_source(Disclosure::Groups, false);
-    // Fourteen hours ahead, so that even on the day of the recording this is a later night.
-    let cutoff = format!("{} Pacific/Kiritimati", time_of_day(halfway_in(0) + 14 * 3600));
     for bank in consortium.running() {
         let stored = bank.client().schedule().unwrap().unwrap();
         assert_eq!(stored.next.source, source);
         assert_eq!(stored.timetable.follow.as_deref(), Some("alder"));
-        let timetable = Timetable {
-            cutoff: Some(cutoff.clone()),
-            cutoff_utc: None,
-            lead_minutes: Some(10),
-            ..stored.timetable
-        };
-        let catalogue = TextFile::new("first.csv", "cell,group,limit\nzen/fx,zen,250.00\n");
-        let program = Program::Clearing { catalogue, disclose: Disclosure::Groups };
-        bank.client().set_schedule(&ScheduleRequest { timetable, program, cold: false }).unwrap();
     }
-    let name = scheduled(&consortium.banks[1]).name;
-    assert!(opened_on(&consortium, &name).contains("zen/fx,zen,275\n"));
-    let terms = consortium.banks[1].client().terms(&name, &TermsRequest::default()).unwrap();
-    assert_eq!(terms.preview.source, source);
 }
 
 #[test]

@@ -9,7 +9,6 @@ use std::{
 };
 use tidewater_base::{Digest, Release, Upgrade};
 use tidewater_node::{Client, Hooks, Node, RELEASE, api::*, check_upgrade};
-use tidewater_program::library;
 use tidewater_protocol::this_release;
 
 /// Every file under a folder.
@@ -260,39 +259,4 @@ fn the_upgrade_drops_a_setting_that_only_the_first_release_had() {
     fs::write(&path, &old).unwrap();
     let refusal = consortium.banks[0].folder.config().unwrap_err().to_string();
     assert!(refusal.contains("handover_grace_s"), "{refusal}");
-}
-
-/// Last night the followers took alder's limit of 275.00, where their own files have 250.00.
-#[test]
-fn a_followers_first_night_after_the_upgrade_has_last_nights_catalogue_and_todays_text() {
-    let mut consortium = unpack("second-settled");
-    start(&mut consortium, &[1, 2, 3]);
-    let own = fs::read_to_string(consortium.root.path().join("catalogue.csv")).unwrap();
-    let catalogue = TextFile::new("catalogue.csv", &own);
-    let program = Program::Clearing { catalogue, disclose: library::Disclosure::Groups };
-    // Only the times move, so that a session is due now and is past halfway. With two a day its
-    // name is a new one, even on the day of the recording.
-    let soon = tidewater_clock::unix().as_secs() + 240;
-    let [first, second] = [soon, soon + 43_200].map(|at| time_of_day(at)[..5].to_owned());
-    let mut name = String::new();
-    for bank in consortium.running() {
-        let kept = bank.client().schedule().unwrap().unwrap().timetable;
-        assert_eq!(kept.follow.as_deref(), Some("alder"));
-        let cutoff = Some(format!("{first},{second} UTC"));
-        let timetable = Timetable { cutoff, cutoff_utc: None, lead_minutes: Some(10), ..kept };
-        let request = ScheduleRequest { timetable, program: program.clone(), cold: false };
-        bank.client().set_schedule(&request).unwrap();
-        name = bank.client().status().unwrap().scheduled.unwrap().name;
-    }
-    for bank in consortium.running() {
-        eventually("the night", || match bank.client().session(&name) {
-            Ok(Progress::Running(session)) => session.approved && session.phase == Phase::Open,
-            _ => false,
-        });
-        let request = TermsRequest { files: true, ..TermsRequest::default() };
-        let terms = bank.client().terms(&name, &request).unwrap();
-        assert!(terms.files["catalogue.csv"].contains("zen/fx,zen,275"), "{:?}", terms.files);
-        let today = library::clearing_source(library::Disclosure::Groups, false);
-        assert_eq!(terms.preview.source, today);
-    }
 }
