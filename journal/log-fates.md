@@ -47,12 +47,22 @@ votes, so the second step is needed, which is also four hops. The rest is one li
 Ranking a few spares with the quick could bring the deaths alone to three hops. Blocks do not say who comes 68th, and the
 case with a forker would gain nothing, so I left it.
 
-## What it costs
+## How patient to be
 
-A quick block that misses the next round's quorum used to be taken one hop late. Now it is skipped, and is ordered as history
-two hops late. That shows only when messages are often late. At n = 16 with no parity, so that 1% of all messages take a further
-round trip and a half, the median vote takes 1.63 s where it took 1.47, and the 99th percentile 3.4 s where it took 1.9. With
-parity nothing changed, and with five dead the 99th percentile fell from 2.35 s to 1.60.
+I first gave the quick a patience of 1, so that a dead slot cost nothing. A quick block that missed half the next round then split it, and could go on to its anchor.
+Real machines have such hiccups under load. So I added noise to the model: each party, as sender and as receiver, is slow in a sixth of all 200 ms spans.
+
+Seconds for a vote at n = 40, as median, 90th and 99th percentile:
+
+| | Slow by up to 150 ms | Up to 400 ms |
+|---|---|---|
+| The first rule | 1.52, 1.71, 1.81 | 1.82, 2.17, 2.42 |
+| Patience 1 | 1.49, 1.84, 2.14 | 1.88, 3.25, 4.60 |
+| Patience 2 | 1.52, 1.71, 1.81 | 1.80, 2.14, 2.41 |
+| **Patience 2, or 1 for a block that lacks t/2 of the quick** | **1.52, 1.71, 1.81** | **1.80, 2.16, 2.52** |
+
+A patience of 2 costs the seal nothing after a few deaths, as it needs the second step then anyway. It would cost a hop after many, which the last row wins back.
+What a block backs without a certificate may be any function of its history, so agreement does not depend on this.
 
 ## Is it right?
 

@@ -40,4 +40,4 @@ every vote again in a parcel, since its blocks always looked overdue.
 | **A party that is not among the quick spends a 25th of its uplink on blocks** | Kept. If it is needed it becomes quick within three rounds. |
 
 At 20 Mbit/s among 100 that is a block every 1.2 s, or 0.8 Mbit/s (calculated). In the log's tests such a party sent each peer 19 messages in 144 rounds. Its own votes wait 0.6 s longer
-on average. It relies on a dead slot being [skipped at no cost](log-fates.md).
+on average. It relies on an empty slot of the second step being [skipped as fast](log-fates.md) as a full one is taken.

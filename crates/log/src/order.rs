@@ -30,6 +30,11 @@ pub fn horizon_after(round: u64) -> u64 {
     (round + 1).saturating_sub(WINDOW).max(1)
 }
 
+/// So many of the quick are seldom late together. If t parties die, about two thirds of them are quick.
+fn many_deaths(committee: Committee) -> usize {
+    committee.t().div_ceil(2)
+}
+
 /// What one step adds to the order, if the application is to hear of it.
 pub struct Commit {
     pub round: u64,
@@ -174,11 +179,16 @@ impl Cursor {
     }
 
     /// The slots that the next step waits for.
-    pub fn question(&self) -> Question {
-        match self.halfway {
-            None => Question { round: self.round + 1, authors: self.ranks.quick, patience: 1 },
-            Some(halfway) => halfway.second_step,
-        }
+    pub fn question(&self, committee: Committee) -> Question {
+        // With a patience of one, a quick author's hiccup would split the next round, and at times
+        // leave the slot to its anchor. So that is kept for when many have died.
+        let first_step = Question {
+            round: self.round + 1,
+            authors: self.ranks.quick,
+            patience: 2,
+            haste: Some(many_deaths(committee)),
+        };
+        self.halfway.map_or(first_step, |halfway| halfway.second_step)
     }
 
     /// What the second step asks, after a first that took this many blocks.
@@ -187,12 +197,12 @@ impl Cursor {
         let round = self.round + 1;
         if taken == 0 {
             // With full patience, any quorum of slots has an honest one that is taken.
-            return Question { round, authors: quick | slower, patience: REACH };
+            return Question { round, authors: quick | slower, patience: REACH, haste: None };
         }
         // With so many of the quick gone, most of the slower are needed for a quorum, and so are
         // pointed at a round sooner.
-        let are_needed = 2 * (quick.len() - taken) >= committee.t();
-        Question { round, authors: slower, patience: if are_needed { 1 } else { 2 } }
+        let are_needed = quick.len() - taken >= many_deaths(committee);
+        Question { round, authors: slower, patience: if are_needed { 1 } else { 2 }, haste: None }
     }
 
     /// Takes the next step, given the answer to its question.

@@ -210,7 +210,8 @@ impl Replica {
                 return;
             }
             let Some(taken) = self.decide() else { return };
-            let Question { round, authors, patience } = self.cursor.question();
+            let Question { round, authors, patience, .. } =
+                self.cursor.question(self.dag.committee());
             let skipped = authors.len() - taken.len();
             let step = self.cursor.advance(&self.dag, taken, &self.config);
             tracing::debug!(
@@ -281,7 +282,7 @@ impl Replica {
     fn decide(&mut self) -> Option<Vec<Place>> {
         let dag = &self.dag;
         let leaders = &mut self.leaders;
-        self.rule.answer(dag, self.cursor.question(), &mut |round| {
+        self.rule.answer(dag, self.cursor.question(dag.committee()), &mut |round| {
             let round = round + REACH as u64;
             let bodies = dag.nodes(round).iter().map(|node| node.body());
             leaders.elect(dag.committee(), round, bodies.map(|body| (body.author, body.share)))

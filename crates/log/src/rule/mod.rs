@@ -22,7 +22,7 @@
 //! parties jump rounds. With full patience nobody backs a skip of the honest ones among them, so
 //! round r+5 takes them. Each election thus gives an anchor with probability over 1/3.
 //!
-//! A short patience skips a dead author's slot as soon as a live one is taken. But it lets a hostile
+//! A short patience skips a dead author's slot about as soon as a live one is taken. But it lets a hostile
 //! scheduler have every slot skipped, so anchors never use it. The same slot may get different fates
 //! under different patiences: each is an agreement of its own.
 
@@ -47,6 +47,8 @@ pub struct Question {
     pub authors: PartySet,
     /// From this many rounds on, a block that has nothing of a slot backs a skip.
     pub patience: usize,
+    /// A block that has nothing of at least this many of the slots does so at once.
+    pub haste: Option<usize>,
 }
 
 /// Elects the leader of a round, once enough shares are in the DAG.
@@ -93,7 +95,7 @@ impl Rule {
                 Some(poll) => poll,
                 None => {
                     let authors = PartySet::from_iter([elect(later)?]);
-                    Poll::new(Question { round: later, authors, patience: REACH })
+                    Poll::new(Question { round: later, authors, patience: REACH, haste: None })
                 }
             };
             let taken = self.decide(dag, &mut poll, elect);

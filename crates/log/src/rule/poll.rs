@@ -157,11 +157,14 @@ impl Poll {
             let is_forked = backed[author].is_some();
             backed[author] = Some(if is_forked { author } else { fate });
         }
+        let lacking =
+            self.question.authors.iter().filter(|author| backed[*author].is_none()).count();
+        let is_hasty = self.question.haste.is_some_and(|haste| lacking >= haste);
         // A certificate overrides what the history suggests, and the block's own overrides a parent's.
         for fate in inherited.iter().chain(ballot.certified.iter()) {
             backed[authors[fate]] = Some(fate);
         }
-        let is_time_up = place.round - fates.round >= self.question.patience as u64;
+        let is_time_up = is_hasty || place.round - fates.round >= self.question.patience as u64;
         let choice = |author: Party| backed[author].or(is_time_up.then_some(author));
         ballot.backed = self.open.iter().filter_map(choice).collect();
         ballot

@@ -74,7 +74,8 @@ fn view(
             // Each slot is asked about in one way, and the same at every party.
             let patience = [1, 2, REACH][(seed + round) as usize % 3];
             let key = (round, author, patience);
-            let question = Question { round, authors: PartySet::from_iter([author]), patience };
+            let question =
+                Question { round, authors: PartySet::from_iter([author]), patience, haste: None };
             let rule = rules.entry(key).or_default();
             let Some(taken) = rule.answer(&dag, question, &mut elect) else { continue };
             let fate = taken.first().map(|place| dag.node(*place).digest);
@@ -132,8 +133,12 @@ fn every_anchor_agrees_with_a_fate_that_held_at_the_last_moment() {
     let mut by_anchor = [0; 2];
     for case in 0..1200 {
         let patience = [1, 2, REACH][case % 3];
-        let question =
-            Question { round: 1, authors: PartySet::from_iter([case / 3 % 2]), patience };
+        let question = Question {
+            round: 1,
+            authors: PartySet::from_iter([case / 3 % 2]),
+            patience,
+            haste: None,
+        };
         let counted = |dag: &Dag| {
             let mut poll = Poll::new(question);
             poll.count(dag);
@@ -196,7 +201,7 @@ fn is_taken(blocks: &[Block], patience: usize, has_coin: bool) -> Option<bool> {
             dag.insert(block.body.digest(), hinted);
         }
     }
-    let question = Question { round: 1, authors: PartySet::from_iter([0]), patience };
+    let question = Question { round: 1, authors: PartySet::from_iter([0]), patience, haste: None };
     let taken: Vec<Place> =
         Rule::default().answer(&dag, question, &mut |_| has_coin.then_some(3))?;
     Some(!taken.is_empty())

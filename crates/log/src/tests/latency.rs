@@ -183,7 +183,8 @@ fn votes_commit_within_the_target_on_a_lossy_wide_area_network() {
 /// With parity, fewer than one message in 30,000 is late, so the test above meets hardly any.
 #[test]
 fn votes_commit_within_the_target_when_parity_repairs_nothing() {
-    assert!(measure(16, [0, 0, 0], 100, 0).0 < 2.5);
+    // Even the slowest must: a quick author that is late once should not send its slot to an anchor.
+    assert!(measure(16, [0, 0, 0], 100, 0).1 < 2.5);
     assert!(measure(16, [5, 0, 0], 100, 0).0 < 2.5);
 }
 
