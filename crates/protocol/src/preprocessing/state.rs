@@ -15,13 +15,13 @@ pub struct Preprocessing {
     pub lots: BTreeMap<LotId, Lot>,
     /// Every lot below this id is decided, but for lots of masks.
     pub recent_from: LotId,
-    /// The attempts that a conviction has tainted.
-    pub cheated_attempts: u32,
+    /// The attempts that a conviction or a stranded party has tainted.
+    pub condemned_attempts: u32,
 }
 
 impl Preprocessing {
     pub(crate) fn new(session: SessionId) -> Self {
-        Self { lots: BTreeMap::new(), recent_from: LotId(session.0), cheated_attempts: 0 }
+        Self { lots: BTreeMap::new(), recent_from: LotId(session.0), condemned_attempts: 0 }
     }
 }
 
@@ -254,8 +254,7 @@ pub struct Setbacks {
     pub doubts: PartySet,
     /// Whether the attempt has had its one trial.
     pub is_tried: bool,
-    /// Whether a dealer of a lot on the tape has been convicted for it.
-    pub is_cheated: bool,
-    /// Whether some party has said that it cannot regain its shares of the tape.
-    pub is_stranding: bool,
+    /// Whether a dealer of a lot on the tape was convicted for it, or some party has said that it
+    /// cannot regain its shares.
+    pub needs_new_stock: bool,
 }

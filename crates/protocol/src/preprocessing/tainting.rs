@@ -13,15 +13,13 @@ use tidewater_base::Party;
 impl Session {
     /// Whether the attempt should be replaced even if nothing waits for it yet.
     pub fn needs_new_stock(&self) -> bool {
-        let setbacks = &self.online.attempt.setbacks;
-        setbacks.is_cheated || setbacks.is_stranding
+        self.online.attempt.setbacks.needs_new_stock
     }
 
-    /// The earlier attempts that no conviction ended. Each conviction costs the liars a member, so
-    /// only the others make the wait for a new attempt longer.
+    /// The earlier attempts that neither a conviction nor a stranded party ended. Those are few for
+    /// each roster, so only the others make the wait for a new attempt longer.
     pub fn unexplained_attempts(&self) -> u32 {
-        let is_cheated = self.online.attempt.setbacks.is_cheated;
-        let explained = self.preprocessing.cheated_attempts - u32::from(is_cheated);
+        let explained = self.preprocessing.condemned_attempts - u32::from(self.needs_new_stock());
         self.online.attempt.number.saturating_sub(explained)
     }
 
@@ -48,17 +46,16 @@ impl Session {
         attempt: AttemptId,
     ) -> Result<(), Rejected> {
         self.check_stranded(env.record, env.limits, party)?;
-        let attempt = self.online.attempt.named(attempt)?;
-        attempt.tainted = true;
-        attempt.setbacks.is_stranding = true;
+        self.online.attempt.named(attempt)?;
+        self.condemn_stock();
         env.record.restocks.spend(party, env.record.sealed, env.limits.sessions_per_restock);
         Ok(())
     }
 
-    pub(super) fn taint_by_conviction(&mut self) {
-        let attempt = &mut self.online.attempt;
-        self.preprocessing.cheated_attempts += u32::from(!attempt.setbacks.is_cheated);
-        attempt.setbacks.is_cheated = true;
-        attempt.tainted = true;
+    /// Notes that some honest party may never get its shares of this attempt's stock.
+    pub(super) fn condemn_stock(&mut self) {
+        self.preprocessing.condemned_attempts += u32::from(!self.needs_new_stock());
+        self.online.attempt.setbacks.needs_new_stock = true;
+        self.online.attempt.tainted = true;
     }
 }

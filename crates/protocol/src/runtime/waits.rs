@@ -144,6 +144,6 @@ waits! {
     /// Before a session that stands still is reported as stalled.
     Report = 10.0;
     /// Before voting to replace a tainted first attempt that stands still. Each later one waits
-    /// twice as long, unless a conviction ended the one before.
+    /// twice as long, unless a conviction or a stranded party ended the one before.
     Stall = 20.0;
 }
