@@ -36,7 +36,7 @@ We first meant to keep the groups apart to the end. But a short step that leaves
 nine times the bytes, and every further step is one more chance of a late packet. Where no step can go whole, as at 100 Mbit/s, the head start
 neither gains nor loses a hop.
 
-| Hops after the seal, at 100 banks (from the outline) | 200,000 cells | 2,000,000 cells |
+| Hops after the seal, at 100 banks (from the outline, without windows) | 200,000 cells | 2,000,000 cells |
 | --- | --- | --- |
 | The old rule, one step at a time | 7 | |
 | The new rule, one step at a time | 9 | Over 30 |
@@ -77,4 +77,25 @@ peers. They now share it. Only a bank that files in the last second pays, with o
 
 ## Measured
 
-The runs follow.
+One dedicated 32-core machine, the standard WAN, data in memory. One build ran each setting in turn, three times, and every result was exact. All have
+five layers, and no window gate. Cells give the seconds after the cut-off.
+
+| Setting | 10 banks × 200,000 cells | 4 banks × 1,000,000 cells | Its peak memory, MB |
+| --- | --- | --- | --- |
+| One step of 32 MiB at a time | 3.97, 3.91, 4.00 | 7.72, 7.77, 7.83 | 2,058 to 2,557 |
+| One step of 256 MiB at a time | | 5.99, 5.87, 6.01 | 2,311 to 2,424 |
+| **Eight of 32 MiB, with the head start** | **3.66, 3.69, 3.70** | **4.85, 5.06, 4.93** | 2,210 to 2,391 |
+
+So the head start gains its hop, and overlapping gains a second more than larger steps do. The peak is no higher, although up to 1 GiB of stock is in flight.
+
+| With other changes of the same day | Before | After |
+| --- | --- | --- |
+| The default night on 100 machines, six layers | 4.1 to 4.6 s | 3.7 to 4.1 s |
+| `wan-killed` on 100 machines, one run each; the second has five layers and windows | 6.38 s, of which 4.5 evaluate | 5.31 s, of which 3.3 |
+| 100 banks × 5,000 cells on one machine: sent | 179 MB | 99.4, 100.5, 101.1 MB |
+
+With a third killed, every hop waits for the farthest bank, at 0.40 s, and for the slowest machine's turns. We suspected that rows were asked of
+the dead, whose links last the whole evaluation. But they count as silent, and are replaced, before the seal. We changed nothing for that case: its gain is two
+hops fewer and shorter turns. Seven hops have a floor of 2.8 s there.
+
+The yardstick, and 2,000,000 cells on 100 machines, were not timed for this entry.

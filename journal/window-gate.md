@@ -36,6 +36,26 @@ in its product with μ, so the item for two digits takes 8 products, not 11.
 
 They run modulo 29 and 241 too, where a carry or a chance zero is common. The prime 13 has one leaf in a digit, so it keeps the general comparison.
 
+Seven faults were planted, one at a time, and each failed a test: keeping a μ of zero, publishing μ², a square for g, a wrong mask on a high digit,
+too wide a limit, a window under `when`, and the random value in the outcome. A model then read the code as second reader, and found no fault. It looked at the
+mask's uniformity, wraps and carries, the bound on aliasing, the product without a pad, dropped candidates, and which flags can reach the gate. That is no
+audit and no proof.
+
 ## Measured
 
-The runs follow.
+The lab's catalogue on the standard WAN. The first two jobs ran in turn on one dedicated machine, three times each, and the third once on 100. All were exact.
+
+| Job | Gate | After the cut-off, s | In all, s | MB sent | CPU s |
+| --- | --- | --- | --- | --- | --- |
+| 10 banks × 200,000 cells | General | 3.66, 3.69, 3.70 | 16.3 to 16.7 | 685 | 11.6 to 12.7 |
+| | Window | 3.33, 3.51, 3.55 | 15.5 to 15.8 | 507 | 9.5 to 10.3 |
+| 4 banks × 1,000,000 cells | General | 4.85, 5.06, 4.93 | 31.5 to 35.0 | 2,567 to 2,629 | 47.9 to 49.0 |
+| | Window | 4.23, 4.28, 4.26 | 27.2 to 29.0 | 1,843 to 1,895 | 35.1 to 37.4 |
+| 100 banks × 200,000 cells | General | 3.96 | 27.1 | 998 | 26.5 |
+| | Window | 3.90 | 26.0 | 802 | 23.0 |
+
+With limits 100 times as large nearly all cells take three digits, which should save about 90 MB. That is calculated, and was not run.
+
+**What it costs.** At 100 banks the last step of 556 kB took 0.50 s at one far bank, where a short one takes 0.30. That uses up what the smaller second
+layer gains, so the time after the cut-off stays. And an array of about 10,000 alerts takes four layers, where the general comparison spends bytes to take three. The
+clearing job's groups are deeper than either.

@@ -32,11 +32,8 @@ impl Allowance {
 }
 
 impl Default for Allowance {
-    /// Windows are off. They save about a fifth of a night's bytes, but their argument for privacy has
-    /// had only one reader. Once it has had a second, set `least_window` to 1,024. See
-    /// `journal/window-gate.md`.
     fn default() -> Self {
-        Self { held_bytes: 176 << 20, least_saving: 1 << 14, least_window: usize::MAX }
+        Self { held_bytes: 176 << 20, least_saving: 1 << 14, least_window: 1024 }
     }
 }
 

@@ -8,6 +8,9 @@ use tidewater_program::{Machine, Pace, Plan, Status, Step, Stock, Totals};
 pub const PACE: Pace =
     Pace { step_bytes: 32 << 20, flight_bytes: 256 << 20, short_bytes: 256 << 10 };
 
+/// The longest step that goes whole, in one hop.
+pub const MOST_WHOLE: usize = 640 << 10;
+
 /// The default night of 100 banks.
 fn night(cells: usize) -> Plan {
     let labels = |count: usize| (0..count).map(|label| label.to_string()).collect();
@@ -21,7 +24,7 @@ fn hops(plan: &Plan, pace: Pace) -> usize {
     // When the values of the first so many steps are all in.
     let mut resumed = vec![0];
     for step in plan.outline(pace) {
-        let own = if step.bytes <= PACE.short_bytes { 1 } else { 2 };
+        let own = if step.bytes <= MOST_WHOLE { 1 } else { 2 };
         let end = resumed[step.after as usize] + own;
         resumed.push(end.max(resumed[resumed.len() - 1]));
     }
@@ -38,7 +41,7 @@ fn the_groups_longer_path_gets_a_head_start() {
 #[test]
 fn a_large_night_takes_few_more_hops_than_a_usual_one() {
     let plan = night(2_000_000);
-    assert!(hops(&plan, Pace { flight_bytes: PACE.step_bytes, ..PACE }) > 30);
+    assert!(hops(&plan, Pace { flight_bytes: PACE.step_bytes, ..PACE }) > 20);
     assert!(hops(&plan, PACE) <= 14, "{:?}", Vec::from_iter(plan.outline(PACE)));
 }
 

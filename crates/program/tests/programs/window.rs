@@ -213,5 +213,5 @@ fn the_default_night_sends_less_in_as_many_layers_and_its_last_step_can_go_whole
     assert_eq!(general.cost().layers, windowed.cost().layers);
     assert!(windowed.footprint().sent + 150_000_000 < general.footprint().sent);
     let last = windowed.outline(crate::pace::PACE).last().unwrap();
-    assert!(last.bytes <= 640 << 10, "{last:?}");
+    assert!(last.bytes <= crate::pace::MOST_WHOLE, "{last:?}");
 }
