@@ -37,7 +37,7 @@ pub struct Context {
     /// The file with the token to use [default: `token` in the bank's folder]
     #[arg(long, global = true, value_name = "FILE", env = "TIDEWATER_TOKEN_FILE")]
     token_file: Option<PathBuf>,
-    /// Trust the certificates in this PEM file for --url [default: the system's]
+    /// Trust the certificates in this PEM file for --url or --via [default: the system's]
     #[arg(long, global = true, value_name = "FILE", env = "TIDEWATER_CA")]
     ca: Option<PathBuf>,
     /// Print JSON, one value a line, and any error as JSON on standard error
@@ -51,6 +51,13 @@ pub struct Patience {
     /// Stop waiting after this long [default: never]
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
+}
+
+impl Patience {
+    /// How long to wait.
+    pub fn duration(&self) -> Duration {
+        self.timeout.map_or(Duration::MAX, |s| Duration::from_secs(s.into()))
+    }
 }
 
 impl Context {
@@ -90,7 +97,7 @@ impl Context {
         goal: &str,
         mut poll: impl FnMut(&Client, Duration) -> Result<Option<T>>,
     ) -> Result<T> {
-        let timeout = patience.timeout.map_or(Duration::MAX, |s| Duration::from_secs(s.into()));
+        let timeout = patience.duration();
         let (start, mut warned) = (Instant::now(), false);
         loop {
             let left = timeout.saturating_sub(start.elapsed());
@@ -129,8 +136,12 @@ impl Context {
         let Some(url) = &self.url else {
             return Ok(Client::for_folder(&folder)?.with_token(&token));
         };
-        let ca = self.ca.as_deref().map(Source::open).transpose()?;
-        Ok(Client::remote(url, &token, ca.as_ref().map(|file| &file.bytes[..]))?)
+        Ok(Client::remote(url, &token, self.authorities()?.as_deref())?)
+    }
+
+    /// The certificates to trust, unless they are the system's.
+    pub fn authorities(&self) -> Result<Option<Vec<u8>>> {
+        Ok(self.ca.as_deref().map(Source::open).transpose()?.map(|file| file.bytes))
     }
 }
 

@@ -11,7 +11,7 @@ use tidewater_base::{MAX_PARTIES, MIN_PARTIES};
 use tidewater_node::api::{Program, TextFile};
 use tidewater_program::{Plan, compile, library::Disclosure};
 use tidewater_tables::{
-    DecimalMark, Reading, Rounding, Source, Unknown, lookalikes, plan_program, read_catalogue,
+    DecimalMark, Reading, Rounding, Source, Unknown, lookalikes, plan_program, read_clearing,
 };
 
 /// The clearing job over a catalogue, or any program with its tables.
@@ -24,6 +24,9 @@ pub struct JobArgs {
     /// What the clearing job reveals: alerts, groups or cells
     #[arg(long, value_name = "LEVEL", default_value_t, conflicts_with = "program")]
     disclose: Disclosure,
+    /// The clearing job's filers, who run no node, with the columns filer,key
+    #[arg(long, value_name = "FILE", requires = "catalogue")]
+    register: Option<PathBuf>,
     /// A program to run instead of the clearing job
     #[arg(long, value_name = "FILE", group = "job")]
     program: Option<PathBuf>,
@@ -38,7 +41,12 @@ impl JobArgs {
         let send = |path: &PathBuf| anyhow::Ok(TextFile::from(&format.open(path)?));
         Ok(match (&self.catalogue, &self.program) {
             (Some(path), _) => {
-                Some(Program::Clearing { catalogue: send(path)?, disclose: self.disclose })
+                let register = self.register()?.as_ref().map(TextFile::from);
+                Some(Program::Clearing {
+                    catalogue: send(path)?,
+                    disclose: self.disclose,
+                    register,
+                })
             }
             (None, Some(path)) => Some(Program::Custom {
                 source: TextFile::from(&Source::open(path)?),
@@ -48,11 +56,17 @@ impl JobArgs {
         })
     }
 
+    /// The options for reading a file are the catalogue's, so they do not apply to this one.
+    fn register(&self) -> Result<Option<Source>> {
+        Ok(self.register.as_deref().map(Source::open).transpose()?)
+    }
+
     /// Reads the job's files, and compiles it for these banks.
     pub fn plan(&self, banks: &[String], format: &Format) -> Result<Plan> {
         let plan = match (&self.catalogue, &self.program) {
             (Some(path), _) => {
-                let job = read_catalogue(&format.open(path)?, self.disclose)?;
+                let job =
+                    read_clearing(&format.open(path)?, self.register()?.as_ref(), self.disclose)?;
                 // The program is ours, so only the catalogue can be at fault.
                 compile(job.into(), banks.len()).map_err(|error| {
                     tidewater_tables::Error::new(path.display().to_string(), None, error.cause)

@@ -8,14 +8,16 @@ use crate::{
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand, builder::PossibleValuesParser};
 use serde_json::json;
-use std::path::PathBuf;
-use tidewater_base::Committee;
+use std::{collections::BTreeMap, path::PathBuf};
+use tidewater_base::{Committee, Digest};
 use tidewater_program::{
-    Plan,
+    Outcome, Plan, Status,
     library::{Disclosure, EXAMPLES, clearing_source},
 };
+use tidewater_protocol::filers::Seat;
 use tidewater_tables::{
-    Grid, InputFolder, Source, Table, bank_names, plan_program, tabulate, to_json, write_tables,
+    Grid, InputFolder, Source, Table, bank_names, plan_program, read_book, tabulate, to_json,
+    write_tables,
 };
 
 /// How many rows of each table a dry run prints.
@@ -137,7 +139,7 @@ impl DryRun {
             eprintln!("warning: a real night would not run with fewer than {quorum} books");
         }
         warn_of_lookalikes(&plan);
-        let outcome = plan.evaluate(&books);
+        let outcome = evaluate(&plan, &folder, &books)?;
         let tables = tabulate(plan.job(), &outcome, &banks);
         if let Some(out) = &self.out {
             write_tables(out, &tables)
@@ -148,6 +150,23 @@ impl DryRun {
             false => context.print(&(), tables.iter().map(describe).collect::<String>()),
         }
     }
+}
+
+/// A filer in the register counts if the folder has its book.
+fn evaluate(plan: &Plan, folder: &InputFolder, books: &[Option<Vec<i128>>]) -> Result<Outcome> {
+    let Some(theirs) = plan.for_filers() else { return Ok(plan.evaluate(books)) };
+    let (mut filed, mut seats) = (Vec::new(), BTreeMap::new());
+    for name in folder.filers()? {
+        let position = plan.register().iter().position(|filer| filer.name == name);
+        let stranger = || Kind::Invalid.because(format!("the register has no filer {name:?}"));
+        let seat = Seat { book: Digest::default(), count: 1, status: Status::Counted };
+        seats.insert(position.ok_or_else(stranger)? as u32, seat);
+        let files = [folder.filers_book(&name)?];
+        filed.push(read_book(&theirs, &bank_names(folder.banks), &files)?.figures);
+    }
+    let mut outcome = plan.evaluate_with_filers(books, &filed);
+    outcome.list_seats(&seats);
+    Ok(outcome)
 }
 
 fn describe(table: &Table) -> String {

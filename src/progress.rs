@@ -3,6 +3,7 @@
 use crate::context::{Context, Patience, aligned, listed, printable, utc, word_parser};
 use anyhow::Result;
 use clap::Args;
+use tidewater_node::api::FilerCounts;
 use tidewater_node::api::{
     Lack, Milestone, MissingNight, Peer, Phase, Progress, Readiness, Session, Stall, Status, word,
 };
@@ -141,6 +142,12 @@ fn describe_session(session: &Session) -> String {
         Phase::Evaluating => format!("evaluating, step {}, stock {stock}%", session.step),
         Phase::Certifying => "awaits a quorum of signatures".into(),
     };
+    if let Some(FilerCounts { registered, filed, pending }) = session.filers {
+        state += &format!("; {filed} of {registered} filers, {pending} more books under way");
+        if filed > 0 && session.filed.is_empty() && (session.late || session.parked) {
+            state += "; only filers have filed, so it stays open until a quorum cancels it";
+        }
+    }
     if let Some(cutoff) = session.extended_from_unix_s.and(session.cutoff_unix_s) {
         state += &format!("; extended to {}", utc(cutoff));
     }

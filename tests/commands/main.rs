@@ -4,6 +4,7 @@ mod chain;
 #[cfg(target_os = "linux")]
 mod clocks;
 mod desk;
+mod filers;
 #[cfg(target_os = "linux")]
 mod hardships;
 mod means;

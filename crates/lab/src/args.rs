@@ -3,7 +3,7 @@
 use clap::{Args, Subcommand};
 use std::path::PathBuf;
 use tidewater_base::{MAX_PARTIES, MIN_PARTIES, fresh_entropy};
-use tidewater_program::library::Disclosure;
+use tidewater_program::{library::Disclosure, limits::MAX_SEATS};
 
 /// A lab command.
 #[derive(Debug, Subcommand)]
@@ -43,6 +43,9 @@ pub struct GenerateArgs {
     /// Number of cells
     #[arg(long, value_parser = cells)]
     pub(crate) cells: usize,
+    /// Also make this many filers' books
+    #[arg(long, value_name = "F", default_value_t = 0, value_parser = filers)]
+    pub(crate) filers: usize,
     /// Seed of the data [default: a fresh one]
     #[arg(long)]
     pub(crate) seed: Option<u64>,
@@ -54,7 +57,7 @@ pub struct GenerateArgs {
 /// The arguments of `lab night`.
 #[derive(Debug, Args)]
 pub struct NightArgs {
-    /// A folder with catalogue.csv, bank-000.csv, ... and optionally drafts/bank-NNN.csv
+    /// A folder with catalogue.csv, bank-000.csv, ... and optionally drafts/bank-NNN.csv and filers/NAME.csv
     #[arg(required_unless_present = "generate", conflicts_with = "generate")]
     pub(crate) dir: Option<PathBuf>,
     /// Instead of a folder, make dense books of this many cells in memory, as `lab generate` would
@@ -63,6 +66,9 @@ pub struct NightArgs {
     /// Number of banks, with --generate
     #[arg(long, value_parser = banks, conflicts_with = "dir")]
     pub(crate) banks: Option<usize>,
+    /// Number of filers, with --generate
+    #[arg(long, value_name = "F", default_value_t = 0, value_parser = filers, conflicts_with = "dir")]
+    pub(crate) filers: usize,
     /// What the result reveals: alerts, groups or cells
     #[arg(long, value_name = "LEVEL", default_value = "groups", value_parser = disclosure)]
     pub(crate) disclose: Disclosure,
@@ -162,6 +168,10 @@ pub(crate) fn seed_or_fresh(seed: Option<u64>) -> u64 {
 
 fn banks(text: &str) -> Result<usize, String> {
     within(text, MIN_PARTIES, MAX_PARTIES)
+}
+
+fn filers(text: &str) -> Result<usize, String> {
+    within(text, 0, MAX_SEATS)
 }
 
 fn cells(text: &str) -> Result<usize, String> {

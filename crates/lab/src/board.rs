@@ -66,6 +66,8 @@ pub(crate) struct Night {
     pub accused: BTreeSet<(Party, Offence)>,
     /// The banks that its node has seen with two blocks in a round of the log, or fill their ration of it.
     pub abusers: BTreeSet<Party>,
+    /// Its host's filers, if it is the first bank there.
+    pub filers: Filers,
     /// Present once the night is closed and the bank has taken its last measurements.
     pub closing: Option<Closing>,
 }
@@ -75,6 +77,15 @@ impl Night {
     pub fn entered(&self, phase: Phase) -> Option<Time> {
         self.phases.range(phase..).map(|(_, at)| *at).chain(self.delivered_at).min()
     }
+}
+
+/// How far one host's filers have come.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Filers {
+    /// Those that the cut-off need no longer wait for.
+    pub done: usize,
+    /// The longest that an honest one took from reading its book to its receipt.
+    pub slowest_ms: Time,
 }
 
 /// A session as one node sees it.
@@ -108,6 +119,8 @@ pub(crate) struct Delivered {
     /// What its certificate says, once verified against the roster and the result.
     pub verdict: Verdict,
     pub statuses: Vec<Status>,
+    /// The seats of the filers that do not count.
+    pub uncounted_filers: Vec<(usize, Status)>,
     /// The digest of each table's CSV file, by the table's name.
     pub tables: BTreeMap<String, Digest>,
 }

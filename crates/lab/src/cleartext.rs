@@ -68,6 +68,7 @@ impl Catalogue {
     pub fn results(
         &self,
         books: impl ParallelIterator<Item = Result<Vec<i128>>>,
+        filed: impl ParallelIterator<Item = Result<Vec<i128>>>,
         level: Disclosure,
         t: usize,
     ) -> Result<[Vec<u8>; 2]> {
@@ -75,6 +76,7 @@ impl Catalogue {
         self.group_limits.iter().for_each(|(group, limit)| night.limit_group(*group, *limit));
         let night = Mutex::new(night);
         books.try_for_each(|book| book.map(|book| lock(&night).count(&book)))?;
+        filed.try_for_each(|book| book.map(|book| lock(&night).count_filer(&book)))?;
         let columns = lock(&night).columns(Level::named(&level.to_string()), t);
         let (cells, groups): (Vec<_>, _) = columns.iter().partition(|it| it.table == "cells");
         Ok([table("cell", &self.cells, &cells)?, table("group", &self.groups, &groups)?])
@@ -92,7 +94,7 @@ fn table(axis: &str, labels: &[String], columns: &[&Column]) -> Result<Vec<u8>> 
 }
 
 /// Results put an apostrophe before any part of a name that a spreadsheet would take for a formula.
-fn guarded(name: &str) -> String {
+pub(crate) fn guarded(name: &str) -> String {
     let mut text = String::new();
     for part in name.split_inclusive([';', '\t']) {
         let first = part.chars().find(|c| !matches!(c, '\'' | '"') && !c.is_whitespace());
@@ -161,7 +163,10 @@ mod tests {
         let books = books
             .par_iter()
             .map(|rows| catalogue.figures(format!("cell,amount\n{rows}").as_bytes()));
-        catalogue.results(books, level, 1).unwrap().map(|text| String::from_utf8(text).unwrap())
+        catalogue
+            .results(books, rayon::iter::empty(), level, 1)
+            .unwrap()
+            .map(|text| String::from_utf8(text).unwrap())
     }
 
     const BOOKS: [&str; 5] = ["a,1\nb,-.5", "a,0.25\na,0.75", "a,1.0", "a,1.00", ""];
@@ -190,7 +195,12 @@ mod tests {
     fn a_group_may_have_a_limit_of_its_own() {
         let text = b"cell,group,limit,group_limit\na;=1,x,4,\nb,x,4,0.5\n";
         let books = [Ok(vec![51, 0])].into_par_iter();
-        let results = Catalogue::parse(text).unwrap().results(books, Disclosure::Alerts, 1);
+        let results = Catalogue::parse(text).unwrap().results(
+            books,
+            rayon::iter::empty(),
+            Disclosure::Alerts,
+            1,
+        );
         let [cells, groups] = results.unwrap().map(|text| String::from_utf8(text).unwrap());
         assert_eq!(cells, "cell,alert\na;'=1,0\nb,0\n");
         assert_eq!(groups, "group,alert,concentrated\nx,1,1\n");

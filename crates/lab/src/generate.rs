@@ -25,6 +25,7 @@ pub(crate) struct Generator {
     sparse: bool,
     /// Each bank's size; the largest is 1.
     weights: Vec<f64>,
+    filers: usize,
     cells: Vec<Cell>,
     groups: Vec<Group>,
 }
@@ -60,7 +61,17 @@ impl Generator {
             common: rng.random(),
             room: if rng.random_bool(0.2) { 0.25 } else { 1.5 },
         };
-        Self { seed, sparse, weights, cells, groups: (0..groups).map(group).collect() }
+        Self { seed, sparse, weights, filers: 0, cells, groups: (0..groups).map(group).collect() }
+    }
+
+    pub fn with_filers(self, filers: usize) -> Self {
+        Self { filers, ..self }
+    }
+
+    /// The filers' names, which are sorted.
+    pub fn filers(&self) -> Vec<String> {
+        let width = self.filers.saturating_sub(1).to_string().len().max(4);
+        (0..self.filers).map(|seat| format!("f{seat:0width$}")).collect()
     }
 
     fn weight(&self, bank: Party, group: &Group) -> f64 {
@@ -94,12 +105,20 @@ impl Generator {
 
     /// The text of one bank's book.
     pub fn book(&self, bank: Party) -> Vec<u8> {
-        let mut rng = stream(self.seed, "book", bank);
-        let weight = self.weights[bank];
+        let in_group = |group: &Group| self.weight(bank, group);
+        self.rows(stream(self.seed, "book", bank), self.weights[bank], in_group)
+    }
+
+    /// The same of a filer, which is far smaller than the largest bank.
+    pub fn filers_book(&self, seat: usize) -> Vec<u8> {
+        let mut rng = stream(self.seed, "filer's book", seat);
+        let weight = 1.0 / rng.random_range(20..2000) as f64;
+        self.rows(rng, weight, |_| weight)
+    }
+
+    fn rows(&self, mut rng: ChaCha8Rng, weight: f64, in_group: impl Fn(&Group) -> f64) -> Vec<u8> {
         let size = |group| {
-            HOTTEST
-                * self.weight(bank, group)
-                * if rng.random_bool(0.02) { SPECIALITY } else { 1.0 }
+            HOTTEST * in_group(group) * if rng.random_bool(0.02) { SPECIALITY } else { 1.0 }
         };
         let sizes: Vec<_> = self.groups.iter().map(size).collect();
         let mut text = b"cell,amount\n".to_vec();
@@ -124,6 +143,13 @@ impl Generator {
         };
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         write("catalogue.csv".to_owned(), self.catalogue())?;
+        if self.filers > 0 {
+            crate::site::create(&dir.join("filers"))?;
+        }
+        let filers = self.filers().into_par_iter().enumerate();
+        filers.try_for_each(|(seat, name)| {
+            write(format!("filers/{name}.csv"), self.filers_book(seat))
+        })?;
         let file = |bank| format!("{}.csv", bank_name(bank));
         (0..self.banks()).into_par_iter().try_for_each(|bank| write(file(bank), self.book(bank)))
     }

@@ -12,6 +12,7 @@ mod child;
 mod cleartext;
 mod conductor;
 mod demo;
+mod filers;
 mod generate;
 mod rendezvous;
 mod rig;
@@ -41,7 +42,9 @@ pub fn run(command: Command) -> Result<()> {
         Command::Night(args) => {
             run_and_summarise(&args.run, |seed| match (&args.dir, args.banks.zip(args.generate)) {
                 (_, Some((banks, cells))) => {
-                    Clearing::generated(Generator::new(banks, cells, seed, false), args.disclose)
+                    let generator =
+                        Generator::new(banks, cells, seed, false).with_filers(args.filers);
+                    Clearing::generated(generator, args.disclose)
                 }
                 (Some(dir), None) => Clearing::open(dir, args.disclose),
                 (None, None) => unreachable!("the command line requires one of them"),
@@ -68,8 +71,9 @@ fn generate(args: &GenerateArgs) -> Result<()> {
         "{} would join the night as one more bank; use an empty folder",
         stray.display()
     );
-    Generator::new(*banks, *cells, seed, args.sparse).write(dir)?;
-    println!("Wrote {cells} cells and {banks} books to {}, from seed {seed}.", dir.display());
+    Generator::new(*banks, *cells, seed, args.sparse).with_filers(args.filers).write(dir)?;
+    let books = banks + args.filers;
+    println!("Wrote {cells} cells and {books} books to {}, from seed {seed}.", dir.display());
     Ok(())
 }
 

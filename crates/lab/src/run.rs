@@ -6,6 +6,7 @@ use crate::{
     board::Board,
     child::Wire,
     conductor::{Conductor, Report},
+    filers,
     rendezvous::{Caller, Server},
     scenario::{Extent, Scenario},
     site::{Hosts, Site, raise_file_limit},
@@ -45,6 +46,11 @@ pub(crate) fn session_name(night: usize) -> String {
 impl Run<'_> {
     pub fn committee(&self) -> Committee {
         Committee { n: self.workload.plan().banks() }
+    }
+
+    /// The length of the register.
+    pub fn seats(&self) -> usize {
+        self.workload.plan().register().len()
     }
 
     /// The rounds of openings that follow one another.
@@ -156,10 +162,14 @@ fn work(
             if hosts.index == 0 { (0..n).collect() } else { hosts.banks(n).collect() };
         check_books(run.workload, &banks)?;
     }
+    filers::check(run)?;
     let site = Site::new(args, hosts, n)?;
     let report = thread::scope(|scope| {
         for place in &site.places {
             scope.spawn(move || bank::work(run, place));
+        }
+        if run.seats() > 0 {
+            scope.spawn(|| filers::work(run, hosts, &site.places));
         }
         (hosts.index == 0).then(|| Conductor::new(run, args, hosts.names.len(), server).conduct())
     });

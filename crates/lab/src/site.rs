@@ -65,10 +65,14 @@ pub(crate) struct Place {
     pub listen: SocketAddr,
     /// The `host:port` that its peers dial.
     pub address: String,
+    /// Where it would listen for filers, on loopback.
+    pub filers: SocketAddr,
     /// Its share of this host's cores.
     pub cores: usize,
     /// Labs on one host leave a UDP port alone while the TCP port of that number is taken.
     _claim: Option<TcpListener>,
+    /// And they leave the listener's port alone while the UDP port of that number is taken.
+    _filers_claim: UdpSocket,
 }
 
 /// This host's banks, and the temporary folder that lasts as long as they do.
@@ -104,6 +108,7 @@ impl Site {
                 Some(first) => (first + 1 + bank as u16, None),
                 None => free_port()?,
             };
+            let (filers, _filers_claim) = free_tcp_port()?;
             let (home, backup) = (folder.join("node"), folder.join("backup"));
             let (listen, address) =
                 ((hosts.listen, port).into(), format!("{}:{port}", hosts.names[hosts.index]));
@@ -116,7 +121,9 @@ impl Site {
                 listen,
                 address,
                 cores: cores.max(1),
+                filers,
                 _claim,
+                _filers_claim,
             })
         };
         Ok(Self {
@@ -172,6 +179,12 @@ fn free_port() -> Result<(u16, Option<TcpListener>)> {
         UdpSocket::bind(address).ok().map(|_| (address.1, Some(claim)))
     };
     (0..1000).find_map(claim).context("cannot find a free UDP port")
+}
+
+fn free_tcp_port() -> Result<(SocketAddr, UdpSocket)> {
+    let (port, _claim) = free_port()?;
+    let address = (Ipv4Addr::LOCALHOST, port).into();
+    Ok((address, UdpSocket::bind(address)?))
 }
 
 /// Each bank takes several descriptors, so 256 of them pass the usual soft limit.

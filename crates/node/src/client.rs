@@ -83,20 +83,7 @@ impl Client {
     /// Like [`Client::new`], but it trusts the PEM certificates in `ca`, if there are any. One of
     /// them may be the node's own.
     pub fn remote(url: &str, token: &str, ca: Option<&[u8]>) -> Result<Self> {
-        let invalid = |cause: &str| ClientError::Refused(Problem::invalid(cause));
-        let parsed = url.parse::<Uri>().unwrap_or_default();
-        let host = parsed.host().unwrap_or_default().trim_matches(['[', ']']);
-        let is_local = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-        if !matches!((parsed.scheme_str(), is_local), (Some("https"), _) | (Some("http"), true)) {
-            return Err(invalid("give an address like https://host:7401; http:// is for loopback"));
-        }
-        let agent = match ca {
-            None => config().into(),
-            Some(pem) => {
-                let connector = TcpConnector::default().chain(Trusting::new(pem).map_err(invalid)?);
-                ureq::Agent::with_parts(config(), connector, DefaultResolver::default())
-            }
-        };
+        let agent = remote_agent(url, ca)?;
         Ok(Self { agent, url: url.trim_end_matches('/').into(), token: token.into() })
     }
 
@@ -398,23 +385,49 @@ impl Client {
             let message = format!("the address, token or key cannot go in a request: {cause}");
             ClientError::Refused(Problem::new(Code::Invalid, message))
         })?;
-        let url = || self.url.clone();
-        let unreachable = |cause: ureq::Error| match cause {
-            ureq::Error::Io(cause) if cause.kind() == std::io::ErrorKind::InvalidData => {
-                ClientError::Untrusted { url: url(), cause: cause.to_string() }
-            }
-            cause => ClientError::Unreachable { url: url(), cause: cause.to_string() },
-        };
-        let request = self.agent.configure_request(request).timeout_global(Some(wait + PATIENCE));
-        let mut response = self.agent.run(request.build()).map_err(unreachable)?;
-        let body = response.body_mut().with_config().read_to_vec().map_err(unreachable)?;
-        if response.status().is_success() {
-            return Ok(body);
-        }
-        Err(ClientError::Refused(
-            parse(&body).or_else(|odd| of_a_proxy(response.status()).ok_or(odd))?,
-        ))
+        exchange((&self.agent, &self.url), request, wait + PATIENCE, u64::MAX)
     }
+}
+
+/// Sends a request, and reads an answer of at most `most` bytes.
+pub(crate) fn exchange(
+    (agent, url): (&ureq::Agent, &str),
+    request: Request<impl ureq::AsSendBody>,
+    patience: Duration,
+    most: u64,
+) -> Result<Vec<u8>> {
+    let url = || url.to_owned();
+    let unreachable = |cause: ureq::Error| match cause {
+        ureq::Error::Io(cause) if cause.kind() == std::io::ErrorKind::InvalidData => {
+            ClientError::Untrusted { url: url(), cause: cause.to_string() }
+        }
+        cause => ClientError::Unreachable { url: url(), cause: cause.to_string() },
+    };
+    let request = agent.configure_request(request).timeout_global(Some(patience));
+    let mut response = agent.run(request.build()).map_err(unreachable)?;
+    let body = response.body_mut().with_config().limit(most).read_to_vec().map_err(unreachable)?;
+    if response.status().is_success() {
+        return Ok(body);
+    }
+    Err(ClientError::Refused(parse(&body).or_else(|odd| of_a_proxy(response.status()).ok_or(odd))?))
+}
+
+/// An agent for a server on another host. Plain HTTP is refused beyond loopback.
+pub(crate) fn remote_agent(url: &str, ca: Option<&[u8]>) -> Result<ureq::Agent> {
+    let invalid = |cause: &str| ClientError::Refused(Problem::invalid(cause));
+    let parsed = url.parse::<Uri>().unwrap_or_default();
+    let host = parsed.host().unwrap_or_default().trim_matches(['[', ']']);
+    let is_local = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    if !matches!((parsed.scheme_str(), is_local), (Some("https"), _) | (Some("http"), true)) {
+        return Err(invalid("give an address like https://host:7401; http:// is for loopback"));
+    }
+    Ok(match ca {
+        None => config().into(),
+        Some(pem) => {
+            let connector = TcpConnector::default().chain(Trusting::new(pem).map_err(invalid)?);
+            ureq::Agent::with_parts(config(), connector, DefaultResolver::default())
+        }
+    })
 }
 
 /// Books and the token go to the node alone: never through a proxy, nor after a redirect.
@@ -427,6 +440,7 @@ fn config() -> ureq::config::Config {
         .proxy(None)
         .max_redirects(0)
         .http_status_as_error(false)
+        .timeout_await_100(Some(Duration::from_secs(10)))
         .timeout_connect(Some(Duration::from_secs(10)))
         .build()
 }
@@ -441,7 +455,7 @@ fn of_a_proxy(status: StatusCode) -> Option<Problem> {
     Some(Problem::new(code, format_args!("a proxy answered {status}; {advice}")))
 }
 
-fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+pub(crate) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     serde_json::from_slice(body).map_err(|cause| ClientError::Malformed(cause.to_string()))
 }
 

@@ -31,6 +31,8 @@ pub struct Config {
     pub tls: Option<Tls>,
     /// A shell command that prints the bank's secret keys, so that they need not lie in `keys/`.
     pub key_command: Option<String>,
+    /// Where filers bring their books. Without it, this node carries none.
+    pub filers: Option<FilersConfig>,
     /// The memory, in MiB, that a session may take. Without it, all that the host allows the process.
     pub memory_mib: Option<u64>,
     /// Sessions to do no work for, so that a node which one of them crashes can vote to abandon it.
@@ -54,6 +56,32 @@ pub struct Tls {
     pub key: PathBuf,
 }
 
+/// The filers' listener.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FilersConfig {
+    /// Its TCP socket.
+    pub listen: SocketAddr,
+    /// The `host:port` in the address that filers are given, if that is not `listen`.
+    pub address: Option<String>,
+    /// Its certificate, which only a socket on loopback can do without.
+    pub tls: Option<Tls>,
+    /// The disk, in MiB, for packets that have yet to count.
+    #[serde(default = "FilersConfig::default_spool_mib")]
+    pub spool_mib: u64,
+}
+
+impl FilersConfig {
+    /// A listener that has only its socket set.
+    pub fn at(listen: SocketAddr) -> Self {
+        Self { listen, address: None, tls: None, spool_mib: Self::default_spool_mib() }
+    }
+
+    fn default_spool_mib() -> u64 {
+        8 << 10
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {
@@ -66,6 +94,7 @@ impl Default for Config {
             keep_results: None,
             tls: None,
             key_command: None,
+            filers: None,
             memory_mib: None,
             hold: BTreeSet::new(),
             may_interrupt: BTreeSet::new(),
@@ -85,6 +114,11 @@ impl Config {
         }
         if self.keep_results.is_some() && self.retention().is_none() {
             return Err("keep_results must be a length of time in days or weeks, such as \"90d\"");
+        }
+        if let Some(filers) = self.filers.as_ref().filter(|own| !own.listen.ip().is_loopback())
+            && (filers.tls.is_none() || filers.address.is_none())
+        {
+            return Err("[filers] needs `tls` and `address`, unless it listens on loopback");
         }
         Ok(())
     }

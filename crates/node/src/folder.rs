@@ -14,6 +14,7 @@
 //! | `api.sock` | The API's Unix socket, while the node runs. |
 //! | `data/archive/` | The schedule, past rosters and their results. |
 //! | `data/<fingerprint>/` | The log and the engine of the roster in service, or the founding of a successor. |
+//! | `data/<fingerprint>/spool/` | The packets that filers brought, until they count. |
 
 use crate::{
     Config, Error,
@@ -244,10 +245,8 @@ impl Folder {
 
     fn write_key(&self) -> Result<Secrets, Error> {
         let secrets = Secrets::from_seed(fresh_entropy());
-        let seed = Zeroizing::new(hex::encode(secrets.seed()));
         private_folder(&self.keys_path())?;
-        let text = Zeroizing::new([KEY_PREFIX, &seed, "\n"].concat());
-        files::write_text(&self.key_path(&secrets), &text).map(|()| secrets)
+        write_key(&self.key_path(&secrets), &secrets).map(|()| secrets)
     }
 
     /// Takes from the folder's group the right to read its secrets, and to change anything in it.
@@ -362,7 +361,12 @@ pub(crate) fn new_token() -> String {
     format!("{TOKEN_PREFIX}{}", hex::encode(fresh_entropy()))
 }
 
-fn read_key(path: &Path) -> Result<Secrets, Error> {
+pub(crate) fn write_key(path: &Path, secrets: &Secrets) -> Result<(), Error> {
+    let seed = Zeroizing::new(hex::encode(secrets.seed()));
+    files::write_text(path, &Zeroizing::new([KEY_PREFIX, &seed, "\n"].concat()))
+}
+
+pub(crate) fn read_key(path: &Path) -> Result<Secrets, Error> {
     parse_key(&read_secret(path)?)
         .ok_or_else(|| Error::file(path, "it is no key file of format 1; restore it from backup"))
 }

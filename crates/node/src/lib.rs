@@ -33,6 +33,7 @@
 //! }
 //! ```
 
+mod accept;
 pub mod api;
 mod archive;
 mod audit;
@@ -42,11 +43,14 @@ mod config;
 mod driver;
 mod error;
 mod fates;
+pub mod filer;
 mod files;
+mod filing;
 mod folder;
 mod handover;
 mod hooks;
 mod hub;
+mod listener;
 mod loaded;
 mod logs;
 mod means;
@@ -64,8 +68,10 @@ mod series;
 mod server;
 mod service;
 mod socket;
+mod spool;
 mod standing;
 mod terms;
+mod tls;
 mod tokens;
 mod trust;
 mod upgrade;
@@ -73,7 +79,7 @@ mod usual;
 
 pub use api::RosterFile;
 pub use client::{Client, ClientError};
-pub use config::{Config, Tls};
+pub use config::{Config, FilersConfig, Tls};
 pub use error::{Error, Exit};
 pub use files::{read_card, read_roster, write_roster};
 pub use folder::Folder;

@@ -6,6 +6,7 @@ use crate::{
     handover::Supervisor,
     hooks::Hooks,
     hub::Hub,
+    listener::Listener,
     schedule, scrub, server,
     upgrade::{self, Trial},
 };
@@ -30,6 +31,7 @@ pub fn run(folder: &Folder) -> Result<Exit, Error> {
 pub struct Node {
     hub: Arc<Hub>,
     api_address: SocketAddr,
+    filers_address: Option<SocketAddr>,
     supervisor: Option<JoinHandle<Result<Exit, Error>>>,
 }
 
@@ -58,6 +60,11 @@ impl Node {
     /// Where its API listens.
     pub fn api_address(&self) -> SocketAddr {
         self.api_address
+    }
+
+    /// Where it listens for filers, if it does.
+    pub fn filers_address(&self) -> Option<SocketAddr> {
+        self.filers_address
     }
 
     /// Stops it after the turns that are under way.
@@ -91,6 +98,8 @@ impl Node {
         }
         let listeners = runtime.block_on(server::Listeners::open(folder, &config))?;
         let api_address = listeners.address;
+        let filers = config.filers.as_ref().map(|own| Listener::start(&hub, own)).transpose()?;
+        let filers_address = filers.as_ref().map(|listener| listener.address);
         let rosters = Supervisor::start(&hub, config, hooks, trial, runtime.handle())?;
         tracing::info!(api = %api_address, "listening");
         runtime.spawn(server::serve(listeners, hub.clone()));
@@ -102,6 +111,7 @@ impl Node {
 
         let supervisor = thread::Builder::new().name("supervisor".to_owned()).spawn(move || {
             let exit = rosters.run();
+            drop(filers);
             runtime.shutdown_timeout(Duration::from_secs(2));
             match &exit {
                 Ok(exit) => tracing::info!(?exit, "stopped"),
@@ -110,7 +120,12 @@ impl Node {
             crate::flush_logs();
             exit
         });
-        Ok(Self { hub, api_address, supervisor: Some(supervisor.map_err(Error::start)?) })
+        Ok(Self {
+            hub,
+            api_address,
+            filers_address,
+            supervisor: Some(supervisor.map_err(Error::start)?),
+        })
     }
 }
 

@@ -10,14 +10,15 @@ use tidewater_base::Digest;
 use tidewater_program::{Job, Plan};
 use tidewater_protocol::{Command, Cutoff, Input, Limits, Means, Proposal, archive::PROPOSALS};
 use tidewater_tables::{
-    Error, Source, THE_PROGRAM, lookalikes, plain_lines, read_catalogue, read_job,
+    Error, Source, THE_PROGRAM, lookalikes, plain_lines, read_clearing, read_job,
 };
 
 /// Reads a program's tables.
 pub(crate) fn job(program: Program, banks: &[String]) -> Result<Arc<Job>, Problem> {
     let job = match program {
-        Program::Clearing { catalogue, disclose } => {
-            read_catalogue(&catalogue.try_into()?, disclose)
+        Program::Clearing { catalogue, disclose, register } => {
+            let register = register.map(Source::try_from).transpose()?;
+            read_clearing(&catalogue.try_into()?, register.as_ref(), disclose)
         }
         Program::Custom { source, tables } => {
             let tables: Vec<_> =

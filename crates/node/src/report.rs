@@ -133,6 +133,11 @@ pub(crate) fn session(service: &Service, status: &SessionStatus) -> Session {
         step: status.step,
         parked: status.parked,
         abandoning: names(service, status.abandoning.iter().copied()),
+        filers: status.filers.map(|counts| crate::api::FilerCounts {
+            registered: counts.registered as u64,
+            filed: counts.filed as u64,
+            pending: counts.pending as u64,
+        }),
         stall: status.stall.as_ref().map(|stall| Stall {
             seconds: stall.seconds,
             reason: stall.reason.clone(),

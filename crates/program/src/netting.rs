@@ -3,7 +3,10 @@
 //! A bank's report sets its own amounts beside the limits and the nets. That is false for a program
 //! that converts or weights them first, so this errs towards a no.
 
-use crate::syntax::{Expression, ExpressionKind, Operator, Statement, StatementKind, parse};
+use crate::{
+    Declarations,
+    syntax::{Expression, ExpressionKind, Operator, Statement, StatementKind, parse},
+};
 use std::collections::HashMap;
 
 /// What the input `amount` has been summed over.
@@ -17,6 +20,8 @@ struct Summed {
 #[derive(Clone, Copy, PartialEq)]
 enum Form {
     Sum(Summed),
+    /// The same of the filers' input `held`.
+    Held(Summed),
     /// The absolute value of a sum.
     Size(Summed),
     /// Whether that is above something.
@@ -29,6 +34,9 @@ pub fn nets_plain_amounts(source: &str) -> bool {
     const GROUPS: Summed = Summed { banks: true, groups: true };
     let Ok(statements) = parse(source) else { return false };
     let mut known = HashMap::from([("amount", Form::Sum(Summed::default()))]);
+    if !Declarations::of(&statements).filer_inputs.is_empty() {
+        known.insert("held", Form::Held(Summed::default()));
+    }
     for statement in &statements {
         if let StatementKind::Let(name, value) = &statement.kind {
             let found = form(value, &known);
@@ -64,12 +72,18 @@ fn form(expression: &Expression, known: &HashMap<&str, Form>) -> Option<Form> {
         ExpressionKind::Name(name) => known.get(name.as_str()).copied(),
         ExpressionKind::Call(function, arguments) => {
             let (value, over) = arguments.split_first()?;
-            let Form::Sum(summed) = form(value, known)? else { return None };
-            match function.as_str() {
-                "abs" => Some(Form::Size(summed)),
-                "sum" if !over.is_empty() => over.iter().try_fold(summed, sum_over).map(Form::Sum),
+            let sum = |summed| over.iter().try_fold(summed, sum_over).filter(|_| !over.is_empty());
+            match (function.as_str(), form(value, known)?) {
+                ("abs", Form::Sum(summed)) => Some(Form::Size(summed)),
+                ("sum", Form::Sum(summed)) => sum(summed).map(Form::Sum),
+                ("sum", Form::Held(summed)) => sum(summed).map(Form::Held),
                 _ => None,
             }
+        }
+        ExpressionKind::Binary(Operator::Add, sides) => {
+            let Form::Sum(summed) = form(&sides[0], known)? else { return None };
+            (summed.banks && form(&sides[1], known)? == Form::Held(summed))
+                .then_some(Form::Sum(summed))
         }
         ExpressionKind::Binary(Operator::Greater | Operator::AtLeast, sides) => {
             let Form::Size(summed) = form(&sides[0], known)? else { return None };
@@ -81,7 +95,7 @@ fn form(expression: &Expression, known: &HashMap<&str, Form>) -> Option<Form> {
 
 fn sum_over(summed: Summed, over: &Expression) -> Option<Summed> {
     match over.name()? {
-        "bank" => Some(Summed { banks: true, ..summed }),
+        "bank" | "filer" => Some(Summed { banks: true, ..summed }),
         "group_of" => Some(Summed { groups: true, ..summed }),
         _ => None,
     }
@@ -90,13 +104,14 @@ fn sum_over(summed: Summed, over: &Expression) -> Option<Summed> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::library::{Disclosure, clearing_source};
+    use crate::library::{Disclosure, clearing_source, clearing_source_with_filers};
 
     #[test]
     fn every_level_of_the_clearing_job_is_plain() {
         for level in Disclosure::ALL {
             assert!(nets_plain_amounts(&clearing_source(level, false)));
             assert!(nets_plain_amounts(&clearing_source(level, true)));
+            assert!(nets_plain_amounts(&clearing_source_with_filers(level, false)));
         }
     }
 

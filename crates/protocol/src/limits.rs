@@ -3,7 +3,7 @@
 use serde::Serialize;
 use std::time::Duration;
 use tidewater_base::Digest;
-use tidewater_program::{Allowance, Pace, Plan, limits::MAX_SEATS};
+use tidewater_program::{Allowance, Pace, Plan};
 
 /// The longest session name, in bytes.
 pub const MAX_NAME: usize = 128;
@@ -142,8 +142,6 @@ impl Default for Sizing {
 /// The caps on filers' books in one session.
 #[derive(Clone, Debug, Serialize)]
 pub struct FilerLimits {
-    /// The longest register. At zero, a job with filers is refused.
-    pub seats: usize,
     /// The books that one seat may have folded, corrections included.
     pub books_per_seat: u8,
     /// The incomplete books of one carrier.
@@ -222,12 +220,7 @@ impl Default for Limits {
             recalls_at_once: 16,
             repairs_at_once: 2,
             repaired_one_in: 8,
-            filers: FilerLimits {
-                seats: 0,
-                books_per_seat: 4,
-                carried_at_once: 4,
-                full_tranche: 256,
-            },
+            filers: FilerLimits { books_per_seat: 4, carried_at_once: 4, full_tranche: 256 },
             tuning: Tuning::default(),
         }
     }
@@ -277,12 +270,7 @@ impl Limits {
             complaints_at_once: 2,
             recalls_at_once: 2,
             repairs_at_once: 1,
-            filers: FilerLimits {
-                seats: MAX_SEATS,
-                books_per_seat: 4,
-                carried_at_once: 2,
-                full_tranche: 4,
-            },
+            filers: FilerLimits { books_per_seat: 4, carried_at_once: 2, full_tranche: 4 },
             tuning: Tuning {
                 waiting_requests: 256,
                 prompt_requests: 48,

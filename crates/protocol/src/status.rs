@@ -134,6 +134,19 @@ pub struct SessionStatus {
     pub parked: bool,
     /// The members whose votes to abandon it stand.
     pub abandoning: Vec<Party>,
+    /// Its filers, if it has a register.
+    pub filers: Option<FilerCounts>,
+}
+
+/// How far a session's filers have come.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FilerCounts {
+    /// The length of the register.
+    pub registered: usize,
+    /// The filers that have a folded book, and so a receipt.
+    pub filed: usize,
+    /// The books that members have posted, and not yet folded.
+    pub pending: usize,
 }
 
 /// A proposal that awaits a quorum of approvals.

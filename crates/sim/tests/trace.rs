@@ -12,11 +12,11 @@
 mod hundred;
 
 use bytes::Bytes;
-use std::{collections::BTreeSet, fs, path::PathBuf};
+use std::{collections::BTreeSet, fs, path::PathBuf, time::Duration};
 use tidewater_base::{Committee, Identity, Party, codec};
-use tidewater_lies::How;
-use tidewater_protocol::{Cutoff, Ledger, Limits, Vote, ledger::Session};
-use tidewater_sim::{Loss, Milestone, Program, Scenario, Step, World, set};
+use tidewater_lies::{Cheat, How};
+use tidewater_protocol::{Cutoff, Ledger, Limits, Vote, filers::Seat, ledger::Session};
+use tidewater_sim::{Filer, Loss, Milestone, Program, Scenario, Step, World, set};
 
 const PARTIES: usize = 7;
 const ADVICE: &str = "if that is meant, see the head of crates/sim/tests/trace.rs";
@@ -36,6 +36,16 @@ fn session_facts(session: &Session) -> Vec<String> {
         format!("attempt {}: {} checkpoints", attempt.id, attempt.checkpoints.len()),
         format!("attempt {}: burnt {:?}", attempt.id, attempt.setbacks.burnt),
     ];
+    let filers = &session.filers;
+    facts.extend([
+        format!("books {:?}, complete {:?}", filers.books.keys(), filers.complete),
+        format!("base {:?}, evaluated {:?}", filers.base, filers.evaluated_base()),
+        format!("spare {:?}, losses {:?}", filers.spare, filers.losses),
+    ]);
+    facts.extend(filers.tranche.iter().map(|it| format!("tranche {:?}: {:?}", it.next, it.books)));
+    let seat =
+        |(nth, seat): (_, &Seat)| format!("seat {nth}: book {}, {:?}", seat.count, seat.status);
+    facts.extend(filers.seats.iter().map(seat));
     for lot in session.preprocessing.lots.values() {
         let dealers = session.complete_dealers(Committee { n: PARTIES }, lot);
         facts.push(format!("lot {}: {:?}, {:?} from {dealers:?}", lot.id, lot.phase(), lot.dealt));
@@ -52,6 +62,7 @@ fn facts(ledger: &Ledger) -> BTreeSet<String> {
     let standing = [
         format!("open {:?}", ledger.sessions.keys()),
         format!("convicts {:?}", record.convicts.keys()),
+        format!("{} struck", record.struck.len()),
         format!("blames {:?}", record.blames),
         format!("late dealers {:?}", record.late_dealers),
         format!("late kings {:?}, bad kings {:?}", record.late_kings, record.bad_kings),
@@ -78,6 +89,9 @@ fn assert_story(decisions: &[String]) {
         ["place Some(0)", "Checking", "blames {5:", "convicts [6]", "tainted true", "1 checkpoints"]
     {
         assert!(decisions.iter().any(|line| line.contains(event)), "the night lacks {event:?}");
+    }
+    for event in ["book 2, Counted", "OutOfRange", "1 struck", "losses {3: 1"] {
+        assert!(decisions.iter().any(|line| line.contains(event)), "its filers lack {event:?}");
     }
     assert!(decisions.iter().rfind(|line| line.contains("open [")).unwrap().ends_with("open []"));
 }
@@ -111,17 +125,28 @@ fn record_hundred() {
     fs::write(golden("hundred.txt"), hundred::decisions().join("\n") + "\n").unwrap();
 }
 
-/// A cold night with a cheating dealer, a lying member and a lost disk.
+/// A cold night with a cheating dealer, a lying member and lost disks. Of its filers, one corrects
+/// its book and two cheat.
 #[test]
 #[ignore = "it overwrites the golden files"]
 fn record() {
     let program = Program { lanes: 100, products: true, squares: true, ..Program::default() };
     let mut scenario = Scenario::calm(PARTIES, 1, &[program]);
-    (scenario.nights[0].cold, scenario.nights[0].cutoff) = (true, Cutoff::At(10));
+    (scenario.nights[0].cold, scenario.nights[0].cutoff) = (true, Cutoff::At(20));
+    let filers = &mut scenario.nights[0].filers;
+    filers.extend((0..3).map(|seat| Filer::honest(seat as u64, program.lanes, [seat])));
+    filers[0].books.push((Duration::from_secs(8), Filer::book(9, program.lanes)));
+    filers[1].cheat = Some(Cheat::OutOfRange);
+    (filers[2].cheat, filers[2].seeded) =
+        (Some(Cheat::InconsistentDealing(set([0]))), Some(set([5, 6])));
     (scenario.corrupt, scenario.weather.quick) = (set([5, 6]), set([5, 6]));
     scenario.lies = vec![(5, How::BadPreprocessing), (6, How::InconsistentDealing)];
     scenario.plots.push(vec![
         Step::Lie(set([5, 6])),
+        Step::Until(0, Milestone::Folded(1)),
+        Step::Crash(set([3])),
+        Step::Lose(3, Loss::Empty),
+        Step::Restart(set([3])),
         Step::Until(0, Milestone::Sealed),
         Step::Crash(set([4])),
         Step::Lose(4, Loss::Empty),

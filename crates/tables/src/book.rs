@@ -5,6 +5,7 @@ use crate::{
     column::Keys,
     decimal::is_number,
     entries::Entries,
+    is_clearing,
     job::columns,
     mixture::{Traits, check_above},
     rows::Rows,
@@ -26,13 +27,13 @@ pub struct Book {
     pub rejects: Option<Rejects>,
 }
 
-/// Reads and checks a bank's input. Rows for one entry add up, and a missing entry is zero.
+/// Reads and checks a bank's input, or a filer's. Rows for one entry add up, and a missing entry is zero.
 ///
 /// Each input is found by its columns, in every file that has them. `banks` are the members'
 /// names, which label the axis `peer`.
 pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book, Error> {
     let labels = Labels { job: plan.job(), declared: plan.declarations(), banks };
-    let inputs = &labels.declared.inputs;
+    let inputs = &inputs_as_filed(plan);
     let headers: Vec<_> = inputs.iter().map(|input| columns(&input.array)).collect();
     let texts = decode(files, &headers.concat())?;
     let parts: Vec<_> =
@@ -68,6 +69,15 @@ pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book
         Error::in_all(&texts, format!("{} (line {} of the program)", error.cause, error.line))
     })?;
     Ok(book)
+}
+
+/// In the clearing job a filer's book has the same columns as a bank's.
+fn inputs_as_filed(plan: &Plan) -> Vec<InputDeclaration> {
+    let (mut inputs, declared) = (plan.inputs().to_vec(), plan.declarations());
+    if let ([input], true) = (&mut inputs[..], is_clearing(declared)) {
+        input.array.name.clone_from(&declared.inputs[0].array.name);
+    }
+    inputs
 }
 
 /// An option that names a column must apply to all of an input's files, or else to another input.

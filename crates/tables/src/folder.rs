@@ -8,6 +8,8 @@ use std::{
 use tidewater_base::{MAX_PARTIES, MIN_PARTIES, Party};
 use tidewater_program::Plan;
 
+const FILERS: &str = "filers";
+
 /// The name that a made-up bank has: `bank-000` and so on.
 pub fn bank_name(bank: Party) -> String {
     format!("bank-{bank:03}")
@@ -58,6 +60,21 @@ impl InputFolder {
             return Ok(None);
         }
         Ok(Some(read_book(plan, &bank_names(self.banks), &self.book(bank)?)?.figures))
+    }
+
+    /// The filers that have a book in `filers/NAME.csv`, sorted by name.
+    pub fn filers(&self) -> Result<Vec<String>, Error> {
+        let folder = self.path.join(FILERS);
+        let paths = if folder.is_dir() { list(&folder)? } else { Vec::new() };
+        let name = |path: &PathBuf| Some(path.file_name()?.to_str()?.strip_suffix(".csv")?.into());
+        let mut names: Vec<String> = paths.iter().filter_map(name).collect();
+        names.sort();
+        Ok(names)
+    }
+
+    /// The book of one of those.
+    pub fn filers_book(&self, name: &str) -> Result<Source, Error> {
+        Source::open(&self.path.join(FILERS).join(format!("{name}.csv")))
     }
 }
 

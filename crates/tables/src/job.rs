@@ -7,6 +7,7 @@ use crate::{
     column::{Keys, Numbers, new_label},
     decimal::is_number,
     mixture::check_above,
+    register,
     rows::Rows,
     sheet::{Sheet, Text, check_filters, decode, find, fold},
 };
@@ -40,6 +41,18 @@ pub fn read_catalogue(catalogue: &Source, disclosure: Disclosure) -> Result<Job,
     read(program, &[], &texts, Kind::Catalogue)
 }
 
+/// The same with any register, which has the columns `filer,key`.
+pub fn read_clearing(
+    catalogue: &Source,
+    register: Option<&Source>,
+    disclosure: Disclosure,
+) -> Result<Job, Error> {
+    let job = read_catalogue(catalogue, disclosure)?;
+    let Some(register) = register else { return Ok(job) };
+    let register = register::read(&decode(slice::from_ref(register), &register::COLUMNS)?)?;
+    Ok(library::with_filers(job, disclosure, &register))
+}
+
 /// Reads a program's public data from tables, each found by its columns in the first file that has
 /// them. `banks` are the members' names, which label the axes `bank` and `peer`.
 ///
@@ -47,7 +60,8 @@ pub fn read_catalogue(catalogue: &Source, disclosure: Disclosure) -> Result<Job,
 pub fn read_job(program: &str, banks: &[String], tables: &[Source]) -> Result<Job, Error> {
     let declared = declare(program)?;
     let maps = declared.maps.iter().map(|map| map_columns(map, &declared).to_vec());
-    let headers: Vec<_> = maps.chain(declared.params.iter().map(columns)).collect();
+    let register = (!declared.filer_inputs.is_empty()).then(|| register::COLUMNS.to_vec());
+    let headers: Vec<_> = maps.chain(declared.params.iter().map(columns)).chain(register).collect();
     let axes = declared.axes.iter().map(|axis| axis.name.as_str());
     let texts = decode(tables, &axes.chain(headers.concat()).collect::<Vec<_>>())?;
     let lists = declared.axes.iter().map(|axis| vec![axis.name.as_str()]);
@@ -141,6 +155,9 @@ pub(crate) fn map_columns<'a>(map: &'a MapDeclaration, declared: &Declarations) 
 }
 
 fn read_axis(axis: &str, declared: &Declarations, texts: &[Text]) -> Result<Vec<String>, Error> {
+    if register::is_register(axis, declared) {
+        return Ok(register::read(texts)?.iter().map(ToString::to_string).collect());
+    }
     // Asking for a whole header keeps a title that merely mentions the axis from passing for one.
     let maps = || declared.maps.iter().map(|map| (map, map_columns(map, declared).to_vec()));
     let sources = maps().filter(|(map, _)| map.from == axis).map(|(_, header)| (header, 0));

@@ -21,6 +21,7 @@ mod lookalikes;
 mod mixture;
 mod package;
 mod reading;
+mod register;
 mod rejects;
 mod result;
 mod rounding;
@@ -39,10 +40,13 @@ pub use column::MAX_LABEL_BYTES;
 pub use decimal::{DecimalMark, format_decimal};
 pub use folder::{InputFolder, bank_name, bank_names};
 pub use grid::{Field, Grid, to_csv, to_xlsx};
-pub use job::{MAX_ENTRIES, THE_PROGRAM, plain_lines, plan_program, read_catalogue, read_job};
+pub use job::{
+    MAX_ENTRIES, THE_PROGRAM, plain_lines, plan_program, read_catalogue, read_clearing, read_job,
+};
 pub use lookalikes::lookalikes;
 pub use mixture::Traits;
 pub use reading::{Reading, Unknown};
+pub use register::Register;
 pub use rejects::Rejects;
 pub use result::{Table, tabulate, to_json, to_json_columns, write_tables};
 pub use rounding::Rounding;

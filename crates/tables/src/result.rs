@@ -1,6 +1,6 @@
 //! An outcome as tables.
 
-use crate::{Field, Grid, Readers, labels_of, make_folder, save, to_csv};
+use crate::{Field, Grid, Readers, Register, labels_of, make_folder, save, to_csv};
 use serde::{Serialize, Serializer, ser::SerializeStruct};
 use std::{borrow::Cow, io, path::Path};
 use tidewater_program::{Job, Outcome, Output, Status, declarations};
@@ -20,11 +20,11 @@ pub struct Table<'a> {
 }
 
 enum Column<'a> {
-    Statuses(&'a [Status]),
+    Statuses(Cow<'a, [Status]>),
     Numbers(&'a Output),
 }
 
-/// The tables of an outcome: `contributors`, then one for each prefix of the outputs' names.
+/// The tables of an outcome: `contributors`, any `filers`, then one for each prefix of the outputs' names.
 ///
 /// `banks` are the members' names. Rows that hold only other banks' private outputs are left out.
 pub fn tabulate<'a>(job: &'a Job, outcome: &'a Outcome, banks: &'a [String]) -> Vec<Table<'a>> {
@@ -32,11 +32,21 @@ pub fn tabulate<'a>(job: &'a Job, outcome: &'a Outcome, banks: &'a [String]) -> 
         name: "contributors".into(),
         private: false,
         axes: vec![("bank", banks[..outcome.statuses.len().min(banks.len())].into())],
-        columns: vec![Column::Statuses(&outcome.statuses)],
+        columns: vec![Column::Statuses((&outcome.statuses).into())],
     }];
+    if let Some(seats) = outcome.seats() {
+        let names: Vec<_> = Register::of(job).0.into_iter().map(|filer| filer.name).collect();
+        let status = |position| seats.get(&position).map_or(Status::Absent, |seat| seat.status);
+        tables.push(Table {
+            name: "filers".into(),
+            private: false,
+            columns: vec![Column::Statuses((0..names.len() as u32).map(status).collect())],
+            axes: vec![("filer", names.into())],
+        });
+    }
     // A job that has an outcome compiles.
     let declared = declarations(&job.source).unwrap_or_default();
-    let mut outputs: Vec<_> = outcome.outputs.iter().collect();
+    let mut outputs: Vec<_> = outcome.outputs.iter().filter(|it| !it.is_seats()).collect();
     while let Some(&first) = outputs.first() {
         let prefix = split(first).0;
         let fits = |output: &mut &Output| split(output).0 == prefix && output.axes == first.axes;
@@ -75,7 +85,7 @@ impl Table<'_> {
             let stride: usize = later.iter().map(|(_, labels)| labels.len()).product();
             return Field::Text(&labels[at / stride % labels.len()]);
         }
-        match self.columns[column - self.axes.len()] {
+        match &self.columns[column - self.axes.len()] {
             Column::Statuses(statuses) => Field::Text(match statuses[at] {
                 Status::Counted => "counted",
                 Status::OutOfRange => "out-of-range",
@@ -101,7 +111,7 @@ impl Table<'_> {
 
     /// The decimal places of one of the header's columns, unless it holds text.
     fn places(&self, column: usize) -> Option<u32> {
-        match self.columns[column.checked_sub(self.axes.len())?] {
+        match &self.columns[column.checked_sub(self.axes.len())?] {
             Column::Statuses(_) => None,
             Column::Numbers(output) => Some(output.scale),
         }

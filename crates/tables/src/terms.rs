@@ -3,7 +3,9 @@
 use crate::{
     Field, Grid, format_decimal,
     job::{columns, map_columns},
-    labels_of, to_csv,
+    labels_of,
+    register::{Register, is_register},
+    to_csv,
 };
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -239,12 +241,15 @@ pub fn job_files(job: &Job, banks: &[String]) -> Vec<(String, Vec<u8>)> {
         });
         tables[place].arrays.push((array, by_cell.map(Vec::as_slice)));
     }
-    for axis in job.axes.keys() {
+    for axis in job.axes.keys().filter(|axis| !is_register(axis, &data.declared)) {
         let is_target = data.declared.maps.iter().any(|map| map.to == *axis);
         if !is_target && !tables.iter().any(|table| table.header().contains(&&**axis)) {
             tables.push(table(vec![axis]));
         }
     }
     let tables = tables.iter().map(|table| (format!("{}.csv", table.name), to_csv(table)));
-    [("program.tw".into(), job.source.clone().into())].into_iter().chain(tables).collect()
+    let register = (!data.declared.filer_inputs.is_empty())
+        .then(|| ("register.csv".into(), to_csv(&Register::of(job))));
+    let program = ("program.tw".into(), job.source.clone().into());
+    [program].into_iter().chain(tables).chain(register).collect()
 }

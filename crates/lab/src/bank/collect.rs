@@ -9,6 +9,8 @@ use anyhow::{Context, Result, ensure};
 use std::{collections::BTreeMap, fs, path::Path};
 use tidewater_base::Roster;
 use tidewater_node::Client;
+use tidewater_program::Status;
+use tidewater_tables::Register;
 
 pub(super) fn collect(
     client: &Client,
@@ -35,7 +37,11 @@ pub(super) fn collect(
     }
     save("certificate.json", &serde_json::to_vec_pretty(&evidence.certificate)?)?;
 
+    let seats = evidence.outcome.seats().unwrap_or_default();
+    let status = |seat: usize| seats.get(&(seat as u32)).map_or(Status::Absent, |seat| seat.status);
+    let filers = (0..Register::of(&evidence.proposal.job).0.len()).map(|seat| (seat, status(seat)));
     Ok(Delivered {
+        uncounted_filers: filers.filter(|(_, status)| *status != Status::Counted).collect(),
         verdict: evidence.certificate.statement,
         statuses: evidence.outcome.statuses,
         tables,

@@ -22,7 +22,7 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use tidewater_node::{Config, Folder};
+use tidewater_node::{Config, FilersConfig, Folder};
 
 /// How often the agenda and the process are looked at.
 const TICK: Duration = Duration::from_millis(50);
@@ -112,6 +112,7 @@ impl<'a> Keeper<'a> {
             mbit_s: link.mbit_s.map_or(unimpaired, |real| whole(real).max(least)),
             mtu: self.run.scenario.mtu,
             compute_threads: self.place.cores,
+            filers: (self.run.seats() > 0).then(|| FilersConfig::at(self.place.filers)),
             ..Config::default()
         };
         self.rig.create(bank_name(self.place.bank), self.place.address.clone(), config)

@@ -29,6 +29,7 @@ const TRAFFIC_PERIOD: Duration = Duration::from_millis(500);
 
 /// One line from the lab. Each is answered with [`Notice::Done`].
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "they are read one at a time")]
 pub(crate) enum Order {
     /// Make the bank's folder and keys.
     Create {

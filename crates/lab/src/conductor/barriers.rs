@@ -59,6 +59,11 @@ impl<'a> Tonight<'a> {
         self.honest().filter(|(_, night)| night.delivered_at.is_some()).count()
     }
 
+    /// How many filers the cut-off waits for.
+    pub fn filers_awaited(&self) -> usize {
+        self.run.seats() - self.banks().map(|(_, night)| night.filers.done).sum::<usize>()
+    }
+
     /// The banks that the cut-off waits for: to file, or to see the stock full.
     pub fn not_ready(&self) -> Vec<Party> {
         let scenario = &self.run.scenario;
@@ -161,6 +166,13 @@ impl<'a> Tonight<'a> {
                 "{}/{n} banks",
                 self.banks().filter(|(_, night)| night.view.phase.is_some()).count()
             ),
+            "open" if self.filers_awaited() > 0 => {
+                format!(
+                    "filed {}/{n}, {stock}, {} filers to come",
+                    view.filed,
+                    self.filers_awaited()
+                )
+            }
             "open" | "sealing" => format!("filed {}/{n}, {stock}", view.filed),
             "delivering" => {
                 let owes =

@@ -4,6 +4,7 @@ use super::barriers::Tonight;
 use crate::{
     bank_name,
     board::{Delivered, Filing, Night},
+    filers,
     run::session_name,
     workload::Part,
 };
@@ -18,6 +19,7 @@ pub(super) struct Checked {
     /// The number of nodes whose results were compared.
     pub nodes: usize,
     pub verdict: Digest,
+    pub filers_counted: usize,
 }
 
 /// `previous` is the digest that the verdict must name as the one before it.
@@ -47,7 +49,8 @@ pub(super) fn check(tonight: &Tonight, previous: Digest) -> Result<Checked> {
         |(bank, night)| part_of(tonight, result, bank, night).with_context(|| bank_name(bank));
     let parts = tonight.banks().map(part).collect::<Result<Vec<_>>>()?;
 
-    let expected = run.workload.expected(index, &parts)?;
+    let filers = filers::statuses(run, &result.uncounted_filers)?;
+    let expected = run.workload.expected(index, &parts, &filers)?;
     for (bank, result) in &results {
         let (got, want) = (&result.tables, &expected[*bank]);
         if let Some(table) =
@@ -57,7 +60,8 @@ pub(super) fn check(tonight: &Tonight, previous: Digest) -> Result<Checked> {
         }
     }
     no_honest_bank_is_accused(tonight)?;
-    Ok(Checked { parts, nodes: results.len(), verdict: verdict.digest() })
+    let filers_counted = filers.len() - result.uncounted_filers.len();
+    Ok(Checked { parts, filers_counted, nodes: results.len(), verdict: verdict.digest() })
 }
 
 fn results<'a>(tonight: &Tonight<'a>) -> Result<Vec<(Party, &'a Delivered)>> {

@@ -108,7 +108,8 @@ impl<'a> Conductor<'a> {
             let (tonight, before) = (Tonight::new(run, index, facts), timetable.clone());
             timetable.outages = tonight.outages();
             timetable.first_result = tonight.delivered() > 0;
-            if timetable.cutoff_at.is_none() && tonight.not_ready().is_empty() {
+            let has_filers = tonight.filers_awaited() == 0;
+            if timetable.cutoff_at.is_none() && has_filers && tonight.not_ready().is_empty() {
                 timetable.cutoff_decided_at = Some(now());
                 timetable.cutoff_at = Some(now() + lead);
             }
@@ -137,8 +138,10 @@ impl<'a> Conductor<'a> {
         let checked = check::check(&tonight, previous)?;
         let night = self.report.nights.last_mut().expect("just added");
         night.judged(&checked.parts, checked.nodes);
+        night.figures.filers_counted = checked.filers_counted;
+        self.report.repeat_last();
         if run.nights > 1 {
-            self.progress.print(&night.in_brief());
+            self.progress.print(&self.report.nights[index].in_brief());
         }
         Ok(checked.verdict)
     }

@@ -21,6 +21,22 @@ pub(crate) struct Scenario {
     pub banks: Vec<Link>,
     pub faults: Vec<Fault>,
     pub outages: Vec<Outage>,
+    pub filers: Vec<OddFiler>,
+}
+
+/// A filer that does not file honestly.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct OddFiler {
+    pub name: String,
+    pub how: Oddity,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Oddity {
+    OutOfRange,
+    InconsistentDealing,
+    Absent,
 }
 
 /// What happens to the packets that one bank sends.
@@ -186,6 +202,10 @@ impl Scenario {
         let scenario: Self = serde_json::from_slice(text)?;
         scenario.validate(extent)?;
         Ok(scenario)
+    }
+
+    pub fn oddity(&self, filer: &str) -> Option<Oddity> {
+        self.filers.iter().find(|odd| odd.name == filer).map(|odd| odd.how)
     }
 
     /// What happens to a bank's packets before any fault.

@@ -4,14 +4,18 @@ use super::{Book, Part, Tables, Workload, plan_for};
 use crate::{
     bank_name,
     board::file_digest,
-    cleartext::{Catalogue, to_csv},
+    cleartext::{Catalogue, guarded, to_csv},
+    filers,
     generate::Generator,
 };
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use std::path::{Path, PathBuf};
 use tidewater_base::{Committee, Party};
-use tidewater_program::{Job, Plan, library::Disclosure};
+use tidewater_program::{
+    Filer, Job, Plan, Status,
+    library::{Disclosure, with_filers},
+};
 use tidewater_tables::{InputFolder, Source, read_catalogue};
 
 pub(crate) struct Clearing {
@@ -22,17 +26,17 @@ pub(crate) struct Clearing {
 }
 
 enum Books {
-    Folder(PathBuf),
+    Folder(PathBuf, InputFolder),
     Generated(Generator),
 }
 
 impl Clearing {
     pub fn open(dir: &Path, level: Disclosure) -> Result<Self> {
-        let banks = InputFolder::open(dir)?.banks;
+        let folder = InputFolder::open(dir)?;
         Self::new(
             Source::open(&dir.join("catalogue.csv"))?,
-            banks,
-            Books::Folder(dir.to_owned()),
+            folder.banks,
+            Books::Folder(dir.to_owned(), folder),
             level,
         )
     }
@@ -43,7 +47,17 @@ impl Clearing {
     }
 
     fn new(catalogue: Source, banks: usize, books: Books, level: Disclosure) -> Result<Self> {
-        let plan = plan_for(read_catalogue(&catalogue, level)?, banks);
+        let names = match &books {
+            Books::Folder(_, folder) => folder.filers()?,
+            Books::Generated(generator) => generator.filers(),
+        };
+        let filer = |name: String| Filer { key: filers::secrets(&name).public_key(), name };
+        let register = Vec::from_iter(names.into_iter().map(filer));
+        let mut job = read_catalogue(&catalogue, level)?;
+        if !register.is_empty() {
+            job = with_filers(job, level, &register);
+        }
+        let plan = plan_for(job, banks);
         Ok(Self { plan: plan.with_context(|| catalogue.name.clone())?, level, catalogue, books })
     }
 
@@ -52,7 +66,7 @@ impl Clearing {
         let name = format!("{}.csv", bank_name(bank));
         match &self.books {
             Books::Generated(generator) => Ok(vec![Source::new(name, generator.book(bank))]),
-            Books::Folder(dir) => {
+            Books::Folder(dir, _) => {
                 let draft = Some(dir.join("drafts").join(&name)).filter(|draft| draft.exists());
                 draft
                     .into_iter()
@@ -70,16 +84,24 @@ impl Workload for Clearing {
     }
 
     fn has_files(&self) -> bool {
-        matches!(self.books, Books::Folder(_))
+        matches!(self.books, Books::Folder(..))
     }
 
     fn books(&self, bank: Party, _: usize) -> Result<Vec<Book>> {
         Ok(self.files(bank)?.into_iter().map(|file| Book::Files(vec![file])).collect())
     }
 
+    fn filers_book(&self, seat: usize) -> Result<Source> {
+        let name = &self.plan.register()[seat].name;
+        Ok(match &self.books {
+            Books::Folder(_, folder) => folder.filers_book(name)?,
+            Books::Generated(generator) => Source::new(name, generator.filers_book(seat)),
+        })
+    }
+
     /// Plain CSV goes through the lab's own reader. Only a file in another dialect, such as one with
     /// decimal commas, is read by the nodes' reader before the lab's own arithmetic takes over.
-    fn expected(&self, _: usize, parts: &[Part]) -> Result<Vec<Tables>> {
+    fn expected(&self, _: usize, parts: &[Part], filers: &[Status]) -> Result<Vec<Tables>> {
         let catalogue =
             Catalogue::parse(&self.catalogue.bytes).unwrap_or_else(|_| as_read(self.plan.job()));
         let figures = |bank, book| {
@@ -90,18 +112,33 @@ impl Workload for Clearing {
             Part::Counted(book) => Some(figures(bank, *book)),
             Part::OutOfRange | Part::Absent => None,
         });
-        let [cells, groups] =
-            catalogue.results(books, self.level, Committee { n: parts.len() }.t())?;
+        let filed = |seat| {
+            let (file, theirs) = (self.filers_book(seat)?, self.plan.for_filers());
+            let as_read =
+                |_| Book::Files(vec![file.clone()]).figures(&theirs.context("no filers")?);
+            catalogue.figures(&file.bytes).or_else(as_read)
+        };
+        let counted =
+            (0..filers.len()).into_par_iter().filter(|seat| filers[*seat] == Status::Counted);
+        let [cells, groups] = catalogue.results(
+            books,
+            counted.map(filed),
+            self.level,
+            Committee { n: parts.len() }.t(),
+        )?;
         let statuses = parts
             .iter()
             .enumerate()
             .map(|(bank, part)| [bank_name(bank), part.status().to_string()]);
         let contributors = to_csv(["bank", "status"], statuses)?;
-        let files = [("contributors", contributors), ("cells", cells), ("groups", groups)];
-        Ok(vec![
-            files.map(|(name, text)| (name.to_owned(), file_digest(&text))).into();
-            parts.len()
-        ])
+        let mut files = vec![("contributors", contributors), ("cells", cells), ("groups", groups)];
+        if !filers.is_empty() {
+            let rows = self.plan.register().iter().zip(filers);
+            let rows = rows.map(|(filer, status)| [guarded(&filer.name), status.to_string()]);
+            files.push(("filers", to_csv(["filer", "status"], rows)?));
+        }
+        let tables = files.iter().map(|(name, text)| (name.to_string(), file_digest(text)));
+        Ok(vec![tables.collect(); parts.len()])
     }
 }
 

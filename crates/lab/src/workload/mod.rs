@@ -9,7 +9,7 @@ pub(crate) use clearing::Clearing;
 pub(crate) use custom::Custom;
 
 use crate::{bank_names, board::file_digest};
-use anyhow::Result;
+use anyhow::{Result, bail};
 use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Digest, Party};
@@ -58,8 +58,13 @@ pub(crate) trait Workload: Sync {
     /// What a bank submits in a night, in order. Each book corrects the one before.
     fn books(&self, bank: Party, night: usize) -> Result<Vec<Book>>;
 
+    /// What the filer in this seat of the register files.
+    fn filers_book(&self, _seat: usize) -> Result<Source> {
+        bail!("only `lab night` has filers")
+    }
+
     /// The tables that each bank must deliver, from a cleartext evaluation.
-    fn expected(&self, night: usize, parts: &[Part]) -> Result<Vec<Tables>> {
+    fn expected(&self, night: usize, parts: &[Part], _filers: &[Status]) -> Result<Vec<Tables>> {
         let plan = self.plan();
         let figures = |(bank, part): (Party, &Part)| match part {
             Part::Counted(book) => {

@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 /// What a session computes.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case", deny_unknown_fields)]
+#[expect(clippy::large_enum_variant, reason = "a request has one")]
 pub enum Program {
     /// The clearing job.
     Clearing {
@@ -20,6 +21,9 @@ pub enum Program {
         #[serde(default)]
         #[schema(value_type = super::forms::DisclosureForm)]
         disclose: Disclosure,
+        /// The filers, who run no node, with columns `filer,key`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        register: Option<TextFile>,
     },
     /// Any program.
     Custom {
@@ -238,11 +242,26 @@ pub struct Session {
     /// The banks whose votes to abandon it stand.
     #[serde(default)]
     pub abandoning: Vec<String>,
+    /// Its filers, if it has a register and has opened.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub filers: Option<FilerCounts>,
+}
+
+/// How far a session's filers have come.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FilerCounts {
+    /// The length of the register.
+    pub registered: u64,
+    /// The filers that can get a receipt.
+    pub filed: u64,
+    /// The books that members have posted, and not yet added up.
+    pub pending: u64,
 }
 
 /// Where a session stands.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
+#[expect(clippy::large_enum_variant, reason = "an answer has one")]
 pub enum Progress {
     /// It is unfinished.
     Running(Session),

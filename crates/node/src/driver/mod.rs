@@ -25,6 +25,7 @@ use crate::{
     hub::Hub,
     notice::{Ear, is_notice},
     service::{EngineWork, LogWork, Service},
+    spool::Spool,
 };
 use std::{
     sync::{Arc, mpsc},
@@ -67,7 +68,10 @@ impl Running {
         let seat = compute.install(|| Seat::new(&identity, engine_disk, &mut host.hooks));
         let (to_engine, engine_inbox) = mpsc::channel();
         let (to_log, log_inbox) = mpsc::channel();
-        let service = Arc::new(connect(identity, host, ear, to_engine, to_log)?);
+        let (spool, uploads) = Spool::open(hub.folder.store_path(roster).join("spool"))?;
+        let service = Arc::new(connect(identity, host, ear, spool, to_engine, to_log)?);
+        // Before the log speaks, or the engine would take these packets for lost.
+        uploads.into_iter().for_each(|upload| service.tell(Input::Upload(upload.into())));
         service.tell(Input::Past(past::terms(hub, &service.identity)?));
         service.tell(Input::Means(hub.means(roster)));
         hub.update(|view| view.service = Some(service.clone()));
@@ -103,6 +107,7 @@ fn connect(
     identity: Identity,
     host: &Host,
     ear: Ear,
+    spool: Arc<Spool>,
     engine: mpsc::Sender<EngineWork>,
     log: mpsc::Sender<LogWork>,
 ) -> Result<Service, Error> {
@@ -110,7 +115,7 @@ fn connect(
     let sink = move |event| route(&own, &ear, &to_engine, &to_log, event);
     let (roster, place) = (&identity.roster, (identity.me, identity.secrets.link_key()));
     let (addresses, network) = (host.addresses(roster), host.join(roster, place, sink)?);
-    Ok(Service::new(identity, addresses, network, engine, log))
+    Ok(Service::new(identity, addresses, network, spool, engine, log))
 }
 
 /// Hands a network event to the thread that it concerns.

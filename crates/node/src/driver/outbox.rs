@@ -46,6 +46,9 @@ impl Outbox {
         for (index, state) in effects.snapshots {
             to_log(tidewater_log::Input::Snapshot { index, state });
         }
+        for receipt in effects.receipts {
+            service.receipts.add(receipt);
+        }
         let network = &service.network;
         for (party, ticket) in effects.withdrawn {
             network.withdraw(party, ticket);

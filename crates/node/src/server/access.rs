@@ -1,7 +1,8 @@
 //! Admits requests by their tokens, audits them, and manages the tokens.
 
-use super::{connections::Caller, wire::parse};
+use super::wire::parse;
 use crate::{
+    accept::Caller,
     api::*,
     hub::{Hub, blocking},
     names::is_plain_name,

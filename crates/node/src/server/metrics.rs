@@ -118,6 +118,12 @@ fn sessions(page: &mut Page, sessions: &[Session], bank: &String) {
         page.family(name, help, sessions.iter().map(|one| (vec![label(one)], value(one) as f64)));
     };
     each("session_filed", "Banks with an accepted input.", |one| one.filed.len() as u64);
+    each("session_filers_filed", "Filers that can get a receipt.", |one| {
+        one.filers.map_or(0, |filers| filers.filed)
+    });
+    each("session_filers_pending", "Filers' books that are posted, and not added up.", |one| {
+        one.filers.map_or(0, |filers| filers.pending)
+    });
     each("session_parked", "1 if it has given up its stock.", |one| one.parked.into());
     each("session_abandon_votes", "Votes to abandon it.", |one| one.abandoning.len() as u64);
     each("session_attempt", "The attempt, from 0.", |one| one.attempt.into());

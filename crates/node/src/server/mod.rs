@@ -13,7 +13,6 @@ mod results;
 mod schedule;
 mod sessions;
 mod status;
-mod tls;
 mod wire;
 
 pub(crate) use self::connections::Listeners;

@@ -1,11 +1,16 @@
 //! How the rest of the node reaches the threads that serve a roster.
 
+mod receipts;
 mod views;
 
+pub(crate) use receipts::Receipts;
 pub(crate) use views::{CandidateView, LogView, Meter};
 
-use crate::api::{Code, Problem, Submission, SubmissionState};
-use std::sync::{Mutex, mpsc};
+use crate::{
+    api::{Code, Problem, Submission, SubmissionState},
+    spool::Spool,
+};
+use std::sync::{Arc, Mutex, mpsc};
 use tidewater_base::{Disk, Identity, Party};
 use tidewater_net::{Network, Permit};
 use tidewater_protocol::{
@@ -39,6 +44,8 @@ pub(crate) struct Service {
     /// The address dialled for each member.
     pub addresses: Vec<String>,
     pub network: Network,
+    pub spool: Arc<Spool>,
+    pub receipts: Receipts,
     pub engine_meter: Meter,
     pub log_meter: Meter,
     log_view: Mutex<LogView>,
@@ -53,11 +60,23 @@ impl Service {
         identity: Identity,
         addresses: Vec<String>,
         network: Network,
+        spool: Arc<Spool>,
         engine: mpsc::Sender<EngineWork>,
         log: mpsc::Sender<LogWork>,
     ) -> Self {
-        let (engine_meter, log_meter, log_view) = Default::default();
-        Self { identity, addresses, network, engine_meter, log_meter, log_view, engine, log }
+        let (receipts, engine_meter, log_meter, log_view) = Default::default();
+        Self {
+            identity,
+            addresses,
+            network,
+            spool,
+            receipts,
+            engine_meter,
+            log_meter,
+            log_view,
+            engine,
+            log,
+        }
     }
 
     /// This bank's name.

@@ -169,7 +169,7 @@ impl Consortium {
 
 pub fn clearing(name: &str, catalogue: &str) -> SessionRequest {
     let catalogue = TextFile::new("catalogue.csv", catalogue);
-    let program = Program::Clearing { catalogue, disclose: Disclosure::Cells };
+    let program = Program::Clearing { catalogue, disclose: Disclosure::Cells, register: None };
     SessionRequest { name: name.to_owned(), program, cutoff_unix_s: None, cold: false }
 }
 

@@ -4,6 +4,7 @@ mod access;
 mod archive;
 mod books;
 mod browser;
+mod filers;
 mod folders;
 mod guards;
 mod handover;

@@ -14,7 +14,7 @@ fn daily(cutoff: u64) -> ScheduleRequest {
         ..Timetable::default()
     };
     let catalogue = TextFile::new("catalogue.csv", CATALOGUE);
-    let program = Program::Clearing { catalogue, disclose: Disclosure::Alerts };
+    let program = Program::Clearing { catalogue, disclose: Disclosure::Alerts, register: None };
     ScheduleRequest { timetable, program, cold: false }
 }
 

@@ -8,7 +8,8 @@ use std::{
     path::{Path, PathBuf},
 };
 use tidewater_base::{Digest, Release, Upgrade};
-use tidewater_node::{Client, Hooks, Node, RELEASE, api::*, check_upgrade};
+use tidewater_node::{Client, Config, Hooks, Node, RELEASE, api::*, check_upgrade};
+use tidewater_program::{Filer, library};
 use tidewater_protocol::this_release;
 
 /// Every file under a folder.
@@ -259,4 +260,25 @@ fn the_upgrade_drops_a_setting_that_only_the_first_release_had() {
     fs::write(&path, &old).unwrap();
     let refusal = consortium.banks[0].folder.config().unwrap_err().to_string();
     assert!(refusal.contains("handover_grace_s"), "{refusal}");
+}
+
+#[test]
+fn a_night_with_filers_holds_an_upgrade_up_until_the_operator_lets_it_go() {
+    let mut consortium = Consortium::found(4);
+    let level = library::Disclosure::Cells;
+    let job = library::clearing(level, vec!["fx".into()], vec!["acme".into()], vec![0], vec![100]);
+    let key = tidewater_base::Secrets::from_seed([7; 32]).card("", "").signing_key;
+    let job = library::with_filers(job, level, &[Filer { name: "fund".into(), key }]);
+    consortium.approve(&SessionRequest { program: Program::Job(job), ..clearing("monday", "") });
+    consortium.approve(&clearing("plain", CATALOGUE));
+    let bank = &mut consortium.banks[0];
+    bank.stop();
+
+    let before = files(bank.folder.path());
+    let refusal = Node::start_with(&bank.folder, next_release()).err().unwrap().to_string();
+    assert!(refusal.contains("may_interrupt = [\"monday\"]"), "{refusal}");
+    assert!(files(bank.folder.path()) == before);
+    let may_interrupt = ["monday".into()].into();
+    bank.folder.set_config(&Config { may_interrupt, ..bank.folder.config().unwrap() }).unwrap();
+    bank.start_with(next_release());
 }

@@ -42,10 +42,12 @@ pub(crate) struct Sources<'a> {
 #[derive(Default)]
 pub(crate) struct Folder {
     fold: Option<Fold>,
-    /// The spare that the timers below run for.
-    spare: Option<LotId>,
+    /// The mask lot of the newest cut, which the timers below run from.
+    last_cut: Option<LotId>,
     /// The wait for more books.
     patience: Timer,
+    /// The short wait from the opening of the spare, in which complaints are judged.
+    hearings: Timer,
     /// The wait for a spoilt tranche.
     spoilt: Timer,
 }
@@ -102,12 +104,14 @@ impl Folder {
     /// These waits only save work: a fold costs as much as several books.
     fn call_cut(&mut self, cx: &mut Cx, session: &Session) {
         let filers = &session.filers;
-        if self.spare != filers.spare {
-            (self.spare, self.patience, self.spoilt) =
-                (filers.spare, Timer::default(), Timer::default());
+        let newest = filers.tranche.as_ref().map(|tranche| tranche.next).or(filers.base);
+        let last_cut = newest.map(|base| base.lot);
+        if std::mem::replace(&mut self.last_cut, last_cut) != last_cut {
+            (self.patience, self.hearings, self.spoilt) = Default::default();
         }
+        let has_waited = last_cut.is_none() || cx.after(&mut self.patience, cx.wait(Wait::Tranche));
         let Some(spare) = filers.spare.filter(|_| !filers.cuts.contains(cx.me)) else { return };
-        let has_waited = cx.after(&mut self.patience, cx.wait(Wait::Tranche));
+        let has_waited = cx.after(&mut self.hearings, cx.wait(Wait::Tranche) / 10) && has_waited;
         let is_due = match filers.tranche {
             Some(_) => {
                 let trips = cx.io.log_delay * SPOILT_TRIPS;
@@ -148,7 +152,7 @@ impl Folder {
 
 /// Whether the cut-off is so near that a book which waited for others might miss it.
 fn is_closing(cx: &mut Cx, session: &Session) -> bool {
-    let Cutoff::At(time) = session.terms.cutoff else { return false };
+    let Cutoff::At(time) = session.closing.cutoff else { return false };
     let last_call = Duration::from_secs(time).saturating_sub(cx.wait(Wait::LastCall));
     let left = last_call.saturating_sub(cx.clock.unix);
     if !left.is_zero() && left < cx.wait(Wait::Tranche) {

@@ -118,6 +118,18 @@ impl Form {
         &self.plan
     }
 
+    /// The roster that serves the session.
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
+    /// The most bytes in an encoded docket, and the bytes in each Δ.
+    pub fn lengths(&self) -> (usize, usize) {
+        let shape = self.shape(&Entry { seat: 0, key: PublicKey([0; 32]), replaces: None });
+        let committee = self.roster.committee();
+        (shape.header_len(committee) + Docket::TAIL_BYTES, shape.delta_len(committee))
+    }
+
     /// The entry of a book under `key`, if the register has that.
     pub fn entry(&self, key: PublicKey, replaces: Option<Digest>) -> Result<Entry, Unfit> {
         let seat = self.plan.register().iter().position(|filer| filer.key == key);

@@ -211,6 +211,13 @@ impl Engine {
         tasks.works.keys().filter_map(counter).collect()
     }
 
+    /// The proposals of the sessions for which this party can gather filers' receipts.
+    pub fn receipted_proposals(&self) -> Vec<Digest> {
+        let open = self.ledger().sessions.values().filter(|session| session.terms.filers.is_some());
+        let latest = self.tasks.results.delivered().iter().rev().take(crate::MAX_SESSIONS);
+        open.map(|session| session.terms.proposal).chain(latest.map(|it| it.proposal)).collect()
+    }
+
     /// Whether a book with this entry may still come to count, and if so, whether it needs an undo.
     pub fn admits(&self, session: SessionId, entry: &Entry) -> Result<bool, Barred> {
         let session = self.ledger().sessions.get(&session).ok_or(Barred::Closed)?;

@@ -2,8 +2,8 @@
 
 use super::waits::Wait;
 use crate::{
-    Accusation, Clock, Cutoff, Engine, Offence, Phase, SessionStatus, Stall, Status, Terms,
-    Unopened,
+    Accusation, Clock, Cutoff, Engine, FilerCounts, Offence, Phase, SessionStatus, Stall, Status,
+    Terms, Unopened,
     ledger::Session,
     session::stalls::{Holdup, Outlook},
 };
@@ -100,6 +100,7 @@ impl Engine {
             stall: None,
             parked: false,
             abandoning: Vec::new(),
+            filers: None,
         }
     }
 
@@ -129,6 +130,11 @@ impl Engine {
             stall: self.stall(clock, outlook.of_session(session, phase, moved)),
             parked: session.parked,
             abandoning: session.abandoners().iter().collect(),
+            filers: session.terms.filers.as_ref().map(|terms| FilerCounts {
+                registered: terms.seats as usize,
+                filed: session.filers.seats.len(),
+                pending: session.filers.books.len(),
+            }),
             ..self.blank_status(&session.terms)
         }
     }

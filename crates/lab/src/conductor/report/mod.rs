@@ -35,6 +35,7 @@ pub(crate) struct Report {
     pub exact: bool,
     pub error: Option<String>,
     banks: usize,
+    filers: usize,
     hosts: usize,
     seed: u64,
     scenario: Option<String>,
@@ -109,6 +110,8 @@ pub(crate) struct Figures {
     pub total_s: f64,
     pub after_cutoff_s: f64,
     receipt_s_max: f64,
+    pub filers_counted: usize,
+    filer_receipt_s_max: Option<f64>,
     stock_full_s: Option<f64>,
     /// The part of `total_s` for which the lab held back the cut-off.
     lab_wait_s: f64,
@@ -210,6 +213,11 @@ impl Figures {
             total_s,
             after_cutoff_s: round(total_s - seconds(opened, cutoff)),
             receipt_s_max: latest(|node| node.receipt_s),
+            filers_counted: 0,
+            filer_receipt_s_max: (tonight.banks().map(|(_, night)| night.filers.slowest_ms))
+                .filter(|time| *time > 0)
+                .max()
+                .map(|time| seconds(0, time)),
             stock_full_s: (!tonight.run.cold).then(|| latest(|node| node.stock_full_s)),
             lab_wait_s: round(lab_waits.total_s()),
             lab_waits,
@@ -268,6 +276,7 @@ impl Report {
             exact: false,
             error: None,
             banks,
+            filers: run.seats(),
             hosts,
             seed: run.seed,
             scenario,
@@ -307,8 +316,12 @@ impl Report {
             lie.offences
                 .extend(accusations.filter(|(liar, _)| *liar == bank).map(|(_, offence)| *offence));
         }
-        self.last = Some(night.figures.clone());
         self.nights.push(night);
+        self.repeat_last();
+    }
+
+    pub(super) fn repeat_last(&mut self) {
+        self.last = self.nights.last().map(|night| night.figures.clone());
     }
 
     pub(super) fn save(&self, out: &Path) -> Result<()> {

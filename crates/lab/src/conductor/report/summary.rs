@@ -60,6 +60,13 @@ impl fmt::Display for Report {
             f,
             "contributors  {counted} counted, {out_of_range} out of range, {absent} absent"
         )?;
+        if let Some(slowest) = figures.filer_receipt_s_max {
+            let (counted, all) = (figures.filers_counted, self.filers);
+            writeln!(
+                f,
+                "filers        {counted} of {all} counted, slowest receipt {slowest:.2} s"
+            )?;
+        }
         if !self.faults.is_empty() {
             let fired = self.faults.iter().filter(|fault| fault.fired).count();
             let lies =

@@ -1,7 +1,10 @@
 use super::*;
 use crate::{
     Halt,
-    avss::{Slot, Topic, holdings::Holdings, judge::Judge, receiver::Receiver, seeding::Holdouts},
+    avss::{
+        Slot, Topic, holder::Holder, holdings::Holdings, judge::Judge, receiver::Receiver,
+        seeding::Holdouts,
+    },
     bench::Station,
     dispersal::{self, blobs::Blobs},
     filers::{Deltas, Upload, carrier::Carrier, debts::Debts},
@@ -18,6 +21,7 @@ struct Member {
     holdings: Holdings,
     blobs: Blobs,
     receiver: Receiver,
+    holder: Holder,
     judge: Judge,
     carrier: Carrier,
     debts: Debts,
@@ -29,18 +33,19 @@ impl Member {
         let mut holdings = Holdings::open(&mut station.disk, session);
         holdings.headers.plan = rig.plan.for_filers();
         let blobs = Blobs::open(&mut station.disk, session);
-        let (receiver, judge, carrier, debts) = Default::default();
-        Self { station, holdings, blobs, receiver, judge, carrier, debts }
+        let (receiver, holder, judge, carrier, debts) = Default::default();
+        Self { station, holdings, blobs, receiver, holder, judge, carrier, debts }
     }
 
     /// Takes a second's turns, and returns the motions that the ledger then counted.
     fn run(&mut self, rig: &mut Rig) -> Vec<crate::Motion> {
         for _ in 0..4 {
             self.station.now += Duration::from_millis(250);
-            let Self { holdings, blobs, receiver, judge, carrier, debts, .. } = self;
+            let Self { holdings, blobs, receiver, holder, judge, carrier, debts, .. } = self;
             self.station.turn(&rig.bench, |cx, session| {
                 blobs.advance(cx, session);
                 receiver.advance(cx, session, holdings, blobs);
+                holder.advance(cx, session, blobs, Holdouts::default());
                 judge.advance(cx, session, &mut holdings.headers, blobs);
                 carrier.advance(cx, session, &rig.plan, Holdouts::default());
                 debts.advance(cx, session, holdings, blobs, carrier.has_lost_packet(cx, session));
@@ -393,4 +398,25 @@ fn one_loss_costs_one_vote_whatever_was_vouched_for_and_a_complete_book_costs_no
     rig.fold();
     assert_eq!(losses_logged(&mut rig, 5), (1, true), "a share of the base's masks");
     assert_eq!(losses_logged(&mut rig, 0), (0, true), "the same, once that is written off");
+}
+
+/// The first fragment was of a blob that an ack cancelled.
+#[test]
+fn after_a_loss_a_holder_asks_again_for_a_fragment_that_it_has_had() {
+    let mut rig = Rig::new();
+    let (book, mut member) = (rig.book(0, 1), Member::new(&rig, 2));
+    let id = rig.carry(5, &book, [0, 1, 3, 5]);
+    member.receives(&mut rig, id, &book);
+    let (_, encoded) = rig.disperse(id, 6, &delta(&book, 6), 0..0);
+    let topic = Topic::Fragments(Slot::Book(id), set([]));
+    member.run(&mut rig);
+    let fragments = avss::Fragments { dealing: id, fragments: vec![(6, encoded.fragment(2))] };
+    member.station.hear(5, topic, codec::encode(&fragments));
+    member.run(&mut rig);
+    rig.ack(id, [6]);
+    member.run(&mut rig);
+    assert_eq!(rig.bench.cast([6], Motion::Lost(0)), None);
+    rig.disperse(id, 6, &delta(&book, 6), 0..0);
+    member.run(&mut rig);
+    assert_eq!(member.station.awaits(topic), set([5]));
 }

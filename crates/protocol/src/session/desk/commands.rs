@@ -223,9 +223,6 @@ fn terms_of(cx: &Cx, means: &Means, proposal: &Proposal) -> Result<(Terms, Vec<u
         .limits
         .compile(proposal, cx.committee.n)
         .map_err(|error| Refusal::Invalid(error.to_string()))?;
-    if plan.register().len() > cx.limits.filers.seats {
-        return Err(Refusal::Invalid("this release runs no job with filers".into()));
-    }
     if let Some(cause) = means.shortfall(&plan.footprint().when(proposal.cold)) {
         return Err(Refusal::Invalid(format!(
             "this node cannot run session {:?}: {cause}",

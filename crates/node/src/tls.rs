@@ -1,4 +1,4 @@
-//! TLS for the API's port, with a certificate that can be renewed while the node runs.
+//! TLS for a listener, with a certificate that can be renewed while the node runs.
 
 use crate::{
     Error, Folder,
@@ -7,7 +7,12 @@ use crate::{
     config::Tls,
     secrets::read_secret,
 };
-use std::{fs, ops::RangeInclusive, path::PathBuf, sync::Arc};
+use std::{
+    fs,
+    ops::RangeInclusive,
+    path::PathBuf,
+    sync::{Arc, Mutex, MutexGuard},
+};
 use tidewater_base::Digest;
 use tokio_rustls::{
     TlsAcceptor,
@@ -18,7 +23,7 @@ use tokio_rustls::{
 };
 
 /// The certificate in service, and the files that may hold the next.
-pub(super) struct Certified {
+pub(crate) struct Certified {
     files: Files,
     pair: Pair,
     /// Why the pair in the files is not the one in service.
@@ -35,6 +40,13 @@ struct Pair {
     digest: Digest,
     valid: RangeInclusive<u64>,
     acceptor: TlsAcceptor,
+}
+
+/// The certificate, after a look at its files.
+pub(crate) fn renewed(tls: &Mutex<Certified>) -> MutexGuard<'_, Certified> {
+    let mut tls = tls.lock().expect("the lock is not poisoned");
+    tls.renew(tidewater_clock::unix().as_secs());
+    tls
 }
 
 impl Certified {
@@ -58,7 +70,7 @@ impl Certified {
     pub fn renew(&mut self, now_unix_s: u64) {
         let refusal = self.try_renew(now_unix_s).err().map(|cause| cause.to_string());
         if let Some(cause) = refusal.as_ref().filter(|_| refusal != self.refusal) {
-            tracing::warn!(cause, "the API keeps its earlier certificate");
+            tracing::warn!(cause, "a listener keeps its earlier certificate");
         }
         self.refusal = refusal;
     }
@@ -76,7 +88,7 @@ impl Certified {
             };
             return Err(Error::file(&self.files.certificate, cause));
         }
-        tracing::info!(expires_unix_s = pair.valid.end(), "the API has a new certificate");
+        tracing::info!(expires_unix_s = pair.valid.end(), "a listener has a new certificate");
         self.pair = pair;
         Ok(())
     }

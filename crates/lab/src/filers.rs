@@ -1,0 +1,197 @@
+//! One host's filers. Each files through the listeners of that host's banks, as `filer submit` does,
+//! except that they share one copy of the night's terms.
+
+use crate::{
+    board::{Time, lock, now},
+    run::{Run, roster, session_name},
+    scenario::Oddity,
+    site::{Hosts, Place},
+    workload::Book,
+};
+use anyhow::{Context, Result, bail, ensure};
+use std::{
+    sync::{Mutex, mpsc},
+    thread,
+    time::Duration,
+};
+use tempfile::TempDir;
+use tidewater_base::{Digest, Roster, Secrets};
+use tidewater_lies::Cheat;
+use tidewater_node::filer::{Carrier, Filer, Night, Pins, Wishes};
+use tidewater_program::Status;
+use tidewater_protocol::filers::Upload;
+
+/// The most filers of one host that are under way. Most of them only wait for their receipts.
+const AT_ONCE: usize = 512;
+/// The most for each listener, which bounds the packets on this host's disk.
+const FOR_EACH_LISTENER: usize = 64;
+const POLL: Duration = Duration::from_secs(1);
+/// How long the cut-off waits for a cheat to be found out.
+const CHEATS_GRACE_MS: Time = 30_000;
+
+/// The keys are public, as all the lab's books are.
+pub(crate) fn secrets(name: &str) -> Secrets {
+    Secrets::from_seed(Digest::of("tidewater 1 lab filer", name).0)
+}
+
+/// Refuses a scenario that names no filer of the run.
+pub(crate) fn check(run: &Run) -> Result<()> {
+    for odd in &run.scenario.filers {
+        let is_known = run.workload.plan().register().iter().any(|filer| filer.name == odd.name);
+        ensure!(is_known, "the scenario names {:?}, which is no filer of this run", odd.name);
+    }
+    Ok(())
+}
+
+/// Each filer's status in a result, if that is one that its conduct allows.
+pub(crate) fn statuses(run: &Run, uncounted: &[(usize, Status)]) -> Result<Vec<Status>> {
+    let mut statuses = vec![Status::Counted; run.seats()];
+    uncounted.iter().for_each(|(seat, status)| statuses[*seat] = *status);
+    for (filer, status) in run.workload.plan().register().iter().zip(&statuses) {
+        let is_allowed = match run.scenario.oddity(&filer.name) {
+            None => *status == Status::Counted,
+            Some(Oddity::Absent) => *status == Status::Absent,
+            Some(Oddity::OutOfRange) => *status != Status::Counted,
+            // If its victim never complains, the others' shares fix its true figures.
+            Some(Oddity::InconsistentDealing) => *status != Status::OutOfRange,
+        };
+        ensure!(is_allowed, "the filer {} must not be {status}", filer.name);
+    }
+    Ok(statuses)
+}
+
+/// Runs this host's filers until the run ends. A failure ends the run.
+pub(crate) fn work(run: &Run, hosts: &Hosts, places: &[Place]) {
+    if let Err(error) = (0..run.nights).try_for_each(|index| night(run, hosts, places, index)) {
+        run.board.end(Err(format!("{error:#}")));
+    }
+}
+
+struct Tonight<'a> {
+    run: &'a Run<'a>,
+    roster: Roster,
+    via: Vec<Carrier>,
+    folder: TempDir,
+    night: Mutex<Option<Night>>,
+    /// A token for each core. Reading and dealing take one.
+    cores: (mpsc::SyncSender<()>, Mutex<mpsc::Receiver<()>>),
+    name: String,
+}
+
+fn night(run: &Run, hosts: &Hosts, places: &[Place], index: usize) -> Result<()> {
+    let board = run.board;
+    board.sleep_until(
+        board.wait(|agenda| agenda.night.as_ref().filter(|it| it.index == index)?.opens_at)?,
+    );
+    let carriers =
+        places.iter().map(|place| Carrier::new(&format!("http://{}", place.filers), None));
+    let (take, give_back) =
+        mpsc::sync_channel(thread::available_parallelism().map_or(1, usize::from));
+    let tonight = Tonight {
+        run,
+        roster: roster(board.agenda().cards.clone())?,
+        via: carriers.collect::<Result<_, _>>()?,
+        folder: TempDir::with_prefix("tidewater-filers-")?,
+        night: Mutex::default(),
+        cores: (take, Mutex::new(give_back)),
+        name: session_name(index),
+    };
+    let seats = Mutex::new((hosts.index..run.seats()).step_by(hosts.names.len()));
+    let next = || lock(&seats).next().filter(|_| !board.has_ended());
+    let work = || {
+        while let Some(seat) = next() {
+            match tonight.file(seat) {
+                Ok(time) => board.night(places[0].bank, |night| {
+                    night.filers.done += 1;
+                    night.filers.slowest_ms = night.filers.slowest_ms.max(time);
+                }),
+                Err(error) => board.end(Err(format!("the filer in seat {seat}: {error:#}"))),
+            }
+        }
+    };
+    let workers = AT_ONCE.min(FOR_EACH_LISTENER * places.len()).min(run.seats());
+    thread::scope(|scope| (0..workers).for_each(|_| drop(scope.spawn(work))));
+    Ok(())
+}
+
+impl Tonight<'_> {
+    /// Returns how long an honest filer took.
+    fn file(&self, seat: usize) -> Result<Time> {
+        let (run, plan) = (self.run, self.run.workload.plan());
+        let name = &plan.register()[seat].name;
+        let oddity = run.scenario.oddity(name);
+        if oddity == Some(Oddity::Absent) {
+            return Ok(0);
+        }
+        let programs = vec![Pins::program(&plan.job().source)];
+        let pins = Pins { roster: self.roster.id(), programs, prefix: self.name.clone() };
+        let folder = TempDir::new_in(&self.folder)?;
+        let filer = Filer::with_key(folder.path(), &pins, &secrets(name))?;
+        let night = self.find(&filer)?;
+
+        self.cores.0.send(())?;
+        let core = Mutex::new(Some(Core(&self.cores.1)));
+        let began = now();
+        let figures = Book::Files(vec![run.workload.filers_book(seat)?]).figures(night.plan())?;
+        if let Some(oddity) = oddity {
+            drop(core);
+            return self.cheat(&filer, &night, &figures, oddity).map(|()| 0);
+        }
+        // It is first asked once the packet has been dealt and offered.
+        let gives_up = || {
+            lock(&core).take();
+            run.board.has_ended()
+        };
+        let wishes = Wishes { replace: false, gives_up: Some(&gives_up) };
+        filer.file(&night, &self.via, &figures, wishes)?;
+        Ok(now() - began)
+    }
+
+    fn find(&self, filer: &Filer) -> Result<Night> {
+        let mut known = lock(&self.night);
+        while known.is_none() {
+            ensure!(!self.run.board.has_ended(), "the run has ended");
+            *known = filer
+                .find(&self.via, Some(&self.name))
+                .inspect_err(|_| thread::sleep(POLL / 4))
+                .ok();
+        }
+        known.clone().context("it was just found")
+    }
+
+    /// Uploads a bad packet, and waits a while for the members' finding.
+    fn cheat(&self, filer: &Filer, night: &Night, figures: &[i128], oddity: Oddity) -> Result<()> {
+        let (form, secrets, seeded) = (night.form(), filer.secrets(), night.seeded());
+        let entry = form.entry(secrets.public_key(), None)?;
+        let victims = (self.roster.committee().all() - seeded).iter().take(1).collect();
+        let cheat = match oddity {
+            Oddity::OutOfRange => Cheat::OutOfRange,
+            Oddity::InconsistentDealing => Cheat::InconsistentDealing(victims),
+            Oddity::Absent => bail!("it files nothing"),
+        };
+        let book = cheat.deal(&self.roster, form, secrets, entry, seeded, figures);
+        let (upload, until) = (Upload { book, undo: None }, now() + CHEATS_GRACE_MS);
+        let (mut turn, mut is_uploaded) = (entry.seat as usize, false);
+        while now() < until && !self.run.board.has_ended() {
+            let carrier = &self.via[turn % self.via.len()];
+            match filer.ask(night, carrier) {
+                Ok((Some(_), _) | (_, Some(_))) => break,
+                Ok(_) if is_uploaded || carrier.upload(secrets, night, &upload).is_ok() => {
+                    is_uploaded = true
+                }
+                _ => turn += 1,
+            }
+            self.run.board.sleep(POLL);
+        }
+        Ok(())
+    }
+}
+
+/// Gives a core back when it is dropped.
+struct Core<'a>(&'a Mutex<mpsc::Receiver<()>>);
+
+impl Drop for Core<'_> {
+    fn drop(&mut self) {
+        lock(self.0).try_recv().ok();
+    }
+}

@@ -1,0 +1,150 @@
+//! A filer's folder.
+//!
+//! | Path | Holds |
+//! | --- | --- |
+//! | `filer.key` | Its secret key. |
+//! | `filer.json` | Its [`Pins`]. |
+//! | `nights/<session>/` | The night's terms, each packet that it made with its label's salt, and its receipt. |
+
+use crate::{
+    Error,
+    api::FORMAT,
+    files::{Versioned, read_json, write_json},
+    filing::{PacketFile, encode},
+    folder::{private_folder, read_key, write_key},
+};
+use serde::{Deserialize, Serialize};
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use tidewater_base::{Digest, Secrets, fresh_entropy};
+use tidewater_protocol::filers::{Form, Packet};
+
+const KEY: &str = "filer.key";
+const PINS: &str = "filer.json";
+
+/// What a filer trusts. None of it may come from a listener.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pins {
+    /// The fingerprint of a roster. The filer follows its successors, and never goes back.
+    pub roster: Digest,
+    /// The [digests](Pins::program) of the programs that it files for.
+    pub programs: Vec<Digest>,
+    /// What the names of its nights start with.
+    pub prefix: String,
+}
+
+impl Pins {
+    /// The digest of a program's text.
+    pub fn program(source: &str) -> Digest {
+        Digest::of("tidewater 1 pinned program", source)
+    }
+}
+
+/// One who has a key and no node.
+pub struct Filer {
+    path: PathBuf,
+    secrets: Secrets,
+    /// Two runs at once could each take their own packet for the newest.
+    _lock: File,
+}
+
+/// A packet that the filer has made.
+pub(super) struct Made {
+    pub packet: Packet,
+    /// It opens the packet's label.
+    pub salt: Digest,
+}
+
+impl Filer {
+    /// Makes a new filer's folder, with a fresh key.
+    pub fn create(path: &Path, pins: &Pins) -> Result<Self, Error> {
+        Self::with_key(path, pins, &Secrets::from_seed(fresh_entropy()))
+    }
+
+    /// The same with this key.
+    pub fn with_key(path: &Path, pins: &Pins, secrets: &Secrets) -> Result<Self, Error> {
+        if path.join(KEY).exists() {
+            return Err(Error::file(path, "it already holds a filer; name a new folder"));
+        }
+        private_folder(path)?;
+        write_json(&path.join(PINS), &Versioned { format: FORMAT, body: pins })?;
+        write_key(&path.join(KEY), secrets)?;
+        Self::open(path)
+    }
+
+    /// Opens a filer's folder, which no other process can then use.
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        let advice = "it is no filer's folder; make one with `tidewater filer init`";
+        let lock = File::open(path.join(KEY)).map_err(|_| Error::file(path, advice))?;
+        lock.try_lock().map_err(|_| Error::file(path, "another command is using this folder"))?;
+        Ok(Self { path: path.into(), secrets: read_key(&path.join(KEY))?, _lock: lock })
+    }
+
+    /// Its secrets.
+    pub fn secrets(&self) -> &Secrets {
+        &self.secrets
+    }
+
+    /// What it trusts.
+    pub fn pins(&self) -> Result<Pins, Error> {
+        Ok(read_json::<Versioned<Pins>>(&self.path.join(PINS))?.body)
+    }
+
+    /// Changes that.
+    pub fn set_pins(&self, pins: &Pins) -> Result<(), Error> {
+        write_json(&self.path.join(PINS), &Versioned { format: FORMAT, body: pins })
+    }
+
+    /// Where it keeps its newest receipt for a session.
+    pub fn receipt_path(&self, session: &str) -> PathBuf {
+        self.night_path(session).join("receipt.json")
+    }
+
+    pub(super) fn night_path(&self, session: &str) -> PathBuf {
+        self.path.join("nights").join(session)
+    }
+
+    fn packet_path(&self, session: &str, number: usize) -> PathBuf {
+        self.night_path(session).join(format!("{number}.packet"))
+    }
+
+    /// The packets for a session, oldest first. An earlier roster's of that name are left out.
+    pub(super) fn packets(&self, session: &str, form: &Form) -> Result<Vec<Made>, Error> {
+        let paths = (0..).map(|number| self.packet_path(session, number));
+        let mut all: Vec<_> = paths
+            .take_while(|path| path.exists())
+            .map(|path| load(&path))
+            .collect::<Result<_, _>>()?;
+        all.retain(|made: &Made| form.check(&made.packet.docket).is_ok());
+        Ok(all)
+    }
+
+    /// Saves a packet durably as the newest, and returns it as it now lies on the disk.
+    pub(super) fn save(&self, session: &str, form: &Form, made: Made) -> Result<Made, Error> {
+        let mut paths = (0..).map(|number| self.packet_path(session, number));
+        let path = paths.find(|path| !path.exists()).expect("the numbers do not end");
+        write_json(&path.with_extension("salt"), &made.salt)?;
+        let write = || {
+            let partial = path.with_extension("partial");
+            let mut file = File::create(&partial)?;
+            io::copy(&mut encode(form, &made.packet), &mut file)?;
+            file.sync_all()?;
+            fs::rename(partial, &path)?;
+            File::open(self.night_path(session))?.sync_all()
+        };
+        write().map_err(|cause| Error::file(&path, cause))?;
+        load(&path)
+    }
+}
+
+fn load(path: &Path) -> Result<Made, Error> {
+    let damaged = || Error::file(path, "this packet is damaged; restore it from backup");
+    let (docket, file) = PacketFile::open(path, 0).ok_or_else(damaged)?;
+    let salt = fs::read(path.with_extension("salt")).ok();
+    let salt = salt.and_then(|text| serde_json::from_slice(&text).ok()).ok_or_else(damaged)?;
+    Ok(Made { packet: Packet { docket, deltas: Arc::new(file) }, salt })
+}

@@ -1,0 +1,60 @@
+//! What a filer and a member's listener say to each other.
+//!
+//! | Request | Answer |
+//! | --- | --- |
+//! | `GET /v1/nights` | An [`Offer`] |
+//! | `GET /v1/nights/{proposal}` | The encoded proposal |
+//! | `PUT /v1/nights/{proposal}/books/{book}?replaces=` | 202 for a packet and any undo. That is no receipt |
+//! | `GET /v1/nights/{proposal}/seat?book=` | A [`Standing`] |
+//!
+//! Every request carries a [`Pass`].
+
+mod packet;
+mod pass;
+
+pub(crate) use packet::{Layout, PacketFile, encode};
+pub(crate) use pass::Pass;
+
+use crate::api::Term;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tidewater_base::Party;
+use tidewater_protocol::{
+    Attested,
+    filers::{FilerReceipt, Opened},
+};
+
+/// What a listener has for one filer. The filer believes only what a quorum has signed.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Offer {
+    /// The consortium's rosters, oldest first.
+    pub terms: Vec<Term>,
+    /// The unfinished sessions whose registers have the filer.
+    pub nights: Vec<Offered>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Offered {
+    pub opened: Attested<Opened>,
+    /// The members that the filer had best seed.
+    pub hint: Vec<Party>,
+    pub cutoff_unix_s: Option<u64>,
+    /// Whether this member still takes books for it.
+    pub is_open: bool,
+}
+
+/// Where a filer stands in one session, as one member has it.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// For its newest folded book, if it has one.
+    pub receipt: Option<FilerReceipt>,
+    /// Why no further book of its can count, if none can.
+    pub barred: Option<String>,
+    /// Whether this member has the packet that was asked about.
+    pub is_held: bool,
+}
+
+/// How long either end may take to move this many bytes, at 100 kB/s.
+pub(crate) fn time_for(bytes: u64) -> Duration {
+    Duration::from_secs(10) + Duration::from_millis(bytes / 100)
+}

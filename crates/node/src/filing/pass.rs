@@ -1,0 +1,56 @@
+//! How a filer shows who it is. A docket would not do, since every member can replay one.
+
+use serde::{Deserialize, Serialize};
+use tidewater_base::{Digest, PublicKey, Secrets, Signature, codec};
+
+const SCHEME: &str = "Tidewater-Filer ";
+/// How far a filer's clock may be from the listener's.
+const SKEW_S: u64 = 300;
+
+/// A filer's signature on one request to one listener.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Pass {
+    pub key: PublicKey,
+    unix_s: u64,
+    signature: Signature,
+}
+
+/// The listener's `host:port`, the method, and the path with its query.
+type Request<'a> = (&'a str, &'a str, &'a str);
+
+impl Pass {
+    /// The value of the header `Authorization`.
+    pub fn header(secrets: &Secrets, request: Request, unix_s: u64) -> String {
+        let signature = secrets.sign(signed(request, unix_s));
+        let pass = Self { key: secrets.public_key(), unix_s, signature };
+        format!("{SCHEME}{}", hex::encode(codec::encode(&pass)))
+    }
+
+    pub fn parse(header: &str) -> Option<Self> {
+        codec::decode(&hex::decode(header.strip_prefix(SCHEME)?).ok()?)
+    }
+
+    pub fn is_for(&self, request: Request, unix_s: u64) -> bool {
+        self.unix_s.abs_diff(unix_s) <= SKEW_S
+            && self.key.has_signed(signed(request, self.unix_s), &self.signature)
+    }
+}
+
+fn signed((address, method, path): Request, unix_s: u64) -> Digest {
+    Digest::of("tidewater 1 filer's request", &(address.to_lowercase(), method, path, unix_s))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pass_serves_one_request_to_one_listener_for_five_minutes() {
+        let request = ("alder.example:7402", "GET", "/v1/nights");
+        let pass = Pass::parse(&Pass::header(&Secrets::from_seed([1; 32]), request, 1000)).unwrap();
+        assert!(pass.is_for(request, 1300) && !pass.is_for(request, 1301));
+        assert!(!pass.is_for(("birch.example:7402", request.1, request.2), 1000));
+        assert!(!pass.is_for((request.0, "PUT", request.2), 1000));
+        assert!(!pass.is_for((request.0, request.1, "/v1/nights/00"), 1000));
+    }
+}

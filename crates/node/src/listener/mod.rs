@@ -1,0 +1,97 @@
+//! The filers' listener. It faces the internet, so it has a port, a thread and allowances of its
+//! own, and shares none with the API. Its requests are those of [`filing`](crate::filing).
+
+mod nights;
+mod rations;
+mod routes;
+mod upload;
+
+use crate::{
+    Error, FilersConfig,
+    accept::{Bounds, accept},
+    hub::Hub,
+    tls::Certified,
+};
+use axum::serve::ListenerExt;
+use std::{
+    net::SocketAddr,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+use tokio::{
+    net::TcpListener,
+    runtime::{self, Runtime},
+    sync::{Semaphore, watch},
+};
+
+const BOUNDS: Bounds = Bounds {
+    connections: 256,
+    strangers: 64,
+    strangers_from_one_host: 8,
+    head_patience: Duration::from_secs(10),
+    is_public: true,
+};
+const UPLOADS_AT_ONCE: usize = 64;
+/// They hash and write what is uploaded.
+const WORKERS: usize = 4;
+
+/// A running listener. Dropping it stops it.
+pub(crate) struct Listener {
+    pub address: SocketAddr,
+    runtime: Option<Runtime>,
+}
+
+/// What its handlers share.
+struct Desk {
+    hub: Arc<Hub>,
+    /// The `host:port` that passes must name.
+    address: String,
+    spool_bytes: u64,
+    nights: watch::Sender<Arc<nights::Nights>>,
+    rations: rations::Rations,
+    uploads: Semaphore,
+}
+
+impl Listener {
+    pub fn start(hub: &Arc<Hub>, config: &FilersConfig) -> Result<Self, Error> {
+        let tls = config.tls.as_ref().map(|tls| Certified::open(&hub.folder, tls)).transpose()?;
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .max_blocking_threads(WORKERS)
+            .thread_name("filers")
+            .enable_all()
+            .build()
+            .map_err(Error::start)?;
+        let refuse = |cause| {
+            let listen = config.listen;
+            Error::Start(format!(
+                "cannot listen on TCP {listen}: {cause}; see [filers] in node.toml"
+            ))
+        };
+        let port = runtime.block_on(TcpListener::bind(config.listen)).map_err(refuse)?;
+        let address = port.local_addr().map_err(refuse)?;
+        let desk = Arc::new(Desk {
+            hub: hub.clone(),
+            address: config.address.clone().unwrap_or_else(|| address.to_string()),
+            spool_bytes: config.spool_mib.saturating_mul(1 << 20),
+            nights: Default::default(),
+            rations: Default::default(),
+            uploads: Semaphore::new(UPLOADS_AT_ONCE),
+        });
+        runtime.spawn(nights::keep(desk.clone()));
+        let (port, app) = (port.tap_io(|it| drop(it.set_nodelay(true))), routes::router(desk));
+        runtime.spawn(async move {
+            accept(port, tls.map(Mutex::new).as_ref(), ToString::to_string, &app, BOUNDS).await
+        });
+        tracing::info!(%address, "listening for filers");
+        Ok(Self { address, runtime: Some(runtime) })
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_timeout(Duration::from_secs(2));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! What the listener knows of the sessions with filers, so that no stranger's request reaches the
+//! engine or the disk.
+
+use super::Desk;
+use crate::{
+    api::{Problem, Term},
+    hub::{Hub, blocking},
+    proposals,
+};
+use bytes::Bytes;
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+use tidewater_base::{Digest, PublicKey, codec};
+use tidewater_protocol::{Engine, filers::Counter};
+use tidewater_tables::Register;
+
+const REFRESH: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Nights {
+    /// The consortium's rosters. There are none until the engine has first been active.
+    pub terms: Arc<Vec<Term>>,
+    roster: Digest,
+    /// The unfinished sessions with filers and this roster's latest results, by proposal.
+    pub all: BTreeMap<Digest, Night>,
+}
+
+#[derive(Clone)]
+pub(super) struct Night {
+    /// Each filer's position in the register. A session without filers has none.
+    pub seats: Arc<HashMap<PublicKey, u32>>,
+    pub cutoff_unix_s: Option<u64>,
+    /// The encoded proposal and the engine's word, while the session is unfinished.
+    pub unfinished: Option<(Bytes, Counter)>,
+}
+
+impl Nights {
+    pub fn knows(&self, key: &PublicKey) -> bool {
+        self.all.values().any(|night| night.seats.contains_key(key))
+    }
+}
+
+pub(super) async fn keep(desk: Arc<Desk>) {
+    loop {
+        let known = desk.nights.borrow().clone();
+        if let Ok(nights) = refresh(desk.hub.clone(), known).await {
+            desk.rations.tidy(|proposal| nights.all.contains_key(proposal));
+            desk.nights.send_replace(nights.into());
+        }
+        tokio::time::sleep(REFRESH).await;
+    }
+}
+
+async fn refresh(hub: Arc<Hub>, known: Arc<Nights>) -> Result<Nights, Problem> {
+    let view = hub.view();
+    // A node that is catching up would turn filers away as strangers.
+    let service = view.service().ok().filter(|_| view.engine.active);
+    let service = service.ok_or_else(Problem::interrupted)?.clone();
+    let roster = service.identity.roster.id();
+    let read = |engine: &Engine, _: &mut dyn tidewater_base::Disk| {
+        (engine.counters(), engine.receipted_proposals())
+    };
+    let (counters, proposals) = service.query(read).await?;
+    blocking(move || {
+        let terms = match known.roster == roster && known.terms.iter().skip(1).all(is_proven) {
+            true => known.terms.clone(),
+            false => hub.archive.terms().map_err(|cause| hub.disk_failed(cause))?.into(),
+        };
+        let mut all = BTreeMap::new();
+        for digest in proposals {
+            let counter = counters.iter().find(|it| it.opened.statement.proposal == digest);
+            let night = night(&hub, digest, known.all.get(&digest), counter.cloned())?;
+            all.extend(night.map(|night| (digest, night)));
+        }
+        Ok(Nights { terms, roster, all })
+    })
+    .await
+}
+
+fn is_proven(term: &Term) -> bool {
+    term.succession.is_some()
+}
+
+/// A proposal is read from the disk only when it is new, or has newly opened.
+fn night(
+    hub: &Hub,
+    digest: Digest,
+    known: Option<&Night>,
+    counter: Option<Counter>,
+) -> Result<Option<Night>, Problem> {
+    if let Some(known) = known.filter(|known| known.unfinished.is_some() || counter.is_none()) {
+        let encoded = known.unfinished.as_ref().map(|(encoded, _)| encoded.clone());
+        return Ok(Some(Night { unfinished: encoded.zip(counter), ..known.clone() }));
+    }
+    let Some(proposal) = proposals::stored(hub, digest)? else { return Ok(None) };
+    let keys = Register::of(&proposal.job).0.into_iter().map(|filer| filer.key);
+    Ok(Some(Night {
+        seats: Arc::new(keys.zip(0..).collect()),
+        cutoff_unix_s: proposals::cutoff_unix_s(proposal.cutoff),
+        unfinished: counter.map(|counter| (codec::encode(&proposal).into(), counter)),
+    }))
+}

@@ -1,0 +1,273 @@
+//! Filers, through real listeners.
+
+use crate::harness::*;
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+    sync::Arc,
+    time::Instant,
+};
+use tidewater_base::{Entropy, Party};
+use tidewater_node::{
+    Config, FilersConfig, Tls,
+    api::*,
+    filer::{Carrier, Filer, FilingError, Night, Pins, Wishes},
+};
+use tidewater_program::library::{Disclosure, clearing_source_with_filers};
+use tidewater_protocol::filers::{Deltas, FilerReceipt, Packet, Upload};
+use tidewater_tables::{Readers, save};
+
+const NIGHT: &str = "night-1";
+
+/// Four banks that all listen, with an open night whose register has three filers.
+struct Market {
+    filers: Vec<Filer>,
+    consortium: Consortium,
+}
+
+fn listen(bank: &Bank, config: FilersConfig) {
+    bank.folder
+        .set_config(&Config { filers: Some(config), ..bank.folder.config().unwrap() })
+        .unwrap();
+}
+
+fn anywhere() -> FilersConfig {
+    FilersConfig::at("127.0.0.1:0".parse().unwrap())
+}
+
+impl Market {
+    fn open() -> Self {
+        let mut consortium = Consortium::create(4);
+        consortium.banks.iter().for_each(|bank| listen(bank, anywhere()));
+        consortium.banks.iter_mut().for_each(Bank::start);
+        consortium.banks.iter().for_each(Bank::ready);
+        let mut market = Self { filers: Vec::new(), consortium };
+        market.filers = (0..3).map(|seat| market.new_filer(&format!("f{seat}"))).collect();
+        let row =
+            |(seat, filer): (_, &Filer)| format!("f{seat},{}\n", filer.secrets().public_key());
+        let rows: String = market.filers.iter().enumerate().map(row).collect();
+        let program = Program::Clearing {
+            catalogue: TextFile::new("catalogue.csv", CATALOGUE),
+            disclose: Disclosure::Cells,
+            register: Some(TextFile::new("register.csv", format!("filer,key\n{rows}"))),
+        };
+        market.consortium.approve(&SessionRequest { program, ..clearing(NIGHT, "") });
+        (0..4).for_each(|bank| drop(market.night_at(bank)));
+        market
+    }
+
+    fn new_filer(&self, name: &str) -> Filer {
+        let programs = vec![Pins::program(&clearing_source_with_filers(Disclosure::Cells, false))];
+        let pins = Pins { roster: self.consortium.roster.id(), programs, prefix: "night-".into() };
+        Filer::create(&self.consortium.root.path().join(name), &pins).unwrap()
+    }
+
+    fn address(&self, bank: Party) -> String {
+        self.consortium.banks[bank].node.as_ref().unwrap().filers_address().unwrap().to_string()
+    }
+
+    fn via(&self, bank: Party) -> [Carrier; 1] {
+        [Carrier::new(&format!("http://{}", self.address(bank)), None).unwrap()]
+    }
+
+    /// The night, once this bank's listener has it. The last filer asks, to spare the others' rations.
+    fn night_at(&self, bank: Party) -> Night {
+        let (filer, via) = (&self.filers[2], self.via(bank));
+        let kept = filer.receipt_path(NIGHT);
+        drop(fs::remove_file(kept.with_file_name("opened.json")));
+        eventually("the listener has the night", || filer.find(&via, Some(NIGHT)).is_ok());
+        filer.kept_night(NIGHT).unwrap()
+    }
+
+    fn file(
+        &self,
+        seat: usize,
+        bank: Party,
+        figures: [i128; 3],
+        replace: bool,
+    ) -> Result<FilerReceipt, FilingError> {
+        let (night, start) = (self.filers[2].kept_night(NIGHT)?, Instant::now());
+        let wishes = Wishes { replace, gives_up: Some(&|| start.elapsed() > WAIT) };
+        self.filers[seat].file(&night, &self.via(bank), &figures, wishes)
+    }
+
+    fn deal(&self, seat: usize, night: &Night) -> Packet {
+        let (secrets, entropy) = (self.filers[seat].secrets(), Entropy::new([1; 32]));
+        night.form().deal(secrets, &entropy, None, night.seeded(), &[7, 0, 0]).unwrap().0
+    }
+
+    fn spooled(&self, bank: Party) -> usize {
+        let store = self.consortium.banks[bank]
+            .folder
+            .data_path()
+            .join(self.consortium.roster.id().to_string());
+        fs::read_dir(store.join("spool")).map_or(0, Iterator::count)
+    }
+
+    /// Has the banks file nothing, and returns the net of the first cell.
+    fn finish(&self) -> String {
+        self.consortium.running().for_each(|bank| drop(bank.file(NIGHT, "")));
+        self.consortium.finish(NIGHT);
+        let cells = self.consortium.banks[1].table(NIGHT, "cells");
+        cells.lines().nth(1).unwrap().split(',').nth(2).unwrap().into()
+    }
+}
+
+#[test]
+fn a_book_is_filed_and_corrected_after_its_carrier_lost_its_disk() {
+    let mut market = Market::open();
+    assert_eq!(market.file(0, 0, [500, 0, 1], false).unwrap().statement.seat.count, 1);
+    assert_eq!(market.file(0, 1, [500, 0, 1], false).unwrap().statement.seat.count, 1, "a repeat");
+    let refused = market.file(0, 1, [300, 0, 1], false).unwrap_err().to_string();
+    assert!(refused.contains("--replace"), "{refused}");
+
+    let bank = &mut market.consortium.banks[0];
+    bank.stop();
+    fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    bank.start();
+    bank.ready();
+    assert_eq!(market.file(0, 0, [300, 0, 1], true).unwrap().statement.seat.count, 2);
+    let Progress::Running(session) = market.consortium.banks[0].client().session(NIGHT).unwrap()
+    else {
+        panic!("it has not been cut off");
+    };
+    assert_eq!(session.filers.map(|filers| (filers.registered, filers.filed)), Some((3, 1)));
+    eventually("the spool is empty", || market.spooled(0) == 0);
+
+    market.consortium.banks[0].stop();
+    assert_eq!(market.finish(), "3.00");
+    let filers = market.consortium.banks[2].table(NIGHT, "filers");
+    assert_eq!(filers, "filer,status\nf0,counted\nf1,absent\nf2,absent\n");
+    assert!(matches!(market.file(1, 2, [1, 1, 1], false), Err(FilingError::Refused(_))));
+    fs::remove_file(market.filers[0].receipt_path(NIGHT)).unwrap();
+    assert_eq!(
+        market.file(0, 3, [300, 0, 1], false).unwrap().statement.seat.count,
+        2,
+        "from the result"
+    );
+}
+
+#[test]
+fn a_packet_outlasts_its_carriers_restart_and_a_partial_one_does_not() {
+    let mut market = Market::open();
+    let night = market.night_at(0);
+    market.consortium.banks[2..].iter_mut().for_each(Bank::stop);
+    let upload = Upload { book: market.deal(0, &night), undo: None };
+    market.via(0)[0].upload(market.filers[0].secrets(), &night, &upload).unwrap();
+    let bank = &mut market.consortium.banks[0];
+    bank.stop();
+    let store = bank.folder.data_path().join(market.consortium.roster.id().to_string());
+    fs::write(store.join("spool/7.partial"), "half a packet").unwrap();
+    bank.start();
+    assert_eq!(market.spooled(0), 1);
+    market.consortium.banks[2..].iter_mut().for_each(Bank::start);
+    let has_receipt =
+        || matches!(market.filers[0].ask(&night, &market.via(1)[0]), Ok((Some(_), _)));
+    eventually("the book is folded", has_receipt);
+    assert_eq!(market.finish(), "0.07");
+}
+
+/// Every Δ is the first member's.
+struct Swapped(Arc<dyn Deltas>, Party);
+
+impl Deltas for Swapped {
+    fn read(&self, _: Party) -> Option<bytes::Bytes> {
+        self.0.read(self.1)
+    }
+}
+
+#[test]
+fn the_listener_takes_only_a_registered_filers_own_whole_packet() {
+    let mut market = Market::open();
+    let (night, via) = (market.night_at(0), market.via(0));
+    let stranger = market.new_filer("stranger");
+    let Err(FilingError::Carrier(refused)) = stranger.find(&via, Some(NIGHT)) else { panic!() };
+    assert_eq!(refused.code(), Some(Code::Unauthorized));
+    let bare =
+        agent().get(format!("{}/v1/nights/{}", via[0].url(), night.proposal())).call().unwrap();
+    assert_eq!(bare.status(), 401);
+
+    let book = market.deal(0, &night);
+    let unseeded = (0..4).find(|member| !night.seeded().contains(*member)).unwrap();
+    let damaged =
+        Packet { deltas: Arc::new(Swapped(book.deltas.clone(), unseeded)), ..book.clone() };
+    let upload = |seat: usize, book: &Packet, undo: Option<&Packet>| {
+        let upload = Upload { book: book.clone(), undo: undo.cloned() };
+        via[0].upload(market.filers[seat].secrets(), &night, &upload)
+    };
+    assert!(upload(1, &book, None).is_err(), "another's packet");
+    assert!(upload(0, &damaged, None).is_err());
+    assert!(refusal(upload(0, &book, Some(&book))).message.contains("length"));
+    eventually("nothing is left", || market.spooled(0) == 0);
+
+    let bank = &mut market.consortium.banks[0];
+    bank.stop();
+    listen(bank, FilersConfig { spool_mib: 0, ..anywhere() });
+    bank.start();
+    market.night_at(0);
+    let full =
+        market.via(0)[0].upload(market.filers[0].secrets(), &night, &Upload { book, undo: None });
+    assert!(refusal(full).message.contains("no room"));
+}
+
+#[test]
+fn a_filer_finds_no_night_that_breaks_its_pins() {
+    let market = Market::open();
+    let (filer, via) = (&market.filers[0], market.via(0));
+    let pins = filer.pins().unwrap();
+    assert!(
+        matches!(filer.find(&via, None), Err(FilingError::NoNight(_))),
+        "its cut-off is manual"
+    );
+    let groups = vec![Pins::program(&clearing_source_with_filers(Disclosure::Groups, false))];
+    for (pins, cause) in [
+        (Pins { roster: Default::default(), ..pins.clone() }, "pinned roster"),
+        (Pins { programs: groups, ..pins.clone() }, "another program"),
+        (Pins { prefix: "day-".into(), ..pins.clone() }, "no night"),
+    ] {
+        filer.set_pins(&pins).unwrap();
+        let refused = filer.find(&via, Some(NIGHT)).err().unwrap().to_string();
+        assert!(refused.contains(cause), "{refused}");
+    }
+}
+
+#[test]
+fn stalled_connections_hold_up_neither_a_filer_nor_the_bank() {
+    let market = Market::open();
+    let stall = |_| {
+        let mut stream = TcpStream::connect(market.address(0)).unwrap();
+        drop(stream.write_all(b"PUT /v1/nights HTTP/1.1\r\ncontent-length: 99999999\r\n"));
+        stream
+    };
+    let mut stalled: Vec<_> = (0..300).map(stall).collect();
+    market.consortium.banks[0].file(NIGHT, "acme-fx,1");
+    market.file(0, 0, [1, 0, 0], false).unwrap();
+    stalled[0].set_read_timeout(Some(WAIT)).unwrap();
+    assert!(!stalled[0].read(&mut [0]).is_ok_and(|len| len > 0));
+}
+
+#[test]
+fn beyond_loopback_the_listener_needs_tls_and_it_speaks_that() {
+    let mut market = Market::open();
+    let bank = &mut market.consortium.banks[0];
+    bank.stop();
+    let open = FilersConfig::at("192.0.2.1:7402".parse().unwrap());
+    let config = Config { filers: Some(open), ..bank.folder.config().unwrap() };
+    assert!(bank.folder.set_config(&config).unwrap_err().to_string().contains("`tls`"));
+
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    for (name, pem) in [("f.key", made.signing_key.serialize_pem()), ("f.crt", made.cert.pem())] {
+        save(&bank.folder.path().join(name), pem.as_bytes(), Readers::Owner).unwrap();
+    }
+    let tls = Some(Tls { certificate: "f.crt".into(), key: "f.key".into() });
+    listen(bank, FilersConfig { tls, ..anywhere() });
+    bank.start();
+    let url = format!("https://{}", market.address(0));
+    let via = [Carrier::new(&url, Some(made.cert.pem().as_bytes())).unwrap()];
+    let filer = &market.filers[0];
+    eventually("the listener has the night", || filer.find(&via, Some(NIGHT)).is_ok());
+    let (night, start) = (filer.kept_night(NIGHT).unwrap(), Instant::now());
+    let wishes = Wishes { replace: false, gives_up: Some(&|| start.elapsed() > WAIT) };
+    filer.file(&night, &via, &[1, 2, 3], wishes).unwrap();
+}

@@ -1,0 +1,71 @@
+//! A register of filers as a table, with the columns `filer,key`.
+
+use crate::{
+    Error, Field, Grid,
+    column::new_label,
+    mixture::check_above,
+    sheet::{Text, find},
+};
+use std::collections::BTreeSet;
+use tidewater_base::PublicKey;
+use tidewater_program::{Declarations, FILER_AXIS, Filer, Job, limits::MAX_SEATS};
+
+pub(crate) const COLUMNS: [&str; 2] = [FILER_AXIS, "key"];
+
+/// Whether the labels of this axis are a register.
+pub(crate) fn is_register(axis: &str, declared: &Declarations) -> bool {
+    axis == FILER_AXIS && !declared.filer_inputs.is_empty()
+}
+
+pub(crate) fn read(texts: &[Text]) -> Result<Vec<Filer>, Error> {
+    let sheet = find(texts, &COLUMNS)?;
+    check_above(&sheet, |rows| rows.field(1).parse::<PublicKey>().is_ok())?;
+    let (mut names, mut keys, mut register) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+    sheet.rows().each(|rows| {
+        let name = new_label(rows, 0, FILER_AXIS)?.to_owned();
+        let Ok(key) = rows.field(1).parse::<PublicKey>() else {
+            return Err(
+                rows.error("the key is not the 64 hexadecimal digits that `filer init` gave")
+            );
+        };
+        if !names.insert(name.clone()) || !keys.insert(key) {
+            return Err(rows.error("an earlier row has this filer's name or key"));
+        }
+        if register.len() == MAX_SEATS {
+            return Err(rows.error(format!("this filer is past the limit of {MAX_SEATS}")));
+        }
+        register.push(Filer { name, key });
+        Ok(())
+    })?;
+    if register.is_empty() {
+        return Err(sheet.text.refusal("has no rows; list at least one filer"));
+    }
+    Ok(register)
+}
+
+/// The filers of a job, by seat.
+pub struct Register(pub Vec<Filer>);
+
+impl Register {
+    /// That of a job which has one.
+    pub fn of(job: &Job) -> Self {
+        let labels = job.axes.get(FILER_AXIS).into_iter().flatten();
+        Self(labels.filter_map(|label| Filer::from_label(label)).collect())
+    }
+}
+
+impl Grid for Register {
+    fn name(&self) -> &str {
+        "register"
+    }
+
+    fn header(&self) -> Vec<&str> {
+        COLUMNS.into()
+    }
+
+    fn each_row(&self, visit: &mut dyn FnMut(&[Field])) {
+        for Filer { name, key } in &self.0 {
+            visit(&[Field::Text(name), Field::Text(&key.to_string())]);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! A filer's commands, as `docs/filers.md` gives them.
+
+use crate::Desk;
+use std::{
+    fs,
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+    thread,
+};
+
+#[test]
+fn a_filer_files_by_the_manual_and_reads_no_book_for_terms_that_no_quorum_signed() {
+    let mut desk = Desk::with_cards();
+    let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    desk.write(
+        "a/node.toml",
+        &format!("{}\n[filers]\nlisten = \"{listen}\"\n", desk.read("a/node.toml")),
+    );
+    for bank in ["a", "b", "c", "d"] {
+        desk.start(bank, "roster.json");
+    }
+    let fingerprint = desk.ok("roster fingerprint roster.json");
+    let init = format!("filer init fund --roster {fingerprint} --prefix ni --disclose cells");
+    desk.write("register.csv", &desk.ok(&format!("-C fund {init}")));
+    desk.fails(&format!("-C fund {init}"), 2, "already holds a filer");
+    for bank in ["a", "b", "c", "d"] {
+        desk.eventually(&format!("-C {bank} status"), |code, _| code == Some(0));
+    }
+    desk.each(
+        "approve night --catalogue catalogue.csv --register register.csv --disclose cells --yes",
+    );
+
+    let submit =
+        format!("-C fund filer submit book.csv --via http://{listen} --session night --timeout 60");
+    desk.eventually(&submit, |code, text| code == Some(0) && text.contains("for night counts"));
+    desk.write("other.csv", "cell,amount\nx,2\n");
+    desk.fails(&submit.replace("book.csv", "other.csv"), 4, "--replace");
+    assert!(desk.ok("-C fund filer verify night --book book.csv").contains("these figures"));
+    desk.fails("-C fund filer verify night --book other.csv", 6, "other figures");
+    desk.eventually("-C b status", |_, status| status.contains("1 of 1 filers"));
+    desk.ok("-C b terms night --out terms");
+    assert_eq!(desk.read("terms/register.csv"), desk.read("register.csv"));
+
+    desk.each("submit night book.csv --timeout 60");
+    desk.vote("cutoff night");
+    desk.ok("-C c result night --wait --timeout 60 --out out");
+    assert_eq!(desk.read("out/filers.csv"), "filer,status\nfund,counted\n");
+    assert!(desk.read("out/cells.csv").contains(",7.50,"), "five books of 1.50");
+    desk.ok("-C c verify out");
+    assert!(desk.ok("-C c report").contains("a position in "));
+
+    // A listener that offers the same night with one signature too few.
+    let kept: serde_json::Value =
+        serde_json::from_str(&desk.read("fund/nights/night/opened.json")).unwrap();
+    let mut night = kept["offered"].clone();
+    night["opened"]["signatures"].as_array_mut().unwrap().truncate(2);
+    let offer = serde_json::json!({ "terms": [{ "roster": kept["roster"], "succession": null }], "nights": [night] });
+    fs::remove_file(desk.path("fund/nights/night/opened.json")).unwrap();
+    let liar = TcpListener::bind("127.0.0.1:0").unwrap();
+    let via = liar.local_addr().unwrap();
+    let serving = thread::spawn(move || {
+        let (mut stream, _) = liar.accept().unwrap();
+        BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+        write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{offer}").unwrap();
+    });
+    desk.fails(
+        &format!("-C fund filer submit unreadable.csv --via http://{via} --session night"),
+        6,
+        "does not hold",
+    );
+    serving.join().unwrap();
+}

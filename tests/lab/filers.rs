@@ -1,0 +1,24 @@
+//! Nights with filers.
+
+use crate::support::Scratch;
+use serde_json::json;
+
+#[test]
+fn honest_filers_count_beside_cheats_and_a_lying_carrier() {
+    let scratch = Scratch::new();
+    scratch.succeed("lab generate in --banks 4 --cells 250 --filers 12 --seed 1");
+    let scenario = json!({
+        "faults": [{"bank": 3, "kind": "lying", "how": "lying-carrier"}],
+        "filers": [
+            {"name": "f0001", "how": "out-of-range"},
+            {"name": "f0002", "how": "inconsistent-dealing"},
+            {"name": "f0003", "how": "absent"},
+        ],
+    });
+    scratch.write("scenario.json", scenario);
+    scratch.succeed("lab night in --scenario scenario.json --out out");
+    let (report, statuses) = (scratch.report(), scratch.read("out/bank-000/filers.csv"));
+    assert!(report["exact"] == true && report["filers"] == 12, "{report}");
+    assert!(report["filers_counted"].as_u64() >= Some(9) && report["filer_receipt_s_max"].is_f64());
+    assert!(statuses.starts_with("filer,status\nf0000,counted\nf0001,"), "{statuses}");
+}
