@@ -98,4 +98,15 @@ With a third killed, every hop waits for the farthest bank, at 0.40 s, and for t
 the dead, whose links last the whole evaluation. But they count as silent, and are replaced, before the seal. We changed nothing for that case: its gain is two
 hops fewer and shorter turns. Seven hops have a floor of 2.8 s there.
 
-The yardstick, and 2,000,000 cells on 100 machines, were not timed for this entry.
+One run each on 100 machines, with windows:
+
+| Job | Before | The median bank | The last bank |
+| --- | --- | --- | --- |
+| 2,000,000 cells | 20 s | 7.0 s | 10.1 s |
+| The yardstick | 32 s | 29.9 s | 31.5 s |
+
+Both times one slow machine was last by itself. In the large night it reached the last step a quarter of a second after its peers had the certificate and had erased
+their shares. It then took 3 s to get the outcome from one of them, and we have not found why. In the yardstick it was ten layers behind.
+
+We aimed at 30 s for the yardstick, and missed. Its layers take 0.67 s against a floor of 0.57. The four that begin a group fell from 1.3 s to 0.92: they no
+longer wait for bundles, but open two operands. More would need one layer's chunks to overlap the next layer's, and the agenda knows only whole arrays.
