@@ -39,7 +39,8 @@ the release. We had expected 2 to 3 s. The logs showed why: most dealers were do
   from the second lot on. Seeding all 34 that way would give the same 66 receivers half as much again to check.
 
 With the first two of these, and other changes to the transport and the gates, the night took 26.0 s on 100 machines, in one run. None was measured by itself,
-and the last two had not run there when this was written.
+and the last two had not run there when this was written. The same build took 122 s for 2,000,000 cells, and 70 s for the yardstick. The yardstick's 14 lots closed
+1.3 s apart on average, so opening them all at once removed its tail and left its stock at 38.5 s.
 
 | Not built | Why |
 | --- | --- |
