@@ -11,14 +11,26 @@ use std::{
     ops::Range,
     sync::{Arc, Mutex, PoisonError},
 };
-use tidewater_algebra::ring::{self, Column, Item, Matrix, Modulus, View};
+use tidewater_algebra::ring::{self, Column, Item, Joined, Matrix, Modulus, View};
 
 /// The items of one slice, before its check has said whether it is good and which to drop.
-pub struct Candidates(pub(super) Vec<Finished>);
+pub struct Candidates {
+    /// Every kind's columns, in turn. They are short and many, so apart they would be too small for
+    /// the pool of large buffers, and would take fresh pages.
+    columns: Joined,
+    /// What the check needs of each kind.
+    pub(super) conditions: Vec<Conditions>,
+}
 
 /// The candidates of one kind.
-pub(super) struct Finished {
+struct Finished {
     columns: Vec<Column>,
+    conditions: Conditions,
+}
+
+/// What decides which candidates of one kind are dropped.
+#[derive(Default)]
+pub(super) struct Conditions {
     /// A public number modulo p. It is zero if a sign is missing, or if what must be a unit may not be.
     pub unit: Option<Column>,
     /// Shares of a small number that is zero exactly if the candidate is not below its bound.
@@ -28,7 +40,10 @@ pub(super) struct Finished {
 impl Candidates {
     /// `products` is what the king published, which may be wrong. That stops nothing here.
     pub fn new(layout: &Layout, randoms: &[View], products: &[View]) -> Self {
-        Self(layout.parts.iter().map(|part| Inputs { part, randoms, products }.finish()).collect())
+        let kinds = layout.parts.iter().map(|part| Inputs { part, randoms, products }.finish());
+        let kinds: Vec<_> = kinds.collect();
+        let columns = Joined::of(kinds.iter().flat_map(|kind| &kind.columns));
+        Self { columns, conditions: kinds.into_iter().map(|kind| kind.conditions).collect() }
     }
 
     /// The columns of each kind's kept items, from good slices with their places in the lot.
@@ -37,14 +52,18 @@ impl Candidates {
         slices: &[(usize, Self)],
         dropped: &Dropped,
     ) -> BTreeMap<Item, Vec<Column>> {
-        let kinds = layout.parts.iter().enumerate().map(|(index, part)| {
+        let views: Vec<_> = slices.iter().map(|(_, slice)| slice.columns.views()).collect();
+        let mut next_column = 0;
+        let kinds = layout.parts.iter().map(|part| {
+            let own = next_column..next_column + part.item.columns().len();
+            next_column = own.end;
             let mut runs = Vec::new();
-            for (place, slice) in slices {
+            for ((place, _), views) in slices.iter().zip(&views) {
                 let first = place * layout.candidates() + part.numbers.start;
                 let (count, mut start) = (part.numbers.len(), 0);
                 for end in dropped.within(first..first + count).map(|at| at - first).chain([count])
                 {
-                    runs.extend((start < end).then_some((&slice.0[index].columns, start..end)));
+                    runs.extend((start < end).then_some((&views[own.clone()], start..end)));
                     start = end + 1;
                 }
             }
@@ -91,7 +110,7 @@ impl<'a> Inputs<'a> {
     }
 
     fn finish(&self) -> Finished {
-        let plain = |columns| Finished { columns, unit: None, test: None };
+        let plain = |columns| Finished { columns, conditions: Conditions::default() };
         let random = |index| self.random(index).to_column();
         if let Some(matrices) = &self.part.matrices {
             return plain(vec![matrices.items(self.randoms, self.products)]);
@@ -140,11 +159,8 @@ impl<'a> Inputs<'a> {
             first += degree;
         }
         let covered = self.published(0);
-        Finished {
-            columns,
-            unit: Some(covered.cut(covered.modulus().base()).to_column()),
-            test: None,
-        }
+        let unit = Some(covered.cut(covered.modulus().base()).to_column());
+        Finished { columns, conditions: Conditions { unit, test: None } }
     }
 
     fn negated(&self, random: usize) -> Column {
@@ -194,7 +210,7 @@ impl<'a> Inputs<'a> {
             columns.splice(1.., bits.pop());
         }
         columns.truncate(self.part.item.columns().len());
-        Finished { columns, unit: Some(all_roots), test: Some(test) }
+        Finished { columns, conditions: Conditions { unit: Some(all_roots), test: Some(test) } }
     }
 
     /// Whether the leaf is above v, for each v below its greatest value.

@@ -185,11 +185,14 @@ impl Slice<'_> {
             .unzip();
         opened.extend(folded);
         let mut pending = Pending { polynomial, matrices, tests: Vec::new(), unitless: Vec::new() };
-        for (part, finished) in self.layout.parts.iter().zip(&self.published.candidates.0) {
+        for (part, conditions) in
+            self.layout.parts.iter().zip(&self.published.candidates.conditions)
+        {
             let first = self.published.place * self.layout.candidates() + part.numbers.start;
-            let unitless = finished.unit.iter().flat_map(|unit| zeros(unit.view()));
+            let unitless = conditions.unit.iter().flat_map(|unit| zeros(unit.view()));
             pending.unitless.extend(unitless.map(|at| first + at));
-            if let Some((number, test)) = part.recipe.number.as_ref().zip(finished.test.as_ref()) {
+            if let Some((number, test)) = part.recipe.number.as_ref().zip(conditions.test.as_ref())
+            {
                 let (masked, test) = self.test(part, number.test, test, first);
                 opened.push(masked);
                 pending.tests.push(test);
