@@ -28,6 +28,25 @@ learnt from a transfer, as before. So is one whose queue holds the whole soundin
 My first version repeated a sounding after any sample that had lost a third, even one frame of two. Among 100 nodes each then sounded three and a half times. It
 also let the padding's losses cut a link's own cap, which so few frames cannot justify.
 
+## A longer route walked the budget down
+
+On 100 machines, eight banks at 20 Mbit/s waited 95 to 161 s for receipts whose floor is 57. The lab narrows their uplinks and adds their delay while the links are up.
+I had expected resends. The `book` workload does the same to one node of 40, and showed the budget falling by 4% every two seconds, from 19 to 10 Mbit/s in 44 s. To every
+link the added delay was a standing queue, so t+1 always called for one more small cut, and each cut paused the node for up to a second. A link's own cap had a guard against that. The budget had none.
+
+Now a long delay that one cut has not shortened is a new route. My first version only forgot the least delay, and so took the real queue of 50 ms for part of the route. The budget then
+stayed at 22 to 28. The node now pauses for 100 ms and probes every link, so the new least is read with no queue.
+
+Seconds until 56 MB have arrived, one run each. The floor is about 26, and the round trips:
+
+| Added delay | Before | Forget the least | And pause and probe |
+|---|---|---|---|
+| None | | 28 | 28 |
+| 0.8 s | 46 | 32 | 30 |
+| 2.5 s | 42 | 40 | 38 |
+
+Before the change, the loss grew with the length of the transfer. A real book is nearly three times this one.
+
 ## The log's blocks
 
 A block of 300 bytes goes to 99 peers, three times for parity, in each of 3.3 rounds a second. That is 3.2 Mbit/s (calculated), in the most urgent lane. A far bank also sent

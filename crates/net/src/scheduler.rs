@@ -133,11 +133,13 @@ impl Scheduler {
         if let Some(change) = self.uplink.review(now, committee.t(), &ballots) {
             tracing::debug!(?change, mbit_s = mbit_s(self.uplink.budget), "uplink");
             wire.budget.rate = self.uplink.budget;
-            if let Change::Fell { pause, .. } = change {
+            if let Change::Fell { pause, .. } | Change::Rerouted { pause } = change {
                 wire.budget.free_at = wire.budget.free_at.max(now + pause);
                 self.sounding.fell(now);
             }
-            links.iter_mut().for_each(|link| link.rebudget(now, change));
+            for id in links.find(|_| true) {
+                links.get_mut(id).expect("just found").rebudget(now, change);
+            }
         }
         if self.sounding.is_due(now, wire.has_lost_much) {
             wire.has_lost_much = false;

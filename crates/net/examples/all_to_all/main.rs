@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, env, process::ExitCode};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Each setting, its default and its meaning.
-const DEFAULTS: [(&str, f64, &str); 16] = [
+const DEFAULTS: [(&str, f64, &str); 18] = [
     ("n", 16.0, "members"),
     ("dead", 0.0, "members that never start"),
     ("near", 50.0, "the first sender's one-way delay in ms"),
@@ -30,7 +30,9 @@ const DEFAULTS: [(&str, f64, &str); 16] = [
     ("kb", 600.0, "a large message in prompt and pause"),
     ("large", 36.0, "large messages that a node sends in each round of prompt"),
     ("skip", 0.0, "messages that a round of prompt does not wait for"),
-    ("mb", 8.0, "what each peer gets in bulk"),
+    ("mb", 8.0, "what each peer gets in bulk and book"),
+    ("thin", 20.0, "the Mbit/s to which the first node's uplink narrows in book"),
+    ("further", 1000.0, "the ms that are then added to its delay"),
 ];
 
 type Settings = BTreeMap<&'static str, f64>;
@@ -44,6 +46,7 @@ fn parse(arguments: &[String]) -> Option<(Workload, Settings)> {
         "bulk" => workloads::bulk,
         "pause" => workloads::pause,
         "share" => workloads::share,
+        "book" => workloads::book,
         "gather" => workloads::gather,
         _ => return None,
     };
@@ -57,7 +60,9 @@ fn parse(arguments: &[String]) -> Option<(Workload, Settings)> {
 
 fn main() -> ExitCode {
     let Some((workload, settings)) = parse(&env::args().skip(1).collect::<Vec<_>>()) else {
-        eprintln!("usage: all_to_all idle|log|prompt|bulk|pause|share|gather [setting=value]...");
+        eprintln!(
+            "usage: all_to_all idle|log|prompt|bulk|pause|share|gather|book [setting=value]..."
+        );
         DEFAULTS.iter().for_each(|(name, value, meaning)| eprintln!("  {name}={value}: {meaning}"));
         return ExitCode::FAILURE;
     };

@@ -11,9 +11,11 @@ use std::{
     thread::sleep,
     time::{Duration, Instant},
 };
-use tidewater_net::Lane;
+use tidewater_net::{Conditions, Lane};
 
 const MEGABYTE: usize = 1_000_000;
+/// The messages in which each peer gets its part of a book.
+const PARTS: usize = 8;
 
 fn next(node: &Node) -> Arrival {
     node.arrivals.lock().unwrap().recv_timeout(Duration::from_secs(30)).expect("a message")
@@ -140,6 +142,46 @@ pub fn pause(cluster: &Cluster, settings: &Settings) -> usize {
     );
     round("a round after");
     (count + 4) * peers * len
+}
+
+/// The first node's uplink narrows and lengthens. It then sends two thirds of its peers `mb` each.
+pub fn book(cluster: &Cluster, settings: &Settings) -> usize {
+    let dealer = &cluster.nodes[0];
+    sleep(Duration::from_secs(3));
+    let before = dealer.impairment.get();
+    let delay = before.delay + Duration::from_secs_f64(settings["further"] / 1000.0);
+    dealer.impairment.set(Conditions { mbit_s: Some(settings["thin"] as u32), delay, ..before });
+    sleep(Duration::from_secs(4));
+
+    let start = Instant::now();
+    let receivers = &cluster.nodes[1..=2 * cluster.nodes.len() / 3];
+    let len = (settings["mb"] * MEGABYTE as f64) as usize / PARTS;
+    for receiver in receivers {
+        (0..PARTS).for_each(|_| cluster.send(dealer, receiver.me, Lane::Filing, 0, len));
+    }
+    let total = receivers.len() * PARTS * len;
+    let mut arrived = 0;
+    while arrived < total {
+        sleep(Duration::from_secs(2));
+        for receiver in receivers {
+            arrived += receiver.arrivals.lock().unwrap().try_iter().map(|it| it.len).sum::<usize>();
+        }
+        let least_cap = dealer
+            .network
+            .peers()
+            .iter()
+            .filter(|it| it.up)
+            .map(|it| it.mbit_s)
+            .fold(f64::INFINITY, f64::min);
+        println!(
+            "{:3.0} s: {:5.1} MB arrived of {:5.1} sent, budget {:.1}, least cap {least_cap:.1}",
+            start.elapsed().as_secs_f64(),
+            arrived as f64 / 1e6,
+            dealer.network.bytes_sent() as f64 / 1e6,
+            dealer.network.uplink_mbit_s(),
+        );
+    }
+    total
 }
 
 /// The first node keeps all its links busy, which shows how they share its uplink.

@@ -331,6 +331,12 @@ impl Link {
     /// Starts afresh under a new budget. What made that fall was not this link's fault.
     pub fn rebudget(&mut self, now: Instant, change: Change) {
         self.ballot.renew(self.parity.next(), change);
+        if matches!(change, Change::Rerouted { .. }) && self.up {
+            self.gauge.forget_delays();
+            self.reporter.ask(now);
+            self.asked = now;
+            self.has_chores = true;
+        }
         if change != Change::Rose {
             self.cap.pardon(now, self.parity.next());
             self.pacer.rate = self.cap.rate;

@@ -120,6 +120,11 @@ impl Gauge {
         self.delay.is_stale(now)
     }
 
+    /// Takes the next reading for the least delay.
+    pub fn forget_delays(&mut self) {
+        self.delay = Delay::default();
+    }
+
     pub fn has_reading(&self) -> bool {
         self.delay.has_reading()
     }

@@ -46,6 +46,9 @@ const VOTE_LIFE: Duration = Duration::from_secs(10);
 /// links, nor than that on anyone's.
 const SHORT_PAUSE: Duration = Duration::from_millis(60);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// A delay this long that a cut and its pause leave nearly as it was is no queue of ours.
+const LONG_DELAY: Duration = Duration::from_millis(100);
+const UNDRAINED: f64 = 0.8;
 /// A cut aims this far below what was delivered.
 const BACK_OFF: f64 = 0.98;
 
@@ -126,7 +129,7 @@ impl Ballot {
     }
 }
 
-/// What became of the budget. Ballots start afresh after either.
+/// What became of the budget. Ballots start afresh after each.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Change {
     Fell {
@@ -136,6 +139,11 @@ pub(crate) enum Change {
         slightly: bool,
     },
     Rose,
+    /// What passed for a queue is a longer route. The links must read their least delay afresh.
+    Rerouted {
+        /// First the node should send nothing for this long, so that no true queue is left.
+        pause: Duration,
+    },
 }
 
 pub(crate) struct Uplink {
@@ -151,6 +159,8 @@ pub(crate) struct Uplink {
     failed_at: Option<Instant>,
     /// The seconds for which this budget has held data back.
     strained: f64,
+    /// The queue that t+1 links saw at the last change, if that was a cut for a long delay alone.
+    drained: Option<Duration>,
 }
 
 impl Uplink {
@@ -166,6 +176,7 @@ impl Uplink {
             next_trial: now,
             failed_at: None,
             strained: 0.0,
+            drained: None,
         }
     }
 
@@ -197,13 +208,23 @@ impl Uplink {
                 if frames(|it| it.congested) > most { SWAMPED_MINIMUM } else { PROVEN_MINIMUM };
             self.minimum = self.minimum.min(share * self.budget).max(MIN_BUDGET).min(self.budget);
         }
+        let mut queues: Vec<_> = troubled.iter().map(|ballot| ballot.queue).collect();
+        queues.sort_by_key(|&queue| Reverse(queue));
+        let queue = queues.get(t).copied().unwrap_or_default();
+        let is_undrained = |last: &mut Duration| {
+            is_certain && estimates.len() <= t && queue > LONG_DELAY.max(last.mul_f64(UNDRAINED))
+        };
+        if self.drained.take_if(is_undrained).is_some() {
+            return Some(Change::Rerouted { pause: LONG_DELAY });
+        }
         if self.budget > self.minimum && (is_certain || frames(|it| it.troubled) > most) {
             let before = self.budget;
             self.fall(now, estimates.get(estimates.len() / 2).copied().unwrap_or(self.budget));
-            let mut queues: Vec<_> = troubled.iter().map(|ballot| ballot.queue).collect();
-            queues.sort_by_key(|&queue| Reverse(queue));
+            // A cut for loss may have left the budget too high, and the queue as full as before.
+            let was_for_delay = estimates.len() <= t && queue > LONG_DELAY;
+            self.drained = was_for_delay.then_some(queue);
             let claimed = queues.first().map(|&queue| queue.min(SHORT_PAUSE));
-            let pause = queues.get(t).copied().max(claimed).unwrap_or_default().min(LONGEST_PAUSE);
+            let pause = queue.max(claimed.unwrap_or_default()).min(LONGEST_PAUSE);
             let slightly = estimates.len() <= t && self.budget > DEEP_CUT * before;
             Some(Change::Fell { pause, slightly })
         } else if frames(|ballot| ballot.clear) > most && self.is_proven(now) {
@@ -243,6 +264,7 @@ impl Uplink {
     }
 
     fn rise(&mut self) -> Option<Change> {
+        self.drained = None;
         if self.before.take().is_some() {
             self.step = (2.0 * self.step).min(STEPS.1);
             self.rest = (self.rest / 2).max(RESTS.0);
