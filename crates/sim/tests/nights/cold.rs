@@ -6,15 +6,15 @@ use tidewater_sim::Milestone;
 
 const LONG: Program = Program { lanes: 1200, powers: true, ..PRODUCTS };
 
-fn cold_night() -> World {
-    let mut scenario = Scenario::calm(4, 1, &[LONG]);
+fn cold_night(program: Program) -> World {
+    let mut scenario = Scenario::calm(4, 1, &[program]);
     scenario.nights[0].cold = true;
     World::new(scenario)
 }
 
 /// Party 3 is away from the seal until the first checkpoint is gone.
 fn with_a_party_left_behind() -> Result<World, Breach> {
-    let mut world = cold_night();
+    let mut world = cold_night(LONG);
     world.reach(0, Milestone::Sealed)?;
     world.play([Step::Crash(set([3]))])?;
     world.run_until(|world| world.session(0).unwrap().online.attempt.dropped > 0)?;
@@ -25,7 +25,7 @@ fn with_a_party_left_behind() -> Result<World, Breach> {
 
 #[test]
 fn the_fragments_on_disk_do_not_grow_with_the_program() -> Outcome {
-    let mut world = cold_night();
+    let mut world = cold_night(Program { lanes: 1800, ..LONG });
     world.reach(0, Milestone::Sealed)?;
     let kept = world.limits(0).replayed_checkpoints;
     let (mut checkpoints, mut most) = (0, 0);
@@ -37,7 +37,7 @@ fn the_fragments_on_disk_do_not_grow_with_the_program() -> Outcome {
         most = most.max(saved.iter().filter(|blob| blobs.contains(&BlobId(**blob))).count());
         false
     })?;
-    assert!(checkpoints > 2 * kept, "only {checkpoints} checkpoints");
+    assert!(checkpoints > 3 * kept, "only {checkpoints} checkpoints");
     assert!((kept..2 * kept).contains(&most), "{most} fragments");
     world.finish().map(drop)
 }
@@ -59,7 +59,7 @@ fn the_evaluation_starts_again_if_a_party_left_behind_is_needed() -> Outcome {
 
 #[test]
 fn lots_that_nobody_can_replay_leave_the_ledger_and_the_disk() -> Outcome {
-    let mut world = cold_night();
+    let mut world = cold_night(LONG);
     world.reach(0, Milestone::Sealed)?;
     let (mut made, mut most_lots, mut most_headers) = (0, 0, 0);
     world.run_until(|world| {
