@@ -312,6 +312,52 @@ const DELAYED: &[(&str, Forgery)] = &[
     ),
 ];
 
+/// The same for a night with two filers, of which the second corrects its book.
+const FILED: &[(&str, Forgery)] = &[
+    ("ever got a receipt", ("Filers", true, |history| drop_all(history, "filer-receipted"))),
+    ("was never sent", ("Filers", true, |history| drop_all(history, "filer-sent"))),
+    (
+        "does not verify",
+        ("Filers", true, |history| {
+            each(history, "filer-receipted", |line| {
+                line["receipt"]["signatures"].as_array_mut().unwrap().truncate(2)
+            });
+        }),
+    ),
+    (
+        "filer 0 has a receipt for book 0, and None counts",
+        ("Filers", true, |history| {
+            edit_table(history, "cells", |csv| csv.replace("filer-000/0,1", "filer-000/0,0"))
+        }),
+    ),
+    (
+        "filer 0 has a receipt for book 0, and Some(0) counts",
+        ("Filers", true, |history| first(history, "delivered")["result"]["seats"][3] = json!("1")),
+    ),
+    (
+        "does not list the book of filer 0",
+        ("Filers", true, |history| first(history, "delivered")["result"]["seats"][1] = json!("2")),
+    ),
+    (
+        "of filer 0 all count",
+        ("Once", true, |history| {
+            edit_table(history, "cells", |csv| csv.replace("filer-000/1,0", "filer-000/1,1"))
+        }),
+    ),
+    (
+        "the tables are not",
+        ("Exactness", true, |history| {
+            edit_table(history, "filers", |csv| csv.replacen("counted", "absent", 1))
+        }),
+    ),
+];
+
+#[test]
+fn each_forged_filing_breaks_its_promise() {
+    let run = Run::plan("--banks 4 --filers 2 --nights 1 --cells 50 --seed 12");
+    assert_caught(&run, 4, FILED.iter().copied());
+}
+
 #[test]
 fn each_forged_delay_breaks_its_promise() {
     let run =

@@ -38,6 +38,15 @@ pub(super) fn check_receipts(records: &Records, night: usize, report: &mut Repor
     }
 }
 
+/// Any one filer may be too late. If all are, in every night, their promises were not kept or not tried.
+pub(super) fn check_progress(records: &Records, report: &mut Report) {
+    if records.plan.load.filers > 0 {
+        let mut events = records.honest().flat_map(|bank| records.events(bank));
+        let has_receipt = events.any(|event| matches!(event, Event::FilerReceipted { .. }));
+        report.expect(Filers, has_receipt, || "no filer ever got a receipt".into());
+    }
+}
+
 impl Night<'_> {
     /// A book with a receipt counts, unless the filer's next one does. The evidence names the same.
     pub(super) fn check_filers(&self, report: &mut Report) {

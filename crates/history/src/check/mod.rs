@@ -107,6 +107,7 @@ pub(crate) fn check(dir: &Path) -> Result<Report> {
     records.honest().for_each(|bank| rosters::check(&records, bank, &mut report));
     records.honest().for_each(|bank| nodes::check(&records, bank, &mut report));
     records.honest().for_each(|bank| identity::check(&records, bank, &mut report));
+    filers::check_progress(&records, &mut report);
     nodes::check_stalls(&records, &mut report);
     records.honest().try_for_each(|bank| logs::check(&records, dir, bank, &mut report))?;
     Ok(report)

@@ -15,6 +15,7 @@ use serde::Deserialize;
 use std::{fs, thread, time::Duration};
 
 /// The exit codes after which a repeat is of no use.
+const INVALID: i32 = 2;
 const REFUSED: i32 = 4;
 const UNSOUND: i32 = 6;
 /// How long one command may wait. It outlives a recorder that is killed by at most so much.
@@ -66,8 +67,7 @@ impl Attempt<'_> {
         let Self { run, patron, filer, night, book, number } = self;
         let catalogue = Catalogue::new(run.plan.load, night);
         let path = run.dir.join("filers").join(format!("{}-{night}-{book}.csv", filer_name(filer)));
-        let text = catalogue.book_csv(catalogue.as_bank(filer), book);
-        fs::write(&path, text.replacen("amount", "held", 1))?;
+        fs::write(&path, catalogue.book_csv(catalogue.as_bank(filer), book))?;
         let mut command = filer_command(&run.dir, filer)?;
         command.arg("submit").arg(path).args(["--session", &night_name(night)]);
         command.args(["--timeout", TIMEOUT_S]).args((book > 0).then_some("--replace"));
@@ -80,14 +80,18 @@ impl Attempt<'_> {
         }
         let output = command.output()?;
         let message = String::from_utf8_lossy(&output.stderr).into_owned();
+        // Until a member has seen a night open, it refuses its filers as strangers.
+        let kept = run.dir.join("filers").join(filer_name(filer)).join("nights");
+        let is_found = kept.join(night_name(night)).exists();
         match output.status.code() {
             Some(0) => {
                 let Answer { receipt } = serde_json::from_slice(&output.stdout)?;
                 patron.note(Event::FilerReceipted { night, filer, book, receipt })
             }
-            Some(code @ (REFUSED | UNSOUND)) => {
+            Some(code @ (INVALID | REFUSED | UNSOUND)) if is_found || code != REFUSED => {
                 patron.note(Event::FilerRefused { night, filer, closed: code == REFUSED, message })
             }
+            // Only the last such message is kept, for whoever asks why a filer has no receipt.
             _ => {
                 fs::write(run.dir.join("filers").join(filer_name(filer) + ".error"), message)?;
                 thread::sleep(Duration::from_millis(500));
