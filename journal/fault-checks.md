@@ -178,3 +178,39 @@ A power loss killed the machine's nodes and clients, and dropped their unsynced 
 In the last round the sleeper was down from 88 s to 168 s, and the others changed roster at 124 s. It followed by itself and got every result.
 One bank was stranded under the first release, and got its last result after upgrading. Of the two nights that the banks voted to abandon,
 one was abandoned and one got its result. For a while 6 banks of that consortium were lying or recovering a disk, one more than t.
+
+## A second reading, and the third release's promises
+
+A model that wrote none of the checker read it, with the tests that had been changed after they failed.
+
+| What the checker let pass | Now |
+| --- | --- |
+| A node could refuse a book as `closed` at any time, and so shut an honest bank out. Only the seal was tied to the cut-off, and for a manual one without regard to time. | No sign of an end may come before the call that makes a quorum, or before the cut-off in force. |
+| A vote that the node had refused counted towards the quorum that cancels or abandons. | It does not. One without an answer still does. |
+| Receipts and terms were verified only in nights with a result. | They are in every night. |
+| The default level's rule came from the oracle, which changes together with the job. | The checker has its own, for each of the three releases. Its report says how many totals each night showed. |
+| It could not rebuild the fingerprint of an upgrade to the third release, and no test runs an old binary. | It can. Recorded runs start from either old release. |
+
+| Test | Judgement |
+| --- | --- |
+| The cold test, whose premise had gone from three times the kept checkpoints to two | Too weak: at twice, a node that erases only every second fragment stays under the bound. It runs a longer program at three times again, and catches that fault. |
+| The two tests of a member that does no work, which hold a session where they had voted to abandon it | Right, since a vote no longer stops work. The first fails when the stale work is kept. The second passes with that fault, and checks only that the member rejoins. |
+| The liar that ignores its victim's lag | Right. It changes only whom a liar seeds, which is the adversary's choice, and no assertion. |
+| The client that asks nothing more of a node whose disk counts as lost | Right. That node is killed in the same step. |
+
+Hosts still have no side channel, so each new course of a night is ordered by what a bank's own node shows.
+
+- *A cancellation that is taken back* tests something only if all votes together are a quorum, and is safe only if those that
+  stand never are. One more bank than there are liars votes, approves again, and only then files. The rest of a quorum vote once they
+  see those books, and only voters call the cut-off.
+- *An extension* would race with the seal, so all but t banks file only once it shows. Those t ask for a whole day, so a rule that took
+  any time but the earliest would stall the run.
+- *A late night* would wait five minutes for a liar that never files. So the banks call its cut-off once every honest one has filed.
+- *Filers* run the real command, so a power loss also tests their own folders.
+
+Three first guesses were wrong, all of them the checker's.
+
+- That a used name is always refused as `closed`. Under a later roster it is `conflict`, and the manual promises only a refusal.
+- That a filer's refusal is final. Until a member has seen the filer's first night open, it refuses the filer as a stranger, with the same exit code.
+- That checking each receipt is enough. The first run's filers all sent a misnamed column and got none, and the check was clean. A run with
+  filers now needs a receipt.
