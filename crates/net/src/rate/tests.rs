@@ -191,3 +191,29 @@ fn the_budget_returns_when_the_uplink_widens_although_t_liars_object() {
         assert_eq!(model.uplink.budget, CEILING, "under lie {index}");
     }
 }
+
+/// What becomes of a learnt budget when every link reports these delays, one after the other.
+fn after_delays(delays_ms: [u64; 2]) -> [Option<Change>; 2] {
+    let mut model = Model::new();
+    model.run(3, 2.5e6, |sample| sample);
+    delays_ms.map(|delay| {
+        let queue = Duration::from_millis(delay);
+        let sample = Sample { frames: 100, is_data: true, queue, ..Sample::default() };
+        let mut ballots: Vec<_> = (0..PEERS).map(|_| Ballot::default()).collect();
+        for (peer, ballot) in ballots.iter_mut().enumerate() {
+            // Among so many, some link always loses more than usual.
+            let lost = if peer == 0 { 10 } else { 0 };
+            ballot.sent(sample.frames);
+            ballot.hear(model.now, &Sample { lost, node_pace: model.uplink.budget, ..sample });
+        }
+        model.uplink.review(model.now, T, &Vec::from_iter(&ballots))
+    })
+}
+
+#[test]
+fn a_delay_that_a_cut_does_not_shorten_is_a_longer_route() {
+    let changes = after_delays([800, 800]);
+    assert!(matches!(changes, [Some(Change::Fell { .. }), Some(Change::Rerouted { .. })]));
+    let changes = after_delays([800, 300]);
+    assert!(matches!(changes, [Some(Change::Fell { .. }), Some(Change::Fell { .. })]));
+}

@@ -109,18 +109,6 @@ fn a_longer_route_is_not_taken_for_a_queue_without_end() {
 }
 
 #[test]
-fn a_longer_route_to_every_peer_does_not_walk_the_budget_down() {
-    let narrow = |delay_ms| Conditions { mbit_s: Some(10), ..wan(delay_ms, 0.0) };
-    let nodes = consortium(narrow(30));
-    let flows: Vec<_> = (1..N).map(|to| (0, to)).collect();
-    saturate(&nodes, &flows, 5);
-    nodes[0].impairment.set(narrow(430));
-    saturate(&nodes, &flows, 10);
-    let mbit_s = saturate(&nodes, &flows, 4);
-    assert!(mbit_s > 6.5, "{mbit_s} Mbit/s");
-}
-
-#[test]
 fn heavy_random_loss_is_not_taken_for_a_narrow_uplink() {
     let nodes = consortium(wan(30, 10.0));
     let flows: Vec<_> = (1..N).map(|to| (0, to)).collect();
