@@ -1,7 +1,6 @@
 # Liars that stay under the log's thresholds, and far laggards
 
-A review by a model found these. Figures are virtual time in the log's tests, each of which was seen to fail without its fix,
-unless it says otherwise.
+A review by a model found these. Figures are virtual time in the log's tests, unless it says otherwise.
 
 ## A wait that doubled
 
