@@ -86,6 +86,8 @@ pub(crate) struct Filers {
     pub done: usize,
     /// The longest that an honest one took from reading its book to its receipt.
     pub slowest_ms: Time,
+    /// When the latest of them was done.
+    pub done_at: Option<Time>,
 }
 
 /// A session as one node sees it.

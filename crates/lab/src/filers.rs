@@ -103,6 +103,7 @@ fn night(run: &Run, hosts: &Hosts, places: &[Place], index: usize) -> Result<()>
             match tonight.file(seat) {
                 Ok(time) => board.night(places[0].bank, |night| {
                     night.filers.done += 1;
+                    night.filers.done_at = Some(now());
                     night.filers.slowest_ms = night.filers.slowest_ms.max(time);
                 }),
                 Err(error) => board.end(Err(format!("the filer in seat {seat}: {error:#}"))),

@@ -188,6 +188,10 @@ impl Filing<'_> {
     /// What to send: the newest packet if that has the figures and can still count, or else a new one.
     fn upload(&mut self) -> Result<Upload, FilingError> {
         let (night, replaces) = (self.night, self.seat().map(|seat| seat.book));
+        // A night that was kept can outlast its roster, whose keys then count for nothing.
+        if night.form().roster().id() != self.filer.pins()?.roster {
+            return Err(FilingError::Untrusted("that night's roster has handed over".into()));
+        }
         let undo = self.undo()?;
         let can_count = |made: &Made| made.packet.docket.entry.replaces == replaces;
         if !self.made.last().is_some_and(|made| can_count(made) && made.has(self.figures)) {

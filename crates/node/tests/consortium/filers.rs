@@ -5,7 +5,8 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
-    sync::Arc,
+    sync::{Arc, Mutex, mpsc},
+    thread,
     time::Instant,
 };
 use tidewater_base::{Entropy, Party};
@@ -270,4 +271,41 @@ fn beyond_loopback_the_listener_needs_tls_and_it_speaks_that() {
     let (night, start) = (filer.kept_night(NIGHT).unwrap(), Instant::now());
     let wishes = Wishes { replace: false, gives_up: Some(&|| start.elapsed() > WAIT) };
     filer.file(&night, &via, &[1, 2, 3], wishes).unwrap();
+}
+
+#[test]
+fn a_filer_deals_nothing_for_a_kept_night_once_it_knows_a_later_roster() {
+    let market = Market::open();
+    let filer = &market.filers[0];
+    filer.set_pins(&Pins { roster: Default::default(), ..filer.pins().unwrap() }).unwrap();
+    assert!(matches!(market.file(0, 0, [1, 0, 0], false), Err(FilingError::Untrusted(_))));
+}
+
+/// It gives no Δ until it is let go.
+struct Stuck(Mutex<mpsc::Receiver<()>>);
+
+impl Deltas for Stuck {
+    fn read(&self, _: Party) -> Option<bytes::Bytes> {
+        self.0.lock().unwrap().recv().ok().and(None)
+    }
+}
+
+#[test]
+fn an_upload_that_stalls_holds_up_only_its_own_filer_and_is_dropped() {
+    let market = Market::open();
+    let (night, [carrier]) = (market.night_at(0), market.via(0));
+    let book = market.deal(0, &night);
+    let upload =
+        |book| carrier.upload(market.filers[0].secrets(), &night, &Upload { book, undo: None });
+    thread::scope(|scope| {
+        let (_let_go, stuck) = mpsc::channel();
+        let stuck = Packet { deltas: Arc::new(Stuck(stuck.into())), ..book.clone() };
+        scope.spawn(|| upload(stuck).unwrap_err());
+        eventually("it has begun", || market.spooled(0) == 1);
+        assert!(refusal(upload(book.clone())).message.contains("uploading already"));
+        market.consortium.banks[0].file(NIGHT, "acme-fx,1");
+        market.file(1, 0, [1, 0, 0], false).unwrap();
+        eventually("it is dropped", || market.spooled(0) == 0);
+        upload(book.clone()).unwrap();
+    });
 }

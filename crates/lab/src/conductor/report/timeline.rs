@@ -91,7 +91,8 @@ impl LabWaits {
         let measured = tonight.measured().into_iter().flat_map(|(_, night)| {
             [night.filed_at, night.stocked_at.filter(|_| !tonight.run.cold)]
         });
-        let ready = measured.filter_map(before).fold(opened, Time::max);
+        let filers = tonight.banks().map(|(_, night)| night.filers.done_at);
+        let ready = measured.chain(filers).filter_map(before).fold(opened, Time::max);
         let honest = tonight.honest().filter_map(|(_, night)| before(night.filed_at));
         let honest = honest.fold(ready, Time::max);
         let has_liars = tonight.honest().count() < tonight.banks().count();
