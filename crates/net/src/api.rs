@@ -1,6 +1,6 @@
 //! What callers pass in and get back.
 
-use crate::{Impairment, Permit};
+use crate::Permit;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
@@ -49,8 +49,6 @@ pub struct Config {
     pub mbit_s: u32,
     /// The largest IP packet that every path carries, at least 1,280. `None` discovers it.
     pub mtu: Option<u16>,
-    /// Imitates a bad network, for tests.
-    pub impairment: Option<Impairment>,
 }
 
 /// A node's place in one roster.

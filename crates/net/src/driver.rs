@@ -3,6 +3,7 @@
 use crate::{
     Config, Lane,
     callers::{Answer, Callers},
+    impairment::Impairment,
     link::{Link, Wire},
     mesh::Mesh,
     pacer::{Pacer, bytes_per_second},
@@ -50,10 +51,15 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub fn new(config: Config, udp: Udp, shared: Arc<Shared>) -> Self {
+    pub fn new(
+        config: Config,
+        impairment: Option<Impairment>,
+        udp: Udp,
+        shared: Arc<Shared>,
+    ) -> Self {
         let now = Instant::now();
         let budget = bytes_per_second(config.mbit_s);
-        let socket = Socket::new(udp, config.impairment.clone(), now);
+        let socket = Socket::new(udp, impairment, now);
         Self {
             board: Switchboard::new(Wire::new(socket, Pacer::new(now, budget))),
             meshes: BTreeMap::new(),

@@ -7,13 +7,15 @@
 //!
 //! The thread drives `quinn-proto` itself, because three things must sit between QUIC and the
 //! socket: a scheduler that spends one rate budget across all peers, most urgent lane first; parity
-//! packets that repair losses before QUIC notices them; and the [`Impairment`] used by tests.
+//! packets that repair losses before QUIC notices them; and the imitation of a bad network, which tests
+//! turn on through the feature `impairment`.
 
 mod api;
 mod batching;
 mod callers;
 mod driver;
 mod greeting;
+#[cfg_attr(not(feature = "impairment"), expect(dead_code, reason = "nothing can turn it on"))]
 mod impairment;
 mod incoming;
 mod lateness;
@@ -41,6 +43,7 @@ pub use api::{
     Config, Event, Lane, LinkError, MAX_MESSAGE, Membership, PeerStatus, SocketBuffers, StartError,
 };
 pub use ed25519_dalek::SigningKey;
+#[cfg(feature = "impairment")]
 pub use impairment::{Conditions, Impairment, Traffic};
 pub use meter::Permit;
 pub use network::{Network, Port};

@@ -3,6 +3,7 @@
 use crate::{
     Config, Event, Lane, MAX_MESSAGE, Membership, PeerStatus, SocketBuffers, StartError,
     driver::Driver,
+    impairment::Impairment,
     outgoing::Message,
     pacer::{bytes_per_second, mbit_s},
     settings::MIN_MTU,
@@ -46,6 +47,16 @@ impl Drop for OpenPort {
 impl Port {
     /// Opens the socket and starts the network's thread.
     pub fn open(config: Config) -> Result<Self, StartError> {
+        Self::start(config, None)
+    }
+
+    /// The same, behind an imitation of a bad network.
+    #[cfg(feature = "impairment")]
+    pub fn open_impaired(config: Config, impairment: Impairment) -> Result<Self, StartError> {
+        Self::start(config, Some(impairment))
+    }
+
+    fn start(config: Config, impairment: Option<Impairment>) -> Result<Self, StartError> {
         if config.mbit_s == 0 {
             return Err(StartError::Config("the rate budget must be at least 1 Mbit/s"));
         } else if config.mtu.is_some_and(|mtu| mtu < MIN_MTU) {
@@ -57,7 +68,7 @@ impl Port {
         let buffers = udp.buffers()?;
         let waker = Waker::new(poll.registry(), WAKER)?;
         let shared = Arc::new(Shared::new(waker, bytes_per_second(config.mbit_s)));
-        let driver = Driver::new(config, udp, shared.clone());
+        let driver = Driver::new(config, impairment, udp, shared.clone());
         let (alive, running) = watch::channel(());
         thread::Builder::new().name("network".into()).spawn(move || {
             driver.run(poll);

@@ -1,9 +1,8 @@
 //! The way out. Packets go in one at a time and leave in as few system calls as possible.
 
 use crate::{
-    Impairment,
     batching::Batching,
-    impairment::Imitation,
+    impairment::{Imitation, Impairment},
     lateness::Lateness,
     pacer::PACKET_OVERHEAD,
     udp::{Route, Udp},

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidewater_base::{Identity, Party, PartySet, Release};
-use tidewater_net::Impairment;
+use tidewater_net::{Port, StartError};
 use tidewater_protocol::{Conduct, Engine};
 
 type Sends = Vec<(PartySet, Bytes)>;
@@ -20,11 +20,22 @@ pub type ConductFactory = Box<dyn FnMut(Engine, &Identity) -> Box<dyn Conduct + 
 #[derive(Default)]
 pub struct Hooks {
     /// Delays and drops this node's packets.
-    pub impairment: Option<Impairment>,
+    #[cfg(feature = "hooks")]
+    pub impairment: Option<tidewater_net::Impairment>,
     /// Changes what its engine does.
     pub conduct: Option<ConductFactory>,
     /// Changes what its log sends.
     pub log_filter: Option<LogFilterFactory>,
     /// Makes it pass for another release.
     pub release: Option<Release>,
+}
+
+impl Hooks {
+    pub(crate) fn open_port(&self, settings: tidewater_net::Config) -> Result<Port, StartError> {
+        #[cfg(feature = "hooks")]
+        if let Some(impairment) = &self.impairment {
+            return Port::open_impaired(settings, impairment.clone());
+        }
+        Port::open(settings)
+    }
 }

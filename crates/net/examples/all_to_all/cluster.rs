@@ -72,7 +72,6 @@ impl Cluster {
                 members: n,
                 mbit_s: settings["budget"] as u32,
                 mtu: Some(settings["mtu"] as u16).filter(|&mtu| mtu > 0),
-                impairment: Some(impairment.clone()),
             };
             let ((sender, arrivals), breaks) = (channel(), breaks.clone());
             let sink = move |event| match event {
@@ -90,7 +89,8 @@ impl Cluster {
             drop(sockets.next());
             let addresses = addresses.iter().map(ToString::to_string).collect();
             let membership = Membership::new(&identity, addresses, Digest([0; 32]));
-            let network = Port::open(config).unwrap().join(membership, sink).unwrap();
+            let port = Port::open_impaired(config, impairment.clone()).unwrap();
+            let network = port.join(membership, sink).unwrap();
             Node {
                 me,
                 delay: conditions.delay,

@@ -94,7 +94,6 @@ impl Cluster {
             members: self.addresses.len(),
             mbit_s: 1000,
             mtu: self.mtu,
-            impairment: None,
         }
     }
 
@@ -117,7 +116,7 @@ impl Cluster {
 
 pub fn start(membership: Membership, config: Config, conditions: Conditions) -> Node {
     let impairment = Impairment::new(conditions);
-    let port = Port::open(Config { impairment: Some(impairment.clone()), ..config }).unwrap();
+    let port = Port::open_impaired(config, impairment.clone()).unwrap();
     join(&port, membership, impairment)
 }
 

@@ -20,9 +20,8 @@ impl Host {
             members,
             mbit_s: config.mbit_s,
             mtu: config.mtu,
-            impairment: hooks.impairment.clone(),
         };
-        let port = Port::open(settings).map_err(Error::start)?;
+        let port = hooks.open_port(settings).map_err(Error::start)?;
         Ok(Self { port, config, hooks, trial: trial.into() })
     }
 
