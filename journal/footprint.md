@@ -40,3 +40,14 @@ Memory was low for a large catalogue. At 2,000,000 cells and the level `cells` t
 to 1.92 GB; another run reached 2.09. The job itself had been left out, and now counts three times. That gives 1.6 GB, against
 peaks of 1.62 to 1.96 in a further run. Since a node that passes its
 limit is killed, approval also leaves a third of the limit free.
+
+## Steps in flight
+
+An evaluation now keeps up to eight steps in flight. One layer of 16 million products at 4 banks opens 244 MiB. Its nodes peaked at
+1,663, 1,718 and 1,778 MiB, against 1,295, 1,282 and 1,280 for the second release, which had one step. The two also differ in their
+allocators. That is about twice what the further steps open, so a warm session's estimate has that term. It counts only against
+the peak of the evaluation, and a large night's peak is still that of its filing.
+
+One estimate is known to be low. A million comparisons of 42 bits at 4 banks are put at 938 MiB. They peaked at 1,689 and 1,722, and at
+1,695 and 1,854 under the second release, on loopback. That is beyond approval's margin of a half.
+The job makes about 1.7 GB of stock, so the cap on lots in the making is the likely cause. It was not traced.

@@ -22,8 +22,10 @@ const BYTES_FOR_EACH_PAIR: u64 = 4 << 10;
 /// One node's needs for one session, in bytes, if every bank files once and none is at fault.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Footprint {
-    /// Its peak memory. Measured peaks have been from two thirds to four thirds of this.
+    /// Its peak memory. Most measured peaks have been from two thirds to four thirds of this.
     pub memory: u64,
+    /// The same in a cold session, which has one step in flight.
+    pub cold_memory: u64,
     /// Its peak use of the disk.
     pub disk: u64,
     /// The same in a cold session, which frees stock and opened values as it goes.
@@ -40,10 +42,14 @@ impl Footprint {
     /// The most stock and opened values that a cold session keeps: its windows, and the checkpoints
     /// that a laggard may replay.
     pub const MOST_KEPT_WHEN_COLD: u64 = 1120 << 20;
+    /// The most that one step opens.
+    pub const STEP: u64 = 32 << 20;
+    /// The most that the steps in flight open together, in a session that is not cold.
+    pub const FLIGHT: u64 = 8 * Self::STEP;
 
     /// The needs of a session that is cold, or not.
     pub fn when(self, cold: bool) -> Self {
-        Self { disk: if cold { self.cold_disk } else { self.disk }, ..self }
+        if cold { Self { memory: self.cold_memory, disk: self.cold_disk, ..self } } else { self }
     }
 }
 
@@ -75,8 +81,13 @@ impl Plan {
         let tables = 3 * self.job_bytes();
         let lasting = overhead + inputs * 3 / 2 + 2 * wires + 2 * result;
         let passing = making + opened;
+        // `working` has one step. Each further one in flight holds its shares and its masks.
+        let further_steps = 2 * opened.min(Footprint::FLIGHT).saturating_sub(Footprint::STEP);
+        let throughout = LEAST_MEMORY + overhead + tables + working;
+        let evaluating = 2 * wires + finishing;
         Footprint {
-            memory: LEAST_MEMORY + overhead + tables + working + filing.max(2 * wires + finishing),
+            memory: throughout + filing.max(evaluating + further_steps),
+            cold_memory: throughout + filing.max(evaluating),
             disk: lasting + passing,
             cold_disk: lasting + passing.min(Footprint::MOST_KEPT_WHEN_COLD),
             // An opened value goes through a relay, and the transport adds a tenth.

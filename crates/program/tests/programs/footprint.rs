@@ -60,6 +60,16 @@ fn a_cold_session_needs_only_the_disk_that_it_keeps() {
 }
 
 #[test]
+fn a_warm_session_needs_memory_for_its_steps_in_flight() {
+    let source = "input x: field\naxis lane = 16000000\nlet a = sum(x, bank) + index(lane)\n\
+                  output o: field = sum(a * (a + 1))\n";
+    let plan = plan(job(source), 4);
+    let [warm, cold] = [false, true].map(|cold| plan.footprint().when(cold).memory >> 20);
+    // Runs of it peaked at 1,778 MiB with eight steps in flight, and at 1,295 with one.
+    assert!(warm >= 1778 && (1295..warm - 400).contains(&cold), "{warm} and {cold}");
+}
+
+#[test]
 fn a_large_catalogue_counts_towards_the_memory() {
     let memory = |length: usize| {
         let mut job = job("axis cell\ninput x: field\noutput o: field = sum(x, bank)\n");

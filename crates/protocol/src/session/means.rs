@@ -62,4 +62,10 @@ mod tests {
         let checkpoints = limits.replayed_checkpoints as u64 * limits.checkpoint_bytes;
         assert_eq!(Footprint::MOST_KEPT_WHEN_COLD, windows + checkpoints);
     }
+
+    #[test]
+    fn the_estimate_has_the_evaluations_pace() {
+        let flights = [true, false].map(|cold| Limits::default().pace(cold).flight_bytes as u64);
+        assert_eq!(flights, [Footprint::STEP, Footprint::FLIGHT]);
+    }
 }
