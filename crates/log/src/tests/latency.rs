@@ -152,7 +152,9 @@ fn seal(n: usize, trouble: Trouble, runs: u64) -> f64 {
         };
         let healthy = cluster.running().into_iter().filter(|party| !faulty.contains(party));
         let healthy: Vec<_> = healthy.collect();
-        cluster.assert_complete(&healthy);
+        let is_crisis = matches!(trouble, Trouble::Crisis { .. });
+        // A straggler is not timed, but its vote must be ordered too.
+        cluster.assert_complete(&if is_crisis { healthy.clone() } else { cluster.running() });
         (healthy.into_iter().map(sealed_at).max().unwrap() - began).as_secs_f64()
     };
     let times: Vec<_> = (1..=runs).map(run).collect();
