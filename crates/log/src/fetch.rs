@@ -23,7 +23,7 @@ const MAX_STRIKES: u32 = 8;
 /// How often a block that needs hints is tried again because another fork has come.
 const MAX_RETRIES: u32 = 4;
 /// What a block walked over to answer a pull costs, in bytes.
-const WALK_COST: usize = 128;
+pub(crate) const WALK_COST: usize = 128;
 
 /// A block's round and digest. Parents come before their children in this order.
 type Key = (u64, Digest);

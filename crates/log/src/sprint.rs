@@ -7,13 +7,14 @@
 use crate::Config;
 use crate::block::{Hinted, MAX_LAG};
 use crate::dag::{Dag, Place};
+use crate::fetch::WALK_COST;
 use crate::quota::Alarm;
 use crate::wire::{Message, Outbox};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
-use tidewater_base::{Committee, Party, PartySet, codec};
+use tidewater_base::{Committee, Digest, Party, PartySet, codec};
 
 /// The stretches that are asked for or held at once.
 const MAX_STRETCHES: usize = 32;
@@ -38,26 +39,42 @@ pub struct WantRounds {
 }
 
 impl WantRounds {
-    /// The blocks of as many rounds as fit, oldest first.
-    pub(crate) fn answer(&self, dag: &Dag, config: &Config) -> Vec<Hinted> {
+    /// The blocks of as many rounds as fit, oldest first, and what finding them cost.
+    ///
+    /// Of a slot's later blocks, only those that `me` has built on are sent. Liars can pile more
+    /// forks on a round than an answer holds.
+    pub(crate) fn answer(&self, dag: &Dag, me: Party, config: &Config) -> (Vec<Hinted>, usize) {
+        let rounds = self.rounds.clone().take_while(|round| !dag.nodes(*round).is_empty());
+        let has_forks = rounds.clone().any(|round| !dag.forkers(round).is_empty());
+        let root = dag.latest(self.rounds.end.saturating_add(MAX_LAG), me).filter(|_| has_forks);
+        let built_on = dag.history(root, self.rounds.start);
+        let work = built_on.len() * WALK_COST;
+        let is_wanted = |place: &Place| {
+            dag.first(place.round, dag.node(*place).body().author) == Some(*place)
+                || built_on.binary_search(place).is_ok()
+        };
+
         // The asker has only guessed how large the rounds are.
         let room = config.answer_bytes * 3 / 2;
         let mut blocks = Vec::new();
         let mut size = 0;
-        for round in self.rounds.clone().take_while(|round| !dag.nodes(*round).is_empty()) {
+        for round in rounds {
             let earlier = blocks.len();
-            for index in 0..dag.nodes(round).len() {
-                let hinted = dag.export(Place { round, index }, self.forkers, self.horizon);
+            let places = (0..dag.nodes(round).len()).map(|index| Place { round, index });
+            for place in places.filter(is_wanted) {
+                let hinted = dag.export(place, self.forkers, self.horizon);
                 size += codec::encode(&hinted).len();
                 if size > room {
                     // Part of a round is better than nothing, but worse than asking for it again.
-                    blocks.truncate(if earlier > 0 { earlier } else { index });
-                    return blocks;
+                    if earlier > 0 {
+                        blocks.truncate(earlier);
+                    }
+                    return (blocks, work);
                 }
                 blocks.push(hinted);
             }
         }
-        blocks
+        (blocks, work)
     }
 }
 
@@ -67,12 +84,14 @@ struct Stretch {
     asked: Duration,
     /// Once it has come: the blocks that are not yet in the DAG.
     blocks: Option<Vec<Hinted>>,
+    /// Whether the answer ended before the last round that was asked for.
+    is_short: bool,
     tries: u32,
     /// How many blocks the DAG had taken at the last try.
     tried_at: u64,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Source {
     /// The newest round that it says it has made a block in.
     shown: u64,
@@ -80,8 +99,10 @@ struct Source {
     owes: bool,
     /// It rests until then, so that our requests stay within our share of its work.
     not_before: Duration,
-    /// Less is better: -1 after a whole stretch, and more for each that was late or had gaps.
+    /// Less is better: -1 after a whole stretch, and more for each that was late, short or had gaps.
     strikes: i32,
+    /// Settles ties, so that liars cannot arrange to be asked first.
+    lot: Digest,
 }
 
 /// The blocks of one stretch, to be added to the DAG.
@@ -103,11 +124,15 @@ pub(crate) struct Sprint {
 }
 
 impl Sprint {
-    pub fn new(committee: Committee, config: Config) -> Self {
+    pub fn new(committee: Committee, config: Config, entropy: Digest) -> Self {
+        let source = |peer: Party| Source {
+            lot: Digest::of("tidewater 1 order of sources", &(entropy, peer)),
+            ..Source::default()
+        };
         Self {
             committee,
             config,
-            sources: vec![Source::default(); committee.n],
+            sources: (0..committee.n).map(source).collect(),
             stretches: BTreeMap::new(),
             behind_since: None,
             trip: Duration::ZERO,
@@ -139,6 +164,7 @@ impl Sprint {
             return;
         };
         self.trip = (now - stretch.asked).min(LONGEST_TRIP);
+        stretch.is_short = last + 1 < stretch.end;
         stretch.end = last + 1;
         stretch.blocks = Some(blocks);
     }
@@ -160,7 +186,10 @@ impl Sprint {
         stretch.tried_at = dag.added();
         stretch.blocks = Some(if stretch.tries < MAX_TRIES { batch.blocks } else { Vec::new() });
         if dag.top() + 1 >= stretch.end {
-            self.sources[batch.peer].strikes = -1;
+            // At a later try, it may have been the pulls that got through.
+            if stretch.tries == 1 && !stretch.is_short {
+                self.sources[batch.peer].strikes = -1;
+            }
         } else if let Some((_, before)) = self.stretches.range(..=gap.unwrap_or(0)).next_back() {
             // Whoever sent the stuck blocks has its strike from being asked.
             self.sources[before.peer].strikes += 2;
@@ -181,14 +210,16 @@ impl Sprint {
         if !alarm.is_due(since + PATIENCE) {
             return;
         }
-        let ahead = self.stretches.values().filter(|stretch| stretch.end >= dag.top()).count();
-        for _ in ahead..MAX_STRETCHES {
+        for _ in 0..MAX_STRETCHES {
             let rounds = self.first_hole(dag.top().max(dag.horizon()), length);
             let Some(peer) =
                 self.best_source(alarm.now, rounds.end).filter(|_| rounds.end <= front)
             else {
                 return;
             };
+            if !self.make_room(dag.top(), rounds.start) {
+                return;
+            }
             // Half of our share of a peer's work is left for everything else.
             let rest = 2.0 * (self.config.answer_bytes * self.committee.n) as f64
                 / self.config.work_per_second as f64;
@@ -201,6 +232,7 @@ impl Sprint {
                 peer,
                 asked: alarm.now,
                 blocks: None,
+                is_short: false,
                 tries: 0,
                 tried_at: 0,
             };
@@ -208,6 +240,19 @@ impl Sprint {
             let horizon = dag.horizon();
             out.send(peer, &Message::WantRounds(WantRounds { rounds, horizon, forkers }));
         }
+    }
+
+    /// Says whether a stretch that begins at `first` may be asked for. If need be, the farthest that
+    /// has come gives way to it. Otherwise short answers could fill every place, and leave holes.
+    fn make_room(&mut self, top: u64, first: u64) -> bool {
+        let ahead = self.stretches.values().filter(|stretch| stretch.end >= top).count();
+        if ahead < MAX_STRETCHES {
+            return true;
+        }
+        let farthest = self.stretches.range(first..).rfind(|(_, it)| it.blocks.is_some());
+        let Some((&start, _)) = farthest else { return false };
+        self.stretches.remove(&start);
+        true
     }
 
     /// Forgets old stretches, and gives up those that are late while most have come.
@@ -246,6 +291,6 @@ impl Sprint {
     fn best_source(&self, now: Duration, end: u64) -> Option<Party> {
         let is_free = |it: &Source| !it.owes && it.not_before <= now && it.shown >= end;
         let free = self.sources.iter().enumerate().filter(|(_, source)| is_free(source));
-        free.min_by_key(|(_, source)| source.strikes).map(|(peer, _)| peer)
+        free.min_by_key(|(_, source)| (source.strikes, source.lot)).map(|(peer, _)| peer)
     }
 }

@@ -87,7 +87,7 @@ impl Replica {
             own: OwnVotes::new(identity.clone(), config.clone()),
             depot: Depot::new(log, committee, config.clone()),
             fetcher: Fetcher::new(committee.n, config.clone(), entropy),
-            sprint: Sprint::new(committee, config.clone()),
+            sprint: Sprint::new(committee, config.clone(), entropy),
             pleas: Pleas::default(),
             forks: Forks::new(committee, &config),
             baggage: Baggage::default(),

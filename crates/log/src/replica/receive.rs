@@ -76,8 +76,9 @@ impl Replica {
                 }
             }
             Message::WantRounds(want) => {
-                let blocks = want.answer(&self.dag, &self.config);
+                let (blocks, work) = want.answer(&self.dag, me, &self.config);
                 out.send(from, &Message::Rounds(want.rounds.start, blocks));
+                return work;
             }
             Message::Rounds(first, mut blocks) => {
                 let good = blocks.iter().take_while(|it| self.is_well_formed(from, it)).count();
