@@ -72,4 +72,4 @@ quorum, t+1 liars, a block that ignores its parents' certificates, and one that 
 
 The old test on random graphs hardly reached the anchor any more: it gave 6 answers in 900 runs. A new one draws each round again
 until the slot stays open, and tries every block of round r+6 as the anchor. It catches five faults that I planted, of which the
-old test caught two. A second model, which had written none of it, read the code against the argument and ran a search of its own, with any choice of free backing. That is no proof.
+old test caught two. [A second model](review-of-patient-liars.md), which had written none of it, read the code against the argument and ran a search of its own, with any choice of free backing. That is no proof.

@@ -63,6 +63,7 @@ was given up after 12. It now gets 20. I did not run 256 banks.
 | **Put the next snapshot off in the order** | Kept. All parties rest on the same one, and none is made in vain. It costs a byte in each block. |
 
 Liars can always claim to lag. A party then keeps up to 65,536 blocks and their parcels, which is about 140 MB if they also fill their rations (calculated).
+Their forks come on top of that, as the [second reading](review-of-patient-liars.md) found.
 
 | Option for blocks | Verdict |
 |---|---|
