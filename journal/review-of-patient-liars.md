@@ -15,8 +15,8 @@ a fate that holds, and no anchor differs from one. It catches six planted faults
 that are not inherited, a parent's that overrides the block's own, an anchor that reads only the last round, and t+1 liars.
 
 So agreement needs only that all parties compute the same ballot for a block. That is by reading. A poll stops counting the slots
-that it has closed, which depends on the order of arrival, but haste counts all the question's slots and not the open ones. **No test
-guards that.** With that fault planted, the tests of the rule passed, and so did two that I wrote on random graphs and then dropped.
+that it has closed, which depends on the order of arrival, but haste counts all the question's slots and not the open ones. With that fault
+planted, the tests of the rule passed, and so did two that I wrote on random graphs and then dropped. A scripted graph now catches it.
 
 ## Liars could undo a laggard's stretches
 

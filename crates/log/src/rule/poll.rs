@@ -157,6 +157,7 @@ impl Poll {
             let is_forked = backed[author].is_some();
             backed[author] = Some(if is_forked { author } else { fate });
         }
+        // Closed slots count too. Which are closed by now differs from party to party.
         let lacking =
             self.question.authors.iter().filter(|author| backed[*author].is_none()).count();
         let is_hasty = self.question.haste.is_some_and(|haste| lacking >= haste);

@@ -244,6 +244,33 @@ fn a_certificate_binds_the_blocks_that_point_at_it() {
     assert_eq!(direct_and_by_anchor(&rounds, 1), [Some(false); 2]);
 }
 
+/// Among seven, five parties certify the skip of slot 6 before party 5's second block comes. That
+/// block lacks slots 5 and 6, so it is hasty, and completes the quorum that skips slot 5.
+#[test]
+fn a_block_is_as_hasty_when_it_comes_after_some_slots_are_closed() {
+    let members = Identity::for_tests(7, 1);
+    let mut dag = Dag::new(members[0].committee(), 1, [].into());
+    let authors = PartySet::from_iter([4, 5, 6]);
+    let mut poll = Poll::new(Question { round: 1, authors, patience: REACH, haste: Some(2) });
+    let mut add = |round: u64, author: usize, parents: &[usize]| {
+        let block = |it: &usize| &dag.node(dag.first(round - 1, *it).unwrap()).stored.block;
+        let parents: Vec<_> = parents.iter().map(block).collect();
+        let block = forge(&members[author], round, &parents, None).block;
+        dag.insert(block.body.digest(), Hinted { block, hints: [].into() });
+        poll.count(&dag);
+    };
+    (0..7).for_each(|author| add(1, author, &[]));
+    (0..4).for_each(|author| add(2, author, &[0, 1, 2, 3, 4]));
+    add(2, 4, &[0, 1, 2, 3, 5]);
+    (0..5).for_each(|author| add(3, author, &[0, 1, 2, 3, 4]));
+    add(2, 5, &[0, 1, 2, 3, 4]);
+    add(3, 5, &[0, 1, 2, 3, 5]);
+    (0..5).for_each(|author| add(4, author, &[0, 1, 2, 3, 5]));
+    (0..5).for_each(|author| add(5, author, &[0, 1, 2, 3, 4]));
+    let taken = poll.taken().into_iter().map(|place| dag.node(place).body().author);
+    assert_eq!((poll.is_open(), Vec::from_iter(taken)), (false, vec![4]));
+}
+
 /// Party 3 offers an anchor whose three parents are all its own last block, which certifies nothing.
 #[test]
 fn an_anchor_cannot_pass_one_parent_off_as_a_quorum() {
