@@ -41,7 +41,7 @@ Every commit waited for a fetch. The median honest vote at n = 16, against 0.98 
 A liar could put 160 kB in each round. It now gets 1 MiB, and 4 KiB a round besides the 1 KiB in its block. There are two counts.
 The order's is the same everywhere. Each party also counts what it pledges, because a liar can have parcels saved that it never lets be ordered.
 
-Filers set the rate. The links take about 80 full books a second, each of which draws an ack and perhaps a hold: 11 kB a second by weight (calculated).
+In a small crisis night of 100 real banks, no honest one used a tenth of it. So filers set the rate. The links take about 80 full books a second, each of which draws an ack and perhaps a hold: 11 kB a second by weight (calculated).
 The ration gives 13 kB a second on the WAN, and the blocks 3 more.
 
 ## Laggards
@@ -70,3 +70,17 @@ Their forks come on top of that, as the [second reading](review-of-patient-liars
 | List waiting blocks as held, so that answers are small | A liar's blocks with bad signatures would be found one round for each round trip. |
 | Answers in several parts | One peer's share of work is 0.5 MiB a second at 256, about what the log makes. |
 | **Stretches from many peers** | Kept, beside the pulls, which alone must be exact. |
+
+## On real processes
+
+22 banks of 10,000 cells on the standard WAN, with 7 liars, three nights in a row, on one overloaded machine. Every result was exact.
+
+| Seconds in all, and after the cut-off | First night | Third night | Named |
+|---|---|---|---|
+| Healthy | 27, 3.8 | 27, 4.0 | |
+| `patient-forks` | 43, 5.0 | 38, 4.3 | As forkers |
+| `forced-snapshots` | 42, 4.0 | 41, 4.6 | As rationed |
+| `tiny-parcels` | 43, 5.0 | 34, 3.8 | No: it cannot be told from a bad link |
+| `junk-votes` | 36, 3.9 | 23, 4.4 | As rationed |
+
+Under `forced-snapshots`, a bank 2.5 s away that had been down for 45 s had its result 39 s after its restart, and had filed on the way. After an hour of `patient-forks` in the simulator, a vote took 1.4 s.
