@@ -1,6 +1,9 @@
 //! What the API refuses, on a node that has no peers.
 
-use crate::harness::*;
+use crate::{
+    harness::*,
+    keys::{certify, with_tls},
+};
 use serde_json::Value;
 use std::{
     io::{Read, Write},
@@ -120,7 +123,10 @@ fn a_preview_warns_of_groups_that_look_alike() {
 
 #[test]
 fn a_lone_node_says_whom_it_waits_for() {
-    let consortium = lone_node();
+    // Some of the metrics that the alerts name are those of a certificate.
+    let mut consortium = Consortium::create(4);
+    certify(&consortium.banks[0].folder, "127.0.0.1", [2000, 2200]);
+    drop(with_tls(&mut consortium.banks[0]));
     let (client, wait, start) =
         (consortium.banks[0].client(), Duration::from_secs(11), Instant::now());
     let status = client.wait_status(Readiness::Active, wait).unwrap();
@@ -132,7 +138,7 @@ fn a_lone_node_says_whom_it_waits_for() {
     let metrics = client.metrics().unwrap();
     assert!(metrics.contains("\ntidewater_peer_up{peer=\"bank-001\"} 0\n"));
     let rules = include_str!("../../../../deploy/alerts.yml");
-    for name in rules.split([' ', '(', '[']).filter(|word| word.starts_with("tidewater_")) {
+    for name in rules.split([' ', '\n', '(', '[']).filter(|word| word.starts_with("tidewater_")) {
         assert!(metrics.contains(&format!("# TYPE {name} ")), "{name}");
     }
     for name in metrics.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next()) {

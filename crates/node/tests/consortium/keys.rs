@@ -87,7 +87,7 @@ fn a_volume_with_group_access_is_made_private_again() {
 }
 
 /// Writes a pair as `openssl req -x509` makes it, which calls itself an authority.
-fn certify(folder: &Folder, host: &str, years: [i32; 2]) -> String {
+pub fn certify(folder: &Folder, host: &str, years: [i32; 2]) -> String {
     let mut params = CertificateParams::new([host.into()]).unwrap();
     params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     params.not_before = date_time_ymd(years[0], 1, 1);
@@ -100,7 +100,7 @@ fn certify(folder: &Folder, host: &str, years: [i32; 2]) -> String {
     pem
 }
 
-fn with_tls(bank: &mut Bank) -> impl Fn(&str) -> Result<Status, ClientError> + use<> {
+pub fn with_tls(bank: &mut Bank) -> impl Fn(&str) -> Result<Status, ClientError> + use<> {
     let tls = Some(Tls { certificate: "api.crt".into(), key: "api.key".into() });
     bank.folder.set_config(&Config { tls, ..bank.folder.config().unwrap() }).unwrap();
     bank.start();
