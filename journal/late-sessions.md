@@ -26,5 +26,17 @@ It then waits for every member's book, or for a quorum of a second vote, cast fi
   quorum, and with the old cut-off. The ledger keeps one time for each member, and moves to the least when a quorum has one. So a vote costs
   the ledger no sorting, and t liars cannot move the cut-off past an honest member's wish.
 
+**Found by a model's review.**
+
+- *Liars could end the wait through an extension.* Once t+1 honest members had asked for more time, t liars could complete the quorum
+  with a time that had passed. That cleared the mark, so the session sealed at once with a quorum of books. The mark now stays if
+  more than t members asked for longer than was agreed. Keeping it always would call a night late whose banks all agreed on a new time.
+- *A handover lost the extension of a night without a book*, which is the very night of a late feed. On four real nodes the night
+  reopened under the new roster with its old cut-off, and was late 50 s before the agreed one. The handover now waits until the new
+  cut-off. Carrying the extension over would not make it wait, but would need a new quorum of votes, to race with the votes to seal.
+  Only a quorum can extend, so a liar gains no way to hold a handover up.
+- *A bank that had asked for more time still counted as giving the night up*, if it had approved a roster. Its vote to extend now takes
+  that back, until the time that it asked for.
+
 **Left.** An extension cannot be taken back, and the session does not seal early when all have filed: a bank may still be correcting.
 The certificate names the cut-off of the terms, since the types that banks keep signatures on never change.

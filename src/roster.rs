@@ -239,9 +239,10 @@ fn hand_over(context: &Context, next: &Term) -> Result<()> {
             "Approved",
             format!(
                 "This node {then} once a quorum of each roster is ready and no open session holds \
-                 a receipt.\nThe approval also gives up any session that lacks a quorum of books after \
-                 its cut-off: at once if it does now, and otherwise after an hour.\nThe approval lapses after {LAPSE} sessions; `tidewater roster \
-                 withdraw` takes it back."
+                 a receipt or was extended.\nThe approval also gives up any session that lacks a \
+                 quorum of books after its cut-off: at once if it does now, and otherwise after an \
+                 hour.\nThe approval lapses after {LAPSE} sessions; `tidewater roster withdraw` \
+                 takes it back."
             ),
         ),
     };

@@ -15,7 +15,7 @@ const READINESS = {
 };
 const HANDOVER = {
   "founding": "This bank has approved it, and a quorum of its members has yet to make its key.",
-  "proposed": "This bank has approved it, and awaits a quorum and the sessions with receipts.",
+  "proposed": "This bank has approved it, and awaits a quorum and the sessions with receipts or an extension.",
   "withdrawing": "This bank is withdrawing its approval.",
   "chosen": "A quorum has chosen it. The sealed sessions finish first.",
   "needs-roster": "A quorum has signed it. Approve that roster here, so that this node can follow.",

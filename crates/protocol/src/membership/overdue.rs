@@ -12,7 +12,7 @@ use crate::{
     session::{Motion, has_reached_cutoff},
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Overdue {
@@ -41,6 +41,13 @@ impl Overdue {
         for session in cx.ledger.sessions.values() {
             let is_in_the_way = session.is_overdue(cx.committee) && session.has_receipts();
             if !is_in_the_way || session.closing.given_up.contains(cx.me) {
+                continue;
+            }
+            // The bank wants the session until the time that it has asked for, quorum or not.
+            let asked = session.closing.extensions.get(&cx.me).copied().unwrap_or_default();
+            let left = Duration::from_secs(asked).saturating_sub(cx.clock.unix);
+            if !left.is_zero() {
+                cx.wake_at(cx.now() + left.min(cx.wait(Wait::Forsaken)));
                 continue;
             }
             let cutoff = session.closing.cutoff;

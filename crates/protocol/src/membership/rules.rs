@@ -27,7 +27,8 @@ impl Ledger {
     }
 
     /// The sessions that a handover to this roster waits for. Only a quorum's word discards a
-    /// receipt: that of the roster's voters, on a session that is overdue.
+    /// receipt: that of the roster's voters, on a session that is overdue. An extension is waited
+    /// for too, as the next roster would open the session with the cut-off of its terms.
     pub(crate) fn sessions_awaited(
         &self,
         committee: Committee,
@@ -39,7 +40,10 @@ impl Ledger {
             session.is_overdue(committee) && against.len() >= committee.quorum()
         };
         let open = self.sessions.values().filter(|session| session.sequence.is_none());
-        open.filter(move |session| session.has_receipts() && !is_given_up(session))
+        open.filter(move |session| {
+            let has_more_time = session.is_extended() && !session.is_overdue(committee);
+            has_more_time || (session.has_receipts() && !is_given_up(session))
+        })
     }
 
     /// Lets approvals lapse, and chooses the successor if it is time to.

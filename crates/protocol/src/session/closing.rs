@@ -64,11 +64,15 @@ impl Closing {
     ) -> Result<(), Rejected> {
         Rejected::Repeated.unless(self.takes_extension(author, time))?;
         self.extensions.insert(author, time);
+        self.given_up.remove(author);
         if self.extensions.len() >= committee.quorum() {
             let mut extensions = std::mem::take(&mut self.extensions);
             let agreed = extensions.values().copied().fold(time, u64::min);
             extensions.retain(|_, asked| *asked > agreed);
-            *self = Self { extensions, ..Self::new(Cutoff::At(agreed)) };
+            // Liars can complete the quorum with a time that has passed, to end a late session's
+            // wait. More than t honest members have then asked for longer.
+            let is_late = self.is_late && extensions.len() > committee.t();
+            *self = Self { is_late, extensions, ..Self::new(Cutoff::At(agreed)) };
         }
         Ok(())
     }

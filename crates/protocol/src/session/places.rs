@@ -21,6 +21,11 @@ impl Session {
         !self.has_books(committee) && self.closing.seals.len() >= committee.quorum()
     }
 
+    /// Whether a quorum has moved its cut-off.
+    pub(crate) fn is_extended(&self) -> bool {
+        self.closing.cutoff != self.terms.cutoff
+    }
+
     /// Whether it should have stock made.
     pub(crate) fn is_running(&self) -> bool {
         !self.parked && !self.abandoned

@@ -4,7 +4,7 @@ use super::{Ending, Motion, Stance, Vote, desk::Desk, proposals::Proposals, resu
 use crate::{
     Command, Cutoff, MAX_APPROVALS, MAX_SESSIONS, Purpose, Refusal, Rejected, Terms, avss,
     bench::{Bench, Station, set},
-    membership::{self, Approval},
+    membership::{self, Approval, Membership},
 };
 use std::ops::Range;
 use tidewater_base::{Digest, Disk, Party};
@@ -93,11 +93,11 @@ fn an_extension_goes_as_far_as_a_quorum_asked_and_voids_the_votes_on_the_old_cut
     let id = bench.ledger.session_named("timed").unwrap().id;
     let vote = |author, motion: Motion| (author, crate::Vote::In(id, motion.into()));
     cast_in(&mut bench, "timed", 0..5, Motion::Close(NOON));
-    let asked = [(0, 14), (1, 14), (2, 15), (5, u64::MAX), (6, u64::MAX)];
+    let asked = [(0, 14), (1, 14), (2, 15), (5, u64::MAX), (6, 14)];
     bench.commit(asked.map(|(author, time)| vote(author, Motion::Extend(time))));
     let closing = &bench.ledger.sessions[&id].closing;
     assert_eq!((closing.cutoff, closing.is_late), (Cutoff::At(14), false));
-    assert_eq!(Vec::from_iter(closing.extensions.keys()), [&2, &5, &6]);
+    assert_eq!(Vec::from_iter(closing.extensions.keys()), [&2, &5]);
 
     file(&mut bench, "timed", 4..5);
     let on_their_way = bench.commit((0..7).map(|author| vote(author, Motion::Seal(NOON))));
@@ -105,6 +105,19 @@ fn an_extension_goes_as_far_as_a_quorum_asked_and_voids_the_votes_on_the_old_cut
     cast_in(&mut bench, "timed", 0..5, Motion::Seal(Cutoff::At(14)));
     assert!(is_sealed(&bench));
     assert_eq!(bench.commit([vote(0, Motion::Extend(20))]), [Rejected::WrongPhase]);
+}
+
+/// Three honest banks have asked for more time, and the liars complete their quorum with a second.
+#[test]
+fn liars_cannot_end_a_late_sessions_wait_by_cutting_an_extension_short() {
+    let mut bench = timed(4);
+    cast_in(&mut bench, "timed", 0..3, Motion::Extend(3600));
+    cast_in(&mut bench, "timed", 5..7, Motion::Extend(13));
+    file(&mut bench, "timed", 5..7);
+    cast_in(&mut bench, "timed", 0..7, Motion::Seal(Cutoff::At(13)));
+    assert!(!is_sealed(&bench), "bank 4 is shut out");
+    file(&mut bench, "timed", 4..5);
+    assert!(is_sealed(&bench));
 }
 
 #[test]
@@ -184,14 +197,48 @@ fn a_name_from_an_earlier_roster_is_taken_on_the_word_of_t_plus_one() {
     assert!(bench.ledger.recalls.is_empty());
 }
 
+const SUCCESSOR: Digest = Digest([7; 32]);
+
+fn vote_for_successor(bench: &mut Bench) {
+    let approval = Some(Approval { successor: SUCCESSOR, until: 1 });
+    bench.commit((0..5).map(|author| (author, membership::Vote { serial: 0, approval }.into())));
+}
+
+#[test]
+fn a_successor_waits_for_an_extended_session_without_a_book_until_its_new_cut_off() {
+    let mut bench = timed(0);
+    cast_in(&mut bench, "timed", 0..5, Motion::Extend(20));
+    vote_for_successor(&mut bench);
+    assert_eq!(bench.ledger.successor, None);
+    cast_in(&mut bench, "timed", 0..5, Motion::Seal(Cutoff::At(20)));
+    assert_eq!(bench.ledger.successor, Some(SUCCESSOR));
+}
+
+#[test]
+fn a_bank_that_asks_for_more_time_does_not_give_the_session_up() {
+    let mut bench = timed(1);
+    let station = &mut Station::new(&bench, 0);
+    let results = Results::load(&mut station.disk, &bench.members[0]);
+    let mut task = Membership::load(&mut station.disk);
+    for command in [membership::Command::Approve, membership::Command::Founded] {
+        station.turn(&bench, |cx, _| task.command(cx, command(SUCCESSOR))).unwrap();
+    }
+    let mut gives_up = |bench: &mut Bench| {
+        station.turn(bench, |cx, _| task.advance(cx, &results));
+        station.order(bench);
+        bench.ledger.session_named("timed").unwrap().closing.given_up.contains(0)
+    };
+    assert!(gives_up(&mut bench));
+    cast_in(&mut bench, "timed", 0..1, Motion::Extend(20));
+    assert!(!gives_up(&mut bench));
+}
+
 #[test]
 fn a_successor_waits_for_a_receipt_unless_its_voters_give_the_overdue_session_up() {
-    let approval = Some(Approval { successor: Digest([7; 32]), until: 1 });
-    let vote = |author| (author, membership::Vote { serial: 0, approval }.into());
     for books in [1, 5] {
         let mut bench = timed(1);
         file(&mut bench, "timed", 1..books);
-        bench.commit((0..5).map(vote));
+        vote_for_successor(&mut bench);
         cast_in(&mut bench, "timed", 1..7, Motion::GiveUp(NOON));
         assert_eq!(bench.ledger.successor, None, "only four of its voters have given up");
         cast_in(&mut bench, "timed", 0..1, Motion::GiveUp(NOON));
