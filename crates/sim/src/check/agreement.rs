@@ -7,7 +7,15 @@ use tidewater_base::{Digest, Party, PartySet, Roster};
 use tidewater_log::Event;
 use tidewater_protocol::{
     Ending, Ledger, Limits, LotId, Motion, SessionId, Vote, ledger::LotPhase, preprocessing,
+    session,
 };
+
+/// What a handover would discard with a session, and who would let it.
+struct Stake {
+    name: String,
+    books: usize,
+    against: PartySet,
+}
 
 pub(crate) struct Agreement {
     pub roster: Arc<Roster>,
@@ -55,12 +63,10 @@ impl Agreement {
         if is_new {
             self.commits.push(digest);
             self.votes.push(votes.clone());
-            let filed = self.filed_sessions();
+            let stakes = self.stakes(votes);
+            let convicts = self.ledger.record.convicts.len();
             self.apply(votes);
-            let is_lost = |name: &&String| self.ledger.ended.get(*name) == Some(&Ending::GivenUp);
-            if let Some(name) = filed.iter().find(is_lost) {
-                return Err(Promise::Acceptance.breach(format!("a handover has dropped {name}")));
-            }
+            self.check_given_up(&stakes, self.ledger.record.convicts.len() - convicts)?;
             let sound = self.ledger.check(self.roster.committee(), &Limits::tiny());
             sound.map_err(|rule| {
                 Promise::Robustness.breach(format!("commit {index} breaks {rule}"))
@@ -73,12 +79,39 @@ impl Agreement {
         Ok(is_new)
     }
 
-    /// The sessions that no handover may drop. A conviction can void a book in any commit, so only
-    /// those with a book to spare are sure to have a quorum after the next.
-    fn filed_sessions(&self) -> Vec<String> {
+    /// What each open session has before a commit, with that commit's votes against it.
+    fn stakes(&self, votes: &[(Party, Bytes)]) -> Vec<Stake> {
+        let open = self.ledger.sessions.values().filter(|open| open.sequence.is_none());
+        let mut stakes = BTreeMap::new();
+        for session in open {
+            let stake = Stake {
+                name: session.terms.name.clone(),
+                books: session.accepted().count(),
+                against: session.closing.given_up | session.cancels.voters(),
+            };
+            stakes.insert(session.id, stake);
+        }
+        for (author, vote) in votes {
+            use session::Motion::{Cancel, GiveUp};
+            if let Some(Vote::In(id, Motion::Session(GiveUp(_) | Cancel(_)))) = Vote::decode(vote)
+                && let Some(stake) = stakes.get_mut(&id)
+            {
+                stake.against.insert(*author);
+            }
+        }
+        stakes.into_values().collect()
+    }
+
+    /// A handover drops receipts only on a quorum's word, and never a quorum of them. Each of the
+    /// commit's `convictions` can have voided one.
+    fn check_given_up(&self, stakes: &[Stake], convictions: usize) -> Result<(), Breach> {
         let quorum = self.roster.committee().quorum();
-        let filed = self.ledger.sessions.values().filter(|open| open.accepted().count() > quorum);
-        filed.map(|session| session.terms.name.clone()).collect()
+        let is_lost = |stake: &&Stake| self.ledger.ended.get(&stake.name) == Some(&Ending::GivenUp);
+        stakes.iter().filter(is_lost).try_for_each(|stake| {
+            let is_right = stake.books < quorum + convictions && stake.against.len() >= quorum;
+            Promise::Acceptance
+                .require(is_right, || format!("a handover has dropped {}", stake.name))
+        })
     }
 
     fn apply(&mut self, votes: &[(Party, Bytes)]) {
