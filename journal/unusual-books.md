@@ -17,8 +17,11 @@ its 2,356 group positions, with a median error of 0.05%. Only the bank's own nod
 | A nil return | It passes, and leaves the measure as it was. | Making it the measure: a holiday would switch the check off. |
 | The same date | Allowed if both sessions' names have the same date. | Always refusing: a midday run and the evening's rightly share one. |
 
-A restored disk lacks the newer notes, and compares with an older night. A first book is not checked, and neither is the first
-after an upgrade from a release that kept no notes. The check reads no clock.
+A restored disk lacks the newer notes, and compares with an older night. A first book is not checked. The check reads no clock.
+
+The second release kept no notes, so the first book after an upgrade went unchecked: one 1,000 times too large was accepted on real nodes.
+Its reports do have the bank's net in each group, whose gross is a lower bound on the book's. Holding the new gross against that would
+refuse a hedged book, so the new book is netted by group too before it is called too large. Too small is certain from the bound alone.
 
 ## Own positions under an adapted program
 

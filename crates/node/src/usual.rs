@@ -2,12 +2,14 @@
 //!
 //! A book in the wrong units dominates every total, so two nights' results give it away, and the
 //! disclosure rule cannot tell. Only the bank's own node can. It keeps no position for this: only
-//! each input's gross to a few digits, its currency and its date.
+//! each input's gross to a few digits, its currency and its date. Where it has no such note, as
+//! after an upgrade, the positions in the last report stand in.
 
 use crate::{
     api::Problem,
     hub::{Hub, blocking},
     own_books::OwnBooks,
+    results::{group_positions, load},
     series::Series,
 };
 use serde::{Deserialize, Serialize};
@@ -25,6 +27,8 @@ const FACTOR: u128 = 20;
 const DIGITS: u32 = 4;
 /// Bounds what one-off jobs leave behind.
 const MAX_FILED: usize = 512;
+/// How many of the newest results are searched for a report.
+const MAX_REPORTS: usize = 32;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Filed {
@@ -41,6 +45,37 @@ pub(crate) struct Sketch {
     catalogue: Option<Digest>,
     /// The inputs that are not all zero.
     inputs: Vec<Input>,
+    /// For a clearing job. It is not kept.
+    #[serde(skip)]
+    netted: Option<Netted>,
+}
+
+/// What a report shows of a book.
+#[derive(Clone)]
+struct Netted {
+    groups: Digest,
+    /// The gross of the positions in the groups. It is at most that of the cells.
+    gross: u128,
+}
+
+impl Netted {
+    fn new<'a>(
+        groups: impl Iterator<Item = &'a String>,
+        positions: impl Iterator<Item = i128>,
+    ) -> Self {
+        Self { groups: digest_of(groups), gross: gross_of(positions) }
+    }
+}
+
+/// The digest of some labels, in whatever order.
+fn digest_of<'a>(labels: impl Iterator<Item = &'a String>) -> Digest {
+    let mut sorted: Vec<_> = labels.collect();
+    sorted.sort_unstable();
+    Digest::of("tidewater 1 cells", &sorted)
+}
+
+fn gross_of(figures: impl Iterator<Item = i128>) -> u128 {
+    figures.map(i128::unsigned_abs).fold(0, u128::saturating_add)
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -62,8 +97,7 @@ impl Sketch {
             let len = input.array.axes.iter().filter_map(|axis| plan.axis_len(axis)).product();
             let figures;
             (figures, rest) = rest.split_at(len);
-            let sizes = figures.iter().map(|figure| figure.unsigned_abs());
-            let gross = sizes.fold(0, u128::saturating_add);
+            let gross = gross_of(figures.iter().copied());
             let Some(magnitude) = gross.checked_ilog10() else { continue };
             let step = 10u128.pow((magnitude + 1).saturating_sub(DIGITS));
             let traits = book.traits.get(index).cloned().unwrap_or_default();
@@ -76,19 +110,22 @@ impl Sketch {
                 dates: traits.dates,
             });
         }
-        let cells = plan.job().axes.get("cell").filter(|_| is_clearing(plan.declarations()));
-        let catalogue = cells.map(|cells| {
-            let mut sorted: Vec<_> = cells.iter().collect();
-            sorted.sort_unstable();
-            Digest::of("tidewater 1 cells", &sorted)
-        });
-        Self { session: session.to_owned(), catalogue, inputs }
+        let job = plan.job();
+        let cells = job.axes.get("cell").filter(|_| is_clearing(plan.declarations()));
+        let catalogue = cells.map(|cells| digest_of(cells.iter()));
+        let positions = cells.and_then(|_| book.group_positions(job));
+        let netted = positions.map(|own| Netted::new(job.axes["group"].iter(), own.into_iter()));
+        Self { session: session.to_owned(), catalogue, inputs, netted }
     }
 
-    /// Whether both sessions are named as one standing order names them.
-    fn shares_order(&self, other: &Self) -> bool {
+    /// Whether its session and this one are named as one standing order names them.
+    fn is_in_order_of(&self, session: &str) -> bool {
         let own = Series::of(&self.session);
-        own.date.is_some() && own.is_with(Series::of(&other.session))
+        own.date.is_some() && own.is_with(Series::of(session))
+    }
+
+    fn shares_order(&self, other: &Self) -> bool {
+        self.is_in_order_of(&other.session)
     }
 
     fn shares_catalogue(&self, other: &Self) -> bool {
@@ -105,12 +142,9 @@ impl Sketch {
                 last.inputs.iter().find(|old| old.name == new.name && old.scale == new.scale)?;
             let name = &new.name;
             if new.least > old.most.saturating_mul(FACTOR) {
-                Some(format!("its gross {name} is over {FACTOR} times as large; check its units"))
+                Some(too_large(name))
             } else if new.most.saturating_mul(FACTOR) < old.least {
-                Some(format!(
-                    "its gross {name} is over {FACTOR} times as small; check its units, and that \
-                     it is whole"
-                ))
+                Some(too_small(name))
             } else if let Some((now, then)) = new.currency.as_ref().zip(old.currency.as_ref())
                 && now != then
             {
@@ -124,20 +158,77 @@ impl Sketch {
     }
 }
 
+fn too_large(input: &str) -> String {
+    format!("its gross {input} is over {FACTOR} times as large; check its units")
+}
+
+fn too_small(input: &str) -> String {
+    format!(
+        "its gross {input} is over {FACTOR} times as small; check its units, and that it is whole"
+    )
+}
+
+/// How a book is unlike the one that counted in a session.
+struct Unlike {
+    session: String,
+    difference: String,
+}
+
 /// Refuses a book for a running session if it is unlike the last counted one.
 pub(crate) async fn check(hub: &Arc<Hub>, new: &Sketch) -> Result<(), Problem> {
     if hub.view().result(&new.session).is_some() {
         return Ok(());
     }
-    let Some(Filed { sketch: last, .. }) = last_counted(hub, new).await? else { return Ok(()) };
-    match new.difference(&last) {
-        None => Ok(()),
-        Some(difference) => Err(Problem::invalid(format_args!(
-            "the book is unlike the one that counted in {}: {difference}. Nothing was shared. If \
-             it is right, give --unusual",
-            last.session
-        ))),
+    let unlike = match last_counted(hub, new).await? {
+        Some(Filed { sketch: last, .. }) => {
+            new.difference(&last).map(|difference| Unlike { session: last.session, difference })
+        }
+        None => {
+            let (hub, new) = (hub.clone(), new.clone());
+            blocking(move || against_report(&hub, &new)).await?
+        }
+    };
+    let Some(Unlike { session, difference }) = unlike else { return Ok(()) };
+    Err(Problem::invalid(format_args!(
+        "the book is unlike the one that counted in {session}: {difference}. Nothing was shared. \
+         If it is right, give --unusual"
+    )))
+}
+
+/// Compares a clearing book with the positions in the last report of its order or catalogue.
+fn against_report(hub: &Hub, new: &Sketch) -> Result<Option<Unlike>, Problem> {
+    let (Some(netted), [input]) = (&new.netted, &new.inputs[..]) else { return Ok(None) };
+    let view = hub.view();
+    let mut newest = view.in_seal_order();
+    newest.drain(..newest.len().saturating_sub(MAX_REPORTS));
+    newest.sort_by_key(|result| new.is_in_order_of(&result.name));
+    for result in newest.into_iter().rev() {
+        let Some(positions) = group_positions(hub, result)? else { continue };
+        let groups = positions.iter().map(|(group, _)| group);
+        let old = Netted::new(groups, positions.iter().map(|(_, own)| *own));
+        let shares_order = new.is_in_order_of(&result.name);
+        if old.gross == 0 || !(shares_order || old.groups == netted.groups) {
+            continue;
+        }
+        if !shares_order {
+            // A result that is damaged or discarded must not hold up a book.
+            let Ok(loaded) = load(hub, result) else { continue };
+            let cells = loaded.record.proposal.job.axes.get("cell");
+            if cells.map(|cells| digest_of(cells.iter())) != new.catalogue {
+                return Ok(None);
+            }
+        }
+        // The old cells may have offset each other, so the new ones are netted alike.
+        let difference = if netted.gross > old.gross.saturating_mul(FACTOR) {
+            too_large(&input.name)
+        } else if input.most.saturating_mul(FACTOR) < old.gross {
+            too_small(&input.name)
+        } else {
+            return Ok(None);
+        };
+        return Ok(Some(Unlike { session: result.name.clone(), difference }));
     }
+    Ok(None)
 }
 
 /// Notes a book that was filed, and forgets those that no later book will be compared with.

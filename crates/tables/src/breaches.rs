@@ -1,6 +1,6 @@
 //! What a clearing night means for one member. It uses only the result and the member's own book.
 
-use crate::{Field, Grid};
+use crate::{Book, Field, Grid};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -207,6 +207,13 @@ impl<'a> Night<'a> {
         let found = outputs
             .find(|own| own.name == name && own.axes == [level.word()] && own.scale == scale);
         found.map(|output| &output.values[..])
+    }
+}
+
+impl Book {
+    /// The net in each group, for a book of the clearing job.
+    pub fn group_positions(&self, job: &Job) -> Option<Vec<i128>> {
+        Some(by_group(job.axes.get("group")?.len(), job.maps.get("group_of")?, &self.figures))
     }
 }
 

@@ -1,6 +1,6 @@
 //! A book that is unlike the bank's last counted one.
 
-use crate::harness::*;
+use crate::{harness::*, upgrade::*};
 use tidewater_node::{Config, api::*};
 use tidewater_tables::Source;
 
@@ -87,4 +87,28 @@ fn the_measure_outlasts_a_handover_and_a_restore_falls_back_to_an_older_one() {
             && client.approve(&clearing("night-3", CATALOGUE)).is_ok()
     });
     assert!(slip(restored).contains("counted in night-1"));
+}
+
+/// Alder's last book had 123.45 in acme and -0.50 in zen.
+#[test]
+fn the_first_book_after_an_upgrade_is_compared_with_the_last_reports_positions() {
+    let mut consortium = unpack("second-settled");
+    start(&mut consortium, &[0, 1, 2]);
+    let client = consortium.banks[0].client();
+    let check = |session: &str, catalogue: &str, rows: &str| {
+        client.approve(&clearing(session, catalogue)).unwrap();
+        client.check_csv(session, &book(rows))
+    };
+    let same_cells = format!("{OLD_CATALOGUE}acme/rates,acme,1\n");
+    for (session, catalogue) in [("nightly-2099-01-01", OLD_CATALOGUE), ("by-hand", &same_cells)] {
+        for (rows, cause) in [("acme/fx,123450\n", "as large"), ("acme/fx,0.12\n", "as small")] {
+            let message = refusal(check(session, catalogue, rows)).message;
+            assert!(message.contains(cause) && message.contains("in nightly-"), "{message}");
+        }
+        check(session, catalogue, "acme/fx,-2400\n").unwrap();
+        check(session, catalogue, "").unwrap();
+    }
+    // The report has only each group's net, so offsetting cells prove nothing.
+    check("by-hand", &same_cells, "acme/fx,9000\nacme/rates,-9000\n").unwrap();
+    check("side-job", OLD_CATALOGUE, "acme/fx,123450\n").unwrap();
 }
