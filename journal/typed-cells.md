@@ -51,3 +51,12 @@ for line breaks, more than paid for that. The two were not timed apart. A float 
 | An unknown cell that looks like a known one | Refused, even with `--unknown set-aside`. | Setting it aside: it is a slip, and a real exposure. |
 | Whether control totals count the rows set aside | Either way passes, if rows and net agree in the same way. | One way only: a ledger counts them, and `check` lists them apart. |
 | Several files | Their rows add up. A copy, another currency or date, or a filter that fits only some is refused. | Reading them as one text: each has its own separator, decimal mark and columns. |
+
+## Four silent misreads that a model's review found
+
+| File | Was | Now |
+| --- | --- | --- |
+| Unsigned longs and shorts, with one reversal or a negative total that is set aside | One minus sign made the book count as signed, so the shorts were added. | It counts as signed if a tenth of the rows with a side are negative. Refusing every book with both sides positive would refuse market values, which have either sign. |
+| One file of payables and one of receivables | Each had one side, so they were added. | A column's sides are collected over the book's files. |
+| `Short sale` beside `Short`, with `--negate side=Short` | It was read as long. | Refused. |
+| A second export with another separator, after a blank line | Up to 50 rows were dropped as notices, unless the cell came first. | A line with a known label in any field is no notice. |

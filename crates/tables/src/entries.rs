@@ -9,7 +9,7 @@ use crate::{
     rounding::Unrounded,
     rows::Rows,
     sheet::Sheet,
-    sides::Sides,
+    sides::{Sides, Unsigned},
     source::LineCounter,
     totals::spell,
 };
@@ -51,6 +51,7 @@ pub(crate) struct Entries<'a> {
     left_out: u64,
     aside: Aside,
     traits: Traits,
+    unsigned: Unsigned,
 }
 
 impl<'a> Entries<'a> {
@@ -76,6 +77,7 @@ impl<'a> Entries<'a> {
             left_out: 0,
             aside: Aside::default(),
             traits: Traits::default(),
+            unsigned: Unsigned::default(),
         }
     }
 
@@ -106,7 +108,7 @@ impl<'a> Entries<'a> {
             }
         })?;
         self.left_out += rows.left_out;
-        sides.check()?;
+        sides.check(&mut self.unsigned)?;
         let traits = mixture.check(&array.name)?;
         self.traits.join(traits).map_err(|cause| sheet.text.refusal(cause))
     }

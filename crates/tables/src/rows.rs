@@ -196,15 +196,18 @@ impl<'a> Rows<'a> {
         false
     }
 
-    /// Whether the row is a single field of words. One that starts with a label or ends with a
-    /// number could be a row of data that has lost its separator.
+    /// Whether the row is a single field of words. One that has a label or ends with a number
+    /// could be a row of data that has lost its separator, or has another.
     fn is_notice(&self, is_label: Option<&dyn Fn(&str) -> bool>) -> bool {
         let mut filled = self.record.iter().filter(|field| !field.is_empty());
         let (Some(text), None) = (filled.next(), filled.next()) else { return false };
         let text = unquote(text);
         let words: Vec<_> = text.split([' ', ',', ';', '\t', '|']).collect();
         let is_prose = match is_label {
-            Some(is_label) => words.len() > 1 && !is_label(text) && !is_label(words[0]),
+            Some(is_label) => {
+                let fields = text.split([',', ';', '\t', '|']).map(str::trim);
+                words.len() > 1 && !fields.chain([text, words[0]]).any(is_label)
+            }
             None => words.len() >= NOTICE_WORDS,
         };
         let ends_in_amount = words.len() < NOTICE_WORDS && is_number(words[words.len() - 1]);

@@ -7,7 +7,7 @@ use crate::{
     rows::Rows,
     sheet::{Sheet, fold},
 };
-use std::cmp::Ordering;
+use std::{cmp::Ordering, collections::BTreeMap};
 
 /// What ledgers call a side and its opposite.
 const PAIRS: [[&str; 2]; 19] = [
@@ -37,6 +37,9 @@ const NEGATIVE: [&str; 3] = ["short", "sell", "sold"];
 const NAMES: [&str; 7] =
     ["side", "direction", "sign", "position", "buy_sell", "long_short", "dr_cr"];
 
+/// Amounts count as signed if one in this many is negative. Unsigned ones may have a few reversals.
+const SIGNED_ONE_IN: u64 = 10;
+
 /// The word in [`PAIRS`] that a field is.
 fn side(field: &str) -> Option<&'static str> {
     PAIRS.as_flattened().iter().copied().find(|word| word.eq_ignore_ascii_case(field))
@@ -56,6 +59,9 @@ fn are_alike(a: &str, b: &str) -> bool {
     is_initial(a, b) || is_initial(b, a) || are_seconds || are_firsts
 }
 
+/// The sides that stood beside unsigned amounts, by the name of their column.
+pub(crate) type Unsigned = BTreeMap<String, Vec<&'static str>>;
+
 /// A column that is not read, and has held only sides so far.
 struct Suspect {
     place: usize,
@@ -63,6 +69,9 @@ struct Suspect {
     seen: Vec<&'static str>,
     /// The row at which the latest of those first appeared.
     offset: usize,
+    /// The rows that have a side in the column, and how many of their amounts are negative.
+    rows: u64,
+    negatives: u64,
 }
 
 /// Applies the option `negate`. Without it, watches for sides that would be ignored.
@@ -82,6 +91,8 @@ struct Negation<'a> {
     /// The column's first other value, and where its row is.
     other: Option<(String, usize)>,
     has_several_others: bool,
+    /// Where the first row is that has the value among other words, as `Short sale` has.
+    akin: Option<usize>,
     /// Whether the rows with the value are all negative, and no others are.
     looks_signed: bool,
 }
@@ -95,11 +106,12 @@ impl<'a> Sides<'a> {
             blank: None,
             other: None,
             has_several_others: false,
+            akin: None,
             looks_signed: true,
         });
         let suspect = |(place, name): (usize, &str)| {
             let is_named = NAMES.contains(&&*fold(name));
-            Suspect { place, is_named, seen: Vec::new(), offset: 0 }
+            Suspect { place, is_named, seen: Vec::new(), offset: 0, rows: 0, negatives: 0 }
         };
         let suspects = sheet.unread().filter(|_| negation.is_none()).map(suspect).collect();
         Self { sheet, suspects, negation }
@@ -110,48 +122,58 @@ impl<'a> Sides<'a> {
         match (amount.sign(), &mut self.negation) {
             (Ordering::Equal, _) => {}
             (_, Some(negation)) => return negation.apply(rows, amount),
-            // The amounts carry their own signs.
-            (Ordering::Less, None) => self.suspects.clear(),
-            (Ordering::Greater, None) => self.suspects.retain_mut(|suspect| suspect.note(rows)),
+            (sign, None) => self.suspects.retain_mut(|suspect| suspect.note(rows, sign)),
         }
         Ok(amount)
     }
 
-    pub fn check(self) -> Result<(), Error> {
+    /// `earlier` has the unsigned sides of the input's earlier files, and gains this one's.
+    pub fn check(self, earlier: &mut Unsigned) -> Result<(), Error> {
         if let Some(negation) = &self.negation {
             return negation.check(self.sheet);
         }
-        let faults = self.suspects.iter().filter_map(|suspect| {
-            let (name, side) = (&self.sheet.fields[suspect.place], suspect.second_side()?);
+        let mut faults = Vec::new();
+        for suspect in self.suspects.iter().filter(|suspect| suspect.is_unsigned()) {
+            let name = &self.sheet.fields[suspect.place];
+            let seen = earlier.entry(fold(name).to_string()).or_default();
+            seen.extend(&suspect.seen);
+            let Some(side) = second_side(seen) else { continue };
             let cause = format!(
-                "the column {name:?} gives sides and no amount is negative, so opposite positions \
-                 would be added; name the negative side, as in --negate '{name}={side}', or give \
+                "the column {name:?} gives sides and few or no amounts are negative, so opposite \
+                 positions would be added; name the negative side, as in --negate '{name}={side}', or give \
                  --ignore '{name}' if they do add up"
             );
-            Some(self.sheet.text.error(suspect.offset, cause))
-        });
-        Error::any(faults.collect())
+            faults.push(self.sheet.text.error(suspect.offset, cause));
+        }
+        Error::any(faults)
     }
 }
 
 impl Suspect {
     /// Says whether the column may still be one of sides.
-    fn note(&mut self, rows: &Rows) -> bool {
+    fn note(&mut self, rows: &Rows, sign: Ordering) -> bool {
         let field = rows.at(self.place);
         let Some(word) = side(field) else { return field.is_empty() || self.is_named };
-        if !self.seen.contains(&word) {
+        self.rows += 1;
+        if sign == Ordering::Less {
+            self.negatives += 1;
+        } else if !self.seen.contains(&word) {
             self.seen.push(word);
             self.offset = rows.offset;
         }
         true
     }
 
-    /// A side in the column that may have to be negated.
-    fn second_side(&self) -> Option<&'static str> {
-        let has = |word: &&str| self.seen.contains(word);
-        let pair = PAIRS.iter().find(|pair| pair.iter().all(has));
-        pair.map(|pair| pair[1]).or(NEGATIVE.into_iter().find(has))
+    fn is_unsigned(&self) -> bool {
+        self.negatives * SIGNED_ONE_IN < self.rows
     }
+}
+
+/// One of these sides that may have to be negated.
+fn second_side(seen: &[&str]) -> Option<&'static str> {
+    let has = |word: &&str| seen.contains(word);
+    let pair = PAIRS.iter().find(|pair| pair.iter().all(has));
+    pair.map(|pair| pair[1]).or(NEGATIVE.into_iter().find(has))
 }
 
 impl Negation<'_> {
@@ -169,6 +191,10 @@ impl Negation<'_> {
         }
         let (first, _) = self.other.get_or_insert_with(|| (field.to_owned(), rows.offset));
         self.has_several_others |= !is_same_word(first, field);
+        let mut words = field.split(|c: char| !c.is_alphanumeric());
+        if words.any(|word| word.eq_ignore_ascii_case(self.value)) {
+            self.akin.get_or_insert(rows.offset);
+        }
         match side(field).zip(side(self.value)) {
             Some((own, named)) if are_alike(own, named) && !are_opposite(own, named) => Err(rows
                 .error(format!(
@@ -186,6 +212,10 @@ impl Negation<'_> {
             (Some(offset), ..) if self.looks_signed => Some((
                 offset,
                 format!("every {value:?} row is negative already; leave out --negate"),
+            )),
+            _ if let Some(offset) = self.akin => Some((
+                offset,
+                format!("this row's side has more words than {value:?}; spell them alike"),
             )),
             // Some ledgers mark only one side. Otherwise a blank is a side that is missing.
             (Some(_), Some(_), Some(offset)) | (None, _, Some(offset)) => Some((

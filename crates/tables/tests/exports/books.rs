@@ -35,6 +35,31 @@ fn a_side_is_applied_or_refused() {
 }
 
 #[test]
+fn a_stray_minus_does_not_make_a_book_signed() {
+    let unsigned = "cell,side,amount\nacme/fx,Long,900\nacme/fx,Short,1000\n";
+    refused(format!("{unsigned}Net,,-100\n"), "unknown set-aside", &["gives sides"]);
+    let reversed = format!("{unsigned}{}acme/fx,Long,-1\n", "acme/fx,Long,1\n".repeat(20));
+    refused(&*reversed, "", &["gives sides"]);
+    gives(reversed, "negate side=Short", "-81.00");
+    // Market values have either sign on either side.
+    gives(format!("{unsigned}acme/fx,Long,-1\n"), "", "1899.00");
+    gives(format!("{unsigned}acme/fx,Short sale,5\n"), "negate side=Short, ignore side", "-95.00");
+    let akin = format!("{unsigned}acme/fx,Short sale,5\n");
+    refused(akin, "negate side=Short", &["line 4", "spell them alike"]);
+}
+
+#[test]
+fn a_file_for_each_side_is_not_added_up() {
+    let net = |payable: &str, options| {
+        let a = file("a", "cell,side,amount\nacme/fx,Receivable,900\n", options);
+        let b = file("b", format!("cell,side,amount\nacme/fx,Payable,{payable}\n"), options);
+        read(&[a, b]).map(|book| book.figures[0])
+    };
+    assert!(net("800", "").is_err_and(|error| error.contains("gives sides")));
+    assert_eq!([net("800", "negate side=Payable"), net("-800", "")], [Ok(10_000), Ok(10_000)]);
+}
+
+#[test]
 fn a_filter_keeps_all_that_would_have_been_added_up() {
     let cased = "cell,ccy,amount\nacme/fx,USD,900\nacme/fx,usd,50\nacme/fx,EUR,7\n";
     gives(cased, "where ccy=USD", "950.00");
@@ -59,6 +84,7 @@ fn only_notices_may_follow_the_table() {
         "\nacme/rates",
         "\nacme/rates;50",
         "\nnew/fx 50",
+        "\ndate;desk;ccy;cell;amount\n2030-01-31;two;EUR;acme/rates;50",
         "\nDesk two\nacme/fx,1",
     ] {
         refused(book(below), "", &["only 1 of the header's 2 fields"]);
