@@ -184,6 +184,14 @@ pub(super) async fn progress(
     find(&view).map(Json).ok_or_else(|| view.missing(&name))
 }
 
+/// Refuses a session that has its verdict. The engine knows only those of its own roster.
+fn unfinished(view: &View, name: &str) -> Result<(), Problem> {
+    match view.result(name) {
+        Some(_) if view.session(name).is_none() => Err(Refusal::Closed(name.to_owned()).into()),
+        Some(_) | None => Ok(()),
+    }
+}
+
 /// Give this bank's word that a manual cut-off has come, or that a late session has waited enough.
 #[utoipa::path(post, path = "/v1/sessions/{name}/cutoff", params(("name" = String, Path)),
     responses((status = NO_CONTENT, description = "The word is on disk.")))]
@@ -191,7 +199,11 @@ pub(super) async fn cut_off(
     State(hub): State<Arc<Hub>>,
     Path(name): Path<String>,
 ) -> Result<StatusCode, Problem> {
-    hub.view().service()?.command(Command::CutOff(name)).await?;
+    let view = hub.view();
+    // The others' word may have been enough, also for a handover that waited for the session.
+    if unfinished(&view, &name).is_ok() {
+        view.service()?.command(Command::CutOff(name)).await?;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -229,6 +241,7 @@ pub(super) async fn cancel(
         return Ok(StatusCode::NO_CONTENT);
     }
     let view = hub.view();
+    unfinished(&view, &name)?;
     // First, or the schedule could approve the session again in between.
     if view.session(&name).is_some() {
         skip(&hub, name.clone()).await?;
@@ -254,7 +267,9 @@ pub(super) async fn abandon(
     Query(Force { force }): Query<Force>,
 ) -> Result<(Extension<Detail>, StatusCode), Problem> {
     let force = force.unwrap_or(false);
-    hub.view().service()?.command(Command::Abandon { session, withdraw: false, force }).await?;
+    let view = hub.view();
+    unfinished(&view, &session)?;
+    view.service()?.command(Command::Abandon { session, withdraw: false, force }).await?;
     Ok((detail(if force { "forced" } else { "not forced" }), StatusCode::NO_CONTENT))
 }
 
@@ -265,9 +280,8 @@ pub(super) async fn resume(
     State(hub): State<Arc<Hub>>,
     Path(session): Path<String>,
 ) -> Result<StatusCode, Problem> {
-    hub.view()
-        .service()?
-        .command(Command::Abandon { session, withdraw: true, force: false })
-        .await?;
+    let view = hub.view();
+    unfinished(&view, &session)?;
+    view.service()?.command(Command::Abandon { session, withdraw: true, force: false }).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -122,3 +122,14 @@ fn a_cancelled_session_stays_cancelled_under_later_rosters() {
         assert_eq!(code(client.own_book("filed")), Code::Closed);
     }
 }
+
+#[test]
+fn a_vote_that_comes_after_the_result_gets_the_same_answer_under_the_next_roster() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("night", CATALOGUE), "acme-fx,1\n");
+    consortium.rotate(3);
+    let client = consortium.banks[0].client();
+    client.cut_off("night").unwrap();
+    assert_eq!(code(client.cancel("night")), Code::Closed);
+    assert_eq!(code(client.abandon("night", false)), Code::Closed);
+}
