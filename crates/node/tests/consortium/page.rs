@@ -236,6 +236,17 @@ fn tonight_is_on_the_first_screen_from_approval_to_a_late_correction() {
     consortium.banks[0].client().submit_csv("night-2", &book("bolt-fx,1\n"), None).unwrap();
     browser.shows("#tonight", "the correction does not count yet");
     browser.shows("#notices", "Down or lying: bank-001, bank-002, bank-003");
+    // This is the node's answer between the seal and the result, which is too short to catch.
+    browser.script(
+        "const real = window.fetch;
+        window.fetch = async (path, options) => {
+          const response = await real(path, options);
+          if (!path.endsWith('night-2/book')) return response;
+          const book = await response.json();
+          return Response.json({ ...book, later: { ...book.later, state: 'late' } });
+        };",
+    );
+    browser.shows("#tonight .bad", "version 2 does not count");
 
     consortium.banks[0].stop();
     consortium.banks[1..].iter_mut().for_each(Bank::start);
