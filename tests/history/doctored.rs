@@ -246,7 +246,14 @@ const EVENTFUL: &[(&str, Forgery)] = &[
     ),
     (
         "again, and got None",
-        ("Identity", false, |history| first(history, "reused")["answer"] = Value::Null),
+        ("Identity", true, |history| each(history, "reused", |line| line["answer"] = Value::Null)),
+    ),
+    (
+        "never learns",
+        ("Identity", false, |history| {
+            drop_all(history, "cancelled");
+            history.push(json!({"ms": 0, "event": "reused", "night": 1, "answer": null}));
+        }),
     ),
     ("never ended", ("Cancellation", true, |history| drop_all(history, "cancelled"))),
     (

@@ -155,6 +155,8 @@ fn tallies(records: &Records) -> Vec<String> {
                 Event::Voted { vote: Vote::Reprieve, .. } => ("votes", "to cancel taken back"),
                 Event::Voted { vote: Vote::Extend, .. } => ("votes", "to extend"),
                 Event::Voted { vote: Vote::Abandon, .. } => ("votes", "to abandon"),
+                Event::Reused { answer: None, .. } => ("used names", "accepted"),
+                Event::Reused { .. } => ("used names", "refused"),
                 Event::FilerSent { .. } => ("filers' books", "sent"),
                 Event::FilerReceipted { .. } => ("filers' books", "receipted"),
                 Event::FilerRefused { .. } => ("filers' books", "refused"),

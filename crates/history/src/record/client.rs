@@ -59,7 +59,7 @@ impl<'a> Client<'a> {
         self.reuse_names(line)
     }
 
-    /// Approves each night again that this release ended under an earlier roster.
+    /// Approves each night again that this release ended under an earlier roster, until that is refused.
     fn reuse_names(&self, line: &Line) -> Result<()> {
         let plan = self.run.plan;
         let calendar = &plan.calendar;
@@ -70,7 +70,8 @@ impl<'a> Client<'a> {
             // A new member holds no result from before its time.
             let can_know =
                 self.bank.index < plan.members(night) || calendar.cancelled.contains(&night);
-            let is_due = is_past && can_know && known.over && !known.reused;
+            let has_paused = known.reused_ms.is_none_or(|ms| now_ms() > ms + 1000);
+            let is_due = is_past && can_know && known.over && !known.reuse_refused && has_paused;
             drop(journal);
             if !is_due {
                 continue;

@@ -83,7 +83,9 @@ impl Attempt<'_> {
         // Until a member has seen a night open, it refuses its filers as strangers.
         let kept = run.dir.join("filers").join(filer_name(filer)).join("nights");
         let is_found = kept.join(night_name(night)).exists();
-        match output.status.code() {
+        // The command of a recorder that was killed may still be running.
+        let is_locked = message.contains("another command is using this folder");
+        match output.status.code().filter(|_| !is_locked) {
             Some(0) => {
                 let Answer { receipt } = serde_json::from_slice(&output.stdout)?;
                 patron.note(Event::FilerReceipted { night, filer, book, receipt })

@@ -207,7 +207,8 @@ impl Run<'_> {
             let verdicts = self.plan.calendar.owed(&self.plan.load, bank.index).count();
             self.pending(bank).is_empty() && bank.is_sound() && {
                 let journal = bank.journal();
-                journal.fetched >= verdicts && journal.nights.iter().all(|night| night.over)
+                journal.fetched >= verdicts
+                    && journal.nights.iter().all(|night| night.over && night.reused_ms.is_none())
             }
         })
     }
