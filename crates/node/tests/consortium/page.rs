@@ -246,7 +246,8 @@ fn tonight_is_on_the_first_screen_from_approval_to_a_late_correction() {
           return Response.json({ ...book, later: { ...book.later, state: 'late' } });
         };",
     );
-    browser.shows("#tonight .bad", "version 2 does not count");
+    browser.shows("#tonight .bad", "Too late");
+    browser.shows("#tonight", "version 2 does not count");
 
     consortium.banks[0].stop();
     consortium.banks[1..].iter_mut().for_each(Bank::start);
