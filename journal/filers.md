@@ -49,3 +49,14 @@ One book of 200,000 cells for 100 members and 10,000 seats, on one thread of a b
 
 Of 38 faults planted in the rules, one at a time, the tests missed three. Two now have tests. The third, a chase that is not restarted after a loss, has none: a kept
 chase votes its dispersal again, so that restart may be needless.
+
+Whole nights on one busy 32-core machine, in the dev profile, one run each. All were exact.
+
+| Members × filers × cells | Conditions | In all | After the cut-off | Sent; memory, a node |
+| --- | --- | --- | --- | --- |
+| 7 × 100 × 200,000 | `wan` | 52 s | 3.3 s | 632 MiB; 776 MiB |
+| 10 × 500 × 2,000 | 50 cheats. A lying carrier, a wiped member and a dead one | 53 s | 0.1 s | 112 MiB; 184 MiB |
+| 31 × 2,000 × 2,000 | 200 cheats. 4 lying carriers, 3 wiped members and 3 dead | 130 s | 0.5 s | 417 MiB; 211 MiB |
+
+With cheats, the time is mostly waiting: a filer gives a lying carrier 35 s, and the lab runs 512 filers at once. On the `wan`, seven carriers took
+about 1.5 small books a second each, as four places and a book's trips through the log allow. A hundred members have not been run.

@@ -1,6 +1,7 @@
 //! The filers' listener. It faces the internet, so it has a port, a thread and allowances of its
 //! own, and shares none with the API. Its requests are those of [`filing`](crate::filing).
 
+mod desk;
 mod nights;
 mod rations;
 mod routes;
@@ -21,7 +22,7 @@ use std::{
 use tokio::{
     net::TcpListener,
     runtime::{self, Runtime},
-    sync::{Semaphore, watch},
+    sync::Semaphore,
 };
 
 const BOUNDS: Bounds = Bounds {
@@ -39,17 +40,6 @@ const WORKERS: usize = 4;
 pub(crate) struct Listener {
     pub address: SocketAddr,
     runtime: Option<Runtime>,
-}
-
-/// What its handlers share.
-struct Desk {
-    hub: Arc<Hub>,
-    /// The `host:port` that passes must name.
-    address: String,
-    spool_bytes: u64,
-    nights: watch::Sender<Arc<nights::Nights>>,
-    rations: rations::Rations,
-    uploads: Semaphore,
 }
 
 impl Listener {
@@ -70,7 +60,7 @@ impl Listener {
         };
         let port = runtime.block_on(TcpListener::bind(config.listen)).map_err(refuse)?;
         let address = port.local_addr().map_err(refuse)?;
-        let desk = Arc::new(Desk {
+        let desk = Arc::new(desk::Desk {
             hub: hub.clone(),
             address: config.address.clone().unwrap_or_else(|| address.to_string()),
             spool_bytes: config.spool_mib.saturating_mul(1 << 20),
@@ -78,7 +68,7 @@ impl Listener {
             rations: Default::default(),
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
         });
-        runtime.spawn(nights::keep(desk.clone()));
+        runtime.spawn(desk::keep(desk.clone()));
         let (port, app) = (port.tap_io(|it| drop(it.set_nodelay(true))), routes::router(desk));
         runtime.spawn(async move {
             accept(port, tls.map(Mutex::new).as_ref(), ToString::to_string, &app, BOUNDS).await

@@ -1,7 +1,6 @@
 //! What the listener knows of the sessions with filers, so that no stranger's request reaches the
 //! engine or the disk.
 
-use super::Desk;
 use crate::{
     api::{Problem, Term},
     hub::{Hub, blocking},
@@ -11,13 +10,10 @@ use bytes::Bytes;
 use std::{
     collections::{BTreeMap, HashMap},
     sync::Arc,
-    time::Duration,
 };
 use tidewater_base::{Digest, PublicKey, codec};
 use tidewater_protocol::{Engine, filers::Counter};
 use tidewater_tables::Register;
-
-const REFRESH: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Nights {
@@ -43,18 +39,7 @@ impl Nights {
     }
 }
 
-pub(super) async fn keep(desk: Arc<Desk>) {
-    loop {
-        let known = desk.nights.borrow().clone();
-        if let Ok(nights) = refresh(desk.hub.clone(), known).await {
-            desk.rations.tidy(|proposal| nights.all.contains_key(proposal));
-            desk.nights.send_replace(nights.into());
-        }
-        tokio::time::sleep(REFRESH).await;
-    }
-}
-
-async fn refresh(hub: Arc<Hub>, known: Arc<Nights>) -> Result<Nights, Problem> {
+pub(super) async fn refresh(hub: Arc<Hub>, known: Arc<Nights>) -> Result<Nights, Problem> {
     let view = hub.view();
     // A node that is catching up would turn filers away as strangers.
     let service = view.service().ok().filter(|_| view.engine.active);

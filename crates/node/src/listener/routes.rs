@@ -1,6 +1,11 @@
 //! The listener's gate, and its answers to all but uploads.
 
-use super::{Desk, nights::Night, rations::Costly, upload};
+use super::{
+    desk::{Desk, Guest, refusal},
+    nights::Night,
+    rations::Costly,
+    upload,
+};
 use crate::{
     accept::Caller,
     api::{Code, Problem},
@@ -28,14 +33,6 @@ use tidewater_protocol::{
 
 /// How long a request waits for its receipt's signatures.
 const GATHERING: Duration = Duration::from_secs(2);
-
-/// A filer that has shown its pass.
-#[derive(Clone)]
-pub(super) struct Guest {
-    pub desk: Arc<Desk>,
-    pub key: PublicKey,
-    pub caller: Caller,
-}
 
 pub(super) fn router(desk: Arc<Desk>) -> Router {
     Router::new()
@@ -74,21 +71,6 @@ fn registered_caller(desk: &Desk, request: &Request) -> Option<PublicKey> {
         (&*desk.address, request.method().as_str(), request.uri().path_and_query()?.as_str());
     let is_known = desk.nights.borrow().knows(&pass.key);
     (is_known && pass.is_for(asked, tidewater_clock::unix().as_secs())).then_some(pass.key)
-}
-
-impl Guest {
-    /// A session whose register has this filer, and its position there.
-    pub fn night(&self, proposal: Digest) -> Result<(Night, u32), Problem> {
-        let night = self.desk.nights.borrow().all.get(&proposal).cloned();
-        let seat = night.as_ref().and_then(|night| night.seats.get(&self.key).copied());
-        let unknown = || Problem::new(Code::NotFound, "this member knows no such night of yours");
-        night.zip(seat).ok_or_else(unknown)
-    }
-}
-
-pub(super) fn refusal(barred: Barred) -> Problem {
-    let is_final = !matches!(barred, Barred::Stale | Barred::WrongUndo);
-    Problem::new(if is_final { Code::Closed } else { Code::Conflict }, barred)
 }
 
 async fn offer(Extension(guest): Extension<Guest>) -> Json<Offer> {

@@ -1,8 +1,8 @@
 //! Takes a packet. All that can be refused is refused before the body, and the rest as it is read.
 
 use super::{
+    desk::{Guest, refusal},
     rations::Costly,
-    routes::{Guest, refusal},
 };
 use crate::{
     accept::Caller,

@@ -183,8 +183,8 @@ fn the_listener_takes_only_a_registered_filers_own_whole_packet() {
     let mut market = Market::open();
     let (night, via) = (market.night_at(0), market.via(0));
     let stranger = market.new_filer("stranger");
-    let Err(FilingError::Carrier(refused)) = stranger.find(&via, Some(NIGHT)) else { panic!() };
-    assert_eq!(refused.code(), Some(Code::Unauthorized));
+    assert!(matches!(stranger.find(&via, Some(NIGHT)), Err(FilingError::NoNight(_))));
+    assert_eq!(code(stranger.ask(&night, &via[0])), Code::Unauthorized);
     let bare =
         agent().get(format!("{}/v1/nights/{}", via[0].url(), night.proposal())).call().unwrap();
     assert_eq!(bare.status(), 401);

@@ -1,0 +1,62 @@
+//! What the listener's handlers share.
+
+use super::{
+    nights::{Night, Nights, refresh},
+    rations::Rations,
+};
+use crate::{
+    accept::Caller,
+    api::{Code, Problem},
+    hub::Hub,
+};
+use std::{sync::Arc, time::Duration};
+use tidewater_base::{Digest, PublicKey};
+use tidewater_protocol::filers::Barred;
+use tokio::sync::{Semaphore, watch};
+
+const REFRESH: Duration = Duration::from_millis(250);
+
+pub(super) struct Desk {
+    pub hub: Arc<Hub>,
+    /// The `host:port` that passes must name.
+    pub address: String,
+    pub spool_bytes: u64,
+    pub nights: watch::Sender<Arc<Nights>>,
+    pub rations: Rations,
+    pub uploads: Semaphore,
+}
+
+/// A filer that has shown its pass.
+#[derive(Clone)]
+pub(super) struct Guest {
+    pub desk: Arc<Desk>,
+    pub key: PublicKey,
+    pub caller: Caller,
+}
+
+/// Keeps the nights current.
+pub(super) async fn keep(desk: Arc<Desk>) {
+    loop {
+        let known = desk.nights.borrow().clone();
+        if let Ok(nights) = refresh(desk.hub.clone(), known).await {
+            desk.rations.tidy(|proposal| nights.all.contains_key(proposal));
+            desk.nights.send_replace(nights.into());
+        }
+        tokio::time::sleep(REFRESH).await;
+    }
+}
+
+impl Guest {
+    /// A session whose register has this filer, and its position there.
+    pub fn night(&self, proposal: Digest) -> Result<(Night, u32), Problem> {
+        let night = self.desk.nights.borrow().all.get(&proposal).cloned();
+        let seat = night.as_ref().and_then(|night| night.seats.get(&self.key).copied());
+        let unknown = || Problem::new(Code::NotFound, "this member knows no such night of yours");
+        night.zip(seat).ok_or_else(unknown)
+    }
+}
+
+pub(super) fn refusal(barred: Barred) -> Problem {
+    let is_final = !matches!(barred, Barred::Stale | Barred::WrongUndo);
+    Problem::new(if is_final { Code::Closed } else { Code::Conflict }, barred)
+}
