@@ -13,14 +13,13 @@
 mod gaps;
 mod pool;
 
-use mimalloc::MiMalloc;
 use pool::{GRAIN, Pool};
 use std::{
-    alloc::{GlobalAlloc, Layout},
+    alloc::{GlobalAlloc, Layout, System},
     hint,
 };
 
-/// Blocks of this many bytes or more come from the pool.
+/// Blocks of this many bytes or more come from the pool, and the others from the system's allocator.
 const LARGE: usize = 64 << 10;
 
 static POOL: Pool = Pool::new();
@@ -45,7 +44,7 @@ unsafe impl GlobalAlloc for Allocator {
             return POOL.take(layout.size());
         }
         // SAFETY: The caller's promises are those that the inner allocator asks for.
-        unsafe { MiMalloc.alloc(layout) }
+        unsafe { System.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
@@ -53,7 +52,7 @@ unsafe impl GlobalAlloc for Allocator {
             return POOL.take(layout.size());
         }
         // SAFETY: As for `alloc`.
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        unsafe { System.alloc_zeroed(layout) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
@@ -66,7 +65,7 @@ unsafe impl GlobalAlloc for Allocator {
             unsafe { POOL.give_back(block, layout.size()) }
         } else {
             // SAFETY: As for `alloc`.
-            unsafe { MiMalloc.dealloc(block, layout) }
+            unsafe { System.dealloc(block, layout) }
         }
     }
 }

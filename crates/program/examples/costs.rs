@@ -17,7 +17,7 @@ use tidewater_program::{
 };
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tidewater_memory::Allocator = tidewater_memory::Allocator;
 
 const BANKS: usize = 100;
 const CELLS: u32 = 200_000;

@@ -9,7 +9,7 @@ use tidewater_sharing::opening::{Hop, Opening};
 
 /// The node's allocator. With the system's, page faults take as long as the arithmetic.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tidewater_memory::Allocator = tidewater_memory::Allocator;
 
 const COMMITTEE: Committee = Committee { n: 100 };
 const SEED: [u8; 32] = [1; 32];

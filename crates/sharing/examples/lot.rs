@@ -20,7 +20,7 @@ use tidewater_sharing::{
 };
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tidewater_memory::Allocator = tidewater_memory::Allocator;
 
 const N: usize = 100;
 const COMMITTEE: Committee = Committee { n: N };

@@ -11,7 +11,7 @@ use cluster::Cluster;
 use std::{collections::BTreeMap, env, process::ExitCode};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tidewater_memory::Allocator = tidewater_memory::Allocator;
 
 /// Each setting, its default and its meaning.
 const DEFAULTS: [(&str, f64, &str); 18] = [
