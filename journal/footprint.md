@@ -45,7 +45,8 @@ limit is killed, approval also leaves a third of the limit free.
 
 An evaluation now keeps up to eight steps in flight. One layer of 16 million products at 4 banks opens 244 MiB. Its nodes peaked at
 1,663, 1,718 and 1,778 MiB, against 1,295, 1,282 and 1,280 for the second release, which had one step. The two also differ in their
-allocators. That is about twice what the further steps open, so a warm session's estimate has that term. It counts only against
+allocators. That is about twice what the further steps open, so a warm session's estimate has that term, for its widest layer. Taking all that a job opens
+charged long, narrow circuits for steps that they never have in flight. The term counts only against
 the peak of the evaluation, and a large night's peak is still that of its filing.
 
 One estimate is known to be low. A million comparisons of 42 bits at 4 banks are put at 938 MiB. They peaked at 1,689 and 1,722, and at

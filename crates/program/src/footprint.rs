@@ -7,6 +7,7 @@ use crate::job::blinded_products;
 use crate::outcome::{computed, readers};
 use crate::{Cost, Plan};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use tidewater_algebra::ring::{self, Item, Modulus};
 use tidewater_base::Committee;
 
@@ -82,7 +83,8 @@ impl Plan {
         let lasting = overhead + inputs * 3 / 2 + 2 * wires + 2 * result;
         let passing = making + opened;
         // `working` has one step. Each further one in flight holds its shares and its masks.
-        let further_steps = 2 * opened.min(Footprint::FLIGHT).saturating_sub(Footprint::STEP);
+        let in_flight = self.widest_layer().min(Footprint::FLIGHT);
+        let further_steps = 2 * in_flight.saturating_sub(Footprint::STEP);
         let throughout = LEAST_MEMORY + overhead + tables + working;
         let evaluating = 2 * wires + finishing;
         Footprint {
@@ -95,6 +97,18 @@ impl Plan {
             result,
             work: self.nodes().iter().map(|node| node.len as u64).sum(),
         }
+    }
+
+    /// The most bytes that one layer opens. A layer waits for the one before, so little more than
+    /// that is ever in flight.
+    fn widest_layer(&self) -> u64 {
+        let mut opened = BTreeMap::<usize, u64>::new();
+        for gate in self.gates() {
+            for (layer, price) in (gate.layer..).zip(&gate.prices) {
+                *opened.entry(layer).or_default() += (price.opened_bytes * gate.len) as u64;
+            }
+        }
+        opened.into_values().max().unwrap_or(0)
     }
 
     /// What the job's labels, maps and parameters take in memory.

@@ -57,6 +57,8 @@ fn a_cold_session_needs_only_the_disk_that_it_keeps() {
     // A run of it peaked at 790 MiB.
     assert!(warm > 3000 && (790..1200).contains(&cold), "{warm} and {cold}");
     assert!(plan.explain().contains("GB if cold"));
+    // Its layers are narrow, so a warm session has no further steps in flight.
+    assert_eq!(plan.footprint().memory, plan.footprint().cold_memory);
 }
 
 #[test]
