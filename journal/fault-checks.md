@@ -208,13 +208,19 @@ Hosts still have no side channel, so each new course of a night is ordered by wh
 - *A late night* would wait five minutes for a liar that never files. So the banks call its cut-off once every honest one has filed.
 - *Filers* run the real command, so a power loss also tests their own folders.
 
-Three first guesses were wrong, all of them the checker's.
+Two first guesses were wrong, all of them the checker's.
 
 - That a used name is always refused as `closed`. Under a later roster it is `conflict`, and the manual promises only a refusal.
-- That a filer's refusal is final. Until a member has seen the filer's first night open, it refuses the filer as a stranger, with the same exit code.
 - That checking each receipt is enough. The first run's filers all sent a misnamed column and got none, and the check was clean. A run with
   filers now needs a receipt.
 
-The runs showed one fault of the node's. A new member, and one that had slept through a cancellation, each accepted an approval of the
+The runs showed three faults of the product's, and no wrong result.
+
+A filer that came before its first night had opened got the exit code of a book that is too late. It is now told to try again.
+
+A node that was wiped at a handover took commands 0.5 s before it had the earlier roster's results. In that time it accepted approvals
+of five finished names (seed 309, at 8 banks). The checker calls that a breach of `Identity`.
+
+A new member, and one that had slept through a cancellation, each accepted an approval of the
 cancelled name, 0.1 to 0.2 s after they began to serve the next roster on the standard WAN. They take commands before the others' recalls are
 ordered. The session cannot open, as every quorum has a member that saw it end. The check was relaxed for such nodes alone, which must now come to refuse.

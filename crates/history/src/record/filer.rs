@@ -80,9 +80,6 @@ impl Attempt<'_> {
         }
         let output = command.output()?;
         let message = String::from_utf8_lossy(&output.stderr).into_owned();
-        // Until a member has seen a night open, it refuses its filers as strangers.
-        let kept = run.dir.join("filers").join(filer_name(filer)).join("nights");
-        let is_found = kept.join(night_name(night)).exists();
         // The command of a recorder that was killed may still be running.
         let is_locked = message.contains("another command is using this folder");
         match output.status.code().filter(|_| !is_locked) {
@@ -90,7 +87,7 @@ impl Attempt<'_> {
                 let Answer { receipt } = serde_json::from_slice(&output.stdout)?;
                 patron.note(Event::FilerReceipted { night, filer, book, receipt })
             }
-            Some(code @ (INVALID | REFUSED | UNSOUND)) if is_found || code != REFUSED => {
+            Some(code @ (INVALID | REFUSED | UNSOUND)) => {
                 patron.note(Event::FilerRefused { night, filer, closed: code == REFUSED, message })
             }
             // Only the last such message is kept, for whoever asks why a filer has no receipt.
