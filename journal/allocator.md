@@ -1,5 +1,7 @@
 # The allocator
 
+> **Since then.** The node no longer uses mimalloc. Large buffers come from one pool, and every freed block is [wiped](wiping.md).
+
 ## Problem
 
 A night allocates and frees buffers of 1 to 64 MiB all the time. glibc hands each one back to the kernel, so the next

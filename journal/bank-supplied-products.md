@@ -10,7 +10,7 @@ all went on x², p² and abs(p), each of which depends on one bank's input alone
 
 A bank already proves claims of the form a·b = c about its dealing, for its bounds. So it can deal those values too,
 and add their claims to the same proof. The compiler does this for anything that depends only on one bank's input and
-the job. The plain way is the tag `baseline` (5ce5924), and 7570733 switched.
+the job. The plain way is the baseline, 5ce5924, and 7570733 switched.
 
 For 100 banks, 200,000 cells and 2,000 groups, from
 `RAYON_NUM_THREADS=1 cargo run --release -p tidewater-program --example costs` on a loaded AMD EPYC:

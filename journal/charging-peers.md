@@ -1,6 +1,6 @@
 # Charging a peer for the work that it causes
 
-**Problem.** In an audit, one member's long lists of requests froze a peer's engine, a round of junk votes cost every
+**Problem.** In a review by a model, one member's long lists of requests froze a peer's engine, a round of junk votes cost every
 ledger 227 ms, and false repairs could cost each node 270 GB (the last calculated).
 
 | Work | Rejected | Chosen |

@@ -1,5 +1,8 @@
 # Comparisons
 
+> **Since then.** An alert with a small limit now takes the [window gate](window-gate.md). The default night has five layers, as it hides more
+> totals, and [several steps are in flight](steps-in-flight.md). The general comparison is as described.
+
 ## The problem
 
 At the default disclosure level every cell has a secret alert, abs(net) > limit. With 200,000 cells that is nearly all

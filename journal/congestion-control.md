@@ -1,7 +1,7 @@
 # Congestion control
 
-This is the first controller, which had only a cap for each link. [Learning the uplink](uplink.md) has what
-replaced its signals.
+> **Since then.** This controller is gone, but for its pacing of the whole node. [Learning the uplink](uplink.md) and
+> [the links' caps](link-caps.md) replaced its signals, and delay can now lower a rate.
 
 ## The problem
 

@@ -1,5 +1,10 @@
 # A review of the cryptographic code
 
+> **Since then.** Most of the findings that were not fixed then have been. Nodes link only if their [rules agree](upgrade-path.md), sampling
+> is exactly uniform, and private outputs are unpadded at delivery. Local clients use a Unix socket, the parts of a document are
+> [bounded](charging-peers.md), and tickets start at 56 random bits. [The security model](../docs/security.md#what-is-not-promised) lists those that
+> stand. The fields and pairwise masks that it speaks of are gone.
+
 A model made this review by reading code that it had not written. It is no audit. It read the
 code against `docs/security.md`, and asked at each step what the argument assumes and which line checks it.
 

@@ -1,5 +1,8 @@
 # Dealing in sections, and what it costs
 
+> **Since then.** The sections, the single hash and the stripes hold. Bounded integers are now shared in [a ring](ring.md), so the repetitions
+> and times differ, and the 127-bit field is gone. A dealer now [checks its own book's dealing](faulty-checks.md).
+
 Times are for one party at n = 100 on one core of a shared AMD EPYC with AVX-512 IFMA, best of five, from
 `RAYON_NUM_THREADS=1 cargo run --release -p tidewater-sharing --example dealing`. The machine was under other load, and
 repeated runs differed by up to a fifth (more for the masks, see `opening-and-reduction.md`).

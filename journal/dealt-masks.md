@@ -1,5 +1,8 @@
 # Pairwise masks against dealt masks
 
+> **Since then.** Dealt masks hold. What it leaves to liars is out of date: those that spare t+1 kings [are now named](spoilt-lots.md), and
+> `take-turns` lies in teams that kings cannot correct.
+
 **Dealt masks replaced pairwise masks, at the second try.** The last section says why. The sections before it record the first try,
 which kept pairwise masks: dealt ones then sent 6 to 21% more bytes on every night without faults.
 
@@ -131,7 +134,7 @@ The keys that each party logged for each king are gone, with their n² key excha
 | `wan`: in all, sent | 28 to 33 s, 870 to 900 MB | 27 s, 952 MB |
 | `wan-faulty`: in all | 106 s | 66 s |
 
-Other work landed between those columns, of which a shallower circuit added about 12 MB. With 22 banks and 10,000 cells on one machine, a
+Other changes came between those columns, of which a shallower circuit added about 12 MB. With 22 banks and 10,000 cells on one machine, a
 node sent 73 MiB with no liar, 88 MiB with seven that take turns, and 126 MiB with seven that lie at once. The machine was too
 overloaded for times.
 

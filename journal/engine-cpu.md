@@ -1,5 +1,8 @@
 # Where the engine's time goes
 
+> **Since then.** The skipping of decided lots, the stripes and the spacing of turns hold. The profiles are of the first release, whose
+> pairwise key exchanges and allocator are gone.
+
 ## Problem
 
 A multiplication seemed to get dearer with the volume: 0.40 µs of CPU at 50 million and 0.48 at 500 million, with 25%

@@ -147,18 +147,17 @@ where a roster lasts seconds and so faults often straddle its end.
   disk's error. `a_node_that_cannot_write_stops_and_loses_nothing` showed it once.
 
 The first two were fixed in `4a13919` and `82dac18`, and all six seeds then passed unchanged, with 17 others. At `f50ceed`, 17 of 18 such runs
-were clean. Seed 101 showed a smaller fault, **which is open**: a restored node that takes commands, but has yet to fetch a finished timed
-session's result, refuses that session's approval as `invalid`, for its past cut-off. It should say `closed`. Nothing is lost, and the
-answer is right once the node has caught up.
+were clean. Seed 101 showed a smaller fault, since mended. A restored node that took commands, but had yet to fetch a finished timed
+session's result, refused that session's approval as `invalid`, for its past cut-off. It now says `unavailable` until it has caught up, and then `closed`.
 
 The rig had a fault too. A power loss restarted the recorder, which started its node at once, and so woke the bank that was to sleep
-through the handover. In the first two rounds below it slept through none of it, and through most of it. An absence now outlasts the recorder.
+through the handover. In the first two batches below it slept through none of it, and through most of it. An absence now outlasts the recorder.
 And seed 212 seemed to break `Order`: the client began its count for the next disk while the old node still answered, and so asked
 it for its first result again. The node's answers were right.
 
 ### Runs on separate machines
 
-Each round ran three consortia at once on **17 machines** of four cores, with one bank of each on every machine. All have
+Each batch ran three consortia at once on **17 machines** of four cores, with one bank of each on every machine. All have
 `--banks 17 --wan --faults kills,pauses,outages,disks,lies`, and so two liars. Of the 18 nights, 10 are at the default level.
 
 | Consortium | Other options |
@@ -175,7 +174,7 @@ A power loss killed the machine's nodes and clients, and dropped their unsynced 
 | `d07eef8` | 80 to 82 | 8 power losses of all machines; 7 partitions, 5 of them one-way; a paused machine | 55 kills, 54 pauses, 86 cut-offs, 8 wipes, 7 restores | 875, 346 | Every promise kept, in 274 s |
 | `f50ceed` | 70 to 72 | As in the first row | The same | 847, 357 | Every promise kept, in 296 s |
 
-In the last round the sleeper was down from 88 s to 168 s, and the others changed roster at 124 s. It followed by itself and got every result.
+In the last batch the sleeper was down from 88 s to 168 s, and the others changed roster at 124 s. It followed by itself and got every result.
 One bank was stranded under the first release, and got its last result after upgrading. Of the two nights that the banks voted to abandon,
 one was abandoned and one got its result. For a while 6 banks of that consortium were lying or recovering a disk, one more than t.
 

@@ -1,6 +1,9 @@
 # A node whose own check is wrong
 
-**Problem.** A complaint publishes the complainer's share before anyone has judged it. An audit gave one of seven
+> **Since then.** The rule for complaints holds. Nobody raises the rulebook's `REVISION` any more, as it
+> [hashes the recorded ledgers](upgrade-path.md).
+
+**Problem.** A complaint publishes the complainer's share before anyone has judged it. A review by a model gave one of seven
 parties a check that always failed, and two others then read all four honest books. Another release or a bad kernel
 does the same.
 

@@ -1,6 +1,6 @@
 # Figures of the first release
 
-This was the performance page at `2098ecb`. [The next round's runs](night.md) are set against it.
+This was the performance page at `2098ecb`. [Later runs](night.md) are set against it.
 
 Every run below checked each honest node's result against cleartext, and was exact. Times are for the slowest
 healthy bank. The standard WAN (`--scenario wan`) has one-way delays of 50 to 400 ms, 1% loss, 1,000 Mbit/s
@@ -115,7 +115,7 @@ caught them all, and the next took 29 s (`41bf67e`, on the busy machine).
 
 ## The baseline
 
-The first working commit, `5ce5924`, is tagged `baseline`. It and `388f5b4` were timed alternately on the standard WAN, on a dedicated 32-core
+The baseline is the first working commit, `5ce5924`. It and `388f5b4` were timed alternately on the standard WAN, on a dedicated 32-core
 virtual machine whose host had other tenants. Each cell gives the baseline's figure and then the later one. Times are the median of three runs, with the worst.
 
 | Run | Total | After cut-off | Sent per node | CPU per node |

@@ -1,5 +1,8 @@
 # Headers, and dispersal for those who do not ack
 
+> **Since then.** Headers and dispersal hold. [Pacing the stock](pacing-the-stock.md) has changed how a thin bank deals and waits, and whom
+> dealers seed.
+
 **Problem.** A header holds t+1 values of every check polynomial. In the ring it is 44 kB at 100 banks, and was
 calculated at 217 KiB at 250, past the log's limit on a vote. Also, shares left only after the log had ordered their
 header, and liars could fill the one window in which parties fetched dispersed fragments.
@@ -28,7 +31,7 @@ on four cores, could overlap the transfer (calculated). At level `cells` it woul
 
 ## Dispersal
 
-A window for each dealer, as the audit proposed, would have done. But t blobs a dealing also cost t requests and t votes
+A window for each dealer, as a review by a model proposed, would have done. But t blobs a dealing also cost t requests and t votes
 from each party: 330,000 votes a lot at 100 banks with 33 holdouts (calculated). One request now brings all of a
 dealing's fragments and one vote vouches for them, so there is no window left to fill.
 

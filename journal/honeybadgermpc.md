@@ -1,6 +1,6 @@
 # Where HoneyBadgerMPC's cost lies
 
-An outside reading said that each dealer computes commitments and messages for all n parties alone, so that its work and
+It has been said of HoneyBadgerMPC that each dealer computes commitments and messages for all n parties alone, so that its work and
 its message size are the limit. Whether that was so decided whether we could keep commitments to shares.
 
 ## Method
@@ -27,5 +27,5 @@ refinement then yields 17 triples from 300 shared secrets, or 1 from 201 with t 
 
 ## Why we chose otherwise
 
-The reading was right about bytes and wrong about the part. The bottleneck is work for each share, multiplied by a low
+That was right about bytes and wrong about the part. The bottleneck is work for each share, multiplied by a low
 yield. So a [dealing](dealing.md) does public-key work once for each batch, and products come from kings.

@@ -1,6 +1,7 @@
 # Banks prove their bounds
 
-This describes the proof in a field. [Claims in a ring](claims-in-a-ring.md) says what changed since.
+> **Since then.** This describes the proof in a field. [Claims in a ring](claims-in-a-ring.md) says what has changed, such as 104 combinations
+> for 128. Proofs are now opened before the seal.
 
 ## The problem
 

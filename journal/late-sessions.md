@@ -1,7 +1,7 @@
 # Late sessions, and moving a cut-off
 
 **Problem.** A session sealed at the first commit with a quorum of votes and a quorum of books. When a common feed is late, the votes
-come first, so the book that completes the quorum seals the night. In a trial as a consortium would run it, the next bank was seconds
+come first, so the book that completes the quorum seals the night. In a model's trial on real nodes, the next bank was seconds
 behind and got `closed`. At 100 banks that shuts out 33. The only way to move a cut-off was to cancel, rename and file again.
 
 **What was built.** The ledger marks a timed session late if the quorum of votes comes in an earlier commit than the quorum of books.

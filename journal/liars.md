@@ -1,5 +1,9 @@
 # What liars cost
 
+> **Since then.** Most of this is out of date. A forked slot is [skipped without its anchor](log-fates.md), kings' masks are
+> [dealt](dealt-masks.md), and [spoilt lots](spoilt-lots.md) name their liars. Of what it lists as not built,
+> [shares now leave before their header is ordered](headers-and-dispersal.md). Forkers are still ignored for 128 s.
+
 ## The problem
 
 100 banks × 5,000 cells with 33 mixed liars should take at most twice the fault-free time. At 743c7c8 it took 5.9 times as

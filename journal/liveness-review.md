@@ -1,5 +1,9 @@
 # A review of liveness
 
+> **Since then.** Part of what it left is mended. A liar has a [ration](log-patient-liars.md) in the log,
+> [repairs](spoilt-lots.md#stranded-parties) are rationed over all sessions, and a liar's book
+> [no longer holds up a handover](forgotten-words.md#a-liars-book-in-the-way-of-a-handover) for long.
+
 A model made this review, and had written none of the code. It is no proof. The question was: after the stalls that hid
 behind caps and windows were fixed, which cap, queue or wait can t liars or absentees still fill?
 

@@ -1,5 +1,8 @@
 # The log's commit rule
 
+> **Since then.** The rule for a slot's fate has been [replaced](log-fates.md), so dead and forked slots cost less than this says. The steps,
+> the ranking and the coin are as described here.
+
 ## The problem
 
 A batch of preprocessing makes about six trips through the log, so its latency multiplies. The target was 2.5 s from
@@ -88,7 +91,3 @@ So this scheduler cannot tell r+4 from r+1. It does not equivocate, and the case
 I planted five bugs in the rule. Random forked graphs caught three: support that ignores forks, and a skip or a
 certificate one short of a quorum. They missed an anchor one round early, and taking a block on a single certificate.
 A scripted graph now catches both.
-
-## Since then
-
-The rule for a slot's fate has been [replaced](log-fates.md). The steps, the ranking and the coin are as described here.

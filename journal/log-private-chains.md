@@ -2,7 +2,7 @@
 
 ## The problem
 
-A block held up to 160 KiB of votes, and a party needs a block's whole history before it can use it. An audit had liars
+A block held up to 160 KiB of votes, and a party needs a block's whole history before it can use it. A review by a model had liars
 keep quiet, and then fill their empty slots with another chain for each party. Each party signed a block on its own
 chain before anyone saw a fork, and those honest blocks could then be fetched only at the rate allowed for forks. With
 33 liars of 100 and three full blocks each, one vote took 805 s. A pull also listed only the oldest 100,000 blocks that

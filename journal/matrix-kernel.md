@@ -1,5 +1,8 @@
 # The matrix kernel
 
+> **Since then.** F127 is gone. The kernels for F61, which is 2^61−1, serve only programs with `field` inputs. All others use
+> [the ring's](ring.md#kernels).
+
 ## Problem
 
 Dealing, extraction and opening are all one operation: a small public matrix (66 x 34 at 100

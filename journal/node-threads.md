@@ -1,5 +1,8 @@
 # The node's threads, and what the API may wait for
 
+> **Since then.** The engine no longer waits for its commits: its disk has [a thread of its own](../docs/architecture.md#turns). The rest
+> holds.
+
 ## Problem
 
 An engine's turn can compute for a second. The log must not wait for it, or one busy party would slow every round. Nor

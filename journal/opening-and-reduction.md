@@ -1,5 +1,8 @@
 # Opening, blobs and the reduction's check
 
+> **Since then.** Openings and blobs work as described. The check now has up to 128 rows, in [a ring](stock-in-a-ring.md). Its answers have
+> [dealt masks](dealt-masks.md), and so no key exchanges.
+
 Times are for one party at n = 100, measured as in `dealing.md`.
 
 ## Opening 32 MB

@@ -1,5 +1,8 @@
 # Openings: digests, spares, parity and chunks
 
+> **Since then.** Digests, spares, chunks and whole batches hold. The evaluation now has [several steps in flight](steps-in-flight.md), and a
+> warm session's checkpoints count only opened values.
+
 ## The problem
 
 After the cut-off the yardstick does nothing but open 2.5 million values, 40 times in a row. Sending every

@@ -1,5 +1,8 @@
 # Short cuts that fail under load
 
+> **Since then.** Kings no longer pick sets of members, as their masks are [dealt](dealt-masks.md). So the first saving has no counterpart,
+> and the retries under "What is left" are gone.
+
 ## The problem
 
 The [simulator](simulator.md) has no cost of computing, so there every saved message delay is a gain. Four such savings went into the making of

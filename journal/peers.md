@@ -1,5 +1,8 @@
 # Side by side with Velox and MP-SPDZ
 
+> **Since then.** These runs are of the first release, and have not been repeated. [Performance](../docs/performance.md#other-systems) has a
+> later comparison of bytes.
+
 ## Problem
 
 The aim is at least twice the rate of Velox and of MP-SPDZ's `sy-shamir` at n = 16 and 31. Figures from other
@@ -165,7 +168,7 @@ compute. Larger runs and larger vectors helped the peers. No other setting stood
 
 ## Caveats
 
-- **This is not the newest Velox**, only the newest that could be fetched whole. Later commits share over 2^61−1 or
+- **This is not the newest Velox.** Later commits share over 2^61−1 or
   2^31−1 and have AVX2 kernels. The narrowed build approximates the first change only, and the real one may be faster.
 - The machine was shared and noisy. The same Tidewater binary and command took 0.64 and 0.33 µs in two trials. The
   later commit took 0.42 to 0.75 at n = 16, and these runs cannot tell whether the code or the machine changed.

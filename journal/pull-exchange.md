@@ -1,5 +1,9 @@
 # Everything bulk is pulled, by tasks that look at the ledger
 
+> **Since then.** The pulled exchange holds. Only a header's digest is now in the log, and
+> [a Δ is served before that is ordered](headers-and-dispersal.md), as are [a king's products](pacing-the-stock.md). The reduction keys are
+> gone.
+
 ## The problem
 
 The engine must survive a crash at any instant, links that drop whatever they hold, peers that flood,

@@ -1,5 +1,8 @@
 # Reading books and catalogues
 
+> **Since then.** A workbook's cells now [keep their types](typed-cells.md), since plain CSV text lost what the sheet had said. The rest
+> holds.
+
 ## Problem
 
 A misread book is worse than a refused one: its figures are secret, so no other bank can notice, and the

@@ -1,5 +1,8 @@
 # A small or cold session's lots stay in memory
 
+> **Since then.** What stays in memory is now a finished lot's items, and not its slices. The limit is still 240 MiB, and holds for a large
+> stock too.
+
 ## The problem
 
 100 nodes making 50 million triples on one machine spent much of their time waiting: at one point `top` showed 83% I/O

@@ -1,5 +1,8 @@
 # Where results live
 
+> **Since then.** The wait for an earlier roster's results no longer ends after 20 s. It
+> [depends on how many members may have them](identity-across-rosters.md#the-order-of-results). The rest holds.
+
 ## Problem
 
 The engine kept its roster's results, and a handover copied them to the archive and erased the store.

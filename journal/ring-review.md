@@ -1,5 +1,8 @@
 # A review of the protocol over a ring
 
+> **Since then.** Nobody raises the rulebook's `REVISION` any more, as it [hashes the recorded ledgers](upgrade-path.md). The
+> [window gate](window-gate.md) and [filers](filers.md) came after this review.
+
 A model made this review by reading code that it had not written. It is no audit and no proof. It followed the change from
 the field 2^127−1 to shares modulo powers of 65521. At each step it asked whether t parties can learn more than the outputs,
 cause a wrong result, or get an honest party convicted. The arguments that came of it are in `docs/security.md`.
@@ -51,7 +54,7 @@ A leak that needs a zero digit is too rare to see with 65521, and common with 13
 test read only the lowest digit. Nothing covered the dealt zeros, most kinds of stock, or the joint distribution of two
 openings. `dealing/privacy.rs`, `reduction/tests/privacy.rs` and `program/tests/programs/privacy.rs` now do.
 
-These leaks were planted by hand, one at a time. Each makes a test fail, and each was taken out again.
+These leaks were planted one at a time. Each makes a test fail, and each was taken out again.
 
 | Where | Leak |
 | --- | --- |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Of ten real risk programs, five needed division by a secret, written by hand as long division. A square root took 314
+Of ten programs for common risk measures, five needed division by a secret, and had to spell out a long division. A square root took 314
 layers and a median four billion items of stock. A layer is over half a second on a WAN, so depth comes first.
 
 All bytes below are calculated by `Plan::footprint`, for each node at 100 banks and 2,000 groups, inputs included.

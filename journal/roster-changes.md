@@ -1,5 +1,9 @@
 # Changing the roster
 
+> **Since then.** The name of a cancelled session [can no longer come back](identity-across-rosters.md#names). A handover also waits for an
+> [extended](late-sessions.md) session, and can [give up an overdue one](forgotten-words.md#a-liars-book-in-the-way-of-a-handover). The rest
+> holds.
+
 ## Problem
 
 Every key, share and signature is bound to one roster, so a new roster is a new consortium with a new founding. The

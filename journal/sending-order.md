@@ -1,5 +1,8 @@
 # The order of sending
 
+> **Since then.** Only the urgent lanes still start at the far end. In the others [each node starts elsewhere](link-caps.md), since all of
+> them swamped the same receivers.
+
 ## The problem
 
 In each hop of a wide layer, a node sends every peer about 200 KB: 20 MB, or 170 ms at 1,000 Mbit/s. The scheduler

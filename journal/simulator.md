@@ -89,7 +89,7 @@ We suspected the graces that grow with elapsed time. They were innocent. Seconds
 | `liars` 5864 | 2,232 | 2,275 | 2,330 | 1,349 | 1,581 |
 | `all` 5400 | 2,776 | 2,877 | 3,102 | 1,392 | 1,432 |
 
-The limit includes the 30 s of silence at the end. The last column, at 4a92556, also has other work on dealings and the log.
+The limit includes the 30 s of silence at the end. The last column, at 4a92556, also has other changes to dealings and the log.
 
 1. **A cold session stopped and waited.** A lot takes six trips through the log, 180 to 390 s here, and a window
    was used up in two steps. A larger window would cost disk, so we looked for room that lay idle.

@@ -88,7 +88,7 @@ five layers, and no window gate. Cells give the seconds after the cut-off.
 
 So the head start gains its hop, and overlapping gains a second more than larger steps do. The peak is no higher, although up to 1 GiB of stock is in flight.
 
-| With other changes of the same day | Before | After |
+| With other changes beside it | Before | After |
 | --- | --- | --- |
 | The default night on 100 machines, six layers | 4.1 to 4.6 s | 3.7 to 4.1 s |
 | `wan-killed` on 100 machines, one run each; the second has five layers and windows | 6.38 s, of which 4.5 evaluate | 5.31 s, of which 3.3 |

@@ -1,5 +1,8 @@
 # Stock in a ring, in one stage
 
+> **Since then.** The single stage holds. Products again leave ahead of the log, and a dealer is [paced by its link](pacing-the-stock.md)
+> rather than by its acks.
+
 ## The problem
 
 The default night needs about 8 million items: digits with their tables, and power tuples. Their products have up to four

@@ -1,5 +1,8 @@
 # Tail loss
 
+> **Since then.** Parity beneath QUIC holds. It now covers frames, into which [long packets](long-packets.md) are cut, and acknowledgements
+> wait 250 ms.
+
 ## The problem
 
 With a third of the parties dead, a round needs a message from every live one. A 600 KB message is

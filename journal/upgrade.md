@@ -1,6 +1,7 @@
 # The upgrade
 
-[A later entry](upgrade-path.md) makes this the path of every release, and moves its commit point.
+> **Since then.** [A later entry](upgrade-path.md) makes this the path of every release, and moves the point after which a bank cannot go
+> back.
 
 ## Problem
 

@@ -1,0 +1,159 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their numbers, what failed and why one was chosen. An entry describes the code
+as it was then, and its figures are of that time. [The manual](../README.md#documentation) describes today's product, and
+[Performance](../docs/performance.md) has today's figures.
+
+The last column says whether the decision still stands. Where it stands only *in part*, or was *replaced*, a note at the top of the entry says what has changed.
+A gain is often from a single run, or from several changes together: the entry says which. Sizes are for one node, and for 100 banks with 200,000 cells unless
+another size is named here or in the entry.
+
+For the shape of the whole, start with [pull-exchange](pull-exchange.md), [ring](ring.md), [dealt-masks](dealt-masks.md) and [log-fates](log-fates.md).
+[night](night.md) then shows what they added up to.
+
+## Arithmetic and gates
+
+| Entry | Decided | Gained | Today |
+| --- | --- | --- | --- |
+| [ring](ring.md) | Shares are taken modulo powers of 65521, and each wire has its own precision. | With two other changes, a night sent 871 MB in place of 4,756. | Holds |
+| [comparisons](comparisons.md) | One gate for all thresholds. It looks up four bits at a time, and its tree works on one digit. | 10 layers became 4, and the stock fell from 1,373 MB (calculated) to about 160. | In part. See [window-gate](window-gate.md) and [steps-in-flight](steps-in-flight.md) |
+| [window-gate](window-gate.md) | An alert with a small limit compares only its low digits, and tests the high ones for equality. | 802 MB a night in place of 998. | Holds |
+| [shared-masks](shared-masks.md) | Products with a common operand share its mask, in a *bundle*. | About 51 bytes a product in place of 74, at 16 banks. | Holds |
+| [risk-measures](risk-measures.md) | Goldschmidt's method for division and roots, selection by digits for medians, and an item for whole matrices. | A root takes 27 layers in place of over 100. A 100 × 100 product sends 5 MB in place of 81. | Holds |
+| [matrix-kernel](matrix-kernel.md) | One matrix kernel over a trait of lanes, which reduces once for each output. | 17 times the first version's rate in 2^61−1. | In part. Only `field` programs use it |
+| [rejected-savings](rejected-savings.md) | Packed sharing, opening before the seal and some twenty other savings are not built. | Nothing. It says what each would save and cost. | Holds |
+
+## Inputs and their proofs
+
+| Entry | Decided | Gained | Today |
+| --- | --- | --- | --- |
+| [dealing](dealing.md) | Each section of a dealing has its own check, which is hashed into the next challenge. The dealer works in stripes. | A cheat cannot pick its secrets after seeing a challenge. A large dealing takes a third less time. | In part. Its figures are for fields |
+| [honeybadgermpc](honeybadgermpc.md) | No commitment to each share: public-key work is done once for each batch. | It shows that proofs for each share take 99% of that system's dealer. | Holds |
+| [headers-and-dispersal](headers-and-dispersal.md) | Only a header's digest goes in the log, and shares travel while it is ordered. | With the ring, the slowest receipt took 7.2 s in place of 21. | In part. See [pacing-the-stock](pacing-the-stock.md) |
+| [input-proofs](input-proofs.md) | Each bank proves its own bounds, with a fully linear proof. | The check needs no stock, and one opening. | In part. See [claims-in-a-ring](claims-in-a-ring.md) |
+| [bank-supplied-products](bank-supplied-products.md) | A bank deals and proves whatever depends on its input alone. | The level `cells` needs no stock, where it took 61 million items. | Holds |
+| [claims-in-a-ring](claims-in-a-ring.md) | The compiler works out the digits in which each claim is checked. Three squares show that a value is not negative. | A book deals 2.1 MB in place of 4.2. | Holds |
+| [filers](filers.md) | Members fold filers' books into one masked total, and forget them. | No node keeps 20 GB of books (calculated), and a lost disk repairs none. | Holds |
+
+## The stock
+
+| Entry | Decided | Gained | Today |
+| --- | --- | --- | --- |
+| [stock-in-a-ring](stock-in-a-ring.md) | Every item is made in one stage of reduction, even with four factors. | A lot takes five trips through the log. | In part. See [pacing-the-stock](pacing-the-stock.md) |
+| [dealt-masks](dealt-masks.md) | Kings' answers are masked by dealt zeros, and no longer by pairwise streams. | A lone liar spoils no slice, for 41 MB a night. With other changes, a night with 33 faults took 66 s in place of 106. | In part. See [spoilt-lots](spoilt-lots.md) |
+| [spoilt-lots](spoilt-lots.md) | Holders expose a dealing whose seed is kept back, and a thinly spoilt lot is burnt. | Liars are named once. Later nights take about as long as healthy ones. | Holds |
+| [pacing-the-stock](pacing-the-stock.md) | Dealing is paced by the link, and a lot does without its last dealers and kings. | Pacing alone gained nothing. With the transport's changes, thin banks' receipts took 95 to 161 s in place of 132 to 287. | Holds |
+| [attempts-and-audits](attempts-and-audits.md) | Lots belong to one session, only the newest attempt is served, and versions order corrections. | Simpler rules. Nothing was measured. | In part. See [dealt-masks](dealt-masks.md) and [spoilt-lots](spoilt-lots.md) |
+| [resident-lots](resident-lots.md) | Up to 240 MiB of stock stays in memory, and is not written a second time. | A cold run of 100 banks on one disk took 377 s in place of 470. | In part. Items are kept, not slices |
+| [overloaded-lots](overloaded-lots.md) | Two savings of a message delay were taken out again. | 256 banks on saturated machines filled their stock again. | Replaced by [dealt-masks](dealt-masks.md) |
+
+## The evaluation
+
+| Entry | Decided | Gained | Today |
+| --- | --- | --- | --- |
+| [opening-and-reduction](opening-and-reduction.md) | Errors are located on private combinations of the rows, and blobs are coded in stripes. | Encoding a blob takes half the time. | In part. Its check and masks are gone |
+| [openings](openings.md) | About t+1 senders send data, and the rest digests. A short step goes whole, in one hop. | 77 bytes a product in place of 136. One hop for short steps saved 1.1 s after the cut-off. | In part. See [steps-in-flight](steps-in-flight.md) |
+| [steps-in-flight](steps-in-flight.md) | Up to eight steps are in flight, in an order that the plan fixes. | A million cells at 4 banks took 4.9 s after the cut-off in place of 7.8. | Holds |
+| [cold-sessions](cold-sessions.md) | A cold session keeps only its newest 32 checkpoints. | A further million cells takes 0.7 GiB of disk in place of 4.7. | Holds |
+| [footprint](footprint.md) | A job's memory, disk and bytes are estimated from its plan. | A node refuses what it cannot afford. Memory is mostly right to within a half. | Holds |
+
+## The log
+
+| Entry | Decided | Gained | Today |
+| --- | --- | --- | --- |
+| [log-commit-rule](log-commit-rule.md) | Most slots are decided without the coin, and the order waits only for the quickest quorum. | A seal takes 0.91 s, against a floor of 0.85 (simulated). | In part. See [log-fates](log-fates.md) |
+| [log-fates](log-fates.md) | A skip is voted on and certified like a block. | With a forker and two deaths, a seal takes 1.3 s in place of 4.0 (simulated). | Holds |
+| [log-encoding](log-encoding.md) | A block names its parents by their lags and one hash. | An empty block has under 300 bytes, where its parents' digests would take 3,200. | Holds |
+| [log-founding](log-founding.md) | A throwaway log makes the coin's key. | Founding needs only a quorum, and no dealer. | Holds |
+| [log-private-chains](log-private-chains.md) | Blocks are small, and long votes travel in parcels. A party avoids blocks with a late history. | Under that attack a vote takes 1.6 s in place of 805 (simulated). | Holds |
+| [log-patient-liars](log-patient-liars.md) | Each author has a ration of bytes, and a laggard fetches from many peers at once. | A liar adds 5 KiB to a round in place of 160 kB. Far laggards catch up. | Holds |
+| [waiting](waiting.md) | The log and the network are woken less often. | A running log takes about 60 ms of CPU a second in place of 83. | Holds |
+
+## The transport
+
+| Entry | Decided | Gained | Today |
+| --- | --- | --- | --- |
+| [tail-loss](tail-loss.md) | Parity beneath QUIC repairs lost packets. | A round at 1% loss takes 0.63 s in place of 2.59. | In part. See [long-packets](long-packets.md) |
+| [long-packets](long-packets.md) | QUIC's packets are 16 KiB long, and are cut into frames. | A third less CPU on one machine. It hardly showed on 100. | Holds |
+| [sending-order](sending-order.md) | Whole messages go to the nearest quorum first, from its far end. | A wide hop takes 310 to 360 ms in place of 460 to 510. | In part. See [link-caps](link-caps.md) |
+| [congestion-control](congestion-control.md) | The node is paced as a whole, and each link has a cap. | A bulk round took 3.7 s, against 9.1 with BBR. | Replaced by [uplink](uplink.md) and [link-caps](link-caps.md) |
+| [uplink](uplink.md) | A node starts fast, and learns its uplink from t+1 receivers' reports. | At 20 Mbit/s, 1% of packets are lost in place of 75%. | Holds |
+| [link-caps](link-caps.md) | One spike of delay cuts no cap, and a cut cap rebounds. Each node starts its bulk at another peer. | The new order alone took a night from 40.7 s to 34.0. | Holds |
+| [thin-uplinks](thin-uplinks.md) | A node sounds its uplink with padding, and tells a longer route from a queue. | A first night at 10 Mbit/s loses under 1% of its packets in place of 5 to 15%, if it begins after the sounding. | Holds |
+| [one-port](one-port.md) | A call names its roster in its first connection id. | A change of roster needs no further port. | Holds |
+
+## Liars and faults
+
+| Entry | Decided | Gained | Today |
+| --- | --- | --- | --- |
+| [pull-exchange](pull-exchange.md) | All bulk data is pulled, by tasks that compare the ledger with what they hold. | Recovery needs no code of its own. | In part. See [headers-and-dispersal](headers-and-dispersal.md) |
+| [charging-peers](charging-peers.md) | Each peer has a share of the work that it can cause. | Floods of requests and votes slow a night, and freeze no node. | Holds |
+| [faulty-checks](faulty-checks.md) | A node complains only once its check has passed for t other dealers. | One faulty machine no longer opens every book. | Holds |
+| [liars](liars.md) | Forkers are ignored, and dealers wait less for parties that never ack. | 33 liars made a night 2.1 to 2.4 times as long, where they had made it 4.3 to 5.9. | Replaced by [dealt-masks](dealt-masks.md), [spoilt-lots](spoilt-lots.md) and [log-fates](log-fates.md) |
+
+## Sessions, rosters and releases
+
+| Entry | Decided | Gained | Today |
+| --- | --- | --- | --- |
+| [stuck-sessions](stuck-sessions.md) | A night without books is parked, and a quorum can abandon a sealed one. | Holidays block no later night. | Holds |
+| [late-sessions](late-sessions.md) | A late session waits five minutes for the remaining books. A quorum can move a cut-off. | A feed that is late everywhere no longer shuts out t banks. | Holds |
+| [forgotten-words](forgotten-words.md) | A restored node refuses to abandon. Cancelling and approving a roster can be taken back. | Restores no longer give one session two verdicts, but for one stated case. | Holds |
+| [roster-changes](roster-changes.md) | The next roster is founded while the old one serves. | A change needs only a quorum, and a member that was away follows by itself. | In part. See [identity-across-rosters](identity-across-rosters.md) |
+| [identity-across-rosters](identity-across-rosters.md) | A book is known by its input's digest, and the next roster recalls the names of ended sessions. | Reports and receipts are right after a handover or a restore. | Holds |
+| [results-and-archive](results-and-archive.md) | The engine writes results straight into the archive, which outlives a roster. | A member that was away loses no result, and fetches up to 32 at a time. | In part. See [identity-across-rosters](identity-across-rosters.md) |
+| [upgrade](upgrade.md) | An upgrade is a handover to the same cards. | No old vote is replayed. | In part. See [upgrade-path](upgrade-path.md) |
+| [upgrade-path](upgrade-path.md) | Every release upgrades that way, on a copy of the archive. | A changed rule loses no night, and a lone bank can go back. | Holds |
+| [daily-terms](daily-terms.md) | A follower takes only harmless changes on one member's word, and any other on t+1 members'. | The catalogue can change daily, and no one member can regroup cells. | Holds |
+| [one-clock](one-clock.md) | The process has one clock, which doubts a jump. | A wrong clock erases no result, and approves no later night. | Holds |
+
+## The node: threads, disk and memory
+
+| Entry | Decided | Gained | Today |
+| --- | --- | --- | --- |
+| [node-threads](node-threads.md) | The log and the engine each have a thread and a disk. The status is a copy. | The status takes 11 ms at the 99th percentile, where a query takes 202. | In part. The engine's disk has its own thread |
+| [store](store.md) | Keys lie in redb, and large or secret values in one pack for each commit. | 200 values of 100 kB take 18 ms in place of 90, and removed shares leave the file. | Holds |
+| [tables](tables.md) | Each table has a type and a version, and golden files pin its layout. | A value that does not decode stops the node, where it was read as absent. | Holds |
+| [engine-cpu](engine-cpu.md) | Turns skip decided lots, and dealings are checked in stripes. | A product costs the same at any volume. | In part. Its profiles are of the first release |
+| [allocator](allocator.md) | mimalloc, at first with a long delay before it purged. | 15% less CPU in a night without stock, and nothing in one with it. | Replaced by a pool of large buffers |
+| [wiping](wiping.md) | The allocator zeroes every block that is freed. | No figure stays in memory after a night, for 2% of its CPU. | Holds |
+| [readers](readers.md) | A part of a result is rendered once, and its readers share it. | 64 readers take a node to about 2 GiB, where eight took it past 4. | Holds |
+
+## Files, reports and approval
+
+| Entry | Decided | Gained | Today |
+| --- | --- | --- | --- |
+| [reading-files](reading-files.md) | The reader guesses only what can be read one way, and refuses the rest. | No misread in 189 variants of three files. 200,000 rows take 0.09 s. | In part. See [typed-cells](typed-cells.md) |
+| [typed-cells](typed-cells.md) | A workbook's cells keep their types, and a column of sides is noticed. | Eleven kinds of file no longer give a wrong sum in silence. | Holds |
+| [unusual-books](unusual-books.md) | A node refuses a book that is unlike its last counted one. | A slip of units no longer gives a book away. | Holds |
+| [members-report](members-report.md) | The node keeps a copy of the book until the result comes, and then only the report's rows. | Each bank sees its own part in a breach. A summary takes 0.02 s in place of 1.3. | Holds |
+| [approval-summary](approval-summary.md) | The summary tracks whether a program treats all banks alike. | It warns of a program that publishes one bank's input. | Holds |
+
+## Testing
+
+| Entry | Decided | Gained | Today |
+| --- | --- | --- | --- |
+| [simulator](simulator.md) | The real log and engine run in virtual time, under seeded faults. | It found a stranded lot and three causes of slow nights. Its seeds caught 18 of 20 planted faults. | Holds |
+| [fault-checks](fault-checks.md) | A checker judges only what clients saw, with its own arithmetic. | It found two faults in the handover that lost results or receipts. | Holds |
+| [differential-test](differential-test.md) | Random programs are compared with an evaluator that follows the manual. | It found a flaw in a proof that other tests had missed. | Holds |
+| [secret-seeds](secret-seeds.md) | A secret seed is a type that only entropy can make. | All 23 planted faults are caught, where 15 were. | Holds |
+| [lab-fault-timing](lab-fault-timing.md) | A wrapper round the engine strikes each fault at its moment. | Faults fire however short the night is. | Holds |
+| [lab-hosts](lab-hosts.md) | Every host runs the same command, and they share only facts. | One driver serves one machine and a hundred. | Holds |
+
+## Reviews by models
+
+A model made each of these by reading code that it had not written. None is an audit or a proof.
+
+| Entry | Subject | Found | Today |
+| --- | --- | --- | --- |
+| [crypto-review](crypto-review.md) | The first release's cryptography | One liar could split the log, a sum could wrap, and another release could use stock twice. | Those are fixed, and so are most of the findings that it left |
+| [ring-review](ring-review.md) | The protocol over the ring | A member that did no work for a session still answered with old shares. | Fixed |
+| [liveness-review](liveness-review.md) | Caps, queues and waits | Fifteen faults, mostly waits that an answer renews. | Fixed, and so is part of what it left |
+| [review-of-patient-liars](review-of-patient-liars.md) | The new commit rule, rations and burnt lots | Three ways for liars to cost time. | Fixed. What it left is open |
+
+## Measurements
+
+| Entry | Subject | Today |
+| --- | --- | --- |
+| [night](night.md) | The default night on 100 machines, change by change, beside its floors | [Performance](../docs/performance.md) has the current figures |
+| [first-release](first-release.md) | The first release's figures | A record |
+| [peers](peers.md) | Side by side with Velox and MP-SPDZ: 2.8 to 5.5 times their rate of multiplication | Measured with the first release only |
