@@ -15,8 +15,6 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 const BLOCK: u64 = 4096;
-/// Longer values are written past the page cache, where the file system allows it.
-const DIRECT_BYTES: usize = 100_000;
 const CHECKSUM_LEN: u64 = 8;
 
 /// Where a value lies.
@@ -92,11 +90,8 @@ impl Packs {
             None => (files::private().create_new(true).open(&path).at(&path)?, 0),
         };
         let extent = Extent { pack: self.next, offset, len: value.len() as u64 };
-        let sum = checksum(key.as_bytes(), value);
-        if value.len() < DIRECT_BYTES || write_direct(&path, offset, value, &sum).is_err() {
-            file.write_all_at(value, offset).at(&path)?;
-            file.write_all_at(&sum, offset + extent.len).at(&path)?;
-        }
+        file.write_all_at(value, offset).at(&path)?;
+        file.write_all_at(&checksum(key.as_bytes(), value), offset + extent.len).at(&path)?;
         self.open = Some((file, extent.span().end));
         *self.counts.entry(extent.pack).or_default() += 1;
         Ok(extent)
@@ -184,29 +179,6 @@ pub fn read(folder: &Path, key: &str, extent: Extent) -> Result<Bytes> {
 
 fn path(folder: &Path, pack: u64) -> PathBuf {
     folder.join(format!("{pack}.pack"))
-}
-
-/// Writes through an aligned buffer, in whole blocks.
-fn write_direct(path: &Path, mut offset: u64, value: &[u8], sum: &[u8]) -> std::io::Result<()> {
-    use std::os::unix::fs::OpenOptionsExt;
-    const PIECE: usize = 4 << 20;
-    let direct = rustix::fs::OFlags::DIRECT.bits() as i32;
-    let file = files::private().custom_flags(direct).open(path)?;
-    let mut buffer = vec![0; PIECE + BLOCK as usize];
-    let start = buffer.as_ptr().align_offset(BLOCK as usize);
-    let buffer = &mut buffer[start..start + PIECE];
-    let mut left = value.len() + sum.len();
-    let mut source = value.chain(sum);
-    while left > 0 {
-        let len = left.min(PIECE);
-        let blocks = len.next_multiple_of(BLOCK as usize);
-        source.read_exact(&mut buffer[..len])?;
-        buffer[len..blocks].fill(0);
-        file.write_all_at(&buffer[..blocks], offset)?;
-        offset += blocks as u64;
-        left -= len;
-    }
-    Ok(())
 }
 
 /// A pack that is gone needs no erasing. Its loss shows when one of its values is read.
