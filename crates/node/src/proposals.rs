@@ -2,13 +2,15 @@
 
 use crate::{
     api::{Code, Cost, Preview, Problem, Program},
-    hub::Hub,
+    hub::{Hub, View},
     names::check_name,
 };
 use std::sync::Arc;
 use tidewater_base::Digest;
 use tidewater_program::{Job, Plan};
-use tidewater_protocol::{Command, Cutoff, Input, Limits, Means, Proposal, archive::PROPOSALS};
+use tidewater_protocol::{
+    Command, Cutoff, Input, Limits, Means, Missing, Proposal, Refusal, archive::PROPOSALS,
+};
 use tidewater_tables::{
     Error, Source, THE_PROGRAM, lookalikes, plain_lines, read_clearing, read_job,
 };
@@ -103,10 +105,22 @@ pub(crate) async fn approve(hub: &Hub, proposal: Proposal) -> Result<(), Problem
         return Err(Problem::new(Code::Conflict, message));
     }
     view.interruption(&name).map_or(Ok(()), Err)?;
+    if may_be_used(&view, &name) {
+        return Err(Refusal::CatchingUp.into());
+    }
     service.tell(Input::Means(hub.means(service.identity.roster.id())));
     service.command(Command::Approve(proposal)).await?;
     tracing::info!(session = name, "approved");
     Ok(())
+}
+
+/// Whether a result of this name may be on its way from an earlier roster. Results that are long in
+/// coming hold up nothing, and neither is a session held up that another member has approved.
+fn may_be_used(view: &View, name: &str) -> bool {
+    let engine = &view.engine;
+    let is_fetching = engine.lacks.iter().any(|lack| lack.what == Missing::Results);
+    let is_proposed = engine.approvals.iter().any(|terms| terms.name == name);
+    is_fetching && !engine.awaited.is_empty() && !is_proposed && view.session(name).is_none()
 }
 
 /// A proposal that is on this node's disk. A damaged one is dropped, and the scrub fetches it again.
