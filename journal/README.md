@@ -43,6 +43,7 @@ For the shape of the whole, start with [pull-exchange](pull-exchange.md), [ring]
 | [dealt-masks](dealt-masks.md) | Kings' answers are masked by dealt zeros, and no longer by pairwise streams. | A lone liar spoils no slice, for 41 MB a night. With other changes, a night with 33 faults took 66 s in place of 106. | In part. See [spoilt-lots](spoilt-lots.md) |
 | [spoilt-lots](spoilt-lots.md) | Holders expose a dealing whose seed is kept back, and a thinly spoilt lot is burnt. | Liars are named once. Later nights take about as long as healthy ones. | Holds |
 | [pacing-the-stock](pacing-the-stock.md) | Dealing is paced by the link, and a lot does without its last dealers and kings. | Pacing alone gained nothing. With the transport's changes, thin banks' receipts took 95 to 161 s in place of 132 to 287. | Holds |
+| [slowest-machines](slowest-machines.md) | A trace showed that the stock waits for the slowest machines and links, and not for the engine. Threads get no priorities. | It led to [link-caps](link-caps.md) and [pacing-the-stock](pacing-the-stock.md). | Holds |
 | [attempts-and-audits](attempts-and-audits.md) | Lots belong to one session, only the newest attempt is served, and versions order corrections. | Simpler rules. Nothing was measured. | In part. See [dealt-masks](dealt-masks.md) and [spoilt-lots](spoilt-lots.md) |
 | [resident-lots](resident-lots.md) | Up to 240 MiB of stock stays in memory, and is not written a second time. | A cold run of 100 banks on one disk took 377 s in place of 470. | In part. Items are kept, not slices |
 | [overloaded-lots](overloaded-lots.md) | Two savings of a message delay were taken out again. | 256 banks on saturated machines filled their stock again. | Replaced by [dealt-masks](dealt-masks.md) |
@@ -110,11 +111,13 @@ For the shape of the whole, start with [pull-exchange](pull-exchange.md), [ring]
 
 | Entry | Decided | Gained | Today |
 | --- | --- | --- | --- |
-| [node-threads](node-threads.md) | The log and the engine each have a thread and a disk. The status is a copy. | The status takes 11 ms at the 99th percentile, where a query takes 202. | In part. The engine's disk has its own thread |
+| [node-threads](node-threads.md) | The log and the engine each have a thread and a disk. The status is a copy. | The status takes 11 ms at the 99th percentile, where a query takes 202. | In part. See [disk-thread](disk-thread.md) |
+| [disk-thread](disk-thread.md) | The engine's disk syncs on a thread of its own, and releases each turn afterwards. Writes go through the page cache. | 1.3 to 3.3 s of CPU leave the engine's thread. On fast disks a night is no shorter. | Holds |
 | [store](store.md) | Keys lie in redb, and large or secret values in one pack for each commit. | 200 values of 100 kB take 18 ms in place of 90, and removed shares leave the file. | Holds |
 | [tables](tables.md) | Each table has a type and a version, and golden files pin its layout. | A value that does not decode stops the node, where it was read as absent. | Holds |
 | [engine-cpu](engine-cpu.md) | Turns skip decided lots, and dealings are checked in stripes. | A product costs the same at any volume. | In part. Its profiles are of the first release |
-| [allocator](allocator.md) | mimalloc, at first with a long delay before it purged. | 15% less CPU in a night without stock, and nothing in one with it. | Replaced by a pool of large buffers |
+| [allocator](allocator.md) | mimalloc, at first with a long delay before it purged. | 15% less CPU in a night without stock, and nothing in one with it. | Replaced by [buffer-pool](buffer-pool.md) |
+| [buffer-pool](buffer-pool.md) | Large blocks come from one pool, and small ones from the system's allocator. | 2.3 s less CPU a night. The pool saved no memory, but dropping mimalloc saved 57 MiB. | Holds |
 | [wiping](wiping.md) | The allocator zeroes every block that is freed. | No figure stays in memory after a night, for 2% of its CPU. | Holds |
 | [readers](readers.md) | A part of a result is rendered once, and its readers share it. | 64 readers take a node to about 2 GiB, where eight took it past 4. | Holds |
 

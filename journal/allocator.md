@@ -1,6 +1,6 @@
 # The allocator
 
-> **Since then.** The node no longer uses mimalloc. Large buffers come from one pool, and every freed block is [wiped](wiping.md).
+> **Since then.** The node no longer uses mimalloc. Large buffers come from [one pool](buffer-pool.md), and every freed block is [wiped](wiping.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # The node's threads, and what the API may wait for
 
-> **Since then.** The engine no longer waits for its commits: its disk has [a thread of its own](../docs/architecture.md#turns). The rest
+> **Since then.** The engine no longer waits for its commits: its disk has [a thread of its own](disk-thread.md). The rest
 > holds.
 
 ## Problem
