@@ -6,7 +6,7 @@
 use crate::gaps::Gaps;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 use std::{
-    ptr,
+    iter, ptr,
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
@@ -43,9 +43,10 @@ impl Pool {
             return block;
         }
         let mapped: usize = regions.iter().map(|region| region.len).sum();
-        let Some(mut region) = Region::map(len.max(mapped).max(FIRST_REGION)) else {
-            return ptr::null_mut();
-        };
+        // Under a limit on address space, a smaller region may still be had.
+        let halve = |size: &usize| (*size > len).then(|| len.max(size / 2));
+        let mut sizes = iter::successors(Some(len.max(mapped).max(FIRST_REGION)), halve);
+        let Some(mut region) = sizes.find_map(Region::map) else { return ptr::null_mut() };
         let block = region.take(len);
         regions.push(region);
         block.unwrap_or(ptr::null_mut())
