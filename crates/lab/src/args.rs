@@ -116,7 +116,7 @@ pub(crate) struct RunArgs {
     /// The folder for report.json and each honest bank's results
     #[arg(long)]
     pub out: PathBuf,
-    /// A scenario file, or wan, wan-100, wan-faulty, wan-thin, wan-crashed, wan-killed, wan-restart, wan-liars, wan-pauses or wan-chaos
+    /// A scenario file, or wan, wan-100, wan-faulty, wan-thin, wan-crisis, wan-crashed, wan-killed, wan-restart, wan-liars, wan-pauses or wan-chaos
     #[arg(long, value_name = "FILE")]
     pub scenario: Option<String>,
     /// Put the nodes' folders in this one, and keep them [default: a temporary folder]
