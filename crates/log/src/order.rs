@@ -160,6 +160,11 @@ impl Cursor {
         lacking.count() >= rounds + usize::from(self.halfway.is_some())
     }
 
+    /// The round of the last snapshot.
+    pub fn last_snapshot(&self) -> u64 {
+        self.snapshot_round
+    }
+
     /// The round of the next snapshot, unless more votes bring it forward or laggards put it off.
     pub fn next_snapshot(&self, committee: Committee, config: &Config) -> u64 {
         let postponers =

@@ -50,6 +50,9 @@ pub struct Pace {
     avoided_until: Duration,
     /// Rounds are made up to this one even without votes.
     run_until: u64,
+    /// And for as long as the last snapshot is of this round. The round of the next cannot be known
+    /// ahead: laggards put it off, and it comes as soon as they stop.
+    littered_snapshot: Option<u64>,
     /// Since when a round has been wanted, and no quorum of trusted parents has been there.
     stalled: Option<Duration>,
 }
@@ -85,9 +88,8 @@ impl Replica {
         self.announce(disk, out);
         if self.forks.take_litter(&self.config) {
             // One snapshot prunes all but the last window, which the next pile's snapshot will.
-            let usual = self.dag.top() + self.config.snapshot_rounds;
-            let postponed = self.cursor.next_snapshot(self.dag.committee(), &self.config);
-            self.pace.run_until = usual.max(postponed);
+            self.pace.run_until = self.dag.top() + self.config.snapshot_rounds;
+            self.pace.littered_snapshot = Some(self.cursor.last_snapshot());
         }
         self.pardon_if_needed(alarm);
         let trusted = self.trusted(alarm.now);
@@ -192,6 +194,7 @@ impl Replica {
             || self.arrival.as_ref().is_some_and(|arrival| arrival.awaits_lapse(&self.cursor))
             || self.dag.top() >= self.cursor.next_snapshot(self.dag.committee(), &self.config)
             || self.dag.top() < self.pace.run_until
+            || self.pace.littered_snapshot == Some(self.cursor.last_snapshot())
     }
 
     fn wanted_rounds(&self) -> RangeInclusive<u64> {

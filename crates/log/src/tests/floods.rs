@@ -2,6 +2,7 @@
 
 use super::cluster::{Cluster, ms};
 use super::{blocks, dag, forge, tag};
+use crate::order::WINDOW;
 use crate::wire::{Body, Hinted, Message, Parcel, WantRounds};
 use crate::{Config, Input, MAX_VOTE, store};
 use rand::{Rng, seq::IndexedRandom};
@@ -84,13 +85,12 @@ fn a_flood_of_requests_gets_bounded_answers_and_the_link_mends_afterwards() {
     cluster.finish();
 }
 
-#[test]
-fn an_idle_party_runs_rounds_to_prune_a_pile_of_forks() {
-    let mut cluster = with_liar(4, Config::tiny());
+/// The liar shows party 1 enough forks of an old slot to be worth pruning. Returns the slot's round.
+fn pile_up_forks(cluster: &mut Cluster) -> u64 {
     let liar = cluster.nodes[0].identity.clone();
-    let round = dag(cluster.log(1)).top();
-    let parents = blocks(cluster.log(1), round - 16);
-    let Hinted { block, hints } = forge(&liar, round - 15, &Vec::from_iter(&parents), None);
+    let round = dag(cluster.log(1)).top() - 15;
+    let parents = blocks(cluster.log(1), round - 1);
+    let Hinted { block, hints } = forge(&liar, round, &Vec::from_iter(&parents), None);
     for variant in 0..40 {
         let mut body = block.body.clone();
         body.votes = vec![vec![variant; 4].into()];
@@ -101,9 +101,32 @@ fn an_idle_party_runs_rounds_to_prune_a_pile_of_forks() {
         );
         cluster.run_for(ms(1500));
     }
+    round
+}
+
+#[test]
+fn an_idle_party_runs_rounds_to_prune_a_pile_of_forks() {
+    let mut cluster = with_liar(4, Config::tiny());
+    let before = dag(cluster.log(1)).top();
+    let forked = pile_up_forks(&mut cluster);
     cluster.finish();
-    assert!(dag(cluster.log(1)).horizon() > block.body.round);
-    assert!(dag(cluster.log(1)).top() < round + Config::tiny().snapshot_rounds + 8);
+    assert!(dag(cluster.log(1)).horizon() > forked);
+    assert!(dag(cluster.log(1)).top() < before + Config::tiny().snapshot_rounds + 8);
+}
+
+/// The log falls idle with the plea in its last blocks, and the plea lapses before the pile is whole.
+#[test]
+fn the_rounds_for_a_pile_of_forks_end_with_the_snapshot_although_it_was_put_off() {
+    let mut cluster = with_liar(4, Config::tiny());
+    (1..4).for_each(|to| cluster.inject(0, to, &Message::Behind));
+    cluster.load(&[1], ms(100));
+    cluster.settle();
+    let before = dag(cluster.log(1)).top();
+    let forked = pile_up_forks(&mut cluster);
+    cluster.finish();
+    assert!(dag(cluster.log(1)).horizon() > forked);
+    let rounds = dag(cluster.log(1)).top() - before;
+    assert!(rounds < WINDOW + 8, "{rounds} rounds");
 }
 
 /// Each pull lists 24 blocks, and costs a round trip.
