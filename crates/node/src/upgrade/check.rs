@@ -22,7 +22,7 @@ pub struct UpgradeCheck {
     pub needed: bool,
     /// The sessions that the bank has approved and has no result of. They would be interrupted.
     pub open_sessions: Vec<String>,
-    /// Those of them that filers may hold receipts for. The node would refuse to start.
+    /// The sessions that filers may hold receipts for. The node would refuse to start.
     pub held_by_filers: Vec<String>,
     /// The fingerprint of a roster that a change is under way to.
     pub roster_change: Option<Digest>,
@@ -55,10 +55,10 @@ pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
         proposals::check_means(&proposal, roster.committee().n, &means)
             .map_err(|problem| problem.message)
     };
-    let signed = estate.succession.map(|succession| succession.statement.successor);
+    let signed = estate.succession.as_ref().map(|succession| succession.statement.successor);
     Ok(UpgradeCheck {
         needed: true,
-        held_by_filers: guard::unreleased(folder, from, &estate.unfinished)?,
+        held_by_filers: guard::unreleased(folder, from, &estate)?,
         open_sessions: estate.unfinished.into_iter().map(|open| open.proposal.name).collect(),
         roster_change: signed.or(estate.approved),
         order_renewed,

@@ -30,7 +30,7 @@ pub(super) fn convert(
         copy(&mut released::read(&folder.archive_path(), &archive::disk_name(from)), new)?;
         migrate(folder, from, new)?
     };
-    guard::check(folder, from, &estate.unfinished)?;
+    guard::check(folder, from, &estate)?;
     bequeath(folder, estate, Upgrade { from, to }, new)?;
     new.failure().map_or(Ok(()), |cause| Err(cause.into()))
 }

@@ -4,8 +4,9 @@
 //! it would keep a receipt for a night that never ends, and not know.
 
 use crate::{Error, Folder};
+use std::collections::BTreeSet;
 use tidewater_program::FILER_AXIS;
-use tidewater_protocol::{Proposal, inheritance::Unfinished};
+use tidewater_protocol::{Proposal, inheritance::Estate};
 
 /// Whether filers may hold receipts for a session of release `from`: whether its job has a register.
 /// The first two releases had no filers.
@@ -13,22 +14,24 @@ fn may_hold_filers_receipts(from: u32, proposal: &Proposal) -> bool {
     from > 2 && proposal.job.axes.contains_key(FILER_AXIS)
 }
 
-/// The unfinished sessions that hold an upgrade up, since `node.toml` does not list them.
+/// The unfinished sessions that hold an upgrade up, since `node.toml` does not list them. They are
+/// those that the node knows to be open, and those that its bank has approved, which may be by now.
 pub(super) fn unreleased(
     folder: &Folder,
     from: u32,
-    unfinished: &[Unfinished],
+    estate: &Estate,
 ) -> Result<Vec<String>, Error> {
     let released = folder.config()?.may_interrupt;
-    let proposals = unfinished.iter().map(|session| &session.proposal);
+    let proposals = estate.unfinished.iter().map(|session| &session.proposal);
     let guarded = proposals.filter(|proposal| may_hold_filers_receipts(from, proposal));
-    let names = guarded.map(|proposal| proposal.name.clone());
-    Ok(names.filter(|name| !released.contains(name)).collect())
+    let approved = guarded.map(|proposal| &proposal.name);
+    let names = BTreeSet::from_iter(approved.chain(&estate.with_filers).cloned());
+    Ok(names.into_iter().filter(|name| !released.contains(name)).collect())
 }
 
 /// Refuses an upgrade that would drop filers' receipts.
-pub(super) fn check(folder: &Folder, from: u32, unfinished: &[Unfinished]) -> Result<(), Error> {
-    let names = unreleased(folder, from, unfinished)?;
+pub(super) fn check(folder: &Folder, from: u32, estate: &Estate) -> Result<(), Error> {
+    let names = unreleased(folder, from, estate)?;
     if names.is_empty() {
         return Ok(());
     }
@@ -45,7 +48,7 @@ mod tests {
     use super::*;
     use crate::Config;
     use tidewater_program::Job;
-    use tidewater_protocol::{Cutoff, RELEASE};
+    use tidewater_protocol::{Cutoff, RELEASE, inheritance::Unfinished};
 
     fn session(name: &str, axis: &str) -> Unfinished {
         let job = Job { axes: [(axis.into(), Vec::new())].into(), ..Job::default() }.into();
@@ -57,7 +60,8 @@ mod tests {
     fn a_night_with_filers_holds_an_upgrade_up_until_the_operator_lets_it_go() {
         let root = tempfile::tempdir().unwrap();
         let folder = Folder::create(root.path().join("bank"), "", "", &Config::default()).unwrap();
-        let open = [session("monday", FILER_AXIS), session("plain", "cell")];
+        let unfinished = vec![session("monday", FILER_AXIS), session("plain", "cell")];
+        let open = Estate { unfinished, ..Estate::default() };
         let refusal = check(&folder, RELEASE, &open).unwrap_err().to_string();
         assert!(refusal.contains(r#"may_interrupt = ["monday"]"#), "{refusal}");
         // There, an axis of that name was a program's own.

@@ -10,6 +10,7 @@ mod guards;
 mod handover;
 mod harness;
 mod keys;
+mod listener;
 mod night;
 mod orders;
 mod page;

@@ -33,7 +33,7 @@ fn as_release(number: u32, rulebook: Digest) -> Hooks {
     Hooks { release: Some(Release { number, rulebook }), ..Hooks::default() }
 }
 
-fn next_release() -> Hooks {
+pub fn next_release() -> Hooks {
     as_release(RELEASE + 1, Digest::of("test", &"another rule"))
 }
 

@@ -18,6 +18,7 @@
 //! | `fold` | Calls for cuts, and computes each fold |
 //! | `debts` | Notices what this member vouched for and has lost |
 //! | `receipts` | Signs and gathers what filers are told |
+//! | `unfinished` | Notes the sessions that an upgrade must not interrupt |
 
 pub(crate) mod carrier;
 pub(crate) mod debts;
@@ -32,6 +33,7 @@ pub(crate) mod rules;
 pub(crate) mod state;
 #[cfg(test)]
 mod tests;
+pub(crate) mod unfinished;
 
 pub use docket::{Docket, Entry, Posted};
 pub use form::{Form, Unfit};

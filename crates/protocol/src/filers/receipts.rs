@@ -1,7 +1,7 @@
 //! What members sign for filers: that a session has opened, and that a book is folded. Any member
 //! signs either from its ledger or from a delivered outcome, and any member gathers a quorum.
 
-use super::{Request, form::Form};
+use super::{Request, form::Form, unfinished::Unfinished};
 use crate::{
     Attested, MAX_SESSIONS, SessionId, Statement, Verdict,
     archive::{OUTCOMES, Place},
@@ -44,6 +44,7 @@ pub(crate) struct Receipts {
     gathering: BTreeMap<Whose, Gathering>,
     /// The seats of the latest results that were asked about, by place in the delivery order.
     archived: BTreeMap<u64, BTreeMap<u32, Seat>>,
+    unfinished: Unfinished,
     /// Receipts for the driver.
     pub gathered: Vec<FilerReceipt>,
 }
@@ -65,6 +66,7 @@ impl Receipts {
     }
 
     pub fn advance(&mut self, cx: &mut Cx, delivered: &[Verdict]) {
+        self.unfinished.follow(cx, delivered);
         self.gather_openings(cx);
         self.archived.retain(|sequence, _| *sequence as usize + MAX_SESSIONS >= delivered.len());
         while self.gathering.len() < cx.limits.tuning.receipts_at_once

@@ -1,7 +1,7 @@
 //! What a bank keeps of an engine's disk when a later release takes over from it.
 
 use crate::{
-    Accusation, Proposal, Submission, Succession,
+    Accusation, Proposal, Submission, Succession, filers,
     membership::Membership,
     runtime::reputation::Reputation,
     session::{
@@ -20,6 +20,8 @@ pub struct Estate {
     pub submissions: Vec<(Digest, Vec<(u32, Submission)>)>,
     /// The sessions that the bank had approved, and had no result of.
     pub unfinished: Vec<Unfinished>,
+    /// The names of the open sessions with filers that it had no result of, approved by it or not.
+    pub with_filers: BTreeSet<String>,
     /// The lies that the node had proven of the roster's members.
     pub accusations: Vec<Accusation>,
     /// The fingerprint of a next roster that the bank had approved.
@@ -51,6 +53,7 @@ impl Estate {
         Self {
             submissions: Filings::report_all(engine),
             unfinished,
+            with_filers: filers::unfinished::load(engine),
             accusations: Reputation::load(engine, roster.committee().n).accusations().to_vec(),
             approved: membership.approved(),
             succession: membership.succession().cloned(),

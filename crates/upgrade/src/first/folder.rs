@@ -107,6 +107,7 @@ impl Released {
         Estate {
             submissions: Vec::new(),
             unfinished: self.unfinished(),
+            with_filers: Default::default(),
             accusations: accusations.into_iter().map(Into::into).collect(),
             approved: self.orders().handover,
             succession: self.engine().and_then(|engine| load(engine, "succession")),

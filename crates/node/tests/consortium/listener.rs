@@ -1,0 +1,236 @@
+//! The bounds of the filers' listener, tried with bare requests, and what else guards their receipts.
+
+use crate::{harness::*, releases::next_release};
+use std::{
+    fs,
+    io::{BufRead, BufReader, Read, Write},
+    net::{SocketAddr, TcpStream},
+    time::{Duration, Instant},
+};
+use tidewater_base::{Digest, Secrets, codec};
+use tidewater_node::{Config, FilersConfig, Node, api::*};
+use tidewater_program::library::Disclosure;
+
+const NIGHT: &str = "monday";
+const SEATS: u8 = 70;
+/// The seat that waits for the listener, to spare the others' rations.
+const SCOUT: u8 = SEATS - 1;
+
+fn secrets(seat: u8) -> Secrets {
+    Secrets::from_seed([seat; 32])
+}
+
+/// Four banks with an open night that has a register. The first listens.
+struct Counter {
+    consortium: Consortium,
+    /// The night's path.
+    night: String,
+}
+
+impl Counter {
+    fn open() -> Self {
+        let mut consortium = Consortium::create(4);
+        let folder = &consortium.banks[0].folder;
+        let filers = Some(FilersConfig::at("127.0.0.1:0".parse().unwrap()));
+        folder.set_config(&Config { filers, ..folder.config().unwrap() }).unwrap();
+        consortium.banks.iter_mut().for_each(Bank::start);
+        consortium.banks.iter().for_each(Bank::ready);
+        let row = |seat| format!("f{seat},{}\n", secrets(seat).public_key());
+        let rows: String = (0..SEATS).map(row).collect();
+        let program = Program::Clearing {
+            catalogue: TextFile::new("catalogue.csv", CATALOGUE),
+            disclose: Disclosure::Cells,
+            register: Some(TextFile::new("register.csv", format!("filer,key\n{rows}"))),
+        };
+        consortium.approve(&SessionRequest { program, ..clearing(NIGHT, "") });
+        let mut counter = Self { consortium, night: String::new() };
+        counter.await_night();
+        counter
+    }
+
+    fn await_night(&mut self) {
+        eventually("the listener has the night", || {
+            let answer = whole(self.ask(SCOUT, "GET", "/v1/nights", ""));
+            let body = answer.split_once("\r\n\r\n").unwrap_or_default().1;
+            let offer: serde_json::Value = serde_json::from_str(body).unwrap_or_default();
+            let proposal = offer["nights"][0]["opened"]["statement"]["proposal"].as_str();
+            self.night = format!("/v1/nights/{}", proposal.unwrap_or_default());
+            proposal.is_some()
+        });
+    }
+
+    fn address(&self) -> SocketAddr {
+        self.consortium.banks[0].node.as_ref().unwrap().filers_address().unwrap()
+    }
+
+    /// Sends only the head of a request.
+    fn send(&self, method: &str, path: &str, headers: &str) -> TcpStream {
+        let mut stream = TcpStream::connect(self.address()).unwrap();
+        let head = format!("{method} {path} HTTP/1.1\r\nhost: listener\r\n{headers}\r\n");
+        stream.write_all(head.as_bytes()).unwrap();
+        stream.set_read_timeout(Some(WAIT)).unwrap();
+        stream
+    }
+
+    /// The same with this filer's pass.
+    fn ask(&self, seat: u8, method: &str, path: &str, headers: &str) -> TcpStream {
+        let pass = pass(seat, (&self.address().to_string(), method, path), now());
+        self.send(method, path, &(pass + headers))
+    }
+
+    /// Offers a body, and sends none of it.
+    fn offer(&self, seat: u8, query: &str, headers: &str) -> TcpStream {
+        let path = format!("{}/books/{}{query}", self.night, Digest::default());
+        self.ask(seat, "PUT", &path, &format!("expect: 100-continue\r\n{headers}"))
+    }
+
+    /// The header with the one length that the listener takes, which its refusal of another names.
+    fn length(&self) -> String {
+        let refusal = whole(self.offer(SCOUT - 1, "", "content-length: 1\r\n"));
+        let rest = refusal.split_once("a length of ").expect(&refusal).1;
+        let digits: String = rest.chars().take_while(char::is_ascii_digit).collect();
+        format!("content-length: {digits}\r\n")
+    }
+}
+
+fn now() -> u64 {
+    tidewater_clock::unix().as_secs()
+}
+
+fn pass(seat: u8, (address, method, path): (&str, &str, &str), unix_s: u64) -> String {
+    let signed = Digest::of("tidewater 1 filer's request", &(address, method, path, unix_s));
+    let pass = (secrets(seat).public_key(), unix_s, secrets(seat).sign(signed));
+    format!("authorization: Tidewater-Filer {}\r\n", hex::encode(codec::encode(&pass)))
+}
+
+/// The status of the first answer, or 0 if the connection just ends.
+fn status(stream: &TcpStream) -> u16 {
+    let mut line = String::new();
+    drop(BufReader::new(stream).read_line(&mut line));
+    line.split(' ').nth(1).map_or(0, |code| code.parse().unwrap())
+}
+
+fn whole(mut stream: TcpStream) -> String {
+    let mut bytes = Vec::new();
+    drop(stream.read_to_end(&mut bytes));
+    String::from_utf8_lossy(&bytes).into()
+}
+
+#[test]
+fn every_stranger_gets_one_answer_on_every_route() {
+    let counter = Counter::open();
+    let (night, own) = (&counter.night, counter.address().to_string());
+    let routes = [
+        ("GET", "/v1/nights".into()),
+        ("GET", night.clone()),
+        ("GET", format!("{night}/seat")),
+        ("PUT", format!("{night}/books/{}", Digest::default())),
+        ("POST", "/v1/nights".into()),
+        ("GET", "/v1/status".into()),
+    ];
+    let mut answers = Vec::new();
+    for (method, path) in &routes {
+        for pass in [
+            String::new(),
+            pass(SEATS, (&own, method, path), now()),
+            pass(0, (&own, method, path), now() - 400),
+            pass(0, (&own, method, path), now() + 400),
+            pass(0, ("other.example:7402", method, path), now()),
+            pass(0, (&own, method, "/other"), now()),
+        ] {
+            let answer = whole(counter.send(method, path, &pass));
+            assert!(answer.starts_with("HTTP/1.1 401"), "{method} {path}: {answer}");
+            answers.push(answer.split_once("\r\n\r\n").unwrap().1.to_owned());
+        }
+    }
+    answers.dedup();
+    assert_eq!(answers.len(), 1);
+    assert_eq!(status(&counter.ask(0, "GET", "/v1/status", "")), 404, "a route of the API");
+}
+
+#[test]
+fn a_stranger_has_a_small_head_ten_seconds_and_eight_connections() {
+    let counter = Counter::open();
+    let padded = |len| format!("padding: {}\r\n", "x".repeat(len));
+    assert_eq!(status(&counter.ask(0, "GET", "/v1/nights", &padded(7_000))), 200);
+    assert!(matches!(status(&counter.ask(0, "GET", "/v1/nights", &padded(17_000))), 0 | 431));
+
+    let start = Instant::now();
+    let silent = Vec::from_iter((0..9).map(|_| counter.send("GET", "/", "unfinished: ")));
+    assert_eq!(status(&silent[0]), 0);
+    assert!(start.elapsed() < Duration::from_secs(9), "the oldest makes way");
+    assert_ne!(status(&silent[1]), 200);
+    assert!((9..20).contains(&start.elapsed().as_secs()), "{:?}", start.elapsed());
+}
+
+#[test]
+fn what_can_be_refused_is_refused_before_the_body_and_few_upload_at_once() {
+    let counter = Counter::open();
+    let length = counter.length();
+    let stale = format!("?replaces={}", Digest::default());
+    assert_eq!(status(&counter.offer(0, &stale, &length)), 409);
+    assert_eq!(status(&counter.offer(0, "", "transfer-encoding: chunked\r\n")), 400);
+    assert_eq!(status(&counter.offer(0, "", "content-length: 99999999999\r\n")), 400);
+
+    let begin = |seat| {
+        let stream = counter.offer(seat, "", &length);
+        assert_eq!(status(&stream), 100);
+        stream
+    };
+    let stalled = Vec::from_iter((0..64).map(begin));
+    let refusal = whole(counter.offer(64, "", &length));
+    assert!(refusal.starts_with("HTTP/1.1 503") && refusal.contains("retry-after"), "{refusal}");
+    counter.consortium.banks[0].file(NIGHT, "acme-fx,1");
+    drop(stalled);
+    eventually("there is room", || status(&counter.offer(65, "", &length)) == 100);
+
+    counter.consortium.running().skip(1).for_each(|bank| drop(bank.file(NIGHT, "")));
+    counter.consortium.finish(NIGHT);
+    let refusal = whole(counter.offer(66, "", &length));
+    assert!(refusal.contains("cut-off has passed"), "{refusal}");
+}
+
+#[test]
+fn a_filer_has_a_request_a_second_and_eight_uploads_and_copies_of_the_terms() {
+    let counter = Counter::open();
+    let length = counter.length();
+    let granted = |request: &dyn Fn() -> TcpStream| {
+        let mut count = 0;
+        eventually("the ration is used up", || {
+            let code = status(&request());
+            count += usize::from(matches!(code, 100 | 200));
+            code == 403
+        });
+        count
+    };
+    assert_eq!(granted(&|| counter.ask(0, "GET", &counter.night, "")), 8);
+    assert_eq!(granted(&|| counter.offer(1, "", &length)), 8);
+
+    let start = Instant::now();
+    let answered = (0..50).filter(|_| status(&counter.ask(2, "GET", "/v1/nights", "")) == 200);
+    assert!((8..=9 + start.elapsed().as_secs()).contains(&(answered.count() as u64)));
+}
+
+/// Its own approval went with its disk.
+#[test]
+fn a_night_with_filers_holds_up_the_upgrade_of_a_member_that_was_wiped() {
+    let mut counter = Counter::open();
+    let bank = &mut counter.consortium.banks[0];
+    bank.stop();
+    fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    bank.start();
+    counter.await_night();
+
+    let bank = &mut counter.consortium.banks[0];
+    bank.stop();
+    let refusal = Node::start_with(&bank.folder, next_release()).err().expect("it is refused");
+    assert!(refusal.to_string().contains("may_interrupt = [\"monday\"]"), "{refusal}");
+
+    bank.start();
+    counter.consortium.running().skip(1).for_each(|bank| drop(bank.file(NIGHT, "")));
+    counter.consortium.running().skip(1).for_each(|bank| drop(bank.client().cut_off(NIGHT)));
+    counter.consortium.banks[0].reach(NIGHT, Milestone::Delivered);
+    let bank = &mut counter.consortium.banks[0];
+    bank.stop();
+    bank.start_with(next_release());
+}
