@@ -118,18 +118,25 @@ fn a_filer_gets_its_receipt_from_the_result_once_the_session_is_gone() -> Outcom
     Ok(())
 }
 
+/// Junk convicts its carrier once the victim has rebuilt it, and a fold that follows at once may end
+/// sooner. So that trick is also played on a book that waits for the next fold.
 #[test]
 fn whatever_its_carrier_does_an_honest_book_counts_through_another() -> Outcome {
-    for seat in 0..5 {
+    for (seat, waits) in (0..5).map(|seat| (seat, false)).chain([(4, true)]) {
         let mut scenario = with_liars(night(4, SUMS, 5), set([3]), How::LyingCarrier);
         let filers = &mut scenario.nights[0].filers;
         filers.iter_mut().for_each(|filer| filer.via = vec![0]);
         (filers[seat].via, filers[seat].seeded) = (vec![3, 0], Some(set([3])));
+        if waits {
+            file_at(&mut filers[seat], &[5]);
+        }
         let mut world = World::new(scenario);
         await_filers(&mut world)?;
         let trick = Trick::at(seat as u32);
         assert!(world.has_lied(3) || trick == Trick::FalseEvidence);
-        assert_eq!(world.ledger().record.convicts.contains_key(&3), trick == Trick::Junk);
+        let is_convicted = world.ledger().record.convicts.contains_key(&3);
+        assert!(trick == Trick::Junk || !is_convicted);
+        assert!(is_convicted || !waits);
         assert_eq!(close(&mut world)?.len(), 5);
     }
     Ok(())
