@@ -6,7 +6,11 @@ use crate::{
     Batch, LotId,
     ledger::Session,
     online::opener::Opener,
-    runtime::{context::Cx, serving::Serve},
+    runtime::{
+        context::{Cx, Timer},
+        serving::Serve,
+        waits::Wait,
+    },
 };
 use tidewater_algebra::ring;
 use tidewater_base::{Party, PartySet};
@@ -18,12 +22,31 @@ use tidewater_sharing::{
 pub(super) struct Checking {
     openers: [Opener; 2],
     phase: Phase,
+    hold: Hold,
+}
+
+/// A grade's wait for the grades of other lots.
+#[derive(Default)]
+pub(super) struct Hold {
+    timer: Timer,
+    is_over: bool,
+}
+
+impl Hold {
+    /// Whether to vote, from now on, given whether another grade is about to be found.
+    pub fn is_over(&mut self, cx: &mut Cx, is_followed: bool) -> bool {
+        if !self.is_over {
+            self.is_over = !is_followed || cx.after(&mut self.timer, cx.wait(Wait::Grades));
+        }
+        self.is_over
+    }
 }
 
 enum Phase {
     /// The lot is not closed, or this party lacks its shares or a product.
     Waiting,
-    Opening(Check),
+    First(Check),
+    Second(Check),
     Found(PartySet, Dropped),
 }
 
@@ -32,7 +55,7 @@ impl Checking {
     pub fn new(cx: &Cx, lot: LotId, cut: &Cut) -> Self {
         let bytes = cut.kings.len() * Layout::new(&cut.candidates).opened_bytes();
         let openers = [0, 1].map(|round| Opener::new(cx, Batch::Check(lot, round), bytes));
-        Self { openers, phase: Phase::Waiting }
+        Self { openers, phase: Phase::Waiting, hold: Hold::default() }
     }
 
     /// Starts the check of a lot that is closed, unless it has started.
@@ -48,24 +71,38 @@ impl Checking {
         {
             stock.drop_shares(lot.id);
             self.openers[0].start(cx, check.first());
-            self.phase = Phase::Opening(check);
+            self.phase = Phase::First(check);
         }
     }
 
     pub fn advance(&mut self, cx: &mut Cx, session: &Session, lot: &Lot) {
         let first = self.openers[0].advance(cx, session);
-        if let (Phase::Opening(check), Some(opened)) = (&self.phase, first) {
-            self.openers[1].start(cx, check.second(&opened));
-        }
+        self.phase = match (std::mem::replace(&mut self.phase, Phase::Waiting), first) {
+            (Phase::First(check), Some(opened)) => {
+                self.openers[1].start(cx, check.second(&opened));
+                Phase::Second(check)
+            }
+            (phase, _) => phase,
+        };
         let second = self.openers[1].advance(cx, session);
-        if let (Phase::Opening(check), Some(opened)) = (&self.phase, second) {
+        if let (Phase::Second(check), Some(opened)) = (&self.phase, second) {
             let Grade { good, dropped } = check.grade(&opened);
             let good = lot.live_kings().iter().zip(good).filter(|(_, good)| *good);
             self.phase = Phase::Found(good.map(|(king, _)| king).collect(), dropped);
         }
+    }
+
+    /// Whether only the last opening stands between it and its grade.
+    pub fn is_ending(&self) -> bool {
+        matches!(self.phase, Phase::Second(_))
+    }
+
+    /// Votes for the grade that it has found. That waits a moment if another check `is_ending`.
+    pub fn vote(&mut self, cx: &mut Cx, session: &Session, lot: &Lot, is_followed: bool) {
         if let (Phase::Found(good, dropped), LotState::Checking { grades, .. }) =
             (&self.phase, &lot.state)
             && !grades.contains_key(&cx.me)
+            && self.hold.is_over(cx, is_followed)
         {
             cx.motion(session, Motion::Grade(lot.id, *good, dropped.clone()));
         }

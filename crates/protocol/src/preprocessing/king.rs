@@ -47,6 +47,11 @@ enum Phase {
 }
 
 impl King {
+    /// Whether it has answers to wait for and decode.
+    pub fn is_asking(&self) -> bool {
+        matches!(self.phase, Phase::Asking(_) | Phase::Naming(..))
+    }
+
     /// `drafts` holds this party's products, by lot, until the log has named them.
     pub fn advance(
         &mut self,

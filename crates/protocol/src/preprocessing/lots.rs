@@ -87,6 +87,45 @@ impl Lots {
                 && lot.id >= session.online.attempt.setbacks.burnt_at;
             awaits_audit |= work.king.has_given_up && may_burn;
         }
+        self.vote_grades(cx, session);
+        self.anticipate_checks(cx, session, stock, from);
+    }
+
+    fn vote_grades(&mut self, cx: &mut Cx, session: &Session) {
+        let mut checks = self.in_flight.values().flat_map(|work| &work.checking);
+        let is_followed = checks.any(Checking::is_ending);
+        for (id, work) in &mut self.in_flight {
+            if let Some(checking) = &mut work.checking {
+                checking.vote(cx, session, &session.preprocessing.lots[id], is_followed);
+            }
+        }
+    }
+
+    /// While the last lots' proofs are in the log, a party has nothing else to compute. Any sooner,
+    /// this would hold up kings, and keep the candidates of many lots in memory beside their masks.
+    fn anticipate_checks(
+        &self,
+        cx: &mut Cx,
+        session: &Session,
+        stock: &mut Stockroom,
+        from: &mut Ingredients,
+    ) {
+        let is_dealing = session.lots_in_flight().any(|lot| lot.phase() == LotPhase::Dealing);
+        let is_asking = self.in_flight.values().any(|work| work.king.is_asking());
+        if session.terms.cold || is_dealing || is_asking {
+            return;
+        }
+        for lot in session.lots_in_flight().filter(|lot| lot.phase() == LotPhase::Reducing) {
+            let kings = stock.unmade_candidates(from.blobs, lot);
+            if kings.is_empty() {
+                continue;
+            }
+            // This turn's votes leave first, as the last proof may be among them.
+            if !cx.io.votes.is_empty() {
+                return cx.again();
+            }
+            stock.make_candidates(cx, from, lot, kings);
+        }
     }
 
     /// Whether the log has named a product of this king's that it lacks, and that cannot be rebuilt.

@@ -1,6 +1,6 @@
 //! Fetching the kings' products of one lot: from the kings, or else from fragments.
 
-use super::{Lot, Topic};
+use super::{Lot, LotPhase, Topic};
 use crate::{
     BlobId, Offence, Request,
     dispersal::blobs::Blobs,
@@ -20,6 +20,8 @@ use tidewater_sharing::reduction::Stage;
 pub(super) struct Products {
     /// The kings whose products are saved.
     here: PartySet,
+    /// The kings whose products the log had named by the last turn.
+    named: PartySet,
     /// Products that wait, unread, for this party's ledger to name them.
     parked: BTreeMap<Party, Bytes>,
     /// The kings whose drafts were not what the log named. They are asked for that.
@@ -45,8 +47,9 @@ impl Products {
             self.parked.insert(king, bytes);
             self.served += 1;
         }
+        let due = lacking - self.just_named(cx, lot);
         let named: Vec<_> =
-            lacking.iter().filter_map(|king| Some((king, lot.product(king)?))).collect();
+            due.iter().filter_map(|king| Some((king, lot.product(king)?))).collect();
         self.adopt(cx, session, &named, blobs);
 
         let committee = cx.committee;
@@ -72,6 +75,19 @@ impl Products {
         cx.io.asking.want(drafts, wanted - self.redrafted, length);
         cx.io.asking.want(finals, wanted & self.redrafted, length);
         lacking.is_subset(self.here)
+    }
+
+    /// The kings whose products are left for the next turn. This one answers their checks, and those
+    /// answers would wait until the products were encoded and on the disk.
+    fn just_named(&mut self, cx: &mut Cx, lot: &Lot) -> PartySet {
+        let before = self.named;
+        self.named = lot.products().map(|(king, _)| king).collect();
+        let new = self.named - before;
+        if new.is_empty() || lot.phase() != LotPhase::Reducing {
+            return PartySet::default();
+        }
+        cx.again();
+        new
     }
 
     /// Saves the parked products that are what the log has named.

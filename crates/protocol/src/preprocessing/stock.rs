@@ -228,7 +228,14 @@ impl Stockroom {
             && self.products.entry(lot.id).or_default().obtain(cx, session, lot, from.blobs)
     }
 
-    /// Makes the candidates of these kings' slices of a closed lot, and returns their products.
+    /// The kings whose products are here, and whose candidates could be made but are not.
+    pub(super) fn unmade_candidates(&self, blobs: &Blobs, lot: &Lot) -> PartySet {
+        let Some((_, made)) = self.candidates(lot.id) else { return PartySet::default() };
+        let unmade = lot.products().filter(|(king, _)| !made.contains_key(king));
+        unmade.filter(|(_, blob)| blobs.wholes.has(*blob)).map(|(king, _)| king).collect()
+    }
+
+    /// Makes the candidates of these kings' slices that it has not yet, and returns their products.
     pub(super) fn make_candidates(
         &mut self,
         cx: &mut Cx,
@@ -239,7 +246,10 @@ impl Stockroom {
         let Extracted::Slices(shares, candidates) = self.extracted.get_mut(&lot.id)? else {
             return None;
         };
-        shares.drop_masks();
+        // Kings may ask for answers until the lot is closed.
+        if lot.phase() > LotPhase::Reducing {
+            shares.drop_masks();
+        }
         let (cut, layout) = (lot.cut()?, shares.layout());
         let fits =
             |product: Bytes| (product.len() == cut.length(Stage::Product)).then_some(product);
@@ -249,7 +259,8 @@ impl Stockroom {
         };
         let (products, extents) =
             (kings.iter().map(product).collect::<Option<Vec<_>>>()?, layout.answer(Stage::Product));
-        let slices: Vec<_> = kings.iter().zip(&products).collect();
+        let slices = kings.iter().zip(&products);
+        let slices: Vec<_> = slices.filter(|(king, _)| !candidates.contains_key(king)).collect();
         let made = slices.into_par_iter().map(|(king, product)| {
             let (randoms, product) =
                 (shares.slice(cut.place(king)), ring::borrow(&extents, product)?);

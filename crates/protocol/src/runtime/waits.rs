@@ -92,6 +92,9 @@ waits! {
     Answers = 1.0 + elapsed * 0.25;
     /// For the last digests, when a king's answers agree but a few liars could have faked that.
     Confirmation = 0.25;
+    /// For other lots whose checks are about to end, so that their grades share a block. The first
+    /// vote wakes an idle log, and the next block is a round later.
+    Grades = 0.1;
     /// For the last seeds of a burnt lot, before their dealings are exposed. That is dear.
     Seeds = 1.5;
     /// For an audit that stands still, before a king gives up the slices that it could have saved.

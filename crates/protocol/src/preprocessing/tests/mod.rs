@@ -4,6 +4,7 @@ mod king;
 mod rules;
 mod sizing;
 mod stragglers;
+mod turns;
 
 use super::{Lot, LotState, Motion};
 use crate::{
