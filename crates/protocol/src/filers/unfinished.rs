@@ -26,10 +26,15 @@ impl Unfinished {
         let sessions = cx.ledger.sessions.values().filter(is_unfinished);
         let names = BTreeSet::from_iter(sessions.map(|session| session.terms.name.clone()));
         let saved = self.0.get_or_insert_with(|| load(cx.disk));
-        if *saved != names {
-            NAMES.put(cx.disk, &(), &names);
-            *saved = names;
+        if *saved == names {
+            return;
         }
+        if names.is_empty() {
+            NAMES.remove(cx.disk, &());
+        } else {
+            NAMES.put(cx.disk, &(), &names);
+        }
+        *saved = names;
     }
 }
 
