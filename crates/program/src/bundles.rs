@@ -15,9 +15,11 @@ use tidewater_algebra::ring::{Item, Modulus};
 /// When a plan may use bundles and windows, which change its cost and no result.
 #[derive(Clone, Copy, Debug, serde::Serialize)]
 pub struct Allowance {
-    /// The most bytes of bundles that a machine holds at once. Beside a mask it may hold the value
-    /// opened under it. The next group is drawn as these are used up.
+    /// The most bytes of bundles that a machine works on at once. Beside a mask it may hold the value
+    /// opened under it.
     pub held_bytes: usize,
+    /// How many more it may hold, so that the next group is drawn before those are used up.
+    pub ahead_bytes: usize,
     /// The fewest masks that they must save, to be worth lots of their own.
     pub least_saving: usize,
     /// The fewest alerts that take a window gate of one size. Fewer are not worth its kinds of item.
@@ -33,7 +35,12 @@ impl Allowance {
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { held_bytes: 176 << 20, least_saving: 1 << 14, least_window: 1024 }
+        Self {
+            held_bytes: 176 << 20,
+            ahead_bytes: 32 << 20,
+            least_saving: 1 << 14,
+            least_window: 1024,
+        }
     }
 }
 
@@ -46,6 +53,9 @@ pub(crate) struct Bundles {
     pub groups: Vec<Group>,
     /// The group of each product in one, and its pair in the pattern.
     pub places: BTreeMap<NodeId, (usize, usize)>,
+    /// The most elements of bundles in a machine, if there are any groups.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub room: Option<usize>,
 }
 
 #[derive(Debug, Serialize)]
@@ -92,7 +102,9 @@ impl Bundles {
         let places = groups.iter().enumerate().flat_map(|(index, group)| {
             group.products.iter().enumerate().map(move |(pair, &node)| (node, (index, pair)))
         });
-        Self { modulus, pattern, places: places.collect(), groups }
+        let bytes = allowance.held_bytes.saturating_add(allowance.ahead_bytes);
+        let room = (!groups.is_empty()).then(|| bytes / modulus.bytes());
+        Self { modulus, pattern, places: places.collect(), groups, room }
     }
 
     pub fn item(&self) -> Item {

@@ -264,7 +264,12 @@ impl Limits {
             steps_abreast: 3,
             short_step_bytes: 256,
             direct_bytes: 1 << 10,
-            bundles: Allowance { held_bytes: 64 << 10, least_saving: 0, least_window: 1 },
+            bundles: Allowance {
+                held_bytes: 64 << 10,
+                ahead_bytes: 32 << 10,
+                least_saving: 0,
+                least_window: 1,
+            },
             list_len: 16,
             votes_per_party: 12,
             complaints_at_once: 2,

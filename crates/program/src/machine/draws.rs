@@ -2,7 +2,8 @@
 //!
 //! A group is begun only when every group that ends before its first layer is done. So the groups
 //! in hand all span one layer, and the compiler has bounded those. The next group is drawn while steps
-//! are in flight, as fast as the oldest in hand is used up, so that it delays no opening.
+//! are in flight, as fast as the oldest in hand is used up and as far as there is room, so that it
+//! delays no opening.
 
 use crate::bundles::Bundles;
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,7 +57,20 @@ impl Draws {
         let group = bundles.groups.get(self.next)?;
         let (_, opened) = self.in_hand.first_key_value()?;
         // The step in flight is likely to open one operand more.
-        self.up_to(group.len * (opened.len() + 1) / bundles.pattern.masks())
+        let timely = group.len * (opened.len() + 1) / bundles.pattern.masks();
+        let fitting = bundles.room?.saturating_sub(self.held(bundles)) / bundles.pattern.columns();
+        self.up_to(timely.min(fitting))
+    }
+
+    /// The elements that the groups in hand still need: each unfinished product, and its masks.
+    fn held(&self, bundles: &Bundles) -> usize {
+        let of_group = |(&group, opened): (&usize, &BTreeSet<usize>)| {
+            let is_unfinished = |pair: &[usize; 2]| pair.iter().any(|mask| !opened.contains(mask));
+            let pairs: Vec<_> = bundles.pattern.pairs().filter(is_unfinished).collect();
+            let masks: BTreeSet<_> = pairs.iter().flatten().collect();
+            (pairs.len() + masks.len()) * bundles.groups[group].len
+        };
+        self.in_hand.iter().map(of_group).sum()
     }
 
     fn up_to(&mut self, end: usize) -> Option<Draw> {

@@ -5,12 +5,53 @@ use crate::bundles::Bundles;
 use crate::compute::GRAIN;
 use crate::gates::multiply::finish_product;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_algebra::ring::{Column, View};
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Hands(BTreeMap<usize, Hand>);
+pub(super) struct Hands {
+    groups: BTreeMap<usize, Hand>,
+    coming: Option<Coming>,
+}
+
+/// The one group that is partly drawn. Its columns take memory only as far as they are filled, and no
+/// more of them is saved.
+#[derive(Deserialize)]
+#[serde(from = "Drawn")]
+struct Coming {
+    /// The masks, and then their products.
+    columns: Vec<Column>,
+    drawn: usize,
+}
+
+/// What is saved of it.
+#[derive(Serialize, Deserialize)]
+struct Drawn {
+    group_len: usize,
+    beginnings: Vec<Column>,
+}
+
+impl Serialize for Coming {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let group_len = self.columns.first().map_or(0, Column::len);
+        let beginning = |column: &Column| column.part(0..self.drawn).to_column();
+        let beginnings = self.columns.iter().map(beginning).collect();
+        Drawn { group_len, beginnings }.serialize(serializer)
+    }
+}
+
+impl From<Drawn> for Coming {
+    fn from(Drawn { group_len, beginnings }: Drawn) -> Self {
+        let whole = |beginning: &Column| {
+            let mut column = Column::zeros(beginning.modulus(), group_len.max(beginning.len()));
+            column.part_mut(0..beginning.len()).copy_from(beginning);
+            column
+        };
+        let drawn = beginnings.first().map_or(0, Column::len);
+        Self { columns: beginnings.iter().map(whole).collect(), drawn }
+    }
+}
 
 /// One group's bundles. Each column is freed after its last use.
 #[derive(Serialize, Deserialize)]
@@ -25,32 +66,36 @@ struct Hand {
 impl Hands {
     pub fn draw(&mut self, bundles: &Bundles, draw: &Draw, columns: &[Column]) {
         let len = bundles.groups[draw.group].len;
-        let zeros =
-            |count| (0..count).map(|at| (at, Column::zeros(bundles.modulus, len))).collect();
-        let hand = self.0.entry(draw.group).or_insert_with(|| Hand {
-            masks: zeros(bundles.pattern.masks()),
-            products: zeros(bundles.pattern.products()),
-            opened: BTreeMap::new(),
+        let coming = self.coming.get_or_insert_with(|| Coming {
+            columns: columns.iter().map(|_| Column::zeros(bundles.modulus, len)).collect(),
+            drawn: 0,
         });
-        let own: Vec<_> = hand.masks.values_mut().chain(hand.products.values_mut()).collect();
-        own.into_par_iter()
-            .zip(columns)
+        assert_eq!(coming.drawn, draw.entries.start, "groups are drawn one by one, in order");
+        coming.drawn = draw.entries.end;
+        (&mut coming.columns, columns)
+            .into_par_iter()
             .for_each(|(own, drawn)| own.part_mut(draw.entries.clone()).copy_from(drawn));
+        if let Some(whole) = self.coming.take_if(|coming| coming.drawn == len) {
+            let mut columns = whole.columns.into_iter();
+            let masks = columns.by_ref().take(bundles.pattern.masks()).enumerate().collect();
+            let products = columns.enumerate().collect();
+            self.groups.insert(draw.group, Hand { masks, products, opened: BTreeMap::new() });
+        }
     }
 
     pub fn mask(&self, group: usize, mask: usize) -> View<'_> {
-        self.0[&group].masks[&mask].view()
+        self.groups[&group].masks[&mask].view()
     }
 
     pub fn opened(&mut self, group: usize, mask: usize) -> &mut Column {
-        let hand = self.0.get_mut(&group).expect("the group is in hand");
+        let hand = self.groups.get_mut(&group).expect("the group is in hand");
         let like = &hand.masks[&mask];
         hand.opened.entry(mask).or_insert_with(|| Column::zeros(like.modulus(), like.len()))
     }
 
     /// The product of a pair's operands, which have both been opened whole.
     pub fn multiply(&mut self, bundles: &Bundles, group: usize, pair: usize) -> Column {
-        let hand = self.0.get_mut(&group).expect("the group is in hand");
+        let hand = self.groups.get_mut(&group).expect("the group is in hand");
         let mut product = hand.products.remove(&pair).expect("a product is finished once");
         let blocks = product.view_mut().chunks_mut(GRAIN);
         blocks.into_par_iter().enumerate().for_each(|(nth, block)| {
@@ -65,7 +110,7 @@ impl Hands {
         hand.masks.retain(|mask, _| needed.contains(mask));
         hand.opened.retain(|mask, _| needed.contains(mask));
         if needed.is_empty() {
-            self.0.remove(&group);
+            self.groups.remove(&group);
         }
         product
     }

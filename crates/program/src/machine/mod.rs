@@ -24,7 +24,7 @@ use task::Sent;
 use tidewater_algebra::ring::{Column, Demand, Stock};
 use tidewater_base::{Digest, codec};
 
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 
 /// How work is cut into steps. All parties must have the same, or they would put one item of stock on
 /// different gates.

@@ -12,11 +12,15 @@ const AMPLE: usize = 1 << 30;
 
 /// A program over the secret arrays `x`, `y` and `z`.
 fn plan(body: &str, held_bytes: usize) -> Plan {
+    plan_ahead(body, held_bytes, 0)
+}
+
+fn plan_ahead(body: &str, held_bytes: usize, ahead_bytes: usize) -> Plan {
     let source = format!(
         "axis k = {LANES}  input a[k]: field  input b[k]: field  input c[k]: field
          let x = sum(a, bank)  let y = sum(b, bank)  let z = sum(c, bank)  {body}"
     );
-    let allowance = Allowance { held_bytes, least_saving: 0, ..Allowance::default() };
+    let allowance = Allowance { held_bytes, ahead_bytes, least_saving: 0, ..Allowance::default() };
     compile_within(job(&source).into(), 2, allowance).unwrap()
 }
 
@@ -123,9 +127,8 @@ fn what_is_held_stays_within_the_allowance() {
     let held_bytes = 9 * LANES * 8;
     let saved = |held_bytes| checked(&plan(chain, held_bytes), &mut || 5, 8 * 37).most_saved;
     assert_eq!(bundles(&plan(chain, held_bytes)).unwrap().0.products(), 4);
-    // A chain also holds the opened values of two operands at a time. The next group's columns are
-    // saved whole, although they are filled, and take memory, only as those in hand are freed.
-    let bound = saved(0) + 2 * held_bytes + 2 * LANES * 8;
+    // A chain also holds the opened values of two operands at a time.
+    let bound = saved(0) + held_bytes + 2 * LANES * 8;
     assert!(saved(held_bytes) <= bound && saved(AMPLE) > 2 * bound);
 
     let side_by_side = "let p = x  let total = x
@@ -139,7 +142,8 @@ fn what_is_held_stays_within_the_allowance() {
 fn only_the_first_group_is_drawn_while_no_step_is_in_flight() {
     let chain = "let p = x  let q = y  repeat 12 { let r = p * q  q = p  p = r }
                  output o: field = sum(p)";
-    let plan = plan(chain, 9 * LANES * 8);
+    // The last product in hand still has its own column and two masks.
+    let plan = plan_ahead(chain, 9 * LANES * 8, 3 * LANES * 8);
     assert_eq!(triples_and_bundles(&plan), [0, 3 * LANES as u64]);
     assert_eq!(checked(&plan, &mut || 5, AMPLE).taken_at_rest, LANES as u64);
 }

@@ -7,7 +7,10 @@ use tidewater_program::{Allowance, Plan, compile_within};
 
 fn assert_pinned(plan: &Plan, books: &Books, step_bytes: usize, pinned: [&str; 2]) {
     let opened = run(plan, books, &Setup { step_bytes, ..Setup::default() }).steps;
-    let digests = [plan.fingerprint(), Digest::of("test opened", &opened)];
+    assert_digests([plan.fingerprint(), Digest::of("test opened", &opened)], pinned);
+}
+
+fn assert_digests(digests: [Digest; 2], pinned: [&str; 2]) {
     assert_eq!(
         digests.map(|digest| format!("{digest:?}")),
         pinned,
@@ -26,6 +29,24 @@ fn what_is_opened_changes_only_with_the_fingerprint() {
     assert_pinned(&plan(job(source), 2), &books, 16 << 10, ["0c2fcb60", "04d699e1"]);
 }
 
+/// The agenda's own numbers, which no [`Pace`](tidewater_program::Pace) names, bind only here: the
+/// size of a task in a large step, and the count of steps in flight among small ones.
+#[test]
+fn how_a_wide_gate_is_cut_changes_only_with_the_fingerprint() {
+    let source = "axis k = 5000
+                  input x[k]: integer in -1_000_000 .. 1_000_000
+                  output up[k]: integer = sum(x, bank) > 7";
+    let plan = plan(job(source), 2);
+    let books = vec![Some(vec![3; 5000]), None];
+    let opened = [1 << 20, 8 << 10].map(|step_bytes| {
+        run(&plan, &books, &Setup { step_bytes, abreast: 64, ..Setup::default() }).steps
+    });
+    assert_digests(
+        [plan.fingerprint(), Digest::of("test opened", &opened)],
+        ["e8ebb2dd", "574cebc0"],
+    );
+}
+
 /// Two groups are in hand at once, and each takes several draws.
 #[test]
 fn which_bundle_hides_what_changes_only_with_the_fingerprint() {
@@ -36,5 +57,5 @@ fn which_bundle_hides_what_changes_only_with_the_fingerprint() {
     let allowance = Allowance { least_saving: 0, ..Allowance::default() };
     let plan = compile_within(job(source).into(), 2, allowance).unwrap();
     assert_eq!(crate::bundles::bundles(&plan).unwrap().1, 2 * 130);
-    assert_pinned(&plan, &vec![Some((0..260).collect()), None], 2 << 10, ["246faee1", "9326ed5e"]);
+    assert_pinned(&plan, &vec![Some((0..260).collect()), None], 2 << 10, ["e65ea9d3", "9326ed5e"]);
 }

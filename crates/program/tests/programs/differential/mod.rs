@@ -56,7 +56,12 @@ fn setup(rng: &mut ChaCha8Rng, is_small: bool) -> Setup {
 
 /// The plan with a tiny prime for one case in three, where it has one, and otherwise the usual plan.
 fn compile(case: &Case, held_bytes: usize, rng: &mut ChaCha8Rng) -> Result<Plan, Error> {
-    let allowance = Allowance { held_bytes, least_saving: 0, least_window: pick(rng, &[1, 1, 3]) };
+    let allowance = Allowance {
+        held_bytes,
+        ahead_bytes: held_bytes / 4,
+        least_saving: 0,
+        least_window: pick(rng, &[1, 1, 3]),
+    };
     let over = |prime| {
         compile_over(case.job("").into(), case.banks(), allowance, Modulus::power(prime, 1))
     };
