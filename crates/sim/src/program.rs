@@ -23,6 +23,8 @@ pub struct Program {
     pub matrices: bool,
     /// A comparison, which takes digits and powers.
     pub comparison: bool,
+    /// Alerts against a limit far below their range, which take the window gate.
+    pub alerts: bool,
     /// An output that only its own bank may read.
     pub private: bool,
 }
@@ -52,6 +54,7 @@ impl Program {
                 "axis i = 8  axis j = 8  output gram[i, j]: integer = dot(a + index(i), a * index(j), lane)",
             ),
             (self.comparison, "output positive: integer = sum(a, lane) > 0"),
+            (self.alerts, "output alert[lane]: integer = abs(a * 1_000_000_000) > 1_500_000_000"),
             (self.private, "private output own[bank]: integer = sum(x, lane) * sum(a, lane) + 7"),
         ];
         for (_, line) in parts.iter().filter(|(on, _)| *on) {
@@ -82,6 +85,7 @@ impl Program {
                     .collect(),
             ),
             (self.comparison, vec![Some((total > 0).into())]),
+            (self.alerts, lanes(&|k| (a[k].abs() > 1).into())),
             (self.private, (0..books.len()).map(own).collect()),
         ];
         parts.into_iter().filter(|(on, _)| *on).map(|(_, values)| values).collect()

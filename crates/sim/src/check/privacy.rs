@@ -128,6 +128,10 @@ impl Privacy {
             if entry.spans.keys().any(is_bundle) && !self.assigned.contains_key(&entry.lot) {
                 tally.count("lots of bundles");
             }
+            let is_window = |item: &Item| matches!(item, Item::Blinded { .. });
+            if entry.spans.keys().any(is_window) && !self.assigned.contains_key(&entry.lot) {
+                tally.count("lots for windows");
+            }
             let place = (session.online.attempt.id, entry.spans.clone());
             let once = *self.assigned.entry(entry.lot).or_insert(place.clone()) == place;
             let mut spans = entry.spans.iter();

@@ -190,8 +190,11 @@ impl Draw {
             squares: self.one_in(2),
             powers: false,
             comparison: self.one_in(4),
+            alerts: false,
             private: self.one_in(2),
         };
+        // An alert takes hundreds of products, so only short arrays get them.
+        let program = Program { alerts: program.comparison && program.lanes <= 20, ..program };
         let abstain = self.theme != Theme::Attrition && self.one_in(6);
         let abstainers = if abstain { self.some_of(living, spare) } else { set([]) };
         let fate = match self.dice.random_range(0..12) {

@@ -44,6 +44,7 @@ const SUMS: Program = Program {
     squares: false,
     powers: false,
     comparison: false,
+    alerts: false,
     private: false,
 };
 /// Needs one lot of triples, and passes checkpoints.

@@ -43,6 +43,7 @@ fn crashes_and_lost_disks_break_no_promise() {
 fn all_faults_at_once_break_no_promise_at_any_size() {
     let tally = all_pass(0..30, |seed| run(seed, Mix::All, 13));
     assert_seen(&tally, &["liars caught", "empty disks", "answers given again", "lots of bundles"]);
+    assert_seen(&tally, &["lots for windows"]);
 }
 
 #[test]

@@ -197,22 +197,14 @@ fn a_lone_vote_to_abandon_and_t_deaths_at_any_moment_cost_no_result() -> Outcome
 /// Its peers erase their shares once they have the certificate, so it has nothing to wait for.
 #[test]
 fn a_party_that_the_evaluation_leaves_behind_has_the_result_a_round_trip_later() -> Outcome {
-    let scenario = Scenario::calm(7, 1, &[PRODUCTS]);
-    let proposal = scenario.proposal(0);
-    let mut world = World::new(scenario);
-    let limits = world.limits(6);
-    let steps = limits.compile(&proposal, 7).unwrap().outline(limits.pace(false)).count() as u64;
-    world.play([Step::Deafen(set([6]), Traffic::Steps)])?;
+    let mut world = World::new(Scenario::calm(7, 1, &[PRODUCTS]));
+    // With the checkpoints' blobs it would replay some steps.
+    world.play([Traffic::Steps, Traffic::Blobs].map(|traffic| Step::Deafen(set([6]), traffic)))?;
     let has_result = |world: &World, party| !world.status(party).unwrap().delivered.is_empty();
     world.run_until(|world| (0..6).any(|party| has_result(world, party)))?;
     let first = world.now();
-    // It may replay a checkpoint meanwhile, but it never comes to the end by itself.
-    let mut replayed = 0;
-    world.run_until(|world| {
-        replayed = session(world, 6, 0).map_or(replayed, |session| session.step);
-        has_result(world, 6)
-    })?;
-    assert!(replayed < steps, "{replayed} of {steps} steps");
+    assert_eq!(session(&world, 6, 0).unwrap().step, 0);
+    world.run_until(|world| has_result(world, 6))?;
     assert!(world.now() - first < ms(300), "{:?}", world.now() - first);
     Ok(())
 }
