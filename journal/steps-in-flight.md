@@ -106,7 +106,39 @@ One run each on 100 machines, with windows:
 | The yardstick | 32 s | 29.9 s | 31.5 s |
 
 Both times one slow machine was last by itself. In the large night it reached the last step a quarter of a second after its peers had the certificate and had erased
-their shares. It then took 3 s to get the outcome from one of them, and we have not found why. In the yardstick it was ten layers behind.
+their shares. It then took 3 s to get the outcome from one of them. In the yardstick it was ten layers behind. See [the last bank](#the-last-bank).
 
 We aimed at 30 s for the yardstick, and missed. Its layers take 0.67 s against a floor of 0.57. The four that begin a group fell from 1.3 s to 0.92: they no
 longer wait for bundles, but open two operands. More would need one layer's chunks to overlap the next layer's, and the agenda knows only whole arrays.
+
+## The last bank
+
+We read both causes from the logs, which record neither links' rates nor the length of a turn. So each is the likeliest reading, and neither cure has run on 100 machines.
+
+**The large night.** The 3.0 s looked like the wait before a second source is asked. But then the result would have come a round trip and a transfer later still.
+So the first source delivered. An outcome takes two bytes an entry, 4.1 MB here, and came over one link, at about 12 Mbit/s. A link starts at 100 Mbit/s and is cut when its
+receiver falls behind, so the bank that must fetch is the one with the slowest links.
+
+| Option | Verdict |
+| --- | --- |
+| Peers serve the last steps a while longer | It puts off the erasure, and helps only a bank that is one step behind |
+| Compress the outcome | It helps flags, and no totals |
+| Fragments under a signed root | A wrong one would convict its sender. But it changes the verdict, which outlives releases |
+| **Stripes from up to 16 signers, beside the whole from one** | Chosen. One wrong or missing stripe costs the gain, and leaves the time as it was. The bank takes in up to twice the outcome |
+
+In the simulator, at 7 banks on throttled links, the whole took 2.2 s. The test requires under 1.3 s with stripes.
+
+**The yardstick.** The outcome is small. The bank delivered it 55 ms after it had rebuilt a checkpoint of 30 MB, 1.5 s after its peers. That is less than a round trip, so it
+had asked before, and the rebuilding held its engine up. Now nothing is replayed once the certificate is there. A rebuilding that has begun still takes one long turn.
+And that bank replayed more slowly than its peers ran, which we have not cured.
+
+## A second reading
+
+A model that wrote none of this read the agenda, the restore, the checkpoints and the work before the seal. It found no way for an item to mask two values, or for a step to leave before
+the seal. That is no audit. It found two lesser faults.
+
+- **Two numbers of the agenda were pinned by nothing.** The size of a task and the count of steps in flight decide which gate takes which item, and are not part of the pace.
+  The pinned runs were too small to reach either: both passed with either number changed. A wide gate is now pinned too.
+- **Early draws had no bound but a whole group**, and the next group was saved at full length, zeros and all. The allowance's test had been doubled to pass. Now only what is drawn is saved,
+  and draws stop at the allowance plus `ahead_bytes`, so the test has its old bound again. With no room ahead, the yardstick would draw 9% of each group while nothing travels. With 32 MiB it
+  draws as before. Both figures are calculated.

@@ -280,6 +280,11 @@ impl Plan {
         ids.iter().map(|&id| self.nodes()[id].len).sum()
     }
 
+    /// The entries of all outputs together.
+    pub fn output_len(&self) -> usize {
+        self.circuit().outputs.iter().map(|output| self.nodes()[output.value].len).sum()
+    }
+
     pub(crate) fn circuit(&self) -> &Circuit {
         &self.0.circuit
     }

@@ -172,6 +172,8 @@ pub struct Tuning {
     pub rebuilt_bytes: u64,
     /// The lost fragments that are sought at once.
     pub regained_at_once: usize,
+    /// An outcome is fetched from one more peer at once for each this many entries.
+    pub stripe_entries: usize,
     /// The filers' receipts that are gathered at once.
     pub receipts_at_once: usize,
 }
@@ -188,6 +190,7 @@ impl Default for Tuning {
             hearings_at_once: 8,
             rebuilt_bytes: 32 << 20,
             regained_at_once: 16,
+            stripe_entries: 1 << 15,
             receipts_at_once: 64,
         }
     }
@@ -285,6 +288,7 @@ impl Limits {
                 hearings_at_once: 1,
                 rebuilt_bytes: 8 << 10,
                 regained_at_once: 4,
+                stripe_entries: 128,
                 receipts_at_once: 4,
                 ..Tuning::default()
             },

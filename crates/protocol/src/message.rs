@@ -98,6 +98,10 @@ impl Request {
             Self::Session(session::Request::Horizon(place)) => {
                 session::Request::Horizon(Place { sequence: 0, ..*place }).into()
             }
+            // The whole outcome is read for any stripe, and an honest peer asks for only one.
+            Self::Session(session::Request::Stripe { place, .. }) => {
+                session::Request::Stripe { place: *place, index: 0, count: 0 }.into()
+            }
             _ => self.clone(),
         }
     }

@@ -35,9 +35,11 @@ impl Lie for WrongOutput {
     ) -> Option<Bytes> {
         match of {
             Request::Session(session::Request::Signature(_)) => self.serve(scene, to, of),
-            Request::Session(session::Request::Outcome(_) | session::Request::Results(_)) => {
-                scene.spoilt(truth, 0)
-            }
+            Request::Session(
+                session::Request::Outcome(_)
+                | session::Request::Results(_)
+                | session::Request::Stripe { .. },
+            ) => scene.spoilt(truth, 0),
             Request::Session(session::Request::Certificate(_)) => {
                 let mut certificate: Certificate = codec::decode(&truth)?;
                 certificate.statement.outcome = OUTCOME;

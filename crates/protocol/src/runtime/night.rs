@@ -106,6 +106,10 @@ impl Night {
         }
     }
 
+    pub fn note_certificate(&mut self) {
+        self.evaluation.note_certificate();
+    }
+
     /// Does what can be done, and returns the outcome when it is first known.
     pub fn advance(
         &mut self,

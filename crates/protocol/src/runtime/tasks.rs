@@ -39,6 +39,9 @@ impl Tasks {
             let plan = self.proposals.agreed_plan(cx.limits, &session.terms);
             let work = self.works.entry(session.id).or_insert_with(|| Night::new(cx, session));
             let carrier = self.carriers.entry(session.id).or_default();
+            if self.results.is_certified(session) {
+                work.note_certificate();
+            }
             let outcome = work.advance(cx, session, plan, self.desk.filings(session), carrier);
             for seat in carrier.folded.drain(..) {
                 self.receipts.seek(session.terms.proposal, seat);

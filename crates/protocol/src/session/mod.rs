@@ -67,10 +67,22 @@ pub enum Request {
     Abandonment(u64),
     /// Which results of this one's roster the peer has, and which of those it has discarded.
     Horizon(Place),
+    /// One of several even stripes of an outcome.
+    Stripe {
+        /// The outcome's place.
+        place: Place,
+        /// Which stripe, from 0.
+        index: u8,
+        /// How many there are.
+        count: u8,
+    },
 }
 
 impl Request {
     pub(crate) fn is_bulk(&self) -> bool {
-        matches!(self, Self::Proposal(_) | Self::Outcome(_) | Self::Results(_))
+        matches!(
+            self,
+            Self::Proposal(_) | Self::Outcome(_) | Self::Results(_) | Self::Stripe { .. }
+        )
     }
 }

@@ -24,6 +24,10 @@ pub(crate) struct Pursuit {
 }
 
 impl Pursuit {
+    pub fn asked(&self) -> PartySet {
+        self.asked
+    }
+
     /// Fetches the document with this digest from any of `holders`.
     pub fn document(
         &mut self,

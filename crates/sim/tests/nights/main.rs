@@ -14,6 +14,7 @@ mod filers;
 mod handover;
 mod idle;
 mod inputs;
+mod laggards;
 mod lateness;
 mod lies;
 mod noise;

@@ -45,7 +45,11 @@ impl Results {
         // Peers stop answering once they have the certificate, so the own evaluation may never end.
         let is_due = certified.is_some() || self.chain.outcomes.get(&sequence) == Some(&outcome);
         require(is_due || cx.after(&mut self.signing.patience, cx.wait(Wait::OwnOutcome)))?;
-        self.chain.obtain_outcome(cx, outcome, holders)?;
+        if self.chain.obtain_outcome(cx, outcome, holders).is_none() {
+            let plan = proposals.plan(session.terms.proposal)?;
+            self.chain.stripe_outcome(cx, holders, plan.output_len());
+            return None;
+        }
         self.chain.complete(cx, &self.term, proposals)?;
         for (signer, (outcome, _)) in &self.signing.signed {
             check_signer(cx, &self.chain.verdicts[sequence as usize], *signer, *outcome);

@@ -11,6 +11,7 @@ mod past;
 mod prospect;
 mod serve;
 mod signatures;
+mod stripes;
 #[cfg(test)]
 mod tests;
 
@@ -112,6 +113,12 @@ impl Results {
 
     pub fn has_outcome(&self, session: &Session) -> bool {
         session.sequence.is_some_and(|sequence| self.chain.outcomes.contains_key(&sequence))
+    }
+
+    /// Whether its certificate is here, and only the outcome or the proposal is awaited.
+    pub fn is_certified(&self, session: &Session) -> bool {
+        let next = self.chain.next.as_ref();
+        next.is_some_and(|next| Some(next.statement.sequence) == session.sequence)
     }
 
     /// Whether a session of this name was delivered here, or cancelled.

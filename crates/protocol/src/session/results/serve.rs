@@ -1,6 +1,6 @@
 //! What a party tells its peers of results: documents, certificates and its own signatures.
 
-use super::{Results, chain::Chain};
+use super::{Results, chain::Chain, stripes};
 use crate::{
     Acceptance, Purpose, Request, Statement, Verdict,
     ledger::Dealing,
@@ -25,6 +25,15 @@ impl Results {
                 match self.chain_for(view, place.roster, asker) {
                     Some(chain) => chain.outcome(view.disk, place.sequence).into(),
                     None => Serve::NotYou,
+                }
+            }
+            Request::Session(session::Request::Stripe { place, index, count }) => {
+                let whole = session::Request::Outcome(place).into();
+                match self.serve(view, &whole, asker) {
+                    Serve::Now(outcome) => {
+                        stripes::cut(&outcome, index, count).map_or(Serve::Never, Serve::Now)
+                    }
+                    other => other,
                 }
             }
             Request::Session(session::Request::Results(from)) => {
