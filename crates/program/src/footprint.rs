@@ -13,14 +13,17 @@ use tidewater_base::Committee;
 
 /// What a node uses for the smallest session.
 const LEAST_MEMORY: u64 = 128 << 20;
-/// The most that lots in the making, stock that is read ahead and a step's openings hold.
-const MOST_WORKING_MEMORY: u64 = 768 << 20;
 /// What a node sends for each bank in the smallest session: the log, the headers and the checks.
 const SENT_FOR_EACH_BANK: u64 = 400 << 10;
 /// What it keeps of those, for each pair of banks.
 const BYTES_FOR_EACH_PAIR: u64 = 4 << 10;
+/// What a node sends for each bank and each filer's book, besides shares: the docket and the votes.
+const SENT_FOR_EACH_DOCKET: u64 = 512;
+/// The default size of a carrier's spool.
+const MOST_SPOOLED: u64 = 8 << 30;
 
 /// One node's needs for one session, in bytes, if every bank files once and none is at fault.
+/// Every filer files once too, and each bank carries an equal share of their books.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Footprint {
     /// Its peak memory. Most measured peaks have been from two thirds to four thirds of this.
@@ -47,11 +50,32 @@ impl Footprint {
     pub const STEP: u64 = 32 << 20;
     /// The most that the steps in flight open together, in a session that is not cold.
     pub const FLIGHT: u64 = 8 * Self::STEP;
+    /// The most that lots in the making hold. The ledger may open 18 of 64 MiB at once, and each
+    /// is held twice while it is dealt.
+    pub const MOST_IN_LOTS: u64 = 2304 << 20;
+    /// How far a cold session's stock of each kind runs ahead.
+    pub const WINDOW: u64 = 176 << 20;
+    /// The windows that all its kinds share.
+    pub const WINDOWS: u64 = 2;
+    /// The most finished stock that stays in memory.
+    pub const MOST_RESIDENT: u64 = 240 << 20;
+    /// The filers' books that one bank deals at once.
+    pub const CARRIED_AT_ONCE: u64 = 4;
+    /// The filers' books that wait for no more before they are folded.
+    pub const FULL_TRANCHE: u64 = 256;
 
     /// The needs of a session that is cold, or not.
     pub fn when(self, cold: bool) -> Self {
         if cold { Self { memory: self.cold_memory, disk: self.cold_disk, ..self } } else { self }
     }
+}
+
+/// What filers add to one node's needs, in bytes.
+#[derive(Default)]
+struct ForFilers {
+    memory: u64,
+    disk: u64,
+    sent: u64,
 }
 
 impl Plan {
@@ -61,7 +85,13 @@ impl Plan {
         let dealt = ring::bytes(&self.sections().concat()) as u64;
         let (inputs, Cost { demand, opened_bytes: opened, .. }) =
             (dealt * (n - t - 1), self.cost());
-        let making: u64 = demand.iter().map(|(item, count)| sent_to_make(item) * count).sum();
+        let each_kind = || demand.iter().map(|(item, count)| sent_to_make(item) * count);
+        let making: u64 = each_kind().sum();
+        let lots = making.min(Footprint::MOST_IN_LOTS);
+        // The lots that fill a window take about three times its room.
+        let filling = 3 * Footprint::WINDOW;
+        let in_windows: u64 = each_kind().map(|making| making.min(filling)).sum();
+        let cold_lots = in_windows.min(Footprint::WINDOWS * filling);
 
         let (result, entries) = self.result_size();
         let total = |ids: &[NodeId], size: fn(&Node) -> u64| {
@@ -69,33 +99,59 @@ impl Plan {
         };
         let checking =
             total(&self.layout().for_verifier, held) + total(&self.layout().gathers, held);
+        let filers = self.for_filers().map(|theirs| theirs.filers_needs()).unwrap_or_default();
         // A dealer holds its figures in the clear, and every party's shares until they are sent.
         // Meanwhile as much comes in from the others, and waits to be checked.
         let filing =
             total(&self.layout().for_prover, in_clear) + 4 * dealt + inputs * 5 / 2 + checking;
+        let books = filing + filers.memory;
         // The wires are saved from time to time, which copies them.
         let wires = self.most_in_wires();
         let finishing = 2 * (entries * size_of::<Option<i128>>() as u64 + result);
-        let working = MOST_WORKING_MEMORY.min(making * 5 / 2 + 4 * opened);
+        // The items come to about half of what was sent to make them.
+        let resident = Footprint::MOST_RESIDENT.min(making / 2);
+        let step = 4 * opened.min(Footprint::STEP);
         let overhead = n * n * BYTES_FOR_EACH_PAIR;
         // The job is held decoded, encoded, and indexed by its labels or beside the result.
         let tables = 3 * self.job_bytes();
-        let lasting = overhead + inputs * 3 / 2 + 2 * wires + 2 * result;
+        let lasting = overhead + inputs * 3 / 2 + 2 * wires + 2 * result + filers.disk;
         let passing = making + opened;
-        // `working` has one step. Each further one in flight holds its shares and its masks.
+        // Each further step in flight holds its shares and its masks.
         let in_flight = self.widest_layer().min(Footprint::FLIGHT);
         let further_steps = 2 * in_flight.saturating_sub(Footprint::STEP);
-        let throughout = LEAST_MEMORY + overhead + tables + working;
-        let evaluating = 2 * wires + finishing;
+        let throughout = LEAST_MEMORY + overhead + tables;
+        let evaluating = 2 * wires + finishing + resident + step;
         Footprint {
-            memory: throughout + filing.max(evaluating + further_steps),
-            cold_memory: throughout + filing.max(evaluating),
+            memory: throughout + peak([books, lots, evaluating + further_steps]),
+            cold_memory: throughout + peak([books, cold_lots, evaluating]),
             disk: lasting + passing,
             cold_disk: lasting + passing.min(Footprint::MOST_KEPT_WHEN_COLD),
             // An opened value goes through a relay, and the transport adds a tenth.
-            sent: n * SENT_FOR_EACH_BANK + (inputs + making + 2 * opened) * 11 / 10,
+            sent: n * SENT_FOR_EACH_BANK + (inputs + making + 2 * opened + filers.sent) * 11 / 10,
             result,
             work: self.nodes().iter().map(|node| node.len as u64).sum(),
+        }
+    }
+
+    /// What filers take of each node. This plan must be their side.
+    fn filers_needs(&self) -> ForFilers {
+        let (n, t) = (self.banks() as u64, Committee { n: self.banks() }.t() as u64);
+        let seats = self.register().len() as u64;
+        let [dealt, total, queries] = [self.sections().concat(), self.totals(), self.queries()]
+            .map(|extents| ring::bytes(&extents) as u64);
+        // A packet has shares for all but the t banks that get a seed.
+        let packet = dealt * (n - t);
+        let carried = seats.div_ceil(n);
+        // Every carrier may complete its books after a tranche is full.
+        let tranche = seats.min(Footprint::FULL_TRANCHE + n * Footprint::CARRIED_AT_ONCE);
+        // A fold makes a mask for the total, and opens the total through a relay.
+        let folding = seats.div_ceil(Footprint::FULL_TRANCHE) * 4 * total;
+        ForFilers {
+            // While a carrier's packets leave, as much comes in from the others.
+            memory: 2 * packet * carried.min(Footprint::CARRIED_AT_ONCE) + 4 * tranche * queries,
+            // Packets come faster than they are dealt. A book's shares are kept until its fold.
+            disk: MOST_SPOOLED.min(carried * packet) + tranche * dealt,
+            sent: carried * packet + seats * (n * SENT_FOR_EACH_DOCKET + 2 * queries) + folding,
         }
     }
 
@@ -132,7 +188,10 @@ impl Plan {
             bytes += names as u64 + 8 + node.len as u64 * u64::from(1 + (bits + 1).div_ceil(7));
             entries += node.len as u64;
         }
-        (bytes, entries)
+        // The list of seats has five entries for each filer, two of them the halves of a digest.
+        let seats = self.register().len() as u64;
+        let list = if seats == 0 { 0 } else { 24 + 48 * seats };
+        (bytes + list, entries + 5 * seats)
     }
 
     /// The most that the joint nodes hold at once. Each is computed as early as it can be, and kept
@@ -165,6 +224,14 @@ impl Plan {
         }
         most
     }
+}
+
+/// The peak memory of a session whose phases would each hold this much alone. The phases follow
+/// one another on the link and reuse each other's buffers, so they overlap only in part.
+fn peak(mut phases: [u64; 3]) -> u64 {
+    phases.sort_unstable();
+    let [_, second, largest] = phases;
+    largest + second / 4
 }
 
 fn in_clear(node: &Node) -> u64 {

@@ -9,7 +9,7 @@ use tidewater_program::library::{
 };
 use tidewater_program::{Filer, Job, Outcome, Plan, compile, limits::MAX_SEATS};
 
-fn register(seats: usize) -> Vec<Filer> {
+pub fn register(seats: usize) -> Vec<Filer> {
     let filer = |seat| Filer { name: format!("f {seat}"), key: PublicKey(Digest::of("", &seat).0) };
     (0..seats).map(filer).collect()
 }

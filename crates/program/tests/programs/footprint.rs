@@ -1,9 +1,12 @@
 //! The estimate of what a run takes, against what runs do take.
 
 use crate::clearing::Night;
+use crate::filers::register;
 use crate::harness::{Books, Setup, job, plan, run};
-use tidewater_base::codec;
-use tidewater_program::library::Disclosure;
+use tidewater_base::{Digest, codec};
+use tidewater_evidence::Seat;
+use tidewater_program::library::{Disclosure, clearing, with_filers, yardstick};
+use tidewater_program::{Footprint, Plan, Status};
 
 #[test]
 fn arrays_that_are_held_together_count_together_although_nothing_is_opened() {
@@ -57,7 +60,14 @@ fn a_cold_session_needs_only_the_disk_that_it_keeps() {
     // A run of it peaked at 790 MiB.
     assert!(warm > 3000 && (790..1200).contains(&cold), "{warm} and {cold}");
     assert!(plan.explain().contains("GB if cold"));
-    // Its layers are narrow, so a warm session has no further steps in flight.
+}
+
+#[test]
+fn narrow_layers_have_no_further_steps_in_flight() {
+    let source = "input x: field\naxis lane = 100000\nlet a = sum(x, bank) + index(lane)\n\
+                  repeat 100 { a = a * a }\noutput o: field = sum(a)\n";
+    let plan = plan(job(source), 4);
+    assert!(plan.cost().opened_bytes > 2 * Footprint::STEP);
     assert_eq!(plan.footprint().memory, plan.footprint().cold_memory);
 }
 
@@ -79,4 +89,73 @@ fn a_large_catalogue_counts_towards_the_memory() {
         plan(job, 4).footprint().memory
     };
     assert!(memory(110) - memory(10) >= 2_000_000);
+}
+
+fn comparisons(count: usize) -> Plan {
+    let source = format!(
+        "input x: integer in 0 .. 1000000000000\naxis lane = {count}\n\
+         let a = sum(x, bank) + index(lane)\noutput o: integer = sum(a > 500000)\n"
+    );
+    plan(job(&source), 4)
+}
+
+/// The default night, with the lab's labels and a hundred cells to a group.
+fn night(banks: usize, cells: usize, filers: usize) -> Plan {
+    let (level, groups) = (Disclosure::Groups, cells / 100);
+    let labels = |count: usize| (0..count).map(|label| format!("{label:07}")).collect();
+    let group_of = (0..cells).map(|cell| (cell % groups) as u32).collect();
+    let limits = (0..cells).map(|cell| 1_000_000_000 + cell as i128).collect();
+    let job = clearing(level, labels(cells), labels(groups), group_of, limits);
+    plan(if filers == 0 { job } else { with_filers(job, level, &register(filers)) }, banks)
+}
+
+/// Approval allows for an estimate that is a third too low. One that is too high refuses good jobs.
+#[track_caller]
+fn assert_near(estimate: u64, measured_mib: u64) {
+    let percent = 100 * (estimate >> 20) / measured_mib;
+    assert!((85..=130).contains(&percent), "{} MiB against {measured_mib}", estimate >> 20);
+}
+
+#[test]
+fn the_memory_follows_the_lots_in_flight_up_to_their_cap() {
+    assert_near(comparisons(100_000).footprint().memory, 334);
+    assert_near(comparisons(1_000_000).footprint().memory, 1932);
+    assert_near(comparisons(2_000_000).footprint().memory, 2254);
+    assert_near(plan(yardstick(100, 50_000_000, 40), 100).footprint().memory, 1736);
+}
+
+#[test]
+fn a_cold_session_holds_the_lots_for_a_window_of_each_kind() {
+    assert_near(comparisons(1_000_000).footprint().cold_memory, 1390);
+    assert_near(plan(yardstick(4, 50_000_000, 40), 4).footprint().cold_memory, 702);
+}
+
+#[test]
+fn books_and_lots_do_not_peak_together() {
+    assert_near(night(4, 200_000, 0).footprint().memory, 620);
+    assert_near(night(100, 200_000, 0).footprint().memory, 789);
+    assert_near(night(100, 2_000_000, 0).footprint().memory, 3383);
+}
+
+#[test]
+fn filers_count_towards_the_memory_the_disk_and_the_bytes_sent() {
+    let needs = night(100, 200_000, 2000).footprint();
+    assert_near(needs.memory, 1494);
+    assert_near(needs.disk, 4129);
+    assert_near(needs.cold_disk, 4129);
+    assert_near(needs.sent, 3832);
+    // A carrier deals only a few books at once, however many wait in its spool.
+    let more = night(100, 200_000, 10_000).footprint();
+    assert!(more.memory < needs.memory + (16 << 20) && more.sent > 4 * needs.sent);
+}
+
+#[test]
+fn no_list_of_seats_is_larger_than_its_estimate() {
+    let seats = 10_000;
+    let plan = night(4, 100, seats);
+    let mut outcome = plan.evaluate(&vec![Some(vec![0; 100]); 4]);
+    let seat = Seat { book: Digest([0x80; 32]), count: 4, status: Status::Counted };
+    outcome.list_seats(&(0..seats as u32).map(|position| (position, seat)).collect());
+    let (actual, estimate) = (codec::encode(&outcome).len() as u64, plan.footprint().result);
+    assert!(actual <= estimate && estimate < 2 * actual, "{actual} {estimate}");
 }

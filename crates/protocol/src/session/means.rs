@@ -61,6 +61,23 @@ mod tests {
         let windows = limits.windows * limits.window_bytes;
         let checkpoints = limits.replayed_checkpoints as u64 * limits.checkpoint_bytes;
         assert_eq!(Footprint::MOST_KEPT_WHEN_COLD, windows + checkpoints);
+        assert_eq!((Footprint::WINDOW, Footprint::WINDOWS), (limits.window_bytes, limits.windows));
+    }
+
+    #[test]
+    fn the_estimate_has_the_ledgers_lots_in_flight() {
+        let Limits { lot_bytes, lots_at_once, window_bytes, sizing, .. } = Limits::default();
+        let dealt = lot_bytes * lots_at_once as u64;
+        // A lot is held twice while it is dealt, as all of a first round may be.
+        assert_eq!(Footprint::MOST_IN_LOTS, 2 * dealt * sizing.first_round_per_dealt as u64);
+        assert_eq!(Footprint::MOST_RESIDENT, window_bytes + lot_bytes);
+    }
+
+    #[test]
+    fn the_estimate_has_the_caps_on_filers_books() {
+        let caps = Limits::default().filers;
+        assert_eq!(Footprint::CARRIED_AT_ONCE, caps.carried_at_once as u64);
+        assert_eq!(Footprint::FULL_TRANCHE, caps.full_tranche as u64);
     }
 
     #[test]
