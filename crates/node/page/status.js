@@ -133,7 +133,9 @@ function sessionCard(session, { peers, now_unix_ms }) {
     meter("Receipts", session.filed.length, peers.length),
     chips(session.filed, "good"),
     missing.length > 0 && make("p.faint", sealed ? "No accepted book" : "No accepted book yet"),
-    chips(missing, "faint"));
+    chips(missing, "faint"),
+    session.filers && meter("Filers", session.filers.filed, session.filers.registered),
+    session.filers?.pending > 0 && make("p.faint", `Filers' books under way: ${count(session.filers.pending)}`));
 }
 
 function proposalCard({ name, proposal, approved_by }, { quorum }) {

@@ -22,9 +22,9 @@ use tidewater_tables::{Readers, save};
 const NIGHT: &str = "night-1";
 
 /// Four banks that all listen, with an open night whose register has three filers.
-struct Market {
+pub struct Market {
     filers: Vec<Filer>,
-    consortium: Consortium,
+    pub consortium: Consortium,
 }
 
 fn listen(bank: &Bank, config: FilersConfig) {
@@ -38,7 +38,7 @@ fn anywhere() -> FilersConfig {
 }
 
 impl Market {
-    fn open() -> Self {
+    pub fn open() -> Self {
         let mut consortium = Consortium::create(4);
         consortium.banks.iter().for_each(|bank| listen(bank, anywhere()));
         consortium.banks.iter_mut().for_each(Bank::start);
@@ -81,7 +81,7 @@ impl Market {
         filer.kept_night(NIGHT).unwrap()
     }
 
-    fn file(
+    pub fn file(
         &self,
         seat: usize,
         bank: Party,

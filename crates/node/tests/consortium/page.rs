@@ -1,6 +1,6 @@
 //! The status page, in a real browser.
 
-use crate::{browser::Browser, harness::*};
+use crate::{browser::Browser, filers::Market, harness::*};
 use serde_json::json;
 use std::{fs, time::Instant};
 use tidewater_lies::{Liar, Switch};
@@ -152,6 +152,19 @@ fn a_report_on_200_000_cells_is_searched_paged_and_downloaded() {
     browser.post("refresh", json!({}));
     browser.shows("#findings", "783,981.25");
     browser.shows("#rows", "1 to 1 of 1");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn the_page_counts_the_filers_that_have_filed() {
+    let (market, browser) = (Market::open(), Browser::open());
+    let bank = &market.consortium.banks[0];
+    browser.visit(bank, &bank.folder.token().unwrap());
+    browser.shows("#sessions", "Filers");
+    browser.shows("#sessions", "0 of 3");
+    market.file(0, 1, [500, 0, 1], false).unwrap();
+    browser.shows("#sessions", "1 of 3");
+    browser.screenshot("filers.png");
 }
 
 /// Makes the page's requests for these paths wait for ever, as a frozen node does.
