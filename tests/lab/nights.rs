@@ -155,11 +155,13 @@ fn a_private_output_reaches_only_its_own_bank() {
 }
 
 #[test]
-fn the_demo_survives_a_dead_bank_and_a_liar() {
+fn the_demo_survives_a_dead_bank_a_liar_and_a_cheating_filer() {
     let text = Scratch::new().succeed("demo --seed 1");
     for part in [
         "bank-002  absent",
         "bank-005  counted  sent wrong shares",
+        "f0000  counted\n  f0001  out-of-range  filed figures beyond the bound",
+        "f0002  counted",
         "ALERT",
         "Exact: all 5 honest nodes",
     ] {

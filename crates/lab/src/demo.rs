@@ -1,4 +1,4 @@
-//! A small night with a dead bank and a lying one, told for a first-time reader.
+//! A small night with a dead bank, a lying one and a cheating filer, told for a first-time reader.
 
 use crate::{
     args::{DemoArgs, HostArgs, PATIENCE_S, RunArgs},
@@ -6,7 +6,7 @@ use crate::{
     conductor::Report,
     generate::Generator,
     run::run,
-    scenario::{Cue, Fault, Kind, Link, Scenario},
+    scenario::{Cue, Fault, Kind, Link, OddFiler, Oddity, Scenario},
     workload::Clearing,
 };
 use anyhow::{Context, Result};
@@ -19,6 +19,9 @@ const BANKS: usize = 7;
 const CELLS: usize = 800;
 const DEAD: Party = 2;
 const LIAR: Party = 5;
+const FILERS: usize = 3;
+/// The filer whose figures are beyond the job's bound.
+const CHEAT: &str = "f0001";
 /// The bank whose copy of the result is shown.
 const READER: Party = 0;
 
@@ -31,8 +34,9 @@ pub fn demo(args: DemoArgs) -> Result<()> {
         "{BANKS} banks net their secret exposures in {CELLS} cells. Each runs its own node process, and no"
     );
     println!(
-        "node sees another's book. The links are slow and lose packets, {dead} is dead, and {liar} lies.\n"
+        "node sees another's book. The links are slow and lose packets, {dead} is dead, and {liar} lies."
     );
+    println!("{FILERS} smaller firms run no node and file through the banks. {CHEAT} cheats.\n");
 
     let (books, hosts) = (out.join("books"), HostArgs::default());
     let run_args = RunArgs {
@@ -47,7 +51,7 @@ pub fn demo(args: DemoArgs) -> Result<()> {
         hosts,
     };
     let workload = |seed| {
-        Generator::new(BANKS, CELLS, seed, false).write(&books)?;
+        Generator::new(BANKS, CELLS, seed, false).with_filers(FILERS).write(&books)?;
         Clearing::open(&books, Disclosure::Groups)
     };
     let report = match run(&run_args, |_| Ok(scenario()), workload) {
@@ -74,7 +78,12 @@ fn scenario() -> Scenario {
     };
     let faults = [(DEAD, Kind::Crashed), (LIAR, Kind::Lying { how: How::WrongOpenings })];
     let faults = faults.map(|(bank, kind)| Fault { bank, kind, cue: Cue::default() });
-    Scenario { banks: (0..BANKS).map(link).collect(), faults: faults.into(), ..Scenario::default() }
+    Scenario {
+        banks: (0..BANKS).map(link).collect(),
+        faults: faults.into(),
+        filers: vec![OddFiler { name: CHEAT.to_owned(), how: Oddity::OutOfRange }],
+        ..Scenario::default()
+    }
 }
 
 fn tell(report: &Report, results: &Path) -> Result<()> {
@@ -90,6 +99,16 @@ fn tell(report: &Report, results: &Path) -> Result<()> {
             Some(false) => "sent wrong shares, which the others did not need",
         });
         println!("{}", format!("  {}  {:8} {note}", &row[0], &row[1]).trim_end());
+    }
+
+    println!("\nFilers");
+    for row in rows("filers.csv")? {
+        let note = if &row[0] == CHEAT {
+            "filed figures beyond the bound, and its proof failed"
+        } else {
+            ""
+        };
+        println!("{}", format!("  {}  {}  {note}", &row[0], &row[1]).trim_end());
     }
 
     println!("\nAlerts\n  group  {:>20}  over limit  concentrated", "net");
