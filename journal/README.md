@@ -56,7 +56,7 @@ For the shape of the whole, start with [pull-exchange](pull-exchange.md), [ring]
 | [openings](openings.md) | About t+1 senders send data, and the rest digests. A short step goes whole, in one hop. | 77 bytes a product in place of 136. One hop for short steps saved 1.1 s after the cut-off. | In part. See [steps-in-flight](steps-in-flight.md) |
 | [steps-in-flight](steps-in-flight.md) | Up to eight steps are in flight, in an order that the plan fixes. | A million cells at 4 banks took 4.9 s after the cut-off in place of 7.8. | Holds |
 | [cold-sessions](cold-sessions.md) | A cold session keeps only its newest 32 checkpoints. | A further million cells takes 0.7 GiB of disk in place of 4.7. | Holds |
-| [footprint](footprint.md) | A job's memory, disk and bytes are estimated from its plan. | A node refuses what it cannot afford. Memory is mostly right to within a half. | Holds |
+| [footprint](footprint.md) | A job's memory, disk and bytes are estimated from its plan. | A node refuses what it cannot afford. Memory is mostly right to within a third, for a night without faults. | Holds |
 
 ## The log
 
