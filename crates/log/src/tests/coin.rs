@@ -6,7 +6,7 @@ use crate::coin::Coin;
 use crate::rule::REACH;
 use crate::wire::{Body, CoinShare, Message};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::Party;
+use tidewater_base::{Party, PartySet};
 
 fn coins(cluster: &Cluster) -> Vec<Coin> {
     cluster.nodes.iter().map(|node| super::coin(&node.identity)).collect()
@@ -47,6 +47,9 @@ enum Aim {
     /// and starves t others so that it can still steer them. The moment that it learns the leader,
     /// it hides that block instead. It holds no message for longer than a stride.
     Anchors,
+    /// In every other attacked round it keeps one slot open instead, so that the order needs the
+    /// anchor that it attacks next.
+    SlotsAndAnchors,
     /// It hides the leader of every round, and holds any message for as long as it has another.
     EveryLeader,
 }
@@ -104,6 +107,11 @@ impl Adversary {
             return open.filter(|(round, leader)| shows(**round, **leader)).count() as u32;
         }
         let attacked = body.round / STRIDE * STRIDE;
+        if self.aim == Aim::SlotsAndAnchors && (attacked / STRIDE) % 2 == 1 {
+            let victim = (attacked / STRIDE / 2) as usize % n;
+            let kept = kept_back(n, victim, body.round - attacked, packet.to);
+            return 8 * u32::from(at <= body.round && kept.contains(body.author));
+        }
         let exposes = |party: Party| shows(attacked, party);
         let group = |shift: usize| {
             (0..self.t()).map(move |i| (i + shift + (attacked / STRIDE) as usize) % n)
@@ -126,14 +134,22 @@ impl Adversary {
     }
 }
 
-/// Returns the hit rate, and each party's commits under attack from the fewest up.
-fn attack(n: usize, notice: u64, aim: Aim) -> (f64, Vec<u64>) {
+struct Outcome {
+    hit_rate: f64,
+    /// Each party's commits under attack, from the fewest up.
+    commits: Vec<u64>,
+    /// The most commits that one message released.
+    burst: u64,
+}
+
+fn attack(n: usize, notice: u64, aim: Aim) -> Outcome {
     let mut cluster = Cluster::started(n, 6, Config::default());
     let (coins, (leaders, clocks)) = (coins(&cluster), Default::default());
     let mut adversary = Adversary { aim, coins, notice, leaders, clocks };
     cluster.scheduler = Box::new(|_, _, _| None);
     let mut pool = Vec::<(u64, Packet)>::new();
     let mut voted = 0;
+    let mut burst = 0;
     while voted < ROUNDS + 10 {
         if adversary.top() >= voted {
             voted += 1;
@@ -151,7 +167,10 @@ fn attack(n: usize, notice: u64, aim: Aim) -> (f64, Vec<u64>) {
                 .then(|| adversary.reluctance(&cluster, packet))
         });
         let (_, packet) = pool.remove(best.expect("the cluster is stuck").0);
+        let to = packet.to;
+        let before = cluster.nodes[to].app.index;
         cluster.deliver(packet);
+        burst = burst.max(cluster.nodes[to].app.index - before);
     }
     let mut commits: Vec<_> = cluster.nodes.iter().map(|node| node.app.index).collect();
     commits.sort_unstable();
@@ -159,14 +178,26 @@ fn attack(n: usize, notice: u64, aim: Aim) -> (f64, Vec<u64>) {
     cluster.heal();
     cluster.finish();
     let hit_rate = adversary.hit_rate();
-    println!("n {n}, coin known at +{notice}: {hit_rate:.2} held, {commits:?} commits");
-    (hit_rate, commits)
+    println!(
+        "n {n}, coin known at +{notice}: {hit_rate:.2} held, {commits:?} commits, {burst} at once"
+    );
+    Outcome { hit_rate, commits, burst }
 }
 
 #[test]
 fn trap_a_scheduler_that_learns_the_coin_as_early_as_it_can_does_not_stop_the_order() {
     for n in [4, 7] {
-        let (hit_rate, commits) = attack(n, REACH as u64, Aim::Anchors);
+        let Outcome { hit_rate, commits, .. } = attack(n, REACH as u64, Aim::Anchors);
+        assert!(hit_rate > 0.5 && commits[0] > ROUNDS * 2 / 3);
+    }
+}
+
+#[test]
+fn a_scheduler_that_keeps_slots_open_and_attacks_their_anchors_does_not_stop_the_order() {
+    for n in [4, 7] {
+        let Outcome { hit_rate, commits, burst } = attack(n, REACH as u64, Aim::SlotsAndAnchors);
+        // Each round makes up to two commits.
+        assert!(burst > 2 * STRIDE, "no round had to wait for its anchor");
         assert!(hit_rate > 0.5 && commits[0] > ROUNDS * 2 / 3);
     }
 }
@@ -175,7 +206,7 @@ fn trap_a_scheduler_that_learns_the_coin_as_early_as_it_can_does_not_stop_the_or
 #[test]
 fn a_scheduler_that_hides_every_leader_and_holds_requests_does_not_stop_a_quorum() {
     for (n, t) in [(4, 1), (7, 2)] {
-        let (_, commits) = attack(n, REACH as u64, Aim::EveryLeader);
+        let Outcome { commits, .. } = attack(n, REACH as u64, Aim::EveryLeader);
         assert!(commits[t] > ROUNDS * 2 / 3);
     }
 }
@@ -183,20 +214,19 @@ fn a_scheduler_that_hides_every_leader_and_holds_requests_does_not_stop_a_quorum
 /// Shows that the scheduler has teeth.
 #[test]
 fn the_same_scheduler_defeats_a_coin_that_leaks() {
-    assert!(attack(4, 0, Aim::Anchors).0 < 0.5);
+    assert!(attack(4, 0, Aim::Anchors).hit_rate < 0.5);
 }
 
-/// The author whose block of the round before is kept from a party, among four, until it has made
-/// its own. In each round one party then certifies a fate for party 0's first block, and the other
-/// three back the opposite.
-fn kept_back(round: u64, party: Party) -> Party {
-    let last_odd_one = (round as usize + 1) % 4;
-    let is_odd_one = party == (last_odd_one + 1) % 4;
-    match round {
-        2 => usize::from(party == 0),
-        _ if is_odd_one => last_odd_one,
-        _ => (0..4).find(|author| ![party, last_odd_one].contains(author)).unwrap(),
+/// The authors whose blocks, `depth` rounds after a slot of `victim`, are kept from a party until it
+/// has made its next. In each round one party then certifies a fate for that slot, and all others
+/// back the opposite.
+fn kept_back(n: usize, victim: Party, depth: u64, party: Party) -> PartySet {
+    let last_odd_one = (victim + depth.saturating_sub(1) as usize) % n;
+    let is_odd_one = party == (last_odd_one + 1) % n;
+    if depth == 0 || is_odd_one {
+        return PartySet::from_iter([last_odd_one]);
     }
+    (0..n).filter(|author| ![party, last_odd_one].contains(author)).take((n - 1) / 3).collect()
 }
 
 #[test]
@@ -208,7 +238,9 @@ fn a_slot_that_the_scheduler_keeps_open_is_settled_by_the_coin() {
     for round in 2..=12 {
         assert!(cluster.nodes.iter().all(|node| node.app.index == 0), "a commit by round {round}");
         let blocks = std::mem::take(&mut cluster.held);
-        let is_kept = |packet: &Packet| round <= 6 && packet.from == kept_back(round, packet.to);
+        let is_kept = |packet: &Packet| {
+            round <= 6 && kept_back(4, 0, round - 2, packet.to).contains(packet.from)
+        };
         let (kept, passed): (Vec<_>, Vec<_>) = blocks.into_iter().partition(is_kept);
         cluster.frozen = true;
         late.drain(..).chain(passed).for_each(|packet| cluster.deliver(packet));
