@@ -45,6 +45,9 @@ pub struct Config {
     pub orphans: usize,
     /// The forks that one peer may pass on at once, for each of t authors, and again every 16 s.
     pub forks_per_author: usize,
+    /// The forks that t peers together may add to the DAG at that rate. A peer that has added its part
+    /// is slowed down until some are pruned, however long the snapshot is put off.
+    pub held_forks: usize,
     /// The forks that may pile up before an idle party runs rounds just to prune them.
     pub littered_forks: usize,
     /// The work that all peers together may cause in a second, in bytes.
@@ -68,6 +71,7 @@ impl Default for Config {
             listed_blocks: 4096,
             orphans: 48,
             forks_per_author: 16,
+            held_forks: 48 << 10,
             littered_forks: 4096,
             work_per_second: 128 << 20,
         }
@@ -92,6 +96,7 @@ impl Config {
             listed_blocks: 24,
             orphans: 3,
             forks_per_author: 12,
+            held_forks: 256,
             littered_forks: 32,
             work_per_second: 32 << 20,
         }

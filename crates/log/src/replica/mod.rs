@@ -317,6 +317,7 @@ impl Replica {
         let horizon = horizon_after(snapshot.round());
         self.dag.prune(horizon);
         self.baggage.prune(&self.dag);
+        self.forks.prune(horizon);
         self.segments.prune(disk, horizon);
         STUMPS.put(disk, &self.leaders.log(), self.dag.stumps());
         self.fetcher.forgive();

@@ -241,7 +241,8 @@ impl Replica {
         self.segments.note(place);
         if is_fork {
             self.fetcher.note_fork(body.round, body.author);
-            self.forks.record(now, from, body.author);
+            self.forks.charge(now, from, body.round);
+            self.forks.record(now, body.author);
         }
         Ok(())
     }

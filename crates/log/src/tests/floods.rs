@@ -129,6 +129,33 @@ fn the_rounds_for_a_pile_of_forks_end_with_the_snapshot_although_it_was_put_off(
     assert!(rounds < WINDOW + 8, "{rounds} rounds");
 }
 
+#[test]
+fn a_liar_that_puts_the_snapshot_off_gains_few_forks_by_it() {
+    let config = Config { held_forks: 40, snapshot_rounds: 32, ..Config::default() };
+    let mut cluster = with_liar(4, config);
+    cluster.scheduler = Box::new(|_, _, _| Some(ms(300)));
+    let liar = cluster.nodes[0].identity.clone();
+    let began = dag(cluster.log(1)).top();
+    for _ in 0..200 {
+        (1..4).for_each(|to| cluster.inject(0, to, &Message::Behind));
+        let round = dag(cluster.log(1)).top() - 1;
+        let parents = blocks(cluster.log(1), round - 1);
+        let parents: Vec<_> = parents.iter().filter(|it| it.body.author != 0).collect();
+        for variant in 0..4 {
+            let twin = forge(&liar, round, &parents, tag(variant));
+            cluster.inject(0, 1, &Message::Block(twin.into()));
+        }
+        cluster.vote(1, 8);
+        cluster.run_for(ms(1000));
+    }
+    let dag = dag(cluster.log(1));
+    let forks_in = |round| dag.nodes(round).len() - dag.authors(round).len();
+    let forks: usize = (dag.horizon()..=dag.top()).map(forks_in).sum();
+    assert!(dag.horizon() < began && dag.top() > began + 200, "no snapshot was put off");
+    assert!((40..60).contains(&forks), "{forks} forks are held");
+    cluster.finish();
+}
+
 /// Each pull lists 24 blocks, and costs a round trip.
 #[test]
 fn the_search_for_an_old_blocks_history_stops_at_its_round() {
