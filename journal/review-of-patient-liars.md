@@ -58,7 +58,7 @@ All of these are bounded. They are calculated or read, and none was run.
 
 - **Forks last as long as a snapshot is put off**, and one liar can put it off. At n = 100 that is about 200 s of 1,089 forks a second:
   over 500 MB, where it was 110. Refusing to put it off while forks pile up would let them keep a laggard out again. The cure is to
-  drop the forks that nobody has built on.
+  drop the forks that nobody has built on. It has since been [bounded in another way](trips-in-a-flood.md#piles-of-forks).
 - **At n = 256, 85 forkers make one round larger than an answer**, by the hints for their blocks. A far laggard may then lose ground.
 - **33 liars can have the stock made anew 66 times** for each roster, and then on one night in three. That stops a minute before a timed
   cut-off. A manual one may find the stock half made.
