@@ -60,6 +60,7 @@ These were read and calculated, not run, but for the last.
 - If more than t members hold a session, up to t have its outcome, and the liars are silent, neither verdict has a quorum.
 - Seed 300549 of `crashes` ends 1,747 s after its last fault, of 1,800. With eleven other dice for the network, the same
   scenario misses that limit ten times. It moves all the time: rounds take 10 s, and its small cold window needs 21 lots.
+  It has since been [made faster](cold-dealers.md).
 
 ## Tests that had been changed
 
