@@ -45,17 +45,21 @@ impl Market {
         consortium.banks.iter().for_each(Bank::ready);
         let mut market = Self { filers: Vec::new(), consortium };
         market.filers = (0..3).map(|seat| market.new_filer(&format!("f{seat}"))).collect();
+        market.approve(NIGHT);
+        (0..4).for_each(|bank| drop(market.night_at(bank)));
+        market
+    }
+
+    fn approve(&self, name: &str) {
         let row =
             |(seat, filer): (_, &Filer)| format!("f{seat},{}\n", filer.secrets().public_key());
-        let rows: String = market.filers.iter().enumerate().map(row).collect();
+        let rows: String = self.filers.iter().enumerate().map(row).collect();
         let program = Program::Clearing {
             catalogue: TextFile::new("catalogue.csv", CATALOGUE),
             disclose: Disclosure::Cells,
             register: Some(TextFile::new("register.csv", format!("filer,key\n{rows}"))),
         };
-        market.consortium.approve(&SessionRequest { program, ..clearing(NIGHT, "") });
-        (0..4).for_each(|bank| drop(market.night_at(bank)));
-        market
+        self.consortium.approve(&SessionRequest { program, ..clearing(name, "") });
     }
 
     fn new_filer(&self, name: &str) -> Filer {
@@ -308,4 +312,26 @@ fn an_upload_that_stalls_holds_up_only_its_own_filer_and_is_dropped() {
         eventually("it is dropped", || market.spooled(0) == 0);
         upload(book.clone()).unwrap();
     });
+}
+
+#[test]
+fn a_handover_waits_for_a_filers_receipt_and_the_filer_follows_it() {
+    let mut market = Market::open();
+    market.file(0, 0, [500, 0, 0], false).unwrap();
+    let mut cards = market.consortium.roster.cards().to_vec();
+    let rotating = &market.consortium.banks[3].folder;
+    cards[3] = rotating.new_key(&cards[3].name, &cards[3].address).unwrap();
+    let new = market.consortium.successor(cards);
+    (0..4).for_each(|bank| market.consortium.approve_at(bank, &new));
+    market.file(0, 1, [300, 0, 0], true).unwrap();
+    assert_eq!(market.finish(), "3.00");
+    market.consortium.await_switch(&new);
+
+    market.approve("night-2");
+    let (filer, via, start) = (&market.filers[0], market.via(3), Instant::now());
+    eventually("the listener has the night", || filer.find(&via, Some("night-2")).is_ok());
+    assert_eq!(filer.pins().unwrap().roster, new.id());
+    let wishes = Wishes { replace: false, gives_up: Some(&|| start.elapsed() > WAIT) };
+    let night = filer.kept_night("night-2").unwrap();
+    assert_eq!(filer.file(&night, &via, &[1, 0, 0], wishes).unwrap().roster, new.id());
 }

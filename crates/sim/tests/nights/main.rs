@@ -17,6 +17,7 @@ mod inputs;
 mod laggards;
 mod lateness;
 mod lies;
+mod meanwhile;
 mod noise;
 mod pace;
 mod patience;

@@ -2,6 +2,7 @@
 
 mod form;
 mod rules;
+mod strays;
 mod tasks;
 
 use super::{FilerTerms, Form, Motion, Packet, Posted};
