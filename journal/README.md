@@ -153,6 +153,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [ring-review](ring-review.md) | The protocol over the ring | A member that did no work for a session still answered with old shares. | Fixed |
 | [liveness-review](liveness-review.md) | Caps, queues and waits | Fifteen faults, mostly waits that an answer renews. | Fixed, and so is part of what it left |
 | [review-of-patient-liars](review-of-patient-liars.md) | The new commit rule, rations and burnt lots | Three ways for liars to cost time. | Fixed. What it left is open |
+| [review-of-filers](review-of-filers.md) | Filers, their listener and their commands | A wiped member upgraded past their receipts, and a lying carrier could hold an upload for 22 minutes. | Fixed. What it left is open |
 
 ## Measurements
 
