@@ -197,3 +197,11 @@ def test_a_book_in_other_units_needs_unusual(folders: list[Path]) -> None:
         assert banks[0].check("units-2", *tables, unusual=True)[0].net == 5000
     for bank in banks[:3]:
         bank.cancel("units-2")
+
+
+def test_a_register_gives_the_clearing_job_filers(folders: list[Path], tmp_path: Path) -> None:
+    register = tmp_path / "register.csv"
+    register.write_text(f"filer,key\nfund,58{'66' * 31}\n", encoding="utf-8")
+    bank = Client.from_folder(folders[0])
+    assert "filer" not in str(bank.preview("two-tier", CATALOGUE))
+    assert "filer" in str(bank.preview("two-tier", CATALOGUE, register=register))

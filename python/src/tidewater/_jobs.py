@@ -14,6 +14,8 @@ class Job(Reading, total=False):
 
     disclose: Literal["alerts", "groups", "cells"]
     """What the clearing job reveals: `groups` by default."""
+    register: Data
+    """The clearing job's filers, with the columns `filer,key`."""
     program: StrPath
     """A program's file, to run instead of the clearing job."""
     tables: Sequence[Data]
@@ -31,7 +33,11 @@ def describe_job(catalogue: Data | None, job: Job) -> dict[str, Any]:
     job = job.copy()
     if catalogue is not None:
         level = job.pop("disclose", "groups")
-        return {"clearing": {"catalogue": load(catalogue, job).as_json(), "disclose": level}}
+        filers = {"register": load(job.pop("register"), {}).as_json()} if "register" in job else {}
+        clearing = {"catalogue": load(catalogue, job).as_json(), "disclose": level}
+        return {"clearing": clearing | filers}
+    if "register" in job:
+        raise TypeError("a register goes with a catalogue")
     if "program" in job:
         source, tables = load(job.pop("program"), {}).as_json(), job.pop("tables", ())
         return {"custom": {"source": source, "tables": [load(t, job).as_json() for t in tables]}}
