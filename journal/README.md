@@ -43,7 +43,7 @@ For the shape of the whole, start with [pull-exchange](pull-exchange.md), [ring]
 | [dealt-masks](dealt-masks.md) | Kings' answers are masked by dealt zeros, and no longer by pairwise streams. | A lone liar spoils no slice, for 41 MB a night. With other changes, a night with 33 faults took 66 s in place of 106. | In part. See [spoilt-lots](spoilt-lots.md) |
 | [spoilt-lots](spoilt-lots.md) | Holders expose a dealing whose seed is kept back, and a thinly spoilt lot is burnt. | Liars are named once. Later nights take about as long as healthy ones. | Holds |
 | [pacing-the-stock](pacing-the-stock.md) | Dealing is paced by the link, and a lot does without its last dealers and kings. | Pacing alone gained nothing. With the transport's changes, thin banks' receipts took 95 to 161 s in place of 132 to 287. | Holds |
-| [slowest-machines](slowest-machines.md) | A trace showed that the stock waits for the slowest machines and links, and not for the engine. Threads get no priorities. | It led to [link-caps](link-caps.md) and [pacing-the-stock](pacing-the-stock.md). | Holds |
+| [slowest-machines](slowest-machines.md) | A trace showed that the stock waits for the slowest machines and links, and not for the engine. Threads get no priorities. | It led to [link-caps](link-caps.md) and [pacing-the-stock](pacing-the-stock.md). | In part. See [trips-in-a-flood](trips-in-a-flood.md) |
 | [trips-in-a-flood](trips-in-a-flood.md) | A trace cleared the log of the stock's slow tail. Grades share a block, and two computations leave the last lot's path. A peer's pile of forks is bounded. | Not measured. 0.3 s or more is expected. | Holds |
 | [attempts-and-audits](attempts-and-audits.md) | Lots belong to one session, only the newest attempt is served, and versions order corrections. | Simpler rules. Nothing was measured. | In part. See [dealt-masks](dealt-masks.md) and [spoilt-lots](spoilt-lots.md) |
 | [resident-lots](resident-lots.md) | Up to 240 MiB of stock stays in memory, and is not written a second time. | A cold run of 100 banks on one disk took 377 s in place of 470. | In part. Items are kept, not slices |
@@ -57,6 +57,7 @@ For the shape of the whole, start with [pull-exchange](pull-exchange.md), [ring]
 | [openings](openings.md) | About t+1 senders send data, and the rest digests. A short step goes whole, in one hop. | 77 bytes a product in place of 136. One hop for short steps saved 1.1 s after the cut-off. | In part. See [steps-in-flight](steps-in-flight.md) |
 | [steps-in-flight](steps-in-flight.md) | Up to eight steps are in flight, in an order that the plan fixes. | A million cells at 4 banks took 4.9 s after the cut-off in place of 7.8. | Holds |
 | [cold-sessions](cold-sessions.md) | A cold session keeps only its newest 32 checkpoints. | A further million cells takes 0.7 GiB of disk in place of 4.7. | Holds |
+| [cold-dealers](cold-dealers.md) | A cold dealer at its cap on memory drops the shares that it has sent. | A slow simulated night misses its limit in one run of eight, where it missed it in six. | Holds |
 | [footprint](footprint.md) | A job's memory, disk and bytes are estimated from its plan. | A node refuses what it cannot afford. Memory is mostly right to within a third, for a night without faults. | Holds |
 
 ## The log
@@ -69,6 +70,7 @@ For the shape of the whole, start with [pull-exchange](pull-exchange.md), [ring]
 | [log-founding](log-founding.md) | A throwaway log makes the coin's key. | Founding needs only a quorum, and no dealer. | Holds |
 | [log-private-chains](log-private-chains.md) | Blocks are small, and long votes travel in parcels. A party avoids blocks with a late history. | Under that attack a vote takes 1.6 s in place of 805 (simulated). | Holds |
 | [log-patient-liars](log-patient-liars.md) | Each author has a ration of bytes, and a laggard fetches from many peers at once. | A liar adds 5 KiB to a round in place of 160 kB. Far laggards catch up. | Holds |
+| [rounds-for-forks](rounds-for-forks.md) | The rounds that prune a pile of forks end with the next snapshot. | An idle log makes under 24 empty rounds in its test, where it made 109. | Holds |
 | [waiting](waiting.md) | The log and the network are woken less often. | A running log takes about 60 ms of CPU a second in place of 83. | Holds |
 
 ## The transport
@@ -152,7 +154,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [crypto-review](crypto-review.md) | The first release's cryptography | One liar could split the log, a sum could wrap, and another release could use stock twice. | Those are fixed, and so are most of the findings that it left |
 | [ring-review](ring-review.md) | The protocol over the ring | A member that did no work for a session still answered with old shares. | Fixed |
 | [liveness-review](liveness-review.md) | Caps, queues and waits | Fifteen faults, mostly waits that an answer renews. | Fixed, and so is part of what it left |
-| [review-of-patient-liars](review-of-patient-liars.md) | The new commit rule, rations and burnt lots | Three ways for liars to cost time. | Fixed. What it left is open |
+| [review-of-patient-liars](review-of-patient-liars.md) | The new commit rule, rations and burnt lots | Three ways for liars to cost time. | Fixed. Piles of forks are now [bounded](trips-in-a-flood.md#piles-of-forks), and the rest that it left is open |
 | [review-of-filers](review-of-filers.md) | Filers, their listener and their commands | A wiped member upgraded past their receipts, and a lying carrier could hold an upload for 22 minutes. | Fixed. What it left is open |
 
 ## Measurements

@@ -1,5 +1,7 @@
 # What the stock waits for on 100 machines
 
+> **Since then.** A [later trace](trips-in-a-flood.md) found that a trip through the log takes 1.2 to 2.3 s while the links are full, and not 3. The rest holds.
+
 ## The problem
 
 The default night's stock took 25 s. Its bytes need 7 s, and its trips through the log 10. We believed that the engine was the limit: its disk, its page faults and its dealing window. We mended all three, and the night was
