@@ -4,7 +4,7 @@
 
 At `2098ecb` the default night took 31 s after the cut-off and 91 s in all, and each bank sent 4.8 GB. [Those figures](first-release.md) were five times what we wanted.
 This entry has every run on a machine for each bank: 100 banks, 200,000 cells, four cores each, the standard WAN. All were exact.
-Three of the builds were measured just before they were rebased, and are named by the nearest commit.
+Three of the builds are named by the nearest commit.
 
 ## The roofline
 
@@ -98,3 +98,42 @@ Founding is in none of these totals. It now needs only a quorum, and takes 8 s w
 
 A small night among many banks gains no bytes. We have not split them up, but its many kinds of item each need a slice for every king, and the compiler spends up to 16 MB to save a layer. Probably for the same reasons, one more alert at 31 banks
 costs 6.4 to 6.8 kB between 1,000 and 11,000 cells, where we aimed at 4.8, and 4.1 kB between 40,000 and 90,000.
+
+## The third release
+
+The default level's new rule took six layers for four, and we wanted the night cheaper as well. Every run here was exact, on 100 machines. The rows of one batch shared their machines.
+
+| Batch | What was new | After the cut-off, s | In all, s | MB | CPU s | MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | Nothing: `5673f44` | 3.61 | 27.0 | 949 | 26.0 | 789 |
+| | The new rule, the [disk's thread](disk-thread.md), [pacing](pacing-the-stock.md) | 4.55 | 31.6 | 975 | 30.7 | 881 |
+| 2 | [The pool](buffer-pool.md) | 4.47 | 28.6 | 972 | 27.8 | 1,031 |
+| 3 | [Steps in flight](steps-in-flight.md), on a batch with [slow machines](slowest-machines.md) | 3.72 | 40.7 | 989 | 29.6 | 891 |
+| 4 | Spare dealers, a circle for bulk, five layers | 3.96 | 27.1 | 998 | 26.5 | 1,003 |
+| | [The window gate](window-gate.md) | 3.90 | 26.1 | 802 | 23.0 | 917 |
+| 5 | Spare kings, [confirmed cuts](link-caps.md), candidates in one buffer | 3.79 | 24.4 | 820 | 22.8 | 789 |
+| | Small blocks from the system's allocator | 3.66 | 24.8 | 815 | 22.6 | 732 |
+| 6 | `1d2cc2f`, three nights in a row | 4.02, 3.67, 3.94 | 24.9, 23.6, 24.7 | 833 | 21.2 | 741, 801, 912 |
+| | `81ad97b`: [three waits fewer](trips-in-a-flood.md) | 3.96, 3.76, 3.91 | 25.8, 24.4, 24.6 | 821 | 21.3 | 745, 713, 721 |
+
+**The release was faster than its published figures.** On the one batch where it ran, it took 27.0 s and not 32. So the gain in all is nearer a tenth than a quarter, and the time after the cut-off is 0.1 to 0.4 s longer,
+for a rule with one more layer. The bytes fell by 13% and the CPU by 18%. The two did not run in turn on the last batch.
+
+| | Aim | Measured | Floor | What is left |
+| --- | --- | --- | --- | --- |
+| After the cut-off | 4.3 s | 3.96 | 3.1 | Eleven hops |
+| In all | 24 s | **25.8** | About 15 | The stock's chain of trips. The links carry about 75 MB/s of 119 while books and lots are dealt |
+| `wan-killed` | 5.5 s | 5.31, **5.57** | | Each hop waits for the farthest survivor |
+| `wan-crisis` | 5.5 s | 5.22, and 5.52 on an earlier build | | The seal takes 1.9 s |
+| Its thin bank's receipt | 130 s | 106, and 161 on that build | 57 | |
+| 2,000,000 cells | 11 and 125 s | 10.1 and 122 | 5.3 and 65 | One laggard, since mended in the simulator |
+| The yardstick | 30 and 62 s | **31.5 and 70** | 24 and 47 | Its 14 lots close 1.3 s apart |
+| 33 liars, against a healthy total | Twice | Met on the third night by the six patient lies. **2.3 times** for `unserved-dispersals` | | It took 49 s in the release before, and 57 now. We have not traced why |
+
+The three waits gained nothing that these runs show. The peak of memory rises over a node's first nights. With 7 banks over ten nights it moved between 614 and 724 MiB, and the memory outside the pool levelled off at 130.
+
+### Figures that left the manual
+
+The second release, with all nodes on one dedicated machine of 32 cores, worst of three: 100 banks × 5,000 cells took 3.5 s after the cut-off and 33 s in all. 16 banks × 200,000 cells took 4.0 and 23 s, or 2.0 and 7.2 s at the level `cells`.
+On a slower machine, once each: the whole night of 100 banks took 155 s and at most 73 GB. `wan-pauses` with 25 banks took 17.0 s after the cut-off against 15.8. Ten banks on 10 Mbit/s lost 1.4% of packets after the first 20 s.
+On 100 machines, a restarted bank had its result after 3.4 s. With 2,000,000 cells on a busy machine, `approve` took 2.1 to 4.2 s, `result --out` 1.8 to 4.2 s, and Python's `approve` up to 5.8 s.
