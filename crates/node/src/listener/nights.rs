@@ -1,8 +1,9 @@
 //! What the listener knows of the sessions with filers, so that no stranger's request reaches the
 //! engine or the disk.
 
+use super::desk::refusal;
 use crate::{
-    api::{Problem, Term},
+    api::{Code, Problem, Term},
     hub::{Hub, blocking},
     proposals,
 };
@@ -12,7 +13,10 @@ use std::{
     sync::Arc,
 };
 use tidewater_base::{Digest, PublicKey, codec};
-use tidewater_protocol::{Engine, filers::Counter};
+use tidewater_protocol::{
+    Engine,
+    filers::{Barred, Counter},
+};
 use tidewater_tables::Register;
 
 #[derive(Default)]
@@ -31,6 +35,21 @@ pub(super) struct Night {
     pub cutoff_unix_s: Option<u64>,
     /// The encoded proposal and the engine's word, while the session is unfinished.
     pub unfinished: Option<(Bytes, Counter)>,
+    /// Whether the ledger has the session. After a restart the engine's word follows a little later.
+    is_in_ledger: bool,
+}
+
+impl Night {
+    /// What a filing needs, or why there is none. Only the ledger can say that a night is over.
+    pub fn for_filing(self) -> Result<(Bytes, Counter), Problem> {
+        match self.unfinished {
+            Some(unfinished) => Ok(unfinished),
+            None if self.is_in_ledger => {
+                Err(Problem::new(Code::Unavailable, "this member cannot take books yet"))
+            }
+            None => Err(refusal(Barred::Closed)),
+        }
+    }
 }
 
 impl Nights {
@@ -46,9 +65,10 @@ pub(super) async fn refresh(hub: Arc<Hub>, known: Arc<Nights>) -> Result<Nights,
     let service = service.ok_or_else(Problem::interrupted)?.clone();
     let roster = service.identity.roster.id();
     let read = |engine: &Engine, _: &mut dyn tidewater_base::Disk| {
-        (engine.counters(), engine.receipted_proposals())
+        let in_ledger = engine.ledger().sessions.values().map(|session| session.terms.proposal);
+        (engine.counters(), engine.receipted_proposals(), Vec::from_iter(in_ledger))
     };
-    let (counters, proposals) = service.query(read).await?;
+    let (counters, proposals, in_ledger) = service.query(read).await?;
     blocking(move || {
         let terms = match known.roster == roster && known.terms.iter().skip(1).all(is_proven) {
             true => known.terms.clone(),
@@ -58,7 +78,8 @@ pub(super) async fn refresh(hub: Arc<Hub>, known: Arc<Nights>) -> Result<Nights,
         for digest in proposals {
             let counter = counters.iter().find(|it| it.opened.statement.proposal == digest);
             let night = night(&hub, digest, known.all.get(&digest), counter.cloned())?;
-            all.extend(night.map(|night| (digest, night)));
+            let is_in_ledger = in_ledger.contains(&digest);
+            all.extend(night.map(|night| (digest, Night { is_in_ledger, ..night })));
         }
         Ok(Nights { terms, roster, all })
     })
@@ -86,5 +107,25 @@ fn night(
         seats: Arc::new(keys.zip(0..).collect()),
         cutoff_unix_s: proposals::cutoff_unix_s(proposal.cutoff),
         unfinished: counter.map(|counter| (codec::encode(&proposal).into(), counter)),
+        is_in_ledger: false,
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_night_that_the_ledger_has_is_not_called_closed_before_the_engine_is_ready() {
+        let code = |is_in_ledger| {
+            let night = Night {
+                seats: Arc::default(),
+                cutoff_unix_s: None,
+                unfinished: None,
+                is_in_ledger,
+            };
+            night.for_filing().err().map(|problem| problem.code)
+        };
+        assert_eq!([true, false].map(code), [Some(Code::Unavailable), Some(Code::Closed)]);
+    }
 }

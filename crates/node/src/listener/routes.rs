@@ -1,7 +1,7 @@
 //! The listener's gate, and its answers to all but uploads.
 
 use super::{
-    desk::{Desk, Guest, refusal},
+    desk::{Desk, Guest},
     nights::Night,
     rations::Costly,
     upload,
@@ -92,7 +92,7 @@ async fn proposal(
     Extension(guest): Extension<Guest>,
     Path(proposal): Path<Digest>,
 ) -> Result<Bytes, Problem> {
-    let (encoded, _) = guest.night(proposal)?.0.unfinished.ok_or(refusal(Barred::Closed))?;
+    let (encoded, _) = guest.night(proposal)?.0.for_filing()?;
     guest.desk.rations.spend(proposal, guest.key, Costly::Proposal)?;
     guest.caller.allow(time_for(encoded.len() as u64));
     Ok(encoded)

@@ -29,7 +29,7 @@ use std::{
 use tidewater_base::Digest;
 use tidewater_protocol::{
     Input,
-    filers::{Barred, Entry, Form},
+    filers::{Entry, Form},
 };
 
 /// How long an upload may stand still, or wait for this node's disk.
@@ -47,7 +47,7 @@ pub(super) async fn take(
     body: Body,
 ) -> Result<StatusCode, Problem> {
     let (desk, (night, seat)) = (&guest.desk, guest.night(proposal)?);
-    let (_, counter) = night.unfinished.ok_or(refusal(Barred::Closed))?;
+    let (_, counter) = night.for_filing()?;
     let service = desk.hub.view().service()?.clone();
     let (form, entry) = (counter.form, Entry { seat, key: guest.key, replaces });
     let session = form.session();
