@@ -49,6 +49,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A delay this long that a cut and its pause leave nearly as it was is no queue of ours.
 const LONG_DELAY: Duration = Duration::from_millis(100);
 const UNDRAINED: f64 = 0.8;
+/// A queue that t links or fewer see, and that so many cuts do not end, may be their longer route.
+const MAX_DRAINS: u32 = 4;
 /// A cut aims this far below what was delivered.
 const BACK_OFF: f64 = 0.98;
 
@@ -161,6 +163,8 @@ pub(crate) struct Uplink {
     strained: f64,
     /// The queue that t+1 links saw at the last change, if that was a cut for a long delay alone.
     drained: Option<Duration>,
+    /// The latest cuts in a row that were for a queue alone, on the word of t links or fewer.
+    drains: u32,
 }
 
 impl Uplink {
@@ -177,6 +181,7 @@ impl Uplink {
             failed_at: None,
             strained: 0.0,
             drained: None,
+            drains: 0,
         }
     }
 
@@ -217,7 +222,10 @@ impl Uplink {
         if self.drained.take_if(is_undrained).is_some() {
             return Some(Change::Rerouted { pause: LONG_DELAY });
         }
-        if self.budget > self.minimum && (is_certain || frames(|it| it.troubled) > most) {
+        let is_drain = !is_certain && estimates.is_empty();
+        let may_fall = self.budget > self.minimum && !(is_drain && self.drains >= MAX_DRAINS);
+        if may_fall && (is_certain || frames(|it| it.troubled) > most) {
+            self.drains = if is_drain { self.drains + 1 } else { 0 };
             let before = self.budget;
             self.fall(now, estimates.get(estimates.len() / 2).copied().unwrap_or(self.budget));
             // A cut for loss may have left the budget too high, and the queue as full as before.
@@ -264,6 +272,7 @@ impl Uplink {
     }
 
     fn rise(&mut self) -> Option<Change> {
+        self.drains = 0;
         self.drained = None;
         if self.before.take().is_some() {
             self.step = (2.0 * self.step).min(STEPS.1);
