@@ -223,3 +223,9 @@ of five finished names (seed 309, at 8 banks). The checker calls that a breach o
 A new member, and one that had slept through a cancellation, each accepted an approval of the
 cancelled name, 0.1 to 0.2 s after they began to serve the next roster on the standard WAN. They take commands before the others' recalls are
 ordered. The session cannot open, as every quorum has a member that saw it end. The check was relaxed for such nodes alone, which must now come to refuse.
+
+### The third release on 17 machines
+
+Four consortia ran 20 nights at `d32a053`, through five power losses on all machines and two on one, five partitions, lost disks, liars, a change of roster and both upgrades. No result was wrong, and
+no receipt of a bank or a filer was lost. One promise was broken once: two filers were told that a night was closed, 70 s before its cut-off. Their member had restarted 6 s earlier. Its listener took
+"the signatures that this session opened are not gathered yet" for "the session is over". It now asks the ledger, and tells the filer to wait.

@@ -36,3 +36,9 @@ One run each of `all_to_all`, on a loaded machine, before and after the second c
 | `share n=31 mbit=100` | 91.0 → 86.3 | 1.2% → 1.4% |
 
 The circular order alone took the night on 100 machines from 40.7 s, with a second wave of lots, to 34.0. That is one run each.
+
+## A regression from the sounding
+
+After the uplink was sounded at start-up, the test of a route that grows 40 ms longer failed in about one run of eight (5 of 46), and never on the release before (0 of 48).
+We first lowered the delay that counts as a new route from 100 to 30 ms. That changed nothing, since it needs t+1 witnesses. A trace of the budget showed the cause: the sounding
+leaves its minimum at half, and until a trial had proven the rate, one link's delay walked it down there in steps of 4%. Four such steps in a row are now the most, as for a link's cap. 96 of 96 runs then passed.
