@@ -229,3 +229,4 @@ ordered. The session cannot open, as every quorum has a member that saw it end. 
 Four consortia ran 20 nights at `d32a053`, through five power losses on all machines and two on one, five partitions, lost disks, liars, a change of roster and both upgrades. No result was wrong, and
 no receipt of a bank or a filer was lost. One promise was broken once: two filers were told that a night was closed, 70 s before its cut-off. Their member had restarted 6 s earlier. Its listener took
 "the signatures that this session opened are not gathered yet" for "the session is over". It now asks the ledger, and tells the filer to wait.
+The same run on `0cd823d`, with the same seeds and faults, kept every promise.

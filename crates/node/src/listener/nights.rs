@@ -1,7 +1,6 @@
 //! What the listener knows of the sessions with filers, so that no stranger's request reaches the
 //! engine or the disk.
 
-use super::desk::refusal;
 use crate::{
     api::{Code, Problem, Term},
     hub::{Hub, blocking},
@@ -47,7 +46,7 @@ impl Night {
             None if self.is_in_ledger => {
                 Err(Problem::new(Code::Unavailable, "this member cannot take books yet"))
             }
-            None => Err(refusal(Barred::Closed)),
+            None => Err(Problem::new(Code::Closed, Barred::Closed)),
         }
     }
 }
