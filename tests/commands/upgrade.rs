@@ -62,7 +62,7 @@ fn recorded(desk: &Desk, path: &str) -> Value {
 
 #[test]
 fn an_operator_checks_upgrades_verifies_old_receipts_and_runs_an_open_night_again() {
-    ["midnight", "second-midnight"].into_iter().for_each(upgrade_in_mid_night);
+    ["midnight", "second-midnight", "third-midnight"].into_iter().for_each(upgrade_in_mid_night);
 }
 
 fn upgrade_in_mid_night(case: &str) {
@@ -141,7 +141,14 @@ fn a_followers_first_night_after_the_upgrade_has_last_nights_catalogue_and_today
 fn kill_ever_later(desk: &mut Desk, is_done: impl Fn() -> bool, check: impl Fn()) -> usize {
     let data = desk.path("alder/data");
     let state = || {
-        let folders = ["", "archive", "archive/release-3", "archive/tables", "archive/node"];
+        let folders = [
+            "",
+            "archive",
+            "archive/release-4",
+            "archive/release-3",
+            "archive/tables",
+            "archive/node",
+        ];
         let entries = folders.into_iter().flat_map(|folder| fs::read_dir(data.join(folder)));
         let stamp =
             |entry: fs::DirEntry| Some((entry.path(), entry.metadata().ok()?.modified().ok()?));
@@ -176,6 +183,11 @@ fn an_upgrade_from_the_first_release_that_is_killed_again_and_again_loses_nothin
 #[test]
 fn an_upgrade_from_the_second_release_that_is_killed_again_and_again_loses_nothing() {
     upgrade_under_kills("second-settled", "tables");
+}
+
+#[test]
+fn an_upgrade_from_the_third_release_that_is_killed_again_and_again_loses_nothing() {
+    upgrade_under_kills("third-settled", "release-3");
 }
 
 fn upgrade_under_kills(case: &str, old_disk: &str) {

@@ -4,21 +4,24 @@
 //! copies what a bank keeps into today's tables, and then hands the consortium over to a roster with
 //! the same cards. `docs/upgrade.md` describes the whole.
 
+mod engine;
 pub mod first;
 mod programs;
 pub mod second;
 mod shared;
+pub mod third;
 
 pub use programs::renewed;
 pub use shared::Term;
 
 use tidewater_protocol::Unpad;
 
-/// How to take a bank's pads off the results of an earlier release. Today's compiler cannot say,
-/// since it may open an output modulo another number.
-pub fn unpad(release: u32) -> Unpad {
+/// How to take a bank's pads off the results of an earlier release, if today's compiler cannot say:
+/// for the first two, it may open an output modulo another number.
+pub fn unpad(release: u32) -> Option<Unpad> {
     match release {
-        1 => first::unpad,
-        _ => second::unpad,
+        1 => Some(first::unpad),
+        2 => Some(second::unpad),
+        _ => None,
     }
 }

@@ -1,4 +1,4 @@
-//! Values that the first two releases encoded alike. The encoding is positional, so every field
+//! Values that earlier releases encoded alike. The encoding is positional, so every field
 //! stays, in its order, whether or not anything reads it.
 
 use serde::{Deserialize, Serialize};
@@ -6,7 +6,7 @@ use tidewater_base::{Card, Digest, Party, Roster, Upgrade};
 use tidewater_evidence::{Receipt, Succession};
 use tidewater_protocol::{self as protocol, Submission};
 
-/// A roster, with the proof that its predecessor handed over to it.
+/// A roster of the first two releases, with the proof that its predecessor handed over to it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Term {
     format: u32,

@@ -295,6 +295,35 @@ def second_alone(c: Consortium) -> None:
     c.nodes.pop("alder").wait()
 
 
+def third_filers(c: Consortium) -> None:
+    """A delivered night and an open one, for each of which the filer `fund` holds a receipt."""
+    c.found()
+    listener = f"127.0.0.1:{FIRST_PORT + len(BANKS)}"
+    with Path("alder", "node.toml").open("a") as settings:
+        settings.write(f'\n[filers]\nlisten = "{listener}"\n')
+    c.start(BANKS)
+    pinned = ["--roster", c.named("roster-1.json")[-1], "--prefix", "night-", "--disclose", "cells"]
+    Path("register.csv").write_text(c.run("fund", "filer", "init", "fund", *pinned))
+    Path("fund.csv").write_text("cell,amount\nacme/fx,7.00\n")
+    job = [*CLEARING, "--register", "register.csv", "--disclose", "cells", "--yes"]
+    for name in ["night-done", "night-open"]:
+        c.sessions.append(name)
+        c.each(BANKS, "approve", name, *job)
+        c.submit(name, None)
+        via = ["--via", f"http://{listener}", "--session", name]
+        c.run("fund", "filer", "submit", "fund.csv", *via)
+    c.finish("night-done")
+    c.stop(BANKS)
+
+
+def third_skipped(c: Consortium) -> None:
+    """The second release's `second-settled`. All but dogwood upgraded to the third, and ran a
+    night."""
+    c.unpack("second-settled")
+    c.start(BANKS[:3])
+    night_without_dogwood(c, "third")
+
+
 CASES = {
     "first": {case.__name__: case for case in [settled, midnight, handover, founding]},
     "second": {
@@ -303,6 +332,13 @@ CASES = {
         "second-handover": second_handover,
         "second-skipped": second_skipped,
         "second-alone": second_alone,
+    },
+    "third": {
+        "third-settled": second_settled,
+        "third-midnight": midnight,
+        "third-handover": second_handover,
+        "third-filers": third_filers,
+        "third-skipped": third_skipped,
     },
 }
 

@@ -22,7 +22,7 @@ pub(super) fn terms(hub: &Hub, present: &Identity) -> Result<Vec<Term>, Error> {
             let secrets = identity.map(|identity| identity.secrets);
             // The next upgrade says which release this roster served under.
             let upgrade = lineage[at + 1..].iter().find_map(|later| later.roster.step());
-            let unpad = upgrade.map(|upgrade| tidewater_upgrade::unpad(upgrade.from));
+            let unpad = upgrade.and_then(|upgrade| tidewater_upgrade::unpad(upgrade.from));
             past.push(Term { roster, me, secrets, last, unpad });
         }
     }

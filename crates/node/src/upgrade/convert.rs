@@ -12,7 +12,7 @@ use tidewater_protocol::{
     inheritance::{Estate, Unfinished},
 };
 use tidewater_store::released;
-use tidewater_upgrade::second;
+use tidewater_upgrade::{second, third};
 
 /// The bytes that are copied between two commits.
 const BATCH_BYTES: usize = 16 << 20;
@@ -61,6 +61,7 @@ pub(super) fn migrate(folder: &Folder, from: u32, new: &mut dyn Disk) -> Result<
         let mut engine = released::read(&store, "engine");
         estate = match from {
             2 => second::estate(&mut engine, new, &roster),
+            3 => third::estate(&mut engine, new, &roster),
             _ => Estate::read(&mut engine, new, &roster),
         };
         engine.failure().map_or(Ok(()), Err)?;

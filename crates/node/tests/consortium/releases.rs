@@ -1,4 +1,4 @@
-//! Folders of the second release, and the way from this release to the next.
+//! Folders of the second and third releases, and the way from this release to the next.
 //! `tests/golden/folders/record.py` tells each folder's story.
 
 use crate::{harness::*, upgrade::*};
@@ -43,7 +43,16 @@ fn is_caught_up(bank: &Bank) -> bool {
 
 #[test]
 fn a_settled_consortium_of_the_second_release_reads_the_same_and_runs_on() {
-    let mut consortium = unpack("second-settled");
+    upgrade_settled("second-settled", 2);
+}
+
+#[test]
+fn a_settled_consortium_of_the_third_release_reads_the_same_and_runs_on() {
+    upgrade_settled("third-settled", 3);
+}
+
+fn upgrade_settled(case: &str, release: u32) {
+    let mut consortium = unpack(case);
     let check = check_upgrade(&consortium.banks[0].folder).unwrap();
     assert!(check.needed && check.roster_change.is_some());
     assert_eq!((check.open_sessions.len(), check.order_refused), (0, None));
@@ -53,7 +62,7 @@ fn a_settled_consortium_of_the_second_release_reads_the_same_and_runs_on() {
     // 4000 − 4321, modulo 2^61−1.
     assert!(away.table("missed-last", "own").ends_with("dogwood,2305843009213693630\n"));
 
-    assert_eq!(steps(away), [(2, RELEASE)]);
+    assert_eq!(steps(away), [(release, RELEASE)]);
 
     let alder = &consortium.banks[0];
     let token = fs::read_to_string(consortium.root.path().join("ledger.token")).unwrap();
@@ -61,14 +70,25 @@ fn a_settled_consortium_of_the_second_release_reads_the_same_and_runs_on() {
     assert!(ledger.table_csv("monday", "groups").is_ok());
     assert_eq!(code(ledger.approve(&clearing("other", CATALOGUE))), Code::Forbidden);
     let is_old = |(path, bytes): (&PathBuf, &Vec<u8>)| {
-        path.iter().any(|part| part == "tables") || bytes.starts_with(b"format 3")
+        path.iter().any(|part| part == "tables" || part == "release-3")
+            || bytes.starts_with(b"format 3")
+            || path.ends_with("owner") && String::from_utf8_lossy(bytes).contains("release 3")
     };
     assert!(!files(&alder.folder.data_path()).iter().any(is_old), "the old stores are erased");
 }
 
 #[test]
 fn nights_that_the_second_release_left_open_are_interrupted_and_run_again_when_told() {
-    let consortium = upgrade_at_midnight("second-midnight");
+    run_again("second-midnight");
+}
+
+#[test]
+fn nights_that_the_third_release_left_open_are_interrupted_and_run_again_when_told() {
+    run_again("third-midnight");
+}
+
+fn run_again(case: &str) {
+    let consortium = upgrade_at_midnight(case);
     let program = Program::Interrupted("open".into());
     consortium.approve(&SessionRequest { program, ..clearing("again", "") });
     for bank in consortium.running() {
@@ -86,6 +106,8 @@ fn a_bank_that_missed_a_handover_or_skipped_a_release_completes_the_quorum() {
     let cases = [
         ("second-handover", "after", vec![(2, RELEASE)]),
         ("second-skipped", "second", vec![(1, 2), (2, RELEASE)]),
+        ("third-handover", "after", vec![(3, RELEASE)]),
+        ("third-skipped", "third", vec![(2, 3), (3, RELEASE)]),
     ];
     for (case, missed, expected) in cases {
         let mut consortium = unpack(case);
@@ -96,7 +118,7 @@ fn a_bank_that_missed_a_handover_or_skipped_a_release_completes_the_quorum() {
         assert_eq!(names(away), names(&consortium.banks[0]));
         assert!(names(away).contains(&missed.into()));
         assert_eq!(steps(away), expected);
-        if case == "second-skipped" {
+        if case.ends_with("skipped") {
             assert!(away.table("missed-too", "own").ends_with("dogwood,1905.23,1999.98\n"));
         }
     }
@@ -114,7 +136,7 @@ fn a_bank_that_alone_had_taken_the_second_release_upgrades_with_the_others() {
 /// Only the lineage can tell it which release padded them.
 #[test]
 fn a_bank_that_loses_its_disk_afterwards_unpads_each_releases_results() {
-    for case in ["settled", "second-settled"] {
+    for case in ["settled", "second-settled", "third-settled"] {
         let mut consortium = unpack(case);
         start(&mut consortium, &[0, 1, 2]);
         fs::remove_dir_all(consortium.banks[3].folder.data_path()).unwrap();
@@ -127,7 +149,7 @@ fn a_bank_that_loses_its_disk_afterwards_unpads_each_releases_results() {
 
 #[test]
 fn without_a_quorum_no_file_of_an_earlier_release_changes() {
-    for case in ["settled", "second-settled"] {
+    for case in ["settled", "second-settled", "third-settled"] {
         let mut consortium = unpack(case);
         let path = consortium.banks[0].folder.path().to_owned();
         fs::remove_file(path.join("endpoint")).unwrap();
@@ -268,4 +290,19 @@ fn a_night_with_filers_holds_an_upgrade_up_until_the_operator_lets_it_go() {
     let may_interrupt = ["monday".into()].into();
     bank.folder.set_config(&Config { may_interrupt, ..bank.folder.config().unwrap() }).unwrap();
     bank.start_with(next_release());
+}
+
+#[test]
+fn the_third_releases_nights_with_filers_are_kept_and_an_open_one_holds_the_upgrade_up() {
+    let mut consortium = unpack("third-filers");
+    for bank in &consortium.banks {
+        assert_eq!(check_upgrade(&bank.folder).unwrap().held_by_filers, ["night-open"]);
+        let may_interrupt = ["night-open".into()].into();
+        let config = Config { may_interrupt, filers: None, ..bank.folder.config().unwrap() };
+        bank.folder.set_config(&config).unwrap();
+    }
+    start(&mut consortium, &[0, 1, 2, 3]);
+    consortium.running().for_each(assert_reads_the_same);
+    assert!(consortium.banks[1].table("night-done", "cells").contains("acme/fx,1,1100.80,"));
+    assert_runs_the_next_night(&consortium);
 }

@@ -1,0 +1,77 @@
+//! The third release, which wrote storage format 4. Its archive is copied as it is, and today's
+//! compiler gives its programs the same plans, and so the same pads. Only its engine's disk needs a
+//! reader. The encoding is positional, so every field stays, in its order, whether or not anything
+//! reads it.
+
+use crate::{
+    engine::{Approval, Extent, Terms, books},
+    shared::Accusation,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_base::{Digest, Disk, Party, PartySet, Roster, Table};
+use tidewater_evidence::{Cutoff, Succession};
+use tidewater_protocol::inheritance::Estate;
+
+const ORDERS: Table<(), Orders> = Table::public("desk", 1);
+const REPUTATION: Table<(), Reputation> = Table::public("reputation", 1);
+const MEMBERSHIP: Table<(), Membership> = Table::public("membership", 1);
+const WITH_FILERS: Table<(), BTreeSet<String>> = Table::public("sessions-with-filers", 1);
+
+/// Reads the engine's disk of `roster`, whose results and proposals are in `archive`.
+pub fn estate(engine: &mut dyn Disk, archive: &mut dyn Disk, roster: &Roster) -> Estate {
+    let approvals = ORDERS.get(engine, &()).unwrap_or_default().approvals;
+    let approvals = approvals.into_iter().map(|(name, (terms, _))| (name, terms));
+    let mut estate = books(engine, archive, roster, approvals);
+    estate.with_filers = WITH_FILERS.get(engine, &()).unwrap_or_default();
+    let accusations = REPUTATION.get(engine, &()).unwrap_or_default().accusations;
+    estate.accusations = accusations.into_iter().map(Into::into).collect();
+    match MEMBERSHIP.get(engine, &()).map(|membership| membership.phase) {
+        None | Some(Phase::Content | Phase::Withdrawing(_)) => {}
+        Some(Phase::Founding(own) | Phase::Voting(own)) => estate.approved = Some(own.successor),
+        Some(Phase::Certified(succession)) => estate.succession = Some(succession),
+    }
+    estate
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Orders {
+    approvals: BTreeMap<String, (Terms, Option<FilerTerms>)>,
+    _cutoffs: BTreeMap<String, Cutoff>,
+    _extensions: BTreeMap<String, u64>,
+    _cancels: BTreeMap<String, u32>,
+    _abandons: BTreeMap<String, u32>,
+    _recollection: [u64; 2],
+}
+
+#[derive(Serialize, Deserialize)]
+struct FilerTerms {
+    _seats: u32,
+    _sections: Vec<Vec<Extent>>,
+    _totals: Vec<Extent>,
+    _method: Digest,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Reputation {
+    accusations: Vec<Accusation>,
+    _missed_acks: BTreeMap<Party, u32>,
+    _absences: BTreeMap<Party, u32>,
+    _rationed: PartySet,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Membership {
+    phase: Phase,
+    _serials: u64,
+    _overdue: Vec<(u64, Cutoff)>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Phase {
+    Content,
+    Founding(Approval),
+    Voting(Approval),
+    Withdrawing(Digest),
+    Certified(Succession),
+}
