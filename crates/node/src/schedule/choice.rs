@@ -37,6 +37,8 @@ impl OfferKind {
 pub(super) struct OfferedTerms {
     pub digest: Digest,
     pub by: PartySet,
+    /// Whether the session opens on them as things stand, once the log has this bank's approval.
+    pub has_quorum: bool,
     pub kind: OfferKind,
 }
 
@@ -66,6 +68,9 @@ pub(super) struct Situation<'a> {
     pub approved: Option<OfferedTerms>,
     /// The terms with last night's tables, unless a later night's may still be on their way.
     pub fallback: Option<Digest>,
+    /// Whether the others may have a last night that this bank has not seen, so that its fallback
+    /// is only its own file.
+    pub is_newcomer: bool,
 }
 
 impl Situation<'_> {
@@ -93,9 +98,12 @@ impl Situation<'_> {
 
     /// It never moves to one member's terms, or a liar could lead it in circles.
     fn choose_again(&self, own: OfferedTerms) -> Option<Digest> {
+        if let Some(agreed) = self.offers.iter().find(|offer| offer.has_quorum) {
+            return self.can_take(agreed).then_some(agreed.digest);
+        }
         let spoken = self.offers.iter().fold(PartySet::default(), |all, offer| all | offer.by);
         if self.stage == ApprovalStage::LastQuarter && spoken.len() >= self.committee.quorum() {
-            return self.fallback;
+            return self.others_fallback(own).or(self.fallback);
         }
         let rallying = self.rallying_point();
         if let Some(best) = rallying.filter(|best| self.rank(best) >= self.rank(&own)) {
@@ -108,9 +116,20 @@ impl Situation<'_> {
 
     /// The best of the offers that t+1 members have approved, and that this order can take.
     fn rallying_point(&self) -> Option<&OfferedTerms> {
-        let follows = matches!(self.role, OrderRole::Follower(_));
         let backed = self.offers.iter().filter(|offer| self.is_backed(offer));
-        backed.filter(|offer| offer.kind.is_taken_if_backed(follows)).max_by_key(|it| self.rank(it))
+        backed.filter(|offer| self.can_take(offer)).max_by_key(|it| self.rank(it))
+    }
+
+    /// Where a newcomer sees the others meet. Its own approval is no evidence of that.
+    fn others_fallback(&self, own: OfferedTerms) -> Option<Digest> {
+        let others = |it: &&OfferedTerms| it.by.len() - usize::from(it.digest == own.digest);
+        let offers = self.offers.iter().filter(|offer| self.is_newcomer && self.can_take(offer));
+        let backed = offers.filter(|offer| others(offer) > self.committee.t());
+        backed.max_by_key(|offer| (others(offer), offer.digest)).map(|offer| offer.digest)
+    }
+
+    fn can_take(&self, offer: &OfferedTerms) -> bool {
+        offer.kind.is_taken_if_backed(matches!(self.role, OrderRole::Follower(_)))
     }
 
     fn rank(&self, offer: &OfferedTerms) -> (bool, usize, Digest) {
@@ -149,6 +168,8 @@ mod tests {
         /// Each bank's own terms, unless it follows.
         own: [Option<usize>; 7],
         approved: [Option<usize>; 7],
+        /// It has no last night, and its file has the terms `REGROUPED`.
+        newcomer: Option<usize>,
     }
 
     fn digest(terms: usize) -> Digest {
@@ -158,15 +179,19 @@ mod tests {
     impl Night {
         fn new(proposers: &[usize]) -> Self {
             let own = std::array::from_fn(|bank| proposers.get(bank.checked_sub(2)?).copied());
-            Self { own, approved: [None; 7] }
+            Self { own, approved: [None; 7], newcomer: None }
         }
 
         fn choice(&self, bank: usize, stage: ApprovalStage) -> Option<usize> {
+            let by = |terms| (0..7).filter(|other| self.approved[*other] == Some(terms)).collect();
+            let is_newcomer = self.newcomer == Some(bank);
+            let fallback = if is_newcomer { REGROUPED } else { OLD };
             let offer = |terms: usize| OfferedTerms {
                 digest: digest(terms),
-                by: (0..7).filter(|other| self.approved[*other] == Some(terms)).collect(),
+                by: by(terms),
+                has_quorum: PartySet::len(&by(terms)) >= 5,
                 kind: match terms {
-                    OLD => OfferKind::Fallback,
+                    _ if terms == fallback => OfferKind::Fallback,
                     _ if self.own[bank] == Some(terms) => OfferKind::Own,
                     LIMITS => OfferKind::Minor,
                     _ => OfferKind::Major,
@@ -180,7 +205,8 @@ mod tests {
                 stage,
                 offers: &offers,
                 approved: self.approved[bank].map(offer),
-                fallback: Some(digest(OLD)),
+                fallback: Some(digest(fallback)),
+                is_newcomer,
             };
             situation.choose().map(|digest| digest.0[0].into())
         }
@@ -222,6 +248,28 @@ mod tests {
         assert_eq!(night.settle(&HONEST[..4], ApprovalStage::Early), None);
         night.approved[6] = Some(OLD);
         assert_eq!(night.settle(&HONEST, ApprovalStage::Halfway), Some(LIMITS));
+    }
+
+    /// The log may lag behind the last approval, or the session may wait for its turn to open.
+    #[test]
+    fn approvals_that_a_quorum_shares_are_no_split() {
+        let mut night = Night::new(&[LIMITS]);
+        night.approved[2..].fill(Some(LIMITS));
+        for bank in HONEST {
+            assert_eq!(night.choice(bank, ApprovalStage::LastQuarter), Some(LIMITS));
+        }
+        night.approved[0] = Some(REGROUPED);
+        assert_eq!(night.choice(0, ApprovalStage::LastQuarter), Some(LIMITS));
+    }
+
+    #[test]
+    fn a_newcomer_gives_up_its_own_file_however_the_banks_are_split() {
+        let choices = [None, Some(OLD), Some(LIMITS), Some(REGROUPED)];
+        for case in 0..4_usize.pow(7) {
+            let mut night = Night { newcomer: Some(6), ..Night::new(&[LIMITS]) };
+            night.approved = std::array::from_fn(|bank| choices[case >> (2 * bank) & 3]);
+            assert!(night.settle(&HONEST, ApprovalStage::LastQuarter).is_some(), "{night:?}");
+        }
     }
 
     #[test]

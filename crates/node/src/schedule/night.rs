@@ -95,7 +95,8 @@ impl DueSession {
                 is_fetching |= read.is_err();
             }
             let kind = self.known(&scales, digest).map_or(OfferKind::Foreign, |terms| terms.kind);
-            offers.push(OfferedTerms { digest, by, kind });
+            let has_quorum = self.has_quorum(&view, service, digest, is_own(by));
+            offers.push(OfferedTerms { digest, by, has_quorum, kind });
         }
 
         // After a handover the node first approves again what it had approved.
@@ -114,6 +115,7 @@ impl DueSession {
             offers: &offers,
             approved: offers.iter().copied().find(|offer| is_own(offer.by)),
             fallback: is_sure.then_some(scales.fallback.digest),
+            is_newcomer: scales.is_newcomer,
         };
         let approved = situation.approved.map(|offer| offer.digest);
         // After the cut-off a bank only joins others. For a night from before its order that takes an
@@ -189,6 +191,16 @@ impl DueSession {
             approvals.entry(own.proposal).or_default().insert(me);
         }
         approvals
+    }
+
+    /// A liar can name a digest in an approval that differs in all else, which the log keeps apart.
+    /// That must not pass for agreement, so each entry is counted by itself.
+    fn has_quorum(&self, view: &View, service: &Service, digest: Digest, is_own: bool) -> bool {
+        let entries = view.engine.approvals.iter();
+        entries.filter(|it| it.name == self.night.name && it.proposal == digest).any(|entry| {
+            let others = entry.by.iter().filter(|party| **party != service.identity.me).count();
+            others + usize::from(is_own) >= service.identity.committee().quorum()
+        })
     }
 
     async fn scales(&mut self, hub: &Arc<Hub>) -> Result<Arc<Scales>, Problem> {

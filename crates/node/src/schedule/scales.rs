@@ -18,6 +18,8 @@ pub(super) struct Scales {
     pub fallback: Weighed,
     /// Whether the fallback is the right one. It is not while last night's result is being mended.
     pub is_sure: bool,
+    /// Whether the bank has no last night, and may have joined after the others had one.
+    pub is_newcomer: bool,
     /// The jobs that this bank has vouched for itself.
     vouched: Vec<Arc<Job>>,
     banks: Vec<String>,
@@ -36,7 +38,8 @@ pub(super) struct Weighed {
 
 impl Scales {
     pub fn new(hub: &Hub, order: &Standing, night: &Scheduled) -> Result<Self, Problem> {
-        let banks = hub.view().service()?.banks();
+        let view = hub.view();
+        let banks = view.service()?.banks();
         let own = order.proposal(night);
         let with_job = |job: &Arc<Job>| Proposal { job: job.clone(), ..own.clone() };
         let last = baseline::before(hub, order, &night.name);
@@ -44,6 +47,11 @@ impl Scales {
         // Tables over the members do not fit a roster of another size.
         let fits = |job: &Arc<Job>| proposals::preview(&with_job(job), banks.len()).is_ok();
         let last = last.unwrap_or_default().filter(|last| fits(&last.job));
+
+        let roster = &view.service()?.identity.roster;
+        let is_newcomer = last.is_none()
+            && roster.predecessor().is_some()
+            && view.results.iter().all(|result| result.roster == roster.id());
 
         let follows = order.timetable.follow.is_some();
         // A follower's own file is no copy of the day's once a night has been approved since.
@@ -66,7 +74,8 @@ impl Scales {
         let fallback =
             Weighed { proposal: fallback, digest, kind: OfferKind::Fallback, objection: None };
         let percent = order.timetable.max_change_percent.unwrap_or(DEFAULT_MAX_CHANGE_PERCENT);
-        let mut scales = Self { own: fallback.clone(), fallback, is_sure, vouched, banks, percent };
+        let mut scales =
+            Self { own: fallback.clone(), fallback, is_sure, is_newcomer, vouched, banks, percent };
         scales.own = scales.weigh(own);
         Ok(scales)
     }
