@@ -146,6 +146,24 @@ def test_a_wrong_token_is_refused(folders: list[Path]) -> None:
     assert refusal.value.code == "unauthorized"
 
 
+@pytest.mark.parametrize(
+    "host", ["node.invalid", "localhost.invalid", "0.0.0.0:7401", "[::]:7401"]
+)
+def test_plain_http_is_refused_beyond_loopback(host: str) -> None:
+    """Making a client sends nothing."""
+    with pytest.raises(InvalidError, match="http:// is for loopback"):
+        Client(f"http://{host}", "token")
+    Client(f"https://{host}", "token")
+
+
+def test_plain_http_is_for_loopback_however_it_is_spelt() -> None:
+    for host in ("localhost", "LOCALHOST:7401", "127.0.0.2:7401", "[::1]:7401"):
+        Client(f"http://{host}", "token")
+    for url in ("http://node.invalid@localhost", "http://[::1", "https://:7401", "node:7401"):
+        with pytest.raises(InvalidError):
+            Client(url, "token")
+
+
 def test_a_stopped_node_is_unavailable() -> None:
     with socket.socket() as closed:
         closed.bind(("127.0.0.1", 0))

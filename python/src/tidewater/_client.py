@@ -9,11 +9,11 @@ from collections.abc import Iterable, Mapping, Sequence
 from datetime import date, datetime
 from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias, Unpack
-from urllib.parse import quote, urlencode, urlsplit
+from urllib.parse import quote, urlencode
 
 from ._errors import CatalogueWarning, InvalidError, RefusedError
 from ._files import BookReading, Data, load
-from ._http import Line, persist
+from ._http import Line, persist, safe_address
 from ._jobs import Job, describe_job
 from ._saving import StrPath, save
 from ._values import Report, Result, Submission, Totals, read_report, read_table, read_totals
@@ -31,9 +31,7 @@ class Client:
 
     def __init__(self, url: str, token: str, *, ca: StrPath | None = None) -> None:
         """`url` is like `https://node:7401`, and `ca` is a PEM file to trust for it."""
-        address = urlsplit(url)
-        if address.scheme not in ("http", "https") or not address.netloc:
-            raise InvalidError(f"{url!r} is no address like http://127.0.0.1:7401")
+        address = safe_address(url)
         trusted = None if ca is None else ssl.create_default_context(cafile=ca)
         self._line = Line(address, token.strip(), trusted)
 

@@ -10,10 +10,12 @@ import socket
 import ssl
 import time
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
+from ipaddress import ip_address
 from pathlib import Path
 from typing import Any, TypeVar
-from urllib.parse import SplitResult
+from urllib.parse import SplitResult, urlsplit
 
 from ._errors import InvalidError, RefusedError, TidewaterError, UnavailableError
 
@@ -47,6 +49,20 @@ class _UnixConnection(http.client.HTTPConnection):
         finally:
             os.close(folder)
         self.sock.settimeout(_ANSWER_S)
+
+
+def safe_address(url: str) -> SplitResult:
+    """An address at which nobody on the network can read the token or a book."""
+    with suppress(ValueError):
+        address = urlsplit(url)
+        # A connection would take a user's name for a part of the host's.
+        host = address.hostname if address.username is None else None
+        if host and address.scheme == "https":
+            return address
+        is_plain = address.scheme == "http"
+        if host and is_plain and (host == "localhost" or ip_address(host).is_loopback):
+            return address
+    raise InvalidError("give an address like https://host:7401; http:// is for loopback")
 
 
 @dataclass(frozen=True)
