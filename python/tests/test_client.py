@@ -146,9 +146,7 @@ def test_a_wrong_token_is_refused(folders: list[Path]) -> None:
     assert refusal.value.code == "unauthorized"
 
 
-@pytest.mark.parametrize(
-    "host", ["node.invalid", "localhost.invalid", "0.0.0.0:7401", "[::]:7401"]
-)
+@pytest.mark.parametrize("host", ["node.invalid", "localhost.invalid", "0.0.0.0:7401", "[::]:7401"])
 def test_plain_http_is_refused_beyond_loopback(host: str) -> None:
     """Making a client sends nothing."""
     with pytest.raises(InvalidError, match="http:// is for loopback"):

@@ -61,6 +61,14 @@ impl Brief {
         self.banks.iter().filter(|(_, own)| *own == wanted).map(|(bank, _)| bank.clone()).collect()
     }
 
+    /// The alerts of the tables that every bank sees alike. The others are as secret as a book.
+    pub fn public_alerts(&self) -> impl Iterator<Item = &Alerts> {
+        self.alerts.iter().filter(|alerts| {
+            let table = alerts.output.split('.').next();
+            self.tables.iter().any(|(name, private)| Some(&**name) == table && !private)
+        })
+    }
+
     pub fn overview(self, summary: ResultSummary) -> Overview {
         let tables = |all: bool| {
             let wanted = self.tables.iter().filter(|(_, private)| all || *private);

@@ -32,13 +32,15 @@ pub(super) fn detail(text: impl ToString) -> Extension<Detail> {
 /// admits every token. A route that is not named here needs `approve` to change anything.
 fn needs(method: &Method, route: &str) -> Option<&'static [Right]> {
     use Right::{Approve, File, Read};
-    let reads = method == Method::GET;
+    let reads = matches!(*method, Method::GET | Method::HEAD);
     let parts = route.split('/').skip(1).collect::<Vec<_>>();
     Some(match parts[..] {
         [] | ["metrics"] | ["v1", "status"] => return None,
         ["v1", "sessions", _] if reads => return None,
         ["v1", "tokens", ..] => &[],
-        ["v1", "sessions", _, "submissions" | "book" | "proof", ..] if reads => &[Read, File],
+        // A proof has the terms, and tells whether a guess at the book is right.
+        ["v1", "sessions", _, "proof"] => &[Read],
+        ["v1", "sessions", _, "submissions" | "book", ..] if reads => &[Read, File],
         ["v1", "sessions", _, "submissions" | "check"] => &[File],
         ["v1", "results" | "audit", ..] => &[Read],
         ["v1", "preview"] | ["v1", "sessions", _, "terms"] => &[Read, Approve],

@@ -3,6 +3,7 @@
 use crate::{
     api::{Contribution, Peer, Problem, Readiness, Session, Status, Stock, word},
     hub::{Hub, View},
+    loaded::Brief,
     logs, report,
     service::{Service, TurnMeter},
 };
@@ -100,9 +101,9 @@ fn results(page: &mut Page, view: &View) {
     let counted =
         last.map(|last| (SampleLabels::new(), f64::from(last.own == Contribution::Counted)));
     page.family("last_result_counted", "1 if the newest result counts this bank.", counted);
-    let alerts = last.iter().flat_map(|last| &last.alerts);
+    let alerts = last.into_iter().flat_map(Brief::public_alerts);
     let raised = alerts.map(|one| (vec![("output", one.output.clone())], one.raised as f64));
-    page.family("last_result_alerts", "The alerts that it raised.", raised);
+    page.family("last_result_alerts", "The alerts that its public tables raised.", raised);
     let damaged = [(SampleLabels::new(), view.engine.damaged.len() as f64)];
     page.family("damaged_results", "Results that are being fetched again.", damaged);
 }

@@ -10,7 +10,7 @@ use std::{
 use tidewater_node::{Client, ClientError, Config, Tls, api::*};
 use tidewater_tables::{Readers, save};
 
-fn with_rights(bank: &Bank, name: &str, rights: &[Right]) -> Client {
+pub fn with_rights(bank: &Bank, name: &str, rights: &[Right]) -> Client {
     let grant = Grant { name: name.into(), rights: rights.iter().copied().collect() };
     bank.client().with_token(&bank.client().new_token(&grant).unwrap().token)
 }

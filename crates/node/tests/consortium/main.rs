@@ -17,6 +17,7 @@ mod orders;
 mod page;
 mod releases;
 mod reports;
+mod rights;
 mod sessions;
 mod terms;
 mod unusual;

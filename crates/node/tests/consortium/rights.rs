@@ -1,0 +1,49 @@
+//! Secrets that a token with too few rights must not reach by a side door.
+
+use crate::{access::with_rights, harness::*};
+use tidewater_node::api::*;
+
+#[test]
+fn the_metrics_count_no_alert_of_a_private_table() {
+    let consortium = Consortium::found(4);
+    let source = "input cash: integer in 0 .. 1000
+                  private output margin.alert[bank]: integer = cash < 10
+                  output all.alert: integer = sum(cash, bank) < 100";
+    let program = Program::Custom { source: TextFile::new("margin.tw", source), tables: vec![] };
+    consortium.approve(&SessionRequest { program, ..clearing("night", "") });
+    for client in consortium.running().map(Bank::client) {
+        let version = client.submit("night", &Book::Figures(vec![5]), None).unwrap().version;
+        client.wait_submission("night", version, WAIT).unwrap().receipt.unwrap();
+    }
+    consortium.finish("night");
+    let bank = &consortium.banks[0];
+    assert_eq!(bank.table("night", "margin"), "bank,alert\nbank-000,1\n");
+    let watcher = with_rights(bank, "prometheus", &[]);
+    let public = "tidewater_last_result_alerts{output=\"all.alert\"} 1";
+    eventually("the public alert is counted", || watcher.metrics().unwrap().contains(public));
+    assert!(!watcher.metrics().unwrap().contains("margin.alert"));
+}
+
+#[test]
+fn a_books_proof_takes_the_right_to_read_and_head_takes_what_get_does() {
+    let consortium = Consortium::found(4);
+    consortium.approve(&clearing("night", CATALOGUE));
+    let bank = &consortium.banks[0];
+    bank.file("night", "acme-fx,317\n");
+    let statuses = |right: Right| {
+        let grant = Grant { name: "job".into(), rights: [right].into() };
+        let bearer = format!("Bearer {}", bank.client().new_token(&grant).unwrap().token);
+        ["proof", "book", "submissions", "submissions/1"].map(|part| {
+            let url =
+                format!("http://{}/v1/sessions/night/{part}", bank.folder.endpoint().unwrap());
+            let [get, head] = [agent().get(&url), agent().head(&url)].map(|request| {
+                request.header("authorization", &bearer).call().unwrap().status().as_u16()
+            });
+            assert_eq!(get, head, "{right:?} {part}");
+            get
+        })
+    };
+    assert_eq!(statuses(Right::Read), [200; 4]);
+    assert_eq!(statuses(Right::File), [403, 200, 200, 200]);
+    assert_eq!(statuses(Right::Approve), [403; 4]);
+}
