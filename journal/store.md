@@ -56,5 +56,5 @@ that redb reads with a checksum of the page as last seen.
 - Without hole punching (outside Linux, or on some file systems) a removed value is overwritten with
   zeros, and its space comes back only with the whole pack.
 - After a crash, redb cannot tell damage to its newest commit from a torn write, and falls back to the
-  commit before.
+  commit before. That has since been [mended](bugs/record-11-flipped-bit-undoes-commit.md), with a second sync that the table above lacks.
 - Tests kill the process, fill the disk and fail a sync. None cuts the power.

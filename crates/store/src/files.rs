@@ -51,6 +51,16 @@ pub fn lock(folder: &Path) -> Result<File> {
     }
 }
 
+/// Makes the next reads of `file` come from the device. After a failed sync, Linux keeps the pages
+/// that it could not write, and no later sync writes them.
+pub fn drop_cached(file: &File) -> io::Result<()> {
+    // Pages that are yet to be written would stay.
+    file.sync_data()?;
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
+    Ok(())
+}
+
 /// Makes `range` read as zeros, and frees its space if the file system can.
 pub fn erase(file: &File, range: Range<u64>) -> io::Result<()> {
     #[cfg(target_os = "linux")]

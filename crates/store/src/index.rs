@@ -112,6 +112,7 @@ impl Index {
     pub fn open(folder: &Path) -> Result<Self> {
         let path = folder.join(FILE);
         let file = files::private().open(&path).at(&path)?;
+        files::drop_cached(&file).at(&path)?;
         Self::load(path, file)
     }
 
@@ -199,7 +200,10 @@ impl Index {
     }
 
     fn write_changes(&self) -> std::result::Result<(), redb::Error> {
-        let transaction = shared(&self.lookup.database).begin_write()?;
+        let mut transaction = shared(&self.lookup.database).begin_write()?;
+        // In one phase, redb would take later damage to this commit for a torn write, and open the
+        // commit before. And after a failed sync, it would build on pages that were never written.
+        transaction.set_two_phase_commit(true);
         let mut values = transaction.open_table(VALUES)?;
         let mut extents = transaction.open_table(EXTENTS)?;
         for (key, value) in &self.changes {

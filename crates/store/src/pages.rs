@@ -2,9 +2,13 @@
 //!
 //! redb verifies its pages when it opens, and trusts them afterwards: a page damaged later could
 //! yield a wrong value or a panic. So this remembers a checksum of each page that passes through.
+//!
+//! One byte of redb's header has no checksum, and says which of the last two commits to open. So
+//! this keeps that byte's complement beside it, in the header's padding.
 
 use crate::files::checksum;
 use redb::{BackendError, StorageBackend};
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -12,6 +16,10 @@ use std::os::unix::fs::FileExt;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 const PAGE: u64 = 4096;
+/// Where that byte lies.
+const FLAGS: usize = 9;
+/// Where its complement lies. Releases up to the third left a zero there, as redb does.
+const GUARD: usize = FLAGS + 1;
 
 /// A file that refuses to return a page which has changed behind its back.
 #[derive(Debug)]
@@ -45,6 +53,12 @@ impl StorageBackend for CheckedFile {
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
         self.file.read_exact_at(out, offset)?;
+        if offset == 0 && out.len() > GUARD {
+            let guard = std::mem::take(&mut out[GUARD]);
+            if guard != 0 && guard != !out[FLAGS] {
+                return Err(io::Error::from(ErrorKind::InvalidData).into());
+            }
+        }
         let mut sums = self.sums();
         for (page, sum) in whole_pages(offset, out) {
             let known = *sums.entry(page).or_insert(sum);
@@ -62,7 +76,12 @@ impl StorageBackend for CheckedFile {
             sums.remove(&page);
         }
         sums.extend(whole_pages(offset, data));
-        Ok(self.file.write_all_at(data, offset)?)
+        let mut data = Cow::from(data);
+        if offset == 0 && data.len() > GUARD {
+            debug_assert_eq!(data[GUARD], 0, "redb has begun to use its padding");
+            data.to_mut()[GUARD] = !data[FLAGS];
+        }
+        Ok(self.file.write_all_at(&data, offset)?)
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {

@@ -301,6 +301,67 @@ fn a_damaged_index_never_panics_or_gives_a_wrong_value() {
 }
 
 #[test]
+fn no_flipped_bit_after_a_crash_undoes_the_last_commit() {
+    let original = tempdir().unwrap();
+    let mut disk = open(&original);
+    for key in ["older", "newest"] {
+        disk.put(key, noise(0, 300));
+        disk.commit().unwrap();
+    }
+    let expected = contents(&mut disk);
+    let index = fs::read(original.path().join("engine/index")).unwrap();
+    // redb has no checksum on the header's byte that says which commit is the last.
+    let flags = (0..8).map(|bit| (9, bit));
+    let used = |at: &usize| index[*at] != 0 && (at % 4096 < 4 || *at < 320 && at.is_multiple_of(5));
+    let mut refusals = 0;
+    for (offset, bit) in flags.chain((0..index.len()).filter(used).map(|at| (at, 0))) {
+        let folder = tempdir().unwrap();
+        copy(original.path(), folder.path());
+        let mut damaged = index.clone();
+        damaged[offset] ^= 1 << bit;
+        fs::write(folder.path().join("engine/index"), damaged).unwrap();
+        let mut disk = open(&folder);
+        let found = contents(&mut disk);
+        match disk.commit() {
+            Ok(()) => assert!(found == expected, "bit {bit} of byte {offset}"),
+            Err(error) => {
+                assert!(error.0.contains("index is missing or damaged"), "{error}");
+                refusals += 1;
+            }
+        }
+    }
+    assert!(refusals > 0);
+}
+
+/// A failed sync leaves pages in the cache that the device never got.
+#[test]
+#[cfg(target_os = "linux")]
+fn an_index_is_opened_from_the_device_and_not_from_the_cache() {
+    use rustix::fs::{Advice, fadvise};
+    let fetched_by = |work: &dyn Fn()| {
+        let fetched = || -> Option<u64> {
+            let counts = fs::read_to_string("/proc/thread-self/io").ok()?;
+            counts.lines().find_map(|line| line.strip_prefix("read_bytes: "))?.parse().ok()
+        };
+        let before = fetched();
+        work();
+        fetched().zip(before).map_or(0, |(after, before)| after - before)
+    };
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut disk = open(&folder);
+    (0..100).for_each(|at| disk.put(&at.to_string(), noise(at, 10_000)));
+    disk.commit().unwrap();
+    drop(disk);
+
+    let index = folder.path().join("engine/index");
+    fadvise(fs::File::open(&index).unwrap(), 0, None, Advice::DontNeed).unwrap();
+    if fetched_by(&|| drop(fs::read(&index).unwrap())) < 1_000_000 {
+        return eprintln!("skipped: this file system does not count reads from a device");
+    }
+    assert!(fetched_by(&|| open(&folder).commit().unwrap()) >= 1_000_000);
+}
+
+#[test]
 fn damage_to_an_open_index_is_noticed() {
     let folder = tempdir().unwrap();
     let mut disk = open(&folder);
