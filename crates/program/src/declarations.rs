@@ -24,6 +24,8 @@ pub struct Declarations {
     pub filer_inputs: Vec<InputDeclaration>,
     /// What the program reveals.
     pub outputs: Vec<OutputDeclaration>,
+    /// Whether some input has the type `field`, so that all arithmetic is modulo 2^61−1.
+    pub wrapping: bool,
 }
 
 impl Declarations {
@@ -38,10 +40,13 @@ impl Declarations {
                 }
                 StatementKind::Map(map) => all.maps.push(map.clone()),
                 StatementKind::Param(param) => all.params.push(param.clone()),
-                StatementKind::Input(input) => match input.author {
-                    Author::Bank => all.inputs.push(input.declaration.clone()),
-                    Author::Filer => all.filer_inputs.push(input.declaration.clone()),
-                },
+                StatementKind::Input(input) => {
+                    all.wrapping |= input.wrapping;
+                    match input.author {
+                        Author::Bank => all.inputs.push(input.declaration.clone()),
+                        Author::Filer => all.filer_inputs.push(input.declaration.clone()),
+                    }
+                }
                 StatementKind::Output(output) => all.outputs.push(OutputDeclaration {
                     array: output.array.clone(),
                     private: output.private,

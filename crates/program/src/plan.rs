@@ -8,7 +8,7 @@ use crate::layout::Layout;
 use crate::limits::MAX_DEALT_LEN;
 use crate::machine::Wiring;
 use crate::proof::Grid;
-use crate::syntax::{Decimal, StatementKind, parse};
+use crate::syntax::{Decimal, parse};
 use crate::{Allowance, Cost, Declarations, Error, Filer, InputDeclaration, Job};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -77,9 +77,7 @@ pub fn compile_over(
 
 fn build(job: Arc<Job>, banks: usize, allowance: Allowance, base: Modulus) -> Result<Plan, Error> {
     let statements = parse(&job.source)?;
-    let wrapping = (statements.iter())
-        .any(|statement| matches!(&statement.kind, StatementKind::Input(input) if input.wrapping));
-    let base = if wrapping { Modulus::F61 } else { base };
+    let base = if Declarations::of(&statements).wrapping { Modulus::F61 } else { base };
     let (mut circuit, axes) =
         crate::lower::lower(&statements, &job, banks, Builder::new(base, allowance.least_window))?;
     crate::precision::assign(&mut circuit)?;

@@ -10,8 +10,6 @@ use tidewater_program::declarations;
 pub fn unpad(job: &Job, outcome: &Outcome, bank: Party, seed: [u8; 32]) -> Option<OwnRows> {
     let declared = declarations(&job.source).ok()?;
     let field = Modulus::F61.prime() as i128;
-    // A declaration shows the type `field` only by these bounds.
-    let is_field = declared.inputs.iter().any(|input| input.min == 0 && input.max == field - 1);
     let private = outcome.outputs.iter().enumerate().filter(|(_, output)| output.private);
     let mut rows = OwnRows::new();
     for ((number, output), row) in private.zip(outcome.own_rows(bank)) {
@@ -19,7 +17,7 @@ pub fn unpad(job: &Job, outcome: &Outcome, bank: Party, seed: [u8; 32]) -> Optio
             rows.push(vec![None; row.len()]);
             continue;
         };
-        let modulus = if is_field { Modulus::F61 } else { least_modulus(output)? };
+        let modulus = if declared.wrapping { Modulus::F61 } else { least_modulus(output)? };
         let key = Digest::of("tidewater 2 output pad", &(seed, number));
         let mut values = Column::from_i128s(modulus, &padded);
         values.sub(&Stream::new(key.0).column(modulus, padded.len()));
@@ -40,4 +38,33 @@ fn least_modulus(output: &Output) -> Option<Modulus> {
     // Values are centred on 0, so those modulo m reach m/2.
     let holds = |digits: &u32| prime.checked_pow(*digits).is_none_or(|m| largest <= m / 2);
     (1..).find(holds).map(|digits| Modulus::ring(digits as usize))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_evidence::Status;
+
+    #[test]
+    fn an_integer_with_the_bounds_of_a_field_element_has_the_pads_of_an_integer() {
+        let source = "input x: integer in 0 .. 2305843009213693950\n\
+                      private output rest[bank]: integer = sum(x, bank) - x";
+        let job = Job { source: source.into(), ..Job::default() };
+        let modulus = Modulus::ring(5);
+        let padded = |seed: [u8; 32]| {
+            let key = Digest::of("tidewater 2 output pad", &(seed, 0usize));
+            let mut value = Column::from_i128s(modulus, &[153]);
+            value.add(&Stream::new(key.0).column(modulus, 1));
+            Some(value.to_i128s().unwrap()[0])
+        };
+        let output = Output {
+            name: "rest".into(),
+            axes: vec!["bank".into()],
+            scale: 0,
+            private: true,
+            values: (0..4).map(|bank| padded([bank; 32])).collect(),
+        };
+        let outcome = Outcome { statuses: vec![Status::Counted; 4], outputs: vec![output] };
+        assert_eq!(unpad(&job, &outcome, 3, [3; 32]), Some(vec![vec![Some(153)]]));
+    }
 }
