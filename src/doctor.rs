@@ -152,6 +152,10 @@ impl Findings {
             let advice = "has been replaced; get the new one and run `tidewater roster approve`";
             self.add(Severity::Problem, "roster", advice);
         }
+        for name in &status.needs_key {
+            let advice = format!("the private tables of {name} need that day's key back in keys/");
+            self.add(Severity::Warning, "results", advice);
+        }
         for liar in &status.liars {
             let proof = format!("has lied: {} ({})", word(liar.offence), liar.evidence);
             self.add(Severity::Warning, &liar.bank, proof);

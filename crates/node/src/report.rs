@@ -69,6 +69,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         interrupted: view.interrupted_sessions().cloned().collect(),
         awaited_rosters: view.engine.awaited.clone(),
         damaged: view.engine.damaged.clone(),
+        needs_key: view.engine.needs_key.clone(),
         last_contribution: view.last_brief().map(|brief| brief.own),
         scheduled: orders.first().cloned(),
         orders,

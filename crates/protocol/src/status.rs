@@ -30,6 +30,10 @@ pub struct Status {
     pub inherited: Option<Succession>,
     /// The sessions whose results are damaged on this disk, and being fetched again.
     pub damaged: Vec<String>,
+    /// The sessions whose private outputs cannot be read without this bank's key of their day.
+    pub needs_key: Vec<String>,
+    /// Whether a result of an earlier roster may yet come, and need the key of its day.
+    pub needs_old_keys: bool,
     /// Parties proven to have lied. Nobody is here for being slow.
     pub liars: Vec<Accusation>,
     /// For each party that owes any, the burnt lots for which it has given no true seed.

@@ -70,6 +70,9 @@ pub struct Status {
     pub awaited_rosters: Vec<Digest>,
     /// The sessions whose results are damaged on this disk, and being fetched again from peers.
     pub damaged: Vec<String>,
+    /// The sessions whose private tables cannot be read until the bank's key of their day is back in
+    /// `keys/`.
+    pub needs_key: Vec<String>,
     /// What became of this bank's input to it.
     pub last_contribution: Option<super::Contribution>,
     /// The sessions that an upgrade interrupted, until this bank runs them again or cancels them.

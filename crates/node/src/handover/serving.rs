@@ -185,7 +185,7 @@ impl ServingRoster {
         self.approve(node, standing.map(|own| own.successor).and_then(|id| view.approved(id)))?;
         self.tell_of_charter(node, view);
         // The old key unpads the private outputs of results that this bank missed.
-        if !self.is_tidy && view.engine.active && view.engine.awaited.is_empty() {
+        if !self.is_tidy && view.engine.active && !view.engine.needs_old_keys {
             self.is_tidy = true;
             retired::erase_keys(&node.hub, &self.lineage, &self.service().identity)?;
         }

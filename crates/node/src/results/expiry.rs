@@ -6,7 +6,7 @@
 use super::{
     brief::BRIEFS,
     member::{CONVERTED, REPORTS},
-    read::has_expired,
+    read::is_discarded,
 };
 use crate::{
     api::{AuditEntry, Problem, ResultSummary},
@@ -82,7 +82,7 @@ impl Sweeper {
         let now_ms = unix_ms();
         hub.transact(|disk| confirm_times(disk, &view.results, agrees.then_some(now_ms)))?;
         while let Some(summary) = view.results.get(self.discarded)
-            && has_expired(hub, summary)?
+            && is_discarded(hub, summary)?
         {
             hub.transact(|disk| {
                 BRIEFS.remove(disk, &summary.index);
@@ -106,7 +106,7 @@ impl Sweeper {
         let due = if agrees { &kept[..count] } else { &[] };
         let mut ripe = Vec::new();
         for summary in self.due.ripe(due, hold(term), Instant::now()) {
-            if !has_expired(hub, summary)? {
+            if !is_discarded(hub, summary)? {
                 ripe.push(summary.clone());
             }
         }

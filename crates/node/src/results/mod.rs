@@ -78,8 +78,15 @@ pub(crate) async fn with_verdict<T: Send + 'static>(
     blocking(move || {
         if read::has_expired(&hub, &summary)? {
             let name = &summary.name;
-            let message =
-                format!("the result of {name:?} is no longer kept; only its certificate is");
+            let message = match read::is_discarded(&hub, &summary)? {
+                true => {
+                    format!("the result of {name:?} is no longer kept; only its certificate is")
+                }
+                false => format!(
+                    "the result of {name:?} is no longer kept by any member that has answered; \
+                     this node has its certificate, and goes on asking"
+                ),
+            };
             return Err(Problem::new(Code::NotFound, message));
         }
         work(&hub, summary)

@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Instant};
 use tidewater_base::Roster;
 use tidewater_protocol::{
     Certificate,
-    archive::{CERTIFICATES, EXPIRED, LISTING},
+    archive::{CERTIFICATES, EXPIRED, LISTING, is_absent},
 };
 
 pub(crate) fn load(hub: &Hub, summary: &ResultSummary) -> Result<Arc<Loaded>, Problem> {
@@ -49,7 +49,15 @@ pub(super) fn read(hub: &Hub, summary: &ResultSummary) -> Result<Loaded, Problem
     Ok(Loaded { roster, banks, me, record })
 }
 
+/// Whether only a result's certificate is here: the bank has discarded it, or no member served it.
 pub(super) fn has_expired(hub: &Hub, summary: &ResultSummary) -> Result<bool, Problem> {
+    hub.transact(|disk| {
+        LISTING.get(disk, &summary.index).is_some_and(|own| is_absent(disk, own.place))
+    })
+}
+
+/// Whether the bank has discarded a result, which is then gone for good.
+pub(super) fn is_discarded(hub: &Hub, summary: &ResultSummary) -> Result<bool, Problem> {
     hub.transact(|disk| {
         LISTING.get(disk, &summary.index).is_some_and(|own| EXPIRED.contains(disk, &own.place))
     })

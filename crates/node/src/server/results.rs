@@ -20,13 +20,28 @@ use utoipa::IntoParams;
 
 const JSON: [(axum::http::HeaderName, &str); 1] = [(CONTENT_TYPE, "application/json")];
 
-/// Loads a result and renders it, off the runtime's threads.
+/// Loads a result with its private outputs and renders it, off the runtime's threads.
 async fn render(
     hub: &Arc<Hub>,
     name: &str,
     render: impl FnOnce(&Loaded) -> Result<Response, Problem> + Send + 'static,
 ) -> Result<Response, Problem> {
-    results::with(hub, name, |hub, summary| render(&*results::load(hub, &summary)?)).await
+    results::with(hub, name, |hub, summary| {
+        let loaded = results::load(hub, &summary)?;
+        require_own_rows(&loaded)?;
+        render(&loaded)
+    })
+    .await
+}
+
+/// Refuses to go on if the bank's private outputs are blank only because they are still padded.
+fn require_own_rows(loaded: &Loaded) -> Result<(), Problem> {
+    if !loaded.record.needs_key {
+        return Ok(());
+    }
+    let cause = "this result's private tables need the key that the bank had on that day. Put it \
+        back in keys/ from a backup, and restart the node";
+    Err(Problem::new(Code::Conflict, cause))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -92,13 +107,17 @@ pub(super) async fn table(
     State(hub): State<Arc<Hub>>,
     Path((name, wanted)): Path<(String, String)>,
 ) -> Result<Response, Problem> {
-    render(&hub, &name, move |loaded| {
+    results::with(&hub, &name, move |hub, summary| {
+        let loaded = results::load(hub, &summary)?;
         let tables = loaded.tables();
         let wanted = wanted.strip_suffix(".csv").unwrap_or(&wanted);
         let table = tables.iter().find(|table| table.name == wanted).ok_or_else(|| {
             let names: Vec<_> = tables.iter().map(|table| table.name.as_str()).collect();
             Problem::new(Code::NotFound, format_args!("its tables are {}", names.join(", ")))
         })?;
+        if table.private {
+            require_own_rows(&loaded)?;
+        }
         Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], table.to_csv()).into_response())
     })
     .await
@@ -157,6 +176,7 @@ pub(super) async fn private(
 ) -> Result<Response, Problem> {
     results::with(&hub, &name, |hub, summary| {
         let loaded = results::load(hub, &summary)?;
+        require_own_rows(&loaded)?;
         let private = loaded.tables().into_iter().filter(|table| table.private);
         let digests =
             private.map(|table| (table.name.clone(), PrivateProof::digest_of(&table.to_csv())));

@@ -31,6 +31,9 @@ pub(super) fn convert(
         migrate(folder, from, new)?
     };
     guard::check(folder, from, &estate)?;
+    if from <= 3 {
+        migrations::mark_padded_results(new);
+    }
     bequeath(folder, estate, Upgrade { from, to }, new)?;
     new.failure().map_or(Ok(()), |cause| Err(cause.into()))
 }

@@ -8,6 +8,7 @@ use crate::{
     archive::{APPROVED, TERMS},
 };
 use tidewater_base::{Disk, DiskError, Table};
+use tidewater_protocol::archive::{NEEDS_KEY, OUTCOMES, OWN_ROWS};
 
 /// Migrates the tables that release `from` wrote. The first release had none.
 pub(super) fn apply(from: u32, disk: &mut dyn Disk) {
@@ -42,5 +43,16 @@ pub(super) fn keep_rosters(
     }
     if let Some(approved) = approved.and_then(today) {
         APPROVED.put(disk, &(), &approved);
+    }
+}
+
+/// The first three releases saved no rows, and no mark, for private outputs whose key was gone.
+pub(super) fn mark_padded_results(disk: &mut dyn Disk) {
+    for place in OWN_ROWS.keys(disk) {
+        let has_no_rows = OWN_ROWS.get(disk, &place).is_some_and(|(_, rows)| rows.is_empty());
+        let outputs = has_no_rows.then(|| OUTCOMES.get(disk, &place)).flatten();
+        if outputs.is_some_and(|all| all.outputs.iter().any(|output| output.private)) {
+            NEEDS_KEY.put(disk, &place, &());
+        }
     }
 }

@@ -172,3 +172,38 @@ fn a_bank_that_still_fetches_an_earlier_rosters_results_approves_none_of_their_n
     away.ready();
     assert_eq!(code(approve(away, "missed")), Code::Conflict);
 }
+
+#[test]
+fn private_tables_are_refused_without_the_key_of_their_day_and_come_back_with_it() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&private("monday"));
+    for bank in consortium.running() {
+        let book = Source::new("x.csv", "x\n1\n");
+        let version = bank.client().submit_csv("monday", &book, None).unwrap().version;
+        bank.client().wait_submission("monday", version, WAIT).unwrap();
+    }
+    consortium.finish("monday");
+    let keys = consortium.banks[0].folder.path().join("keys");
+    let backup = consortium.root.path().join("old-keys");
+    copy_folder(&keys, &backup);
+    consortium.rotate(0);
+    let bank = &mut consortium.banks[0];
+    eventually("the old key's erasure", || fs::read_dir(&keys).unwrap().count() == 1);
+    bank.stop();
+    fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    bank.start();
+    eventually("the result", || bank.client().evidence("monday").is_ok());
+    let refused = refusal(bank.client().table_csv("monday", "own"));
+    assert!(refused.code == Code::Conflict && refused.message.contains("key"), "{refused:?}");
+    assert_eq!(bank.client().status().unwrap().needs_key, ["monday"]);
+
+    bank.stop();
+    copy_folder(&backup.join("."), &keys);
+    bank.start();
+    eventually("the old key's erasure", || fs::read_dir(&keys).unwrap().count() == 1);
+    bank.stop();
+    bank.start();
+    bank.ready();
+    assert!(bank.table("monday", "own").ends_with("bank-000,-1\n"));
+    assert!(bank.client().status().unwrap().needs_key.is_empty());
+}

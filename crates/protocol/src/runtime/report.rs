@@ -48,6 +48,8 @@ impl Engine {
             awaited: tasks.results.awaited(),
             inherited: tasks.heir.as_ref().and_then(|heir| heir.succession.clone()),
             damaged: tasks.results.damaged().cloned().collect(),
+            needs_key: tasks.results.padded().cloned().collect(),
+            needs_old_keys: tasks.results.needs_old_keys(),
             liars: self.liars(),
             debts: ledger.overdue_debts(self.shared.identity.committee()),
             lag_ms: lag.iter().map(|lag| lag.as_millis() as u64).collect(),

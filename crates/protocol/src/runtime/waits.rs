@@ -143,8 +143,11 @@ waits! {
     PastResult = 60.0;
     /// The same if more may have it. Only copies that are damaged everywhere use this wait up.
     SureResult = 3600.0;
-    /// For members that may still have a result which more than t have discarded, before doing without.
+    /// With no more of a result from the members that may have it, before turning to the next one.
+    /// Also between two searches for the results that were passed over like that.
     Discarded = 60.0;
+    /// Between two searches for results that every member has said that it lacks.
+    Unkept = 86400.0;
 
     // Stalls.
     /// Before a session that stands still is reported as stalled.

@@ -20,8 +20,12 @@ pub const OUTCOMES: Table<Place, Outcome> = Table::public("archive/outcome", 1);
 pub const OWN_ROWS: Table<Place, (Party, OwnRows)> = Table::public("archive/own-rows", 1);
 /// The certificates of delivered results. Each roster's have no gaps.
 pub const CERTIFICATES: Table<Place, Certificate> = Table::public("archive/certificate", 1);
-/// The results of which only the certificate is kept.
+/// The results that this bank has discarded, but for their certificates.
 pub const EXPIRED: Table<Place, ()> = Table::public("archive/expired", 1);
+/// The results that no member served in time. They are still sought.
+pub const PASSED_OVER: Table<Place, ()> = Table::public("archive/passed-over", 1);
+/// The results whose private outputs came when this bank's key of their day was gone.
+pub const NEEDS_KEY: Table<Place, ()> = Table::public("archive/needs-key", 1);
 /// The results in the order in which this bank's client sees them.
 pub const LISTING: Table<u64, Listed> = Table::public("archive/listing", 1);
 /// What opens the label of each of this bank's dealt inputs, by the input's digest.
@@ -81,6 +85,8 @@ pub struct Delivery {
     pub certified: Outcome,
     /// The result as this bank may read it: with its own private outputs, and without the others'.
     pub outcome: Outcome,
+    /// Whether its own private outputs are blank too, for lack of its key of that day.
+    pub needs_key: bool,
 }
 
 /// Whether a path, or every path with this prefix, belongs to a table that outlives rosters.
@@ -100,14 +106,20 @@ pub fn delivery(disk: &mut dyn Disk, place: Place) -> Option<Delivery> {
     let proposal = PROPOSALS.salvage(disk, &certificate.statement.proposal)?;
     let certified = OUTCOMES.salvage(disk, &place)?;
     let (me, rows) = OWN_ROWS.salvage(disk, &place)?;
+    let needs_key = rows.is_empty() && certified.outputs.iter().any(|output| output.private);
     let outcome = certified.clone().with_own_rows(me, rows);
-    Some(Delivery { proposal, certificate, certified, outcome })
+    Some(Delivery { proposal, certificate, certified, outcome, needs_key })
+}
+
+/// Whether only a delivered result's certificate can be read, as it is discarded or passed over.
+pub fn is_absent(disk: &mut dyn Disk, place: Place) -> bool {
+    EXPIRED.contains(disk, &place) || PASSED_OVER.contains(disk, &place)
 }
 
 /// Reads all of a delivered result, and says whether it is undamaged.
 pub fn is_whole(disk: &mut dyn Disk, place: Place) -> bool {
     let Some(certificate) = CERTIFICATES.get(disk, &place) else { return false };
-    if EXPIRED.contains(disk, &place) {
+    if is_absent(disk, place) {
         return true;
     }
     // Each is read whatever the others gave, as reading is what removes a damaged one.
@@ -125,6 +137,8 @@ tidewater_golden::pin!(
     table(OWN_ROWS),
     table(CERTIFICATES),
     table(EXPIRED),
+    table(PASSED_OVER),
+    table(NEEDS_KEY),
     table(LISTING),
     table(OPENINGS),
     table(ENDED)

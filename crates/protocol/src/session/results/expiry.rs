@@ -1,9 +1,10 @@
-//! Results that banks no longer keep, or never had.
+//! Which peers may still serve a result.
 //!
 //! A bank may discard an old result's documents, and keeps its certificate. A party that restores its
-//! disk must then not wait for ever for what nobody has. It passes over a result only if no other
-//! member serves it, and either all of them or more than t say that they have discarded it.
+//! disk must then not wait for ever for what nobody has. So it asks what each peer keeps, and stops
+//! counting on those that claim a result and send none of it.
 
+use super::prospect::{Headway, Vigil};
 use crate::{
     runtime::{
         context::{Cx, Timer},
@@ -21,72 +22,84 @@ const HORIZON_BYTES: usize = 32;
 /// What a peer says that it has of one roster's results.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Horizon {
-    /// It has discarded no result from this place on.
+    /// From the place that was asked about up to this one, it has only certificates.
     pub kept_from: u64,
     /// It has no certificate from this place on.
     pub count: u64,
 }
 
-/// What peers keep of one roster's results.
+/// What peers keep of one roster's results, which are sought in rising order.
 #[derive(Default)]
 pub(super) struct Horizons {
-    /// For each peer that has answered, the place below which it may have discarded results.
+    /// For each peer that has answered, the first place that it may keep.
     said: BTreeMap<Party, u64>,
-    /// The peers that have said that they lack the next certificate too.
+    /// The peers that have said that they lack the present result's certificate too.
     pub lacking: PartySet,
-    /// Below this, those who claimed to have results have had their chance.
-    given_up: u64,
-    patience: Timer,
+    /// The peers that may have had a result, and sent none of it in time.
+    pub silent: PartySet,
+    /// The peers that have answered since all were last asked.
+    heard: PartySet,
+    pause: Timer,
+    vigil: Vigil,
 }
 
 impl Horizons {
-    /// Asks what these peers have. One that has answered is asked again, as that may change.
+    /// Asks what these peers have. One that may have the result is asked again, as that may change.
     pub fn ask(&mut self, cx: &mut Cx, place: Place, peers: PartySet) {
         let request = Request::Horizon(place).into();
-        let answers = cx.io.asking.take(&request);
-        cx.io.asking.want(request, peers, HORIZON_BYTES);
-        for (peer, bytes) in answers {
+        for (peer, bytes) in cx.io.asking.take(&request) {
+            self.heard.insert(peer);
             let Some(Horizon { kept_from, count }) = codec::decode(&bytes) else { continue };
             self.said.insert(peer, kept_from);
             if count <= place.sequence {
                 self.lacking.insert(peer);
             }
         }
+        if !self.heard.is_empty() && cx.after(&mut self.pause, cx.wait(Wait::Source)) {
+            (self.heard, self.pause) = Default::default();
+        }
+        let unheard = peers - self.heard - self.discarders(place);
+        if !unheard.is_empty() {
+            cx.io.asking.want(request, unheard, HORIZON_BYTES);
+        }
     }
 
-    /// Those of these peers that may still have a result, unless it is to be passed over.
-    pub fn holders(&mut self, cx: &mut Cx, place: Place, peers: PartySet) -> Option<PartySet> {
-        if !self.is_lost(place, peers) {
-            self.ask(cx, place, peers);
-        }
-        let discarders = self.discarders(place);
-        let holders = peers - discarders;
-        let t = cx.committee.t();
-        // Each possible holder gets its turn as a source.
+    /// Those of these peers that may still serve a result, whose fetching has come this far.
+    pub fn holders(
+        &mut self,
+        cx: &mut Cx,
+        place: Place,
+        peers: PartySet,
+        headway: Headway,
+    ) -> PartySet {
+        self.ask(cx, place, peers - self.silent);
+        let holders = peers - self.silent - self.discarders(place);
+        // Each gets its turn as a source.
         let patience = cx.wait(Wait::Discarded) + cx.wait(Wait::Source) * holders.len() as u32;
-        if discarders.len() > t && cx.after(&mut self.patience, patience) {
-            // At most t lie, so an honest peer's horizon is at least the (t+1)th highest.
-            let mut horizons: Vec<_> = self.said.values().copied().collect();
-            horizons.sort_unstable();
-            self.given_up = horizons[horizons.len() - 1 - t];
+        if !holders.is_empty() && self.vigil.has_lapsed(cx, headway, patience) {
+            self.silent = self.silent | holders;
+            self.vigil = Vigil::default();
         }
-        (!self.is_lost(place, peers)).then_some(holders)
+        holders - self.silent
+    }
+
+    /// Whether a result that has no holder is gone, and not just out of this party's reach: all these
+    /// peers have discarded it, or more than t and so an honest one.
+    pub fn is_gone(&self, cx: &Cx, place: Place, peers: PartySet) -> bool {
+        let discarders = self.discarders(place);
+        peers.is_subset(discarders) || discarders.len() > cx.committee.t()
     }
 
     /// A result has arrived, or has been passed over.
     pub fn move_on(&mut self) {
-        self.patience = Timer::default();
-        self.lacking = PartySet::default();
+        *self =
+            Self { said: std::mem::take(&mut self.said), silent: self.silent, ..Self::default() };
     }
 
-    /// The peers that say that they may have discarded this result.
+    /// The peers that say that they have only this result's certificate.
     pub fn discarders(&self, place: Place) -> PartySet {
         let discarders = self.said.iter().filter(|(_, kept_from)| **kept_from > place.sequence);
         discarders.map(|(peer, _)| *peer).collect()
-    }
-
-    fn is_lost(&self, place: Place, peers: PartySet) -> bool {
-        place.sequence < self.given_up || peers.is_subset(self.discarders(place))
     }
 }
 

@@ -6,7 +6,9 @@
 mod certify;
 mod chain;
 mod expiry;
+mod gaps;
 mod listing;
+mod pads;
 mod past;
 mod prospect;
 mod serve;
@@ -15,7 +17,7 @@ mod stripes;
 #[cfg(test)]
 mod tests;
 
-pub use chain::pad_seed;
+pub use pads::pad_seed;
 pub(crate) use signatures::Signatures;
 
 use crate::{
@@ -89,13 +91,17 @@ impl Results {
 
     /// The proposal of every result that is here or on its way.
     pub fn proposals(&self) -> impl Iterator<Item = Digest> {
-        let next = self.chains().filter_map(|chain| Some(&chain.next.as_ref()?.statement));
-        self.chains().flat_map(|chain| &chain.verdicts).chain(next).map(|verdict| verdict.proposal)
+        self.chains().flat_map(Chain::proposals)
     }
 
     /// The sessions whose results are damaged, and being fetched again.
     pub fn damaged(&self) -> impl Iterator<Item = &String> {
-        self.chains().flat_map(Chain::damaged).map(|verdict| &verdict.session)
+        self.chains().flat_map(|chain| chain.names(chain.gaps.damaged()))
+    }
+
+    /// The sessions whose private outputs cannot be read without this bank's key of their day.
+    pub fn padded(&self) -> impl Iterator<Item = &String> {
+        self.chains().flat_map(|chain| chain.names(chain.gaps.padded()))
     }
 
     /// Whether this party has, and shows its client, every result that it can get.

@@ -5,7 +5,7 @@ use crate::{
     Certificate, Ledger, MAX_SESSIONS, Term, Verdict,
     runtime::context::Cx,
     session::{
-        archive::{CERTIFICATES, EXPIRED, Place},
+        archive::{CERTIFICATES, Place},
         proposals::Proposals,
     },
 };
@@ -14,8 +14,12 @@ use tidewater_base::{Digest, Disk};
 impl Results {
     /// Takes note of the earlier rosters that this bank was a member of, oldest first.
     pub fn set_past(&mut self, disk: &mut dyn Disk, terms: Vec<Term>) {
-        for roster in terms.iter().map(|term| term.roster.id()) {
-            self.earlier.entry(roster).or_insert_with(|| Chain::load(disk, roster));
+        for term in &terms {
+            let roster = term.roster.id();
+            let chain = self.earlier.entry(roster).or_insert_with(|| Chain::load(disk, roster));
+            if term.secrets.is_some() {
+                chain.gaps.note_key();
+            }
         }
         self.past = terms;
         self.listing.is_held = !self.awaited().is_empty();
@@ -37,6 +41,12 @@ impl Results {
         };
         let lacking = self.past.iter().filter(lacks).map(|term| term.roster.id());
         lacking.filter(|roster| !self.lost.contains(roster)).collect()
+    }
+
+    /// Whether a result of an earlier roster may yet come, whose private outputs need that day's key.
+    pub fn needs_old_keys(&self) -> bool {
+        let expects = |term: &Term| self.earlier[&term.roster.id()].gaps.expects_any();
+        !self.awaited().is_empty() || self.past.iter().any(expects)
     }
 
     /// Whether the roster before this one has yet to be ended, as after an upgrade.
@@ -61,8 +71,8 @@ impl Results {
 
     pub fn note_damage(&mut self, disk: &mut dyn Disk, proposals: &mut Proposals, place: Place) {
         proposals.recount(disk);
-        if let Some(chain) = self.chain_of(place).filter(|_| !EXPIRED.contains(disk, &place)) {
-            chain.note_damage(place.sequence);
+        if let Some(chain) = self.chain_of(place).filter(|chain| place.sequence < chain.count()) {
+            chain.gaps.note_damage(place.sequence);
         }
     }
 

@@ -37,7 +37,8 @@ impl Results {
                 None => Serve::NotYou,
             },
             Request::Horizon(place) => {
-                let horizon = self.chain_for(view, place.roster, asker).map(Chain::horizon);
+                let chain = self.chain_for(view, place.roster, asker);
+                let horizon = chain.map(|chain| chain.horizon(place.sequence));
                 Serve::Now(codec::encode(&horizon.unwrap_or_default()).into())
             }
             Request::Certificate(sequence) => {

@@ -1,0 +1,67 @@
+//! Takes a bank's pads off its private outputs.
+
+use crate::{
+    Term,
+    runtime::context::Cx,
+    session::{
+        archive::{NEEDS_KEY, OUTCOMES, OWN_ROWS, PROPOSALS, Place},
+        proposals::Proposals,
+    },
+};
+use tidewater_base::{Digest, Secrets};
+use tidewater_evidence::OwnRows;
+
+/// The seed of a bank's pads for the private outputs of a proposal. A proposal has one result under
+/// a roster, so each pad is used once, and it needs no stored state.
+pub fn pad_seed(secrets: &Secrets, roster: Digest, proposal: Digest) -> [u8; 32] {
+    secrets.derive("tidewater 1 output pads", &(roster, proposal))
+}
+
+/// Saves this bank's rows of a result, or else that they need its key of that day. Says whether it
+/// has them.
+pub(super) fn save_own_rows(
+    cx: &mut Cx,
+    term: &Term,
+    proposals: &Proposals,
+    place: Place,
+    proposal: Digest,
+) -> bool {
+    let rows = own_rows(cx, term, proposals, place, proposal);
+    let has_rows = rows.is_some();
+    if has_rows {
+        NEEDS_KEY.remove(cx.disk, &place);
+    } else {
+        tracing::error!(
+            ?place,
+            "this bank's private outputs cannot be read without its key of that day"
+        );
+        NEEDS_KEY.put(cx.disk, &place, &());
+    }
+    OWN_ROWS.put(cx.disk, &place, &(term.me, rows.unwrap_or_default()));
+    has_rows
+}
+
+fn own_rows(
+    cx: &mut Cx,
+    term: &Term,
+    proposals: &Proposals,
+    place: Place,
+    digest: Digest,
+) -> Option<OwnRows> {
+    let plan = proposals.plan(digest).filter(|_| place.roster == cx.identity.roster.id());
+    if plan.is_some_and(|plan| !plan.declarations().outputs.iter().any(|output| output.private)) {
+        return Some(OwnRows::new());
+    }
+    let mut outcome = OUTCOMES.get(cx.disk, &place)?;
+    if !outcome.outputs.iter().any(|output| output.private) {
+        return Some(OwnRows::new());
+    }
+    let proposal = PROPOSALS.get(cx.disk, &digest)?;
+    let seed = pad_seed(term.secrets.as_ref()?, place.roster, digest);
+    if let Some(unpad) = term.unpad {
+        return unpad(&proposal.job, &outcome, term.me, seed);
+    }
+    let compile = || cx.limits.compile(&proposal, term.roster.committee().n).ok();
+    plan.cloned().or_else(compile)?.unpad(&mut outcome, term.me, seed);
+    Some(outcome.own_rows(term.me))
+}
