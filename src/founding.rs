@@ -100,7 +100,7 @@ impl Join {
             let message = format!("{path} lacks this bank; have it made with {}", card.display());
             return Err(Kind::Invalid.because(message));
         };
-        if folder.roster_path().exists() && folder.roster()?.id() != roster.id() {
+        if folder.roster_path().try_exists()? && folder.roster()?.id() != roster.id() {
             // Leaving a roster in service would abandon inputs that this node has vouched for.
             return Err(Kind::Refused.because(format!(
                 "this bank has joined another roster; change it with `tidewater roster approve`, \

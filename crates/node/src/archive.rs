@@ -3,6 +3,7 @@
 use crate::{
     Error,
     api::{ResultSummary, Submission, SubmissionState, Term},
+    files::{exists, folders_in},
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -58,7 +59,7 @@ type Result<T> = std::result::Result<T, DiskError>;
 impl Archive {
     /// Opens the archive, which also locks the data folder against a second process.
     pub fn open(path: &Path, release: Release) -> std::result::Result<Self, Error> {
-        if !path.exists() && has_stores(path.parent().unwrap_or(path)) {
+        if !exists(path)? && has_stores(path.parent().unwrap_or(path))? {
             return Err(Error::start(StoreError::Damaged(path.into())));
         }
         let store = patiently(|| Store::open(path, owner(release)))?;
@@ -244,9 +245,9 @@ pub(crate) fn summary(index: u64, listed: &Listed, delivered_unix_ms: u64) -> Re
 }
 
 /// Whether the data folder holds a roster's store, which is never made before the archive.
-fn has_stores(data: &Path) -> bool {
-    let mut entries = std::fs::read_dir(data).into_iter().flatten().flatten();
-    entries.any(|entry| entry.path().join("owner").exists())
+fn has_stores(data: &Path) -> std::result::Result<bool, Error> {
+    let stores = if exists(data)? { folders_in(data)? } else { Vec::new() };
+    stores.iter().try_fold(false, |found, store| Ok(found || exists(&store.join("owner"))?))
 }
 
 #[cfg(test)]

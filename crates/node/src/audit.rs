@@ -4,7 +4,7 @@ use crate::{Folder, api::AuditEntry};
 use std::{
     fs::File,
     io::{self, Read, Seek, SeekFrom, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::PathBuf,
     sync::{
         Arc, Mutex,
@@ -79,15 +79,20 @@ impl AuditLog {
 
     /// The file is opened anew each time, so it can be rotated by renaming it.
     fn append(&self, entry: &AuditEntry) -> io::Result<()> {
-        let mut file = File::options().append(true).create(true).mode(0o600).open(&self.path)?;
-        file.write_all((serde_json::to_string(entry)? + "\n").as_bytes())?;
+        let mut options = File::options();
+        let mut file = options.read(true).append(true).create(true).mode(0o600).open(&self.path)?;
+        // A full disk or a power loss may have torn the last line, which must not take this one along.
+        let mut last = [b'\n'];
+        file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
+        let start = if last == [b'\n'] { "" } else { "\n" };
+        file.write_all(format!("{start}{}\n", serde_json::to_string(entry)?).as_bytes())?;
         if entry.request.starts_with("GET") { Ok(()) } else { file.sync_data() }
     }
 
     /// The newest lines, oldest first.
     pub fn last(&self, count: usize) -> io::Result<Vec<AuditEntry>> {
         let mut tail = Vec::new();
-        if self.path.exists() {
+        if self.path.try_exists()? {
             let mut file = File::open(&self.path)?;
             file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(TAIL_BYTES)))?;
             file.take(TAIL_BYTES).read_to_end(&mut tail)?;

@@ -5,7 +5,10 @@ use crate::{
     api::{FORMAT, RosterFile, UPGRADE_FORMAT, check_format},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 use tidewater_base::{Card, Roster};
 use tidewater_tables::{Readers, save};
 
@@ -64,4 +67,22 @@ pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<(), Erro
 /// Replaces a file atomically and durably. Only its owner may read it.
 pub(crate) fn write_text(path: &Path, text: &str) -> Result<(), Error> {
     save(path, text.as_bytes(), Readers::Owner).map_err(|cause| Error::file(path, cause))
+}
+
+/// Whether something is at this path. A failure to find out is an error, and not a no.
+pub(crate) fn exists(path: &Path) -> Result<bool, Error> {
+    path.try_exists().map_err(|cause| Error::file(path, cause))
+}
+
+/// The folders in a folder, in order of their names.
+pub(crate) fn folders_in(parent: &Path) -> Result<Vec<PathBuf>, Error> {
+    let mut folders = Vec::new();
+    for entry in fs::read_dir(parent).map_err(|cause| Error::file(parent, cause))? {
+        let path = entry.map_err(|cause| Error::file(parent, cause))?.path();
+        if exists(&path)? && path.metadata().map_err(|cause| Error::file(&path, cause))?.is_dir() {
+            folders.push(path);
+        }
+    }
+    folders.sort();
+    Ok(folders)
 }

@@ -81,7 +81,7 @@ impl Folder {
     }
 
     fn named(&self) -> Result<NamedTokens, Error> {
-        if !self.named_path().exists() {
+        if !files::exists(&self.named_path())? {
             return Ok(NamedTokens::default());
         }
         Ok(files::read_json::<Versioned<NamedTokens>>(&self.named_path())?.body)

@@ -53,10 +53,12 @@ impl Store {
 
 /// Records the owner of a new folder. It refuses to adopt disks whose owner is unknown.
 fn claim(folder: &Path, owner: Owner) -> Result<()> {
-    let mut entries = fs::read_dir(folder).at(folder)?.flatten();
-    let has_disk = entries.any(|entry| entry.path().join(crate::index::FILE).exists());
-    if has_disk {
-        return Err(StoreError::Damaged(folder.join(OWNER_FILE)));
+    for entry in fs::read_dir(folder).at(folder)? {
+        let entry = entry.at(folder)?;
+        let index = entry.path().join(crate::index::FILE);
+        if !entry.file_type().at(folder)?.is_file() && index.try_exists().at(&index)? {
+            return Err(StoreError::Damaged(folder.join(OWNER_FILE)));
+        }
     }
     owner.write(folder)
 }

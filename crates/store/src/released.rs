@@ -6,13 +6,20 @@
 use crate::error::{At, Result};
 use crate::{Owner, Store, StoreDisk, files, index};
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tidewater_base::Digest;
 
 /// Opens the disk called `name` for reading, without its lock, and changes none of its files.
 pub fn read(folder: &Path, name: &str) -> StoreDisk {
     StoreDisk::read_only(&folder.join(name))
+}
+
+/// Whether there is, or was, a disk called `name`. One that has lost its files fails when it is read.
+pub fn has(folder: &Path, name: &str) -> Result<bool> {
+    let is_there = |path: PathBuf| path.try_exists().at(&path);
+    Ok(is_there(folder.join(name).join(index::FILE))?
+        || is_there(folder.join(format!("{name}.made")))?)
 }
 
 /// A digest of the disk called `name` that every commit to it changes, if there is such a disk.
@@ -30,12 +37,12 @@ pub fn state(folder: &Path, name: &str) -> Result<Option<Digest>> {
 pub fn erase(folder: &Path, name: &str) -> Result<()> {
     // The mark goes first, or a disk that was half erased would count as damaged.
     let mark = folder.join(format!("{name}.made"));
-    if mark.exists() {
+    if mark.try_exists().at(&mark)? {
         fs::remove_file(&mark).at(&mark)?;
         files::sync_folder(folder)?;
     }
     let disk = folder.join(name);
-    if disk.exists() {
+    if disk.try_exists().at(&disk)? {
         fs::remove_dir_all(&disk).at(&disk)?;
     }
     Ok(())

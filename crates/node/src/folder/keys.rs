@@ -53,7 +53,10 @@ impl Folder {
     fn keys(&self) -> Result<Vec<Secrets>, Error> {
         let unreadable = |cause| Error::file(self.keys_path(), cause);
         let mut keys = Vec::new();
-        for entry in fs::read_dir(self.keys_path()).map_err(unreadable)? {
+        // With a `key_command` the folder is empty, so a backup may well lack it.
+        let is_listed = files::exists(&self.keys_path())? || self.config()?.key_command.is_none();
+        let entries = is_listed.then(|| fs::read_dir(self.keys_path())).transpose();
+        for entry in entries.map_err(unreadable)?.into_iter().flatten() {
             let path = entry.map_err(unreadable)?.path();
             if path.extension().is_some_and(|extension| extension == "key") {
                 keys.push(read_key(&path)?);

@@ -74,7 +74,7 @@ impl Folder {
         config: &Config,
     ) -> Result<Self, Error> {
         let folder = Self::at(path);
-        if folder.keys_path().exists() {
+        if files::exists(&folder.keys_path())? || files::exists(&folder.card_path())? {
             return Err(Error::file(&folder.path, "it already holds a bank; name a new folder"));
         }
         private_folder(&folder.path)?;
@@ -121,7 +121,7 @@ impl Folder {
 
     /// The roster in service.
     pub fn roster(&self) -> Result<Roster, Error> {
-        if !self.roster_path().exists() {
+        if !files::exists(&self.roster_path())? {
             return Err(Error::file(&self.path, "it has no roster.json; make one from the cards"));
         }
         files::read_roster(&self.roster_path())
@@ -130,7 +130,7 @@ impl Folder {
     /// The rosters that the node knew of when it last ran, oldest first. Nothing here checks them.
     pub fn history(&self) -> Result<Vec<Term>, Error> {
         let path = self.path.join(HISTORY);
-        if !path.exists() {
+        if !files::exists(&path)? {
             return Ok(Vec::new());
         }
         serde_json::from_str(&files::read_text(&path)?).map_err(|cause| Error::file(path, cause))

@@ -16,7 +16,7 @@ impl Folder {
     /// The settings.
     pub fn config(&self) -> Result<Config, Error> {
         let path = self.config_path();
-        if !path.exists() {
+        if !files::exists(&path)? {
             return Err(Error::file(&self.path, "it has no node.toml, so it is no bank's folder"));
         }
         // An upgrade may begin in between, so the owner is read before the settings.

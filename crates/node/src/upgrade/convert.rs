@@ -60,7 +60,7 @@ pub(super) fn migrate(folder: &Folder, from: u32, new: &mut dyn Disk) -> Result<
     let roster = last_roster(&lineage(folder, new)?)?;
     let store = folder.store_path(roster.id());
     let mut estate = Estate::default();
-    if store.join("engine.made").exists() {
+    if released::has(&store, "engine").map_err(Error::start)? {
         let mut engine = released::read(&store, "engine");
         estate = match from {
             2 => second::estate(&mut engine, new, &roster),

@@ -4,6 +4,7 @@ use super::convert;
 use crate::{
     Error, Folder,
     archive::{self, Archive},
+    files::{exists, folders_in},
 };
 use std::{fs, path::PathBuf, sync::Mutex};
 use tidewater_base::{Digest, Disk, DiskError, Release, Table};
@@ -38,7 +39,7 @@ impl Trial {
                 return Ok((trial, archive));
             }
         }
-        if !path.exists() {
+        if !exists(&path)? {
             folder.drop_retired_settings()?;
         }
         Ok((trial, Archive::open(&path, release)?))
@@ -67,12 +68,8 @@ impl Trial {
     pub fn erase_earlier(&self) -> Result<(), Error> {
         self.end()?;
         let archive = self.folder.archive_path();
-        let own = archive::disk_name(self.release.number);
-        for disk in folders_in(archive.clone())? {
-            let name = disk.file_name().unwrap_or_default().to_string_lossy();
-            if name != own {
-                released::erase(&archive, &name).map_err(Error::start)?;
-            }
+        for release in 1..self.release.number {
+            released::erase(&archive, &archive::disk_name(release)).map_err(Error::start)?;
         }
         for (store, found) in self.roster_stores()? {
             if found.number < self.release.number {
@@ -121,7 +118,7 @@ impl Trial {
     /// Each roster's store, with the release that wrote it.
     fn roster_stores(&self) -> Result<Vec<(PathBuf, Release)>, Error> {
         let mut stores = Vec::new();
-        for store in folders_in(self.folder.data_path())? {
+        for store in folders_in(&self.folder.data_path())? {
             // A damaged store is reported if it is ever opened. One under another name than its
             // roster's is the archive, or a copy that the operator has made.
             if let Ok(Some(owner)) = Owner::of(&store)
@@ -148,18 +145,10 @@ pub(super) fn earlier_release(folder: &Folder, own: Release) -> Result<Option<u3
 
 /// A store's `owner` goes last, so that one whose erasing was cut short is still known for old.
 fn erase_store(store: PathBuf) -> Result<(), Error> {
-    for folder in folders_in(store.clone())?.into_iter().chain([store]) {
+    for folder in folders_in(&store)?.into_iter().chain([store]) {
         fs::remove_dir_all(&folder).map_err(|cause| Error::file(&folder, cause))?;
     }
     Ok(())
-}
-
-fn folders_in(parent: PathBuf) -> Result<Vec<PathBuf>, Error> {
-    let entries = fs::read_dir(&parent).map_err(|cause| Error::file(&parent, cause))?;
-    let paths = entries.flatten().map(|entry| entry.path());
-    let mut folders: Vec<_> = paths.filter(|path| path.is_dir()).collect();
-    folders.sort();
-    Ok(folders)
 }
 
 #[cfg(test)]

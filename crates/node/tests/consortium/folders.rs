@@ -1,8 +1,13 @@
 //! A bank's folder, and what a node refuses to start from.
 
-use crate::harness::*;
-use std::{fs, os::unix::fs::PermissionsExt, path::Path};
-use tidewater_node::{Config, Folder, Node};
+use crate::{harness::*, upgrade::*};
+use std::{
+    fs,
+    io::Write,
+    os::unix::fs::{PermissionsExt, symlink},
+    path::Path,
+};
+use tidewater_node::{ClientError, Config, Folder, Node, api::*};
 
 fn why_not(folder: &Folder) -> String {
     Node::start(folder).err().expect("it must not start").to_string()
@@ -74,4 +79,71 @@ fn settings_have_safe_defaults_and_no_room_for_faults() {
     assert!(read("format = 1\nimpairment = 5").unwrap_err().contains("unknown field `impairment`"));
     assert!(read("format = 2\nnovelty = 1").unwrap_err().contains("format 2"));
     assert!(read("format = 1\nmbit_s = 0").is_err() && read("").is_err());
+}
+
+fn grant(bank: &Bank, name: &str) -> Result<NewToken, ClientError> {
+    bank.client().new_token(&Grant { name: name.into(), rights: [Right::Read].into() })
+}
+
+/// Runs `work` while every look at `path` fails, as it is a link to itself.
+fn while_unreadable<T>(path: &Path, work: impl FnOnce() -> T) -> T {
+    let aside = tempfile::tempdir_in(path.ancestors().nth(2).unwrap()).unwrap();
+    fs::rename(path, aside.path().join("file")).unwrap();
+    symlink(path, path).unwrap();
+    let done = work();
+    fs::remove_file(path).unwrap();
+    fs::rename(aside.path().join("file"), path).unwrap();
+    done
+}
+
+#[test]
+fn an_upgrade_stops_at_an_engine_that_it_cannot_look_at_and_later_keeps_its_receipts() {
+    for case in ["midnight", "second-midnight", "third-midnight"] {
+        let mut consortium = unpack(case);
+        let folder = consortium.banks[0].folder.clone();
+        let store = folder.data_path().join(consortium.roster.id().to_string());
+        let refusal = while_unreadable(&store, || Node::start(&folder).err().expect(case));
+        assert!(refusal.to_string().contains(&consortium.roster.id().to_string()), "{refusal}");
+        // Nor does the upgrade depend on the empty mark beside the engine's disk.
+        drop(fs::remove_file(store.join("engine.made")));
+        start(&mut consortium, &[0, 1, 2]);
+        let client = consortium.banks[0].client();
+        assert_eq!(client.status().unwrap().interrupted, ["lonely", "open", "sealed"]);
+        assert!(client.submissions("open").unwrap()[0].receipt.is_some());
+    }
+}
+
+#[test]
+fn a_new_token_is_refused_while_the_others_cannot_be_read() {
+    let mut consortium = Consortium::create(4);
+    consortium.banks[0].start();
+    let bank = &consortium.banks[0];
+    grant(bank, "accounts").unwrap();
+    let tokens = bank.folder.path().join("tokens.json");
+    assert!(while_unreadable(&tokens, || grant(bank, "risk")).is_err());
+    assert_eq!(bank.client().tokens().unwrap()[0].name, "accounts");
+}
+
+#[test]
+fn a_torn_line_of_the_audit_log_does_not_hide_the_next_change() {
+    let mut consortium = Consortium::create(4);
+    consortium.banks[0].start();
+    let bank = &consortium.banks[0];
+    let log =
+        fs::File::options().append(true).create(true).open(bank.folder.path().join("audit.log"));
+    log.unwrap().write_all(br#"{"time":"2030-01-3"#).unwrap();
+    grant(bank, "intruder").unwrap();
+    assert!(get(bank, "/v1/audit").contains("intruder"));
+}
+
+#[test]
+fn a_start_leaves_a_folder_that_the_operator_put_beside_the_archives_disk() {
+    let mut consortium = Consortium::create(4);
+    let bank = &mut consortium.banks[0];
+    bank.start();
+    bank.stop();
+    let copy = bank.folder.data_path().join("archive/before-the-move");
+    fs::create_dir(&copy).unwrap();
+    bank.start();
+    assert!(copy.exists());
 }

@@ -28,6 +28,8 @@ fn a_key_that_a_command_fetches_serves_rotates_and_is_never_in_the_folder() {
     let folder = consortium.banks[0].folder.clone();
     let file = fs::read_dir(folder.path().join("keys")).unwrap().next().unwrap().unwrap().path();
     fs::rename(file, &store).unwrap();
+    // A backup has no `keys/`, which is empty.
+    fs::remove_dir(folder.path().join("keys")).unwrap();
     let key_command = Some("cat ../store".into());
     folder.set_config(&Config { key_command, ..folder.config().unwrap() }).unwrap();
     consortium.banks[..3].iter_mut().for_each(Bank::start);

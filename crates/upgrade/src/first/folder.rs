@@ -42,7 +42,7 @@ impl Released {
                 term.roster().ok_or_else(|| DiskError("a stored roster is invalid".into()));
             let roster = Arc::new(roster?);
             let store = data.join(roster.id().to_string());
-            if store.join("engine").exists() {
+            if released::has(&store, "engine").map_err(|cause| DiskError(cause.to_string()))? {
                 engines.push((roster.clone(), released::read(&store, "engine")));
             }
             rosters.push(roster);
