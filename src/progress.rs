@@ -91,10 +91,12 @@ fn describe_status(status: &Status) -> String {
         ("Last result", format!("{}{}", last.name, own.unwrap_or_default()))
     }));
     facts.extend(status.handover.iter().map(|handover| {
-        let awaited = [&handover.waiting_for[..], &handover.sessions].concat().join(", ");
+        let awaited = handover.waiting_for.join(", ");
         let waiting = if awaited.is_empty() { awaited } else { format!(", waiting for {awaited}") };
         ("Handover", format!("{} to {}{waiting}", word(handover.stage), handover.successor))
     }));
+    let awaited = status.handover.iter().flat_map(|handover| &handover.sessions);
+    facts.extend(awaited.map(|session| ("Handover", crate::roster::in_the_way(session))));
     facts.extend(status.liars.iter().map(|liar| {
         ("Liar", format!("{}: {} ({})", liar.bank, word(liar.offence), liar.evidence))
     }));

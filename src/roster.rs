@@ -245,10 +245,9 @@ fn hand_over(context: &Context, next: &Term) -> Result<()> {
             "Approved",
             format!(
                 "This node {then} once a quorum of each roster is ready and no open session holds \
-                 a receipt or was extended.\nThe approval also gives up any session that lacks a \
-                 quorum of books after its cut-off: at once if it does now, and otherwise after an \
-                 hour.\nThe approval lapses after {LAPSE} sessions; `tidewater roster withdraw` \
-                 takes it back."
+                 a receipt or was extended.\n{}The approval lapses after {LAPSE} sessions; \
+                 `tidewater roster withdraw` takes it back.",
+                String::from_iter(change.sessions.iter().map(|name| in_the_way(name) + ".\n"))
             ),
         ),
     };
@@ -260,6 +259,14 @@ fn hand_over(context: &Context, next: &Term) -> Result<()> {
         listed(&change.changed),
     );
     context.print(&change, text)
+}
+
+/// Says that a change of roster waits for a session, and how to end that wait.
+pub fn in_the_way(session: &str) -> String {
+    format!(
+        "The change waits for {session} to be sealed. If it is not to run, a quorum runs \
+         `tidewater cancel {session}`, which voids its receipts"
+    )
 }
 
 /// Waits until the node serves a roster or one of its successors, unless it never will.

@@ -155,7 +155,6 @@ impl<'a> Arbitrary<'a> {
                 2 => session::Motion::Cancel(session::Stance(self.number() as u32)),
                 3 => session::Motion::Close(session.closing.cutoff),
                 4 => session::Motion::Extend(self.number()),
-                5 => session::Motion::GiveUp(session.closing.cutoff),
                 _ => session::Motion::Seal(session.closing.cutoff),
             }),
             7 if self.flip() => Motion::Preprocessing(preprocessing::Motion::Foul(lot)),

@@ -75,7 +75,7 @@ impl World {
             let command = match (willing.contains(party), self.stage(party)) {
                 (true, None | Some(HandoverPhase::Withdrawing)) => Command::Approve(SUCCESSOR),
                 (true, Some(HandoverPhase::Founding)) => Command::Founded(SUCCESSOR),
-                (false, Some(HandoverPhase::Founding | HandoverPhase::Proposed(_))) => {
+                (false, Some(HandoverPhase::Founding | HandoverPhase::Proposed)) => {
                     Command::Withdraw
                 }
                 _ => continue,

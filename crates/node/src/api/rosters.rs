@@ -27,7 +27,7 @@ pub struct HandoverStatus {
     pub stage: HandoverStage,
     /// The members that it waits for: of the new roster while `founding`, and then of the old.
     pub waiting_for: Vec<String>,
-    /// The open sessions that it waits for, because they hold receipts.
+    /// The open sessions that must first be sealed or cancelled, as they hold receipts or were extended.
     pub sessions: Vec<String>,
 }
 
@@ -65,6 +65,8 @@ pub struct RosterChange {
     pub changed: Vec<String>,
     /// Whether this bank holds a key of the new roster. If not, its node stops at the handover.
     pub stays: bool,
+    /// The open sessions that must first be sealed or cancelled, as they hold receipts or were extended.
+    pub sessions: Vec<String>,
 }
 
 /// Checks that each roster was handed over to by the one before it, and returns their fingerprints.

@@ -15,13 +15,14 @@ pub(crate) async fn approve(hub: &Arc<Hub>, next: Term) -> Result<RosterChange, 
     let shared = hub.clone();
     let current = service.identity.roster.clone();
     let term = next.clone();
-    let (roster, change) = blocking(move || examine(&shared, &current, &term)).await?;
+    let (roster, mut change) = blocking(move || examine(&shared, &current, &term)).await?;
     let successor = change.successor;
     if successor == service.identity.roster.id() {
         return Ok(change);
     }
     if next.succession.is_none() {
         service.command(Command::Approve(successor).into()).await?;
+        change.sessions = status(&hub.view()).map(|own| own.sessions).unwrap_or_default();
     }
     hub.with_archive(move |hub| {
         let _writing = hub.writing();
@@ -76,6 +77,7 @@ fn examine(
             find(current, card.name.clone()).is_some_and(|old| old != *card)
         }),
         stays: hub.folder.identity_in(roster.clone()).map_err(Problem::invalid)?.is_some(),
+        sessions: Vec::new(),
     };
     Ok((roster, change))
 }
@@ -109,6 +111,7 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
         parties.iter().map(|party| roster.cards()[party].name.clone()).collect()
     };
     status.successor = handover.successor;
+    status.sessions = handover.sessions.clone();
     status.stage = match &handover.stage {
         HandoverPhase::Founding => {
             let candidate = view.candidate.as_ref();
@@ -116,14 +119,11 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
             status.waiting_for = absent.unwrap_or_default();
             HandoverStage::Founding
         }
-        HandoverPhase::Proposed(_) if handover.votes.len() < current.committee().quorum() => {
+        HandoverPhase::Proposed if handover.votes.len() < current.committee().quorum() => {
             status.waiting_for = names(current, current.committee().all() - handover.votes);
             HandoverStage::Proposed
         }
-        HandoverPhase::Proposed(sessions) => {
-            status.sessions = sessions.clone();
-            HandoverStage::Proposed
-        }
+        HandoverPhase::Proposed => HandoverStage::Proposed,
         HandoverPhase::Withdrawing => HandoverStage::Withdrawing,
         HandoverPhase::Chosen => HandoverStage::Chosen,
         HandoverPhase::Certified(_) if view.approved(handover.successor).is_some() => {

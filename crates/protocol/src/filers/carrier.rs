@@ -147,8 +147,7 @@ impl Carrier {
     /// newest packet.
     fn post(&self, cx: &mut Cx, session: &Session) {
         let places = session.places_of(cx.limits, cx.me);
-        let is_deferred = || cx.ledger.defers_books(cx.committee, session.id);
-        if self.loads.is_empty() || places == 0 || !cx.has_ration_for_books() || is_deferred() {
+        if self.loads.is_empty() || places == 0 || !cx.has_ration_for_books() {
             return;
         }
         let mut newest = BTreeMap::<u32, &Load>::new();

@@ -1,7 +1,7 @@
 //! Applies a commit: hands each vote to its protocol's rules, then draws the consequences.
 
 use super::{Env, Ledger, Session};
-use crate::{Limits, Motion, Rejected, Vote, filers};
+use crate::{Limits, Motion, Rejected, Vote};
 use bytes::Bytes;
 use tidewater_base::{Party, Roster};
 
@@ -50,11 +50,6 @@ impl Ledger {
             Vote::Session(vote) => self.apply_session(committee, limits, author, vote),
             Vote::Membership(vote) => self.apply_membership(author, vote),
             Vote::Inherit(vote) => self.heritage.apply(roster, author, vote),
-            Vote::In(id, Motion::Filers(filers::Motion::Carry(..)))
-                if self.defers_books(committee, id) =>
-            {
-                Err(Rejected::WrongPhase)
-            }
             Vote::In(id, motion) => {
                 let session = self.sessions.get_mut(&id).ok_or(Rejected::NoSession)?;
                 let mut env = Env { committee, limits, record: &mut self.record };

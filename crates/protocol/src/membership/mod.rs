@@ -1,8 +1,7 @@
 //! Membership: handing the consortium over to another roster.
 //!
 //! **Guarantee.** At most one successor is chosen, and only while a quorum's approvals of it stand,
-//! it is founded, and no open session holds a receipt, but for overdue ones that a quorum of its voters
-//! gives up. Until then sessions go on. The old roster
+//! it is founded, and no open session holds a receipt. Until then sessions go on. The old roster
 //! opens no session once it has chosen, and signs the transfer only after its last result.
 //!
 //! **Source.** Reconfiguration by stopping one replicated state machine and starting another.
@@ -11,7 +10,6 @@
 //! that: a member votes only once its node has seen the successor's charter, and a quorum of votes
 //! includes an honest one. Nothing passes over but the digest of the last verdict.
 
-mod overdue;
 mod rules;
 mod state;
 mod task;
@@ -54,6 +52,8 @@ pub struct Handover {
     pub stage: HandoverPhase,
     /// The parties whose votes for it stand.
     pub votes: PartySet,
+    /// The open sessions that it waits for.
+    pub sessions: Vec<String>,
 }
 
 /// How far a change of roster has come.
@@ -61,8 +61,8 @@ pub struct Handover {
 pub enum HandoverPhase {
     /// This bank has approved it, and its node has seen no charter of it.
     Founding,
-    /// This bank votes for it, and awaits a quorum or these open sessions, which hold receipts.
-    Proposed(Vec<String>),
+    /// This bank votes for it, and awaits a quorum or the open sessions.
+    Proposed,
     /// This bank has taken its approval back, and the log has yet to order that.
     Withdrawing,
     /// The ledger has chosen it for good. The sealed sessions finish first.

@@ -1,9 +1,9 @@
 //! The choice of a successor roster in the ledger.
 
 use super::Approval;
-use crate::{Ending, Ledger, Rejected, SessionId, ledger::Session, limits::LAPSE};
+use crate::{Cutoff, Ledger, Rejected, ledger::Session, limits::LAPSE};
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Committee, Digest, Party};
+use tidewater_base::{Committee, Party};
 
 /// A party's word on the roster, which replaces its last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,31 +26,31 @@ impl Ledger {
         Ok(())
     }
 
-    /// The sessions that a handover to this roster waits for. Only a quorum's word discards a
-    /// receipt: that of the roster's voters, on a session that is overdue. An extension is waited
-    /// for too, as the next roster would open the session with the cut-off of its terms.
-    pub(crate) fn sessions_awaited(
-        &self,
-        committee: Committee,
-        successor: Digest,
-    ) -> impl Iterator<Item = &Session> {
-        let voters = self.handovers.voters(successor);
-        let is_given_up = move |session: &Session| {
-            let against = (session.closing.given_up & voters) | session.cancels.voters();
-            session.is_overdue(committee) && against.len() >= committee.quorum()
-        };
+    /// The sessions that a handover waits for. One with a receipt ends only by its seal or by a
+    /// quorum's votes to cancel it. An extension is waited for too, as the next roster would open the
+    /// session with the cut-off of its terms.
+    pub(crate) fn sessions_awaited(&self, committee: Committee) -> impl Iterator<Item = &Session> {
         let open = self.sessions.values().filter(|session| !session.is_sealed());
         open.filter(move |session| {
-            let has_more_time = session.is_extended() && !session.is_overdue(committee);
-            has_more_time || (session.has_receipts() && !is_given_up(session))
+            session.has_receipts() || (session.is_extended() && !session.is_overdue(committee))
         })
     }
 
-    /// Whether a session takes no filer's book for now, as a quorum wants a handover that does not
-    /// wait for it yet. One filer could otherwise put that off from each night to the next.
-    pub(crate) fn defers_books(&self, committee: Committee, id: SessionId) -> bool {
-        let Some(chosen) = self.handovers.choice(committee) else { return false };
-        self.sessions_awaited(committee, chosen).all(|session| session.id != id)
+    /// Whether a session with this cut-off must wait for the next roster, as its first receipt would
+    /// put off a handover that a quorum wants. Overlapping nights could do that for ever.
+    ///
+    /// It waits only for sessions that are on time for an earlier cut-off. Otherwise one liar's book
+    /// would stop all nights.
+    pub(crate) fn postpones(&self, committee: Committee, cutoff: Cutoff) -> bool {
+        let Cutoff::At(time) = cutoff else { return false };
+        let ends_before = |session: &Session| {
+            matches!(session.closing.cutoff, Cutoff::At(end) if end < time)
+                && !session.is_overdue(committee)
+        };
+        let mut awaited = self.sessions_awaited(committee).peekable();
+        self.handovers.choice(committee).is_some()
+            && awaited.peek().is_some()
+            && awaited.all(ends_before)
     }
 
     /// Lets approvals lapse, and chooses the successor if it is time to.
@@ -62,17 +62,13 @@ impl Ledger {
             approval.take_if(|own| own.until <= self.record.sealed);
         }
         let Some(chosen) = self.handovers.choice(committee) else { return };
-        if self.sessions_awaited(committee, chosen).next().is_some() {
+        if self.sessions_awaited(committee).next().is_some() {
             return;
         }
         self.successor = Some(chosen);
         for (_, session) in self.sessions.extract_if(.., |_, open| !open.is_sealed()) {
-            if session.has_receipts() {
-                self.ended.insert(session.terms.name, Ending::GivenUp);
-            } else {
-                // It has promised nothing, and may open again under the successor.
-                self.names.remove(&session.terms.name);
-            }
+            // It has promised nothing, and may open again under the successor.
+            self.names.remove(&session.terms.name);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! One party's part in a handover: its approval, its vote, and the signatures on the transfer.
 
-use super::{Approval, Command, Handover, HandoverPhase, LAPSE, Request, Vote, overdue::Overdue};
+use super::{Approval, Command, Handover, HandoverPhase, LAPSE, Request, Vote};
 use crate::{
     Ledger, Refusal, Succession, Transfer,
     runtime::context::Cx,
@@ -18,7 +18,6 @@ struct SavedMembership {
     /// Every serial number that this party has used or set aside is below this. Each of the bank's
     /// commands takes its numbers at once, so one from a backup never overtakes a later one.
     serials: u64,
-    overdue: Overdue,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -87,9 +86,6 @@ impl Membership {
             };
         }
         let until = cx.ledger.record.sealed + LAPSE;
-        if let Command::Approve(_) = command {
-            self.state.overdue = Overdue::now(cx);
-        }
         match (command, &self.state.phase) {
             (Command::Approve(successor), MembershipPhase::Voting(own))
                 if own.successor == successor =>
@@ -120,9 +116,6 @@ impl Membership {
     pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
         let (next, logged) = cx.ledger.handovers.of(cx.me);
         let serials = self.state.serials;
-        if let MembershipPhase::Voting(_) = self.state.phase {
-            self.state.overdue.advance(cx);
-        }
         // The last command set aside the numbers just below `serials`, and the ledger has taken all
         // of this party's below `next`. An approval has two: `serials - 2` takes any earlier one
         // back, and `serials - 1` is the vote. A renewal or a withdrawal has only the latter.
@@ -181,25 +174,20 @@ impl Membership {
     }
 
     pub fn status(&self, ledger: &Ledger, committee: Committee) -> Option<Handover> {
-        let awaited = |successor| {
-            let sessions = ledger.sessions_awaited(committee, successor);
-            sessions.map(|session| session.terms.name.clone()).collect()
-        };
         let (successor, stage) = match (&self.state.phase, ledger.successor) {
             (MembershipPhase::Certified(signed), _) => {
                 (signed.statement.successor, HandoverPhase::Certified(signed.clone()))
             }
             (_, Some(chosen)) => (chosen, HandoverPhase::Chosen),
             (MembershipPhase::Founding(own), None) => (own.successor, HandoverPhase::Founding),
-            (MembershipPhase::Voting(own), None) => {
-                (own.successor, HandoverPhase::Proposed(awaited(own.successor)))
-            }
+            (MembershipPhase::Voting(own), None) => (own.successor, HandoverPhase::Proposed),
             (MembershipPhase::Withdrawing(successor), None) => {
                 (*successor, HandoverPhase::Withdrawing)
             }
             (MembershipPhase::Content, None) => return None,
         };
-        Some(Handover { successor, stage, votes: ledger.handovers.voters(successor) })
+        let sessions = ledger.sessions_awaited(committee).map(|it| it.terms.name.clone()).collect();
+        Some(Handover { successor, stage, votes: ledger.handovers.voters(successor), sessions })
     }
 }
 

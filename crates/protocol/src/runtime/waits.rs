@@ -130,8 +130,6 @@ waits! {
     /// For the remaining books of a late session, once a quorum has filed. What held up those banks
     /// has probably held up the rest.
     Latecomers = 300.0;
-    /// For the books of an overdue session, before an earlier vote for a successor roster gives it up.
-    Forsaken = 3600.0;
     /// For this party's own evaluation, which is usually about to finish, before it fetches an outcome
     /// that t+1 have signed. A certified one it fetches at once.
     OwnOutcome = 0.5;

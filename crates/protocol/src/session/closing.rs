@@ -24,8 +24,6 @@ pub struct Closing {
     pub is_late: bool,
     /// Who would wait no longer for the remaining books of a late session.
     pub closes: PartySet,
-    /// Who would give the session up for a change of roster, while it lacks a quorum of books.
-    pub given_up: PartySet,
     /// The later cut-off that each member has asked for, in seconds since the Unix epoch.
     pub extensions: BTreeMap<Party, u64>,
 }
@@ -37,7 +35,6 @@ impl Closing {
             seals: PartySet::default(),
             is_late: false,
             closes: PartySet::default(),
-            given_up: PartySet::default(),
             extensions: BTreeMap::new(),
         }
     }
@@ -64,7 +61,6 @@ impl Closing {
     ) -> Result<(), Rejected> {
         Rejected::Repeated.unless(self.takes_extension(author, time))?;
         self.extensions.insert(author, time);
-        self.given_up.remove(author);
         if self.extensions.len() >= committee.quorum() {
             let mut extensions = std::mem::take(&mut self.extensions);
             let agreed = extensions.values().copied().fold(time, u64::min);

@@ -13,7 +13,7 @@ pub enum Ending {
     /// With no book, long after its cut-off.
     #[error("it lapsed, as no bank had filed for it when later sessions needed its place")]
     Lapsed,
-    /// By a quorum's votes for a successor roster.
+    /// By a quorum's votes for a successor roster, under an earlier release.
     #[error(
         "it had too few books after its cut-off, and a quorum gave it up for a change of roster"
     )]

@@ -45,8 +45,9 @@ impl Ledger {
         let first_new = self.record.next_id;
         while self.has_place(committee)
             && self.successor.is_none()
-            && let Some((terms, _)) =
-                self.approvals.iter().find(|(_, by)| by.len() >= committee.quorum())
+            && let Some((terms, _)) = self.approvals.iter().find(|(terms, by)| {
+                by.len() >= committee.quorum() && !self.postpones(committee, terms.cutoff)
+            })
         {
             let session = Session::new(roster, &mut self.record, terms.clone());
             self.take_name(&session.terms.name);

@@ -49,9 +49,6 @@ pub enum Motion {
     Close(Cutoff),
     /// Move the cut-off to this many seconds since the Unix epoch, or to any earlier time.
     Extend(u64),
-    /// The author's vote for a successor roster need not wait for this session, which lacks a quorum
-    /// of books after this cut-off.
-    GiveUp(Cutoff),
     /// The author may have signed the outcome. No rule reads this: the block that carries it is what a
     /// backup from before the signature lacks.
     Signed,
@@ -76,9 +73,6 @@ impl Session {
             Motion::Unseal(cutoff) => self.closing.about(cutoff)?.seals.remove(author),
             Motion::Close(cutoff) => {
                 self.closing.about(cutoff)?.closes.insert(author);
-            }
-            Motion::GiveUp(cutoff) => {
-                self.closing.about(cutoff)?.given_up.insert(author);
             }
             Motion::Extend(time) => {
                 Rejected::WrongPhase.unless(!self.is_sealed())?;

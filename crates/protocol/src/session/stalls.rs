@@ -50,6 +50,12 @@ impl Outlook<'_> {
                 self.committee.all() - approvers,
                 times.due,
             )
+        } else if self.ledger.postpones(self.committee, terms.cutoff) {
+            (
+                "it opens after the change of roster, which waits for earlier sessions",
+                nobody,
+                approved,
+            )
         } else if !self.ledger.has_place(self.committee) {
             ("every place is taken by a session with a quorum of books", nobody, approved)
         } else {

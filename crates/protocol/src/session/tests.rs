@@ -216,7 +216,7 @@ fn a_successor_waits_for_an_extended_session_without_a_book_until_its_new_cut_of
 }
 
 #[test]
-fn a_bank_that_asks_for_more_time_does_not_give_the_session_up() {
+fn a_successor_waits_for_a_receipt_until_a_quorum_cancels_its_session() {
     let mut bench = timed(1);
     let station = &mut Station::new(&bench, 0);
     let results = Results::load(&mut station.disk, &bench.members[0]);
@@ -224,28 +224,65 @@ fn a_bank_that_asks_for_more_time_does_not_give_the_session_up() {
     for command in [membership::Command::Approve, membership::Command::Founded] {
         station.turn(&bench, |cx, _| task.command(cx, command(SUCCESSOR))).unwrap();
     }
-    let mut gives_up = |bench: &mut Bench| {
-        station.turn(bench, |cx, _| task.advance(cx, &results));
-        station.order(bench);
-        bench.ledger.session_named("timed").unwrap().closing.given_up.contains(0)
-    };
-    assert!(gives_up(&mut bench));
-    cast_in(&mut bench, "timed", 0..1, Motion::Extend(20));
-    assert!(!gives_up(&mut bench));
+    vote_for_successor(&mut bench);
+    for _ in 0..3 {
+        station.turn(&bench, |cx, _| task.advance(cx, &results));
+        assert!(station.order(&mut bench).is_empty(), "its vote is about no session");
+        station.now += std::time::Duration::from_secs(86_400);
+    }
+    cast_in(&mut bench, "timed", 0..4, Motion::Cancel(Stance(1)));
+    assert_eq!(bench.ledger.successor, None);
+    assert_eq!(task.status(&bench.ledger, bench.committee).unwrap().sessions, ["timed"]);
+    cast_in(&mut bench, "timed", 4..5, Motion::Cancel(Stance(1)));
+    assert_eq!(bench.ledger.successor, Some(SUCCESSOR));
+    assert_eq!(bench.ledger.ended["timed"], Ending::Cancelled);
+}
+
+/// A handover that waits for a timed session with this many books, and a session after that.
+fn handing_over(books: usize) -> Bench {
+    let mut bench = Bench::open(0);
+    open(&mut bench, "timed", NOON);
+    file(&mut bench, "timed", 0..books);
+    vote_for_successor(&mut bench);
+    open(&mut bench, "later", Cutoff::At(13));
+    assert!(!is_open(&bench, "later"));
+    bench
+}
+
+fn is_open(bench: &Bench, name: &str) -> bool {
+    bench.ledger.session_named(name).is_some()
 }
 
 #[test]
-fn a_successor_waits_for_a_receipt_unless_its_voters_give_the_overdue_session_up() {
-    for books in [1, 5] {
-        let mut bench = timed(1);
-        file(&mut bench, "timed", 1..books);
-        vote_for_successor(&mut bench);
-        cast_in(&mut bench, "timed", 1..7, Motion::GiveUp(NOON));
-        assert_eq!(bench.ledger.successor, None, "only four of its voters have given up");
-        cast_in(&mut bench, "timed", 0..1, Motion::GiveUp(NOON));
-        let is_given_up = bench.ledger.ended.get("timed") == Some(&Ending::GivenUp);
-        assert_eq!((bench.ledger.successor.is_some(), is_given_up), (books == 1, books == 1));
+fn overlapping_nights_do_not_put_a_handover_off() {
+    let mut bench = handing_over(5);
+    open(&mut bench, "no-later", NOON);
+    file(&mut bench, "no-later", 0..5);
+    for name in ["timed", "no-later"] {
+        assert_eq!(bench.ledger.successor, None);
+        let approval = Some(Approval { successor: SUCCESSOR, until: 3 });
+        let renewal = membership::Vote { serial: 1, approval };
+        bench.commit((0..5).map(|author| (author, renewal.clone().into())));
+        cast_in(&mut bench, name, 0..5, Motion::Seal(NOON));
     }
+    assert_eq!(bench.ledger.successor, Some(SUCCESSOR));
+    assert!(!bench.ledger.names.contains("later"));
+}
+
+#[test]
+fn no_night_waits_for_a_handover_that_has_no_end_in_sight() {
+    let mut bench = handing_over(1);
+    cast_in(&mut bench, "timed", 0..5, Motion::Seal(NOON));
+    assert!(is_open(&bench, "later"), "it waits for an overdue session");
+
+    bench = handing_over(1);
+    file(&mut bench, "night", 0..1);
+    bench.commit([]);
+    assert!(is_open(&bench, "later"), "it waits for a manual cut-off");
+
+    bench = handing_over(1);
+    bench.commit([(0, membership::Vote { serial: 1, approval: None }.into())]);
+    assert!(is_open(&bench, "later"), "it has lost its quorum");
 }
 
 /// Party 0's desk, as it is after a start.

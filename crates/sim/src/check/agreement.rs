@@ -6,16 +6,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Digest, Party, PartySet, Roster};
 use tidewater_log::Event;
 use tidewater_protocol::{
-    Ending, Ledger, Limits, LotId, Motion, SessionId, Vote, ledger::LotPhase, preprocessing,
-    session,
+    Ledger, Limits, LotId, Motion, SessionId, Vote, ledger::LotPhase, preprocessing, session,
 };
-
-/// What a handover would discard with a session, and who would let it.
-struct Stake {
-    name: String,
-    books: usize,
-    against: PartySet,
-}
 
 pub(crate) struct Agreement {
     pub roster: Arc<Roster>,
@@ -62,10 +54,10 @@ impl Agreement {
         if is_new {
             self.commits.push(digest);
             self.votes.push(votes.clone());
-            let stakes = self.stakes(votes);
+            let receipted = self.receipted(votes);
             let convicts = self.ledger.record.convicts.len();
             self.apply(votes);
-            self.check_given_up(&stakes, self.ledger.record.convicts.len() - convicts)?;
+            self.check_kept(&receipted, self.ledger.record.convicts.len() - convicts)?;
             let sound = self.ledger.check(self.roster.committee(), &Limits::tiny());
             sound.map_err(|rule| {
                 Promise::Robustness.breach(format!("commit {index} breaks {rule}"))
@@ -78,38 +70,28 @@ impl Agreement {
         Ok(is_new)
     }
 
-    /// What each open session has before a commit, with that commit's votes against it.
-    fn stakes(&self, votes: &[(Party, Bytes)]) -> Vec<Stake> {
-        let open = self.ledger.sessions.values().filter(|open| !open.is_sealed());
-        let mut stakes = BTreeMap::new();
-        for session in open {
-            let stake = Stake {
-                name: session.terms.name.clone(),
-                books: session.accepted().count(),
-                against: session.closing.given_up | session.cancels.voters(),
-            };
-            stakes.insert(session.id, stake);
-        }
-        for (author, vote) in votes {
-            use session::Motion::{Cancel, GiveUp};
-            if let Some(Vote::In(id, Motion::Session(GiveUp(_) | Cancel(_)))) = Vote::decode(vote)
-                && let Some(stake) = stakes.get_mut(&id)
-            {
-                stake.against.insert(*author);
-            }
-        }
-        stakes.into_values().collect()
+    /// The open sessions that hold receipts before a commit, and that it cannot cancel, each with its
+    /// number of books.
+    fn receipted(&self, votes: &[(Party, Bytes)]) -> Vec<(String, usize)> {
+        let open = self.ledger.sessions.values().filter(|it| !it.is_sealed() && it.has_receipts());
+        let kept = open.filter(|session| {
+            let cancels = votes.iter().filter(|(_, vote)| {
+                let vote = Vote::decode(vote);
+                matches!(vote, Some(Vote::In(id, Motion::Session(session::Motion::Cancel(_)))) if id == session.id)
+            });
+            let against = session.cancels.voters() | cancels.map(|(author, _)| *author).collect();
+            against.len() < self.roster.committee().quorum()
+        });
+        kept.map(|it| (it.terms.name.clone(), it.accepted().count() + it.filers.seats.len()))
+            .collect()
     }
 
-    /// A handover drops receipts only on a quorum's word, and never a quorum of them. Each of the
-    /// commit's `convictions` can have voided one.
-    fn check_given_up(&self, stakes: &[Stake], convictions: usize) -> Result<(), Breach> {
-        let quorum = self.roster.committee().quorum();
-        let is_lost = |stake: &&Stake| self.ledger.ended.get(&stake.name) == Some(&Ending::GivenUp);
-        stakes.iter().filter(is_lost).try_for_each(|stake| {
-            let is_right = stake.books < quorum + convictions && stake.against.len() >= quorum;
-            Promise::Acceptance
-                .require(is_right, || format!("a handover has dropped {}", stake.name))
+    /// Only a quorum's votes to cancel drop a receipt. Each of the commit's `convictions` can have
+    /// voided one.
+    fn check_kept(&self, receipted: &[(String, usize)], convictions: usize) -> Result<(), Breach> {
+        receipted.iter().try_for_each(|(name, books)| {
+            let is_kept = *books <= convictions || self.ledger.session_named(name).is_some();
+            Promise::Acceptance.require(is_kept, || format!("the ledger has dropped {name}"))
         })
     }
 

@@ -7,7 +7,7 @@ use crate::{
 use std::collections::BTreeMap;
 use tidewater_base::{Party, PartySet, Roster};
 use tidewater_program::{Outcome, Status as Standing};
-use tidewater_protocol::{Delivery, Ending, Statement, Status, filers::Seat};
+use tidewater_protocol::{Delivery, Statement, Status, filers::Seat};
 
 pub(crate) struct Results {
     /// How many results each party has shown on its present disk.
@@ -108,7 +108,6 @@ impl Results {
                 tally.count("nights cancelled");
                 let wanted = matches!(night.fate, Fate::Cancelled(by, _)
                     if (by | scenario.corrupt).len() >= scenario.committee.quorum());
-                let wanted = wanted || agreement.ledger.ended.get(&name) == Some(&Ending::GivenUp);
                 Promise::Completion.require(wanted, || format!("{name} has no result"))?;
                 continue;
             };

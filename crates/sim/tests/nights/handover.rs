@@ -28,7 +28,8 @@ fn a_handover_waits_for_the_open_night_and_survives_a_lost_disk() -> Outcome {
     world.reach(0, Milestone::Filed(4))?;
     approve(&mut world, 0..4);
     world.run_for(seconds(10))?;
-    assert_eq!(stage(&world, 0), Some(HandoverPhase::Proposed(vec![Scenario::name(0)])));
+    assert_eq!(stage(&world, 0), Some(HandoverPhase::Proposed));
+    assert_eq!(world.status(0).unwrap().handover.unwrap().sessions, [Scenario::name(0)]);
     world.play(replace(1, Loss::Empty))?;
     world.finish()?;
     for party in 0..4 {
@@ -112,20 +113,25 @@ fn a_backup_does_not_bring_a_withdrawn_approval_back() -> Outcome {
 
 /// Only the liar files. The banks approve the roster after the cut-off, or before it.
 #[test]
-fn a_liars_book_does_not_hold_a_handover_up() -> Outcome {
-    for (approved_s, chosen_s) in [(40, 40..45), (10, 3620..3625)] {
+fn a_liars_book_holds_a_handover_up_until_a_quorum_cancels_its_night() -> Outcome {
+    for approved_s in [40, 10] {
         let mut scenario = long_night(4, SUMS, 20);
         scenario.corrupt = set([3]);
         scenario.nights[0].banks[..3].iter_mut().for_each(|bank| bank.books.clear());
         let mut world = World::new(scenario);
         world.run_for(seconds(approved_s))?;
         approve(&mut world, 0..3);
-        while world.ledger().successor.is_none() {
+        for _ in 0..4000 {
             // A run in which nothing happens for this long would count as stalled.
             world.play([Step::Wait(seconds(1))])?;
         }
-        assert!(chosen_s.contains(&world.now().as_secs()), "{:?}", world.now());
-        assert_eq!(world.ledger().ended[&Scenario::name(0)], Ending::GivenUp);
+        assert_eq!(world.ledger().successor, None);
+        for party in 0..3 {
+            world.command(party, tidewater_protocol::Command::Cancel(Scenario::name(0))).unwrap();
+        }
+        world.play([Step::Wait(seconds(5))])?;
+        assert_eq!(world.ledger().successor, Some(NEXT));
+        assert_eq!(world.ledger().ended[&Scenario::name(0)], Ending::Cancelled);
     }
     Ok(())
 }

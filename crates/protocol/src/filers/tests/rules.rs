@@ -264,10 +264,7 @@ fn a_session_with_only_a_filers_receipt_is_parked_with_its_base_and_never_lapses
         rig.bench.session().is_parked()
             && rig.bench.session().preprocessing.lots.contains_key(&base)
     );
-    assert_eq!(
-        rig.bench.ledger.sessions_awaited(rig.bench.committee, Default::default()).count(),
-        1
-    );
+    assert_eq!(rig.bench.ledger.sessions_awaited(rig.bench.committee).count(), 1);
 }
 
 #[test]
@@ -343,23 +340,15 @@ fn a_late_vote_for_a_cancelled_blob_does_not_count_for_the_one_after_a_loss() {
 }
 
 #[test]
-fn no_filer_makes_a_handover_wait_for_one_more_night() {
+fn an_open_night_takes_filers_books_while_a_handover_waits_for_another() {
     let (mut rig, ..) = with_base();
     let terms = Terms { name: "next".into(), ..rig.bench.session().terms.clone() };
     rig.bench.commit((0..5).map(|author| (author, session::Vote::Approve(terms.clone()).into())));
     let next = rig.bench.ledger.session_named("next").unwrap().id;
-    let carry = |rig: &mut Rig, seat| {
-        let motion = Motion::Carry(rig.book(seat, 1).docket.posted().into(), None);
-        rig.bench.commit([(0, crate::Vote::In(next, motion.into()))]);
-        rig.bench.ledger.sessions[&next].filers.books.len()
-    };
-    let vote = |rig: &mut Rig, serial, approval| {
-        let vote = crate::membership::Vote { serial, approval };
-        rig.bench.commit((0..5).map(|author| (author, vote.clone().into())));
-    };
-    vote(&mut rig, 0, Some(crate::membership::Approval { successor: Digest([7; 32]), until: 1 }));
-    assert_eq!(carry(&mut rig, 1), 0);
-    assert!(rig.post(0, rig.book(1, 1).docket.posted(), None).is_ok(), "it waits for this one");
-    vote(&mut rig, 1, None);
-    assert_eq!(carry(&mut rig, 1), 1);
+    let approval = Some(crate::membership::Approval { successor: Digest([7; 32]), until: 1 });
+    let vote = crate::membership::Vote { serial: 0, approval };
+    rig.bench.commit((0..5).map(|author| (author, vote.clone().into())));
+    let motion = Motion::Carry(rig.book(1, 1).docket.posted().into(), None);
+    assert_eq!(rig.bench.commit([(0, crate::Vote::In(next, motion.into()))]), []);
+    assert_eq!(rig.bench.ledger.sessions[&next].filers.books.len(), 1);
 }
