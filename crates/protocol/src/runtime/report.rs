@@ -124,7 +124,7 @@ impl Engine {
             phase,
             extended_to,
             extending: closing.extensions.keys().copied().collect(),
-            late: closing.is_late,
+            late: session.is_late(outlook.committee),
             filed: session.accepted().map(|input| input.dealer).collect(),
             stock: session.online.attempt.stock.clone(),
             lots: session.lots_in_flight().count(),

@@ -20,7 +20,7 @@ pub struct Closing {
     pub cutoff: Cutoff,
     /// Who says that it has come.
     pub seals: PartySet,
-    /// Whether a quorum said so before a quorum had filed.
+    /// Whether a quorum said so, of this cut-off or an earlier one, before a quorum had filed.
     pub is_late: bool,
     /// Who would wait no longer for the remaining books of a late session.
     pub closes: PartySet,
@@ -65,9 +65,9 @@ impl Closing {
             let mut extensions = std::mem::take(&mut self.extensions);
             let agreed = extensions.values().copied().fold(time, u64::min);
             extensions.retain(|_, asked| *asked > agreed);
-            // Liars can complete the quorum with a time that has passed, to end a late session's
-            // wait. More than t honest members have then asked for longer.
-            let is_late = self.is_late && extensions.len() > committee.t();
+            // The agreed time may have passed, as votes age and liars choose theirs. So a late
+            // session keeps its wait for the remaining books.
+            let is_late = self.is_late;
             *self = Self { is_late, extensions, ..Self::new(Cutoff::At(agreed)) };
         }
         Ok(())

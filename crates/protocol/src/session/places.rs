@@ -21,6 +21,12 @@ impl Session {
         !self.has_books(committee) && self.closing.seals.len() >= committee.quorum()
     }
 
+    /// Whether it is late, and has no extension left.
+    pub(crate) fn is_late(&self, committee: Committee) -> bool {
+        let has_come = !self.is_extended() || self.closing.seals.len() >= committee.quorum();
+        self.closing.is_late && has_come
+    }
+
     /// Whether a quorum has moved its cut-off.
     pub(crate) fn is_extended(&self) -> bool {
         self.closing.cutoff != self.terms.cutoff

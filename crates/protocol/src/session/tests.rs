@@ -97,13 +97,16 @@ fn an_extension_goes_as_far_as_a_quorum_asked_and_voids_the_votes_on_the_old_cut
     let asked = [(0, 14), (1, 14), (2, 15), (5, u64::MAX), (6, 14)];
     bench.commit(asked.map(|(author, time)| vote(author, Motion::Extend(time))));
     let closing = &bench.ledger.sessions[&id].closing;
-    assert_eq!((closing.cutoff, closing.is_late), (Cutoff::At(14), false));
+    assert_eq!(closing.cutoff, Cutoff::At(14));
+    assert!(!bench.ledger.sessions[&id].is_late(bench.committee));
     assert_eq!(Vec::from_iter(closing.extensions.keys()), [&2, &5]);
 
     file(&mut bench, "timed", 4..5);
     let on_their_way = bench.commit((0..7).map(|author| vote(author, Motion::Seal(NOON))));
     assert!(on_their_way == [Rejected::WrongPhase; 7] && !is_sealed(&bench));
     cast_in(&mut bench, "timed", 0..5, Motion::Seal(Cutoff::At(14)));
+    assert!(!is_sealed(&bench), "the votes to close named the old cut-off");
+    cast_in(&mut bench, "timed", 0..5, Motion::Close(Cutoff::At(14)));
     assert!(is_sealed(&bench));
     assert_eq!(bench.commit([vote(0, Motion::Extend(20))]), [Rejected::WrongPhase]);
 }
@@ -118,6 +121,18 @@ fn liars_cannot_end_a_late_sessions_wait_by_cutting_an_extension_short() {
     cast_in(&mut bench, "timed", 0..7, Motion::Seal(Cutoff::At(13)));
     assert!(!is_sealed(&bench), "bank 4 is shut out");
     file(&mut bench, "timed", 4..5);
+    assert!(is_sealed(&bench));
+}
+
+#[test]
+fn a_vote_that_completes_a_quorum_of_aged_extensions_does_not_shut_its_author_out() {
+    let mut bench = timed(4);
+    cast_in(&mut bench, "timed", 0..4, Motion::Extend(13));
+    file(&mut bench, "timed", 4..6);
+    cast_in(&mut bench, "timed", 6..7, Motion::Extend(3600));
+    cast_in(&mut bench, "timed", 0..7, Motion::Seal(Cutoff::At(13)));
+    assert!(!is_sealed(&bench));
+    file(&mut bench, "timed", 6..7);
     assert!(is_sealed(&bench));
 }
 

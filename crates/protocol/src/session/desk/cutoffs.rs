@@ -37,7 +37,7 @@ impl Desk {
             return Ok(());
         }
         let cutoff = self.cutoff_of(cx, &name)?;
-        let is_late = cx.ledger.session_named(&name).is_some_and(|open| open.closing.is_late);
+        let is_late = cx.ledger.session_named(&name).is_some_and(|open| open.is_late(cx.committee));
         if cutoff != Cutoff::Manual && !is_late {
             return Err(Refusal::Conflict(format!("session {name:?} closes at its agreed time")));
         }
