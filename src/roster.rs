@@ -15,7 +15,7 @@ use std::{
 use tidewater_base::{Card, Digest, Roster};
 use tidewater_node::{
     RosterFile,
-    api::{HandoverStage, Readiness, Term, verify_lineage},
+    api::{HandoverStage, Readiness, Term, check_stayers, verify_lineage},
     read_card, read_roster, write_roster,
 };
 use tidewater_protocol::membership::LAPSE;
@@ -148,7 +148,7 @@ impl ChangeRoster {
         if cards.len() == old.cards().len() && cards.iter().all(|card| old.cards().contains(card)) {
             return Err(Kind::Invalid.because("nothing changes; give --add, --remove or --replace"));
         }
-        save(context, old.name(), Some(old.id()), cards, &self.out)
+        save(context, old.name(), Some(&old), cards, &self.out)
     }
 }
 
@@ -166,12 +166,16 @@ fn read_cards(paths: &[PathBuf]) -> Result<Vec<Card>> {
 fn save(
     context: &Context,
     name: &str,
-    predecessor: Option<Digest>,
+    predecessor: Option<&Roster>,
     mut cards: Vec<Card>,
     out: &Path,
 ) -> Result<()> {
     cards.sort_by(|a, b| a.name.cmp(&b.name));
-    let roster = Roster::new(name, predecessor, cards).map_err(|e| Kind::Invalid.because(e))?;
+    let roster = Roster::new(name, predecessor.map(Roster::id), cards)
+        .map_err(|cause| Kind::Invalid.because(cause))?;
+    if let Some(old) = predecessor {
+        check_stayers(old, &roster).map_err(|cause| Kind::Invalid.because(cause))?;
+    }
     if out.exists() && !read_roster(out).is_ok_and(|there| there.id() == roster.id()) {
         // It could be the roster in service, or the only copy of an old one.
         return Err(Kind::Invalid.because(format!("{} exists; name a new file", out.display())));

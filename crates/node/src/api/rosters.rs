@@ -2,7 +2,7 @@
 
 use super::RosterFile;
 use serde::{Deserialize, Serialize};
-use tidewater_base::Digest;
+use tidewater_base::{Card, Digest, PartySet, Roster};
 use tidewater_protocol::Succession;
 use utoipa::ToSchema;
 
@@ -83,4 +83,26 @@ pub fn verify_lineage(terms: &[Term]) -> Result<Vec<Digest>, String> {
         }
     }
     Ok(rosters.iter().map(|roster| roster.id()).collect())
+}
+
+/// The parties of `current` that `next` has a card for. They go by name, so all may rotate keys at once.
+pub(crate) fn stayers(current: &Roster, next: &Roster) -> PartySet {
+    let stays = |card: &Card| next.cards().iter().any(|new| new.name == card.name);
+    (0..current.cards().len()).filter(|party| stays(&current.cards()[*party])).collect()
+}
+
+/// Checks that 2t+1 members stay. Only they pass the succession and the old results on, and so any
+/// quorum that signs for the change includes an honest one of them, which has every result.
+pub fn check_stayers(current: &Roster, next: &Roster) -> Result<(), String> {
+    let committee = current.committee();
+    let (kept, needed) = (stayers(current, next).len(), 2 * committee.t() + 1);
+    if kept >= needed {
+        return Ok(());
+    }
+    Err(format!(
+        "the new roster keeps {kept} of the {} present members, and {needed} must stay to carry the \
+         handover and the old results; remove at most {} in each change",
+        committee.n,
+        committee.n - needed
+    ))
 }

@@ -1,7 +1,9 @@
 //! What an operator says about the next roster, and is told of it.
 
 use crate::{
-    api::{HandoverStage, HandoverStatus, Problem, RosterChange, Term, verify_lineage},
+    api::{
+        HandoverStage, HandoverStatus, Problem, RosterChange, Term, check_stayers, verify_lineage,
+    },
     hub::{Approved, Hub, View, blocking},
 };
 use std::sync::Arc;
@@ -58,11 +60,8 @@ fn examine(
         }
         if next.succession.is_some() {
             proven(current, next).map_err(Problem::invalid)?;
-        } else if stayers(current, &roster).is_empty() {
-            return Err(Problem::invalid(
-                "the new roster keeps no present member to carry the handover; replace them in two \
-                 steps",
-            ));
+        } else {
+            check_stayers(current, &roster).map_err(Problem::invalid)?;
         }
     }
     let find = |roster: &Roster, name| roster.cards().iter().find(|c| c.name == name).cloned();
@@ -85,12 +84,6 @@ fn examine(
 /// Checks that a quorum of `current` handed over to `next`.
 pub(super) fn proven(current: &Roster, next: &Term) -> Result<(), String> {
     verify_lineage(&[Term { roster: current.into(), succession: None }, next.clone()]).map(drop)
-}
-
-/// The parties of `current` that `next` has a card for.
-pub(super) fn stayers(current: &Roster, next: &Roster) -> PartySet {
-    let stays = |card: &Card| next.cards().iter().any(|new| new.name == card.name);
-    (0..current.cards().len()).filter(|party| stays(&current.cards()[*party])).collect()
 }
 
 /// The change that is under way, if any.

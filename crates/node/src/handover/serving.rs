@@ -1,14 +1,9 @@
 //! One roster's term: it follows the engine and the peers until there is a successor to switch to.
 
-use super::{
-    lineage::Lineage,
-    orders::{proven, stayers},
-    retired,
-    state::NodeState,
-};
+use super::{lineage::Lineage, orders::proven, retired, state::NodeState};
 use crate::{
     Error,
-    api::{Code, Term},
+    api::{Code, Term, stayers},
     driver::{CandidateRoster, RunningRoster},
     hub::{Approved, Hub, View},
     notice::{Notice, RosterNews},

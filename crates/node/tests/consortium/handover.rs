@@ -77,6 +77,22 @@ impl Consortium {
         self.await_switch(&new);
     }
 
+    /// Has the running banks hand over to a roster in which a new bank, the last, replaces this one.
+    pub fn replace(&mut self, bank: usize, name: &str) {
+        let mut cards = self.roster.cards().to_vec();
+        let mut newcomer = Bank::create(&self.root, name);
+        cards.remove(bank);
+        cards.push(newcomer.folder.card().unwrap());
+        let new = self.successor(cards);
+        newcomer.folder.set_roster(&new).unwrap();
+        let running = (0..self.banks.len()).filter(|bank| self.banks[*bank].node.is_some());
+        running.for_each(|bank| self.approve_at(bank, &new));
+        newcomer.start();
+        self.banks.push(newcomer);
+        let _leaver = self.banks.remove(bank);
+        self.await_switch(&new);
+    }
+
     pub fn await_switch(&mut self, new: &Roster) {
         self.running().for_each(|bank| eventually("the switch", || serves(bank, new)));
         self.roster = new.clone();
@@ -218,9 +234,12 @@ fn every_live_key_rotates_and_a_newcomer_joins_while_t_are_dead_who_then_follow(
 #[test]
 fn a_successor_that_is_founded_serves_nothing_until_it_is_handed_over_to() {
     let mut consortium = Consortium::found(4);
-    consortium.banks.extend((4..7).map(|i| Bank::create(&consortium.root, &format!("bank-00{i}"))));
-    let members = [0, 4, 5, 6].map(|bank| consortium.banks[bank].folder.card().unwrap());
-    let new = consortium.successor(members.into());
+    // The newcomers are a quorum by themselves.
+    consortium
+        .banks
+        .extend((4..11).map(|i| Bank::create(&consortium.root, &format!("bank-{i:03}"))));
+    let members = (0..3).chain(4..11).map(|bank| consortium.banks[bank].folder.card().unwrap());
+    let new = consortium.successor(members.collect());
     for bank in &mut consortium.banks[4..] {
         bank.folder.set_roster(&new).unwrap();
         bank.start();
@@ -232,12 +251,28 @@ fn a_successor_that_is_founded_serves_nothing_until_it_is_handed_over_to() {
         assert_eq!(status.readiness, Readiness::Joining);
         assert_eq!(code(bank.client().approve(&clearing("rival", CATALOGUE))), Code::Unavailable);
     }
-    // The one member that stays carries the charter to the others, and the succession back.
-    (0..3).for_each(|bank| consortium.approve_at(bank, &new));
-    for mut leaver in consortium.banks.drain(1..4).collect::<Vec<_>>() {
-        assert_eq!(leaver.node.take().unwrap().wait().unwrap(), Exit::Removed);
-    }
+    // Those that stay carry the charter to the leaver, and the succession back.
+    (1..4).for_each(|bank| consortium.approve_at(bank, &new));
+    let mut leaver = consortium.banks.remove(3);
+    assert_eq!(leaver.node.take().unwrap().wait().unwrap(), Exit::Removed);
     consortium.await_switch(&new);
+}
+
+#[test]
+fn no_roster_is_approved_that_one_fault_could_strand() {
+    let consortium = Consortium::found(4);
+    let newcomers = (4..7).map(|i| Bank::create(&consortium.root, &format!("bank-00{i}")));
+    let newcomers = Vec::from_iter(newcomers.map(|bank| bank.folder.card().unwrap()));
+    let client = consortium.banks[0].client();
+    let keeping = |kept| {
+        let cards = [&consortium.roster.cards()[..kept], &newcomers].concat();
+        client.hand_over(&term(&consortium.successor(cards)))
+    };
+    for kept in [1, 2] {
+        assert!(refusal(keeping(kept)).message.contains("3 must stay"));
+        assert_eq!(stage(&consortium.banks[0]), None);
+    }
+    keeping(3).unwrap();
 }
 
 #[test]
@@ -277,20 +312,7 @@ fn the_old_roster_serves_while_its_successor_cannot_and_the_plan_can_be_changed(
 fn results_that_no_member_has_hold_up_neither_new_ones_nor_the_erasure_of_a_key() {
     let mut consortium = Consortium::found(4);
     consortium.night(&clearing("first", CATALOGUE), "acme-fx,1\n");
-    let mut cards = consortium.roster.cards()[..1].to_vec();
-    let newcomers = (4..7).map(|i| Bank::create(&consortium.root, &format!("bank-00{i}")));
-    consortium.banks.extend(newcomers);
-    cards.extend(consortium.banks[4..].iter().map(|bank| bank.folder.card().unwrap()));
-    let new = consortium.successor(cards);
-    for bank in &mut consortium.banks[4..] {
-        bank.folder.set_roster(&new).unwrap();
-        bank.start();
-    }
-    (0..3).for_each(|bank| consortium.approve_at(bank, &new));
-    for mut leaver in consortium.banks.drain(1..4).collect::<Vec<_>>() {
-        assert_eq!(leaver.node.take().unwrap().wait().unwrap(), Exit::Removed);
-    }
-    consortium.await_switch(&new);
+    ["bank-004", "bank-005", "bank-006"].into_iter().for_each(|name| consortium.replace(1, name));
 
     consortium.banks[0].stop();
     fs::remove_dir_all(consortium.banks[0].folder.data_path()).unwrap();
