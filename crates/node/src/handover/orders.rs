@@ -24,7 +24,8 @@ pub(crate) async fn approve(hub: &Arc<Hub>, next: Term) -> Result<RosterChange, 
     }
     if next.succession.is_none() {
         service.command(Command::Approve(successor).into()).await?;
-        change.sessions = status(&hub.view()).map(|own| own.sessions).unwrap_or_default();
+        let handover = hub.view().engine.handover.clone();
+        change.sessions = handover.map(|own| own.sessions).unwrap_or_default();
     }
     hub.with_archive(move |hub| {
         let _writing = hub.writing();
@@ -104,7 +105,6 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
         parties.iter().map(|party| roster.cards()[party].name.clone()).collect()
     };
     status.successor = handover.successor;
-    status.sessions = handover.sessions.clone();
     status.stage = match &handover.stage {
         HandoverPhase::Founding => {
             let candidate = view.candidate.as_ref();
@@ -116,7 +116,10 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
             status.waiting_for = names(current, current.committee().all() - handover.votes);
             HandoverStage::Proposed
         }
-        HandoverPhase::Proposed => HandoverStage::Proposed,
+        HandoverPhase::Proposed => {
+            status.sessions = handover.sessions.clone();
+            HandoverStage::Proposed
+        }
         HandoverPhase::Withdrawing => HandoverStage::Withdrawing,
         HandoverPhase::Chosen => HandoverStage::Chosen,
         HandoverPhase::Certified(_) if view.approved(handover.successor).is_some() => {

@@ -289,7 +289,8 @@ fn the_old_roster_serves_while_its_successor_cannot_and_the_plan_can_be_changed(
     // Four of these five suffice. The open session keeps the choice from being made.
     consortium.approve(&clearing("open", CATALOGUE));
     consortium.running().for_each(|bank| drop(bank.file("open", "bolt-fx,1\n")));
-    (0..4).for_each(|bank| consortium.approve_at(bank, &fifth));
+    assert_eq!(consortium.banks[0].client().hand_over(&term(&fifth)).unwrap().sessions, ["open"]);
+    (1..4).for_each(|bank| consortium.approve_at(bank, &fifth));
     eventually("a quorum votes", || {
         handover(&consortium.banks[0]).is_some_and(|own| own.sessions == ["open"])
     });
