@@ -220,9 +220,11 @@ impl FileJudge<'_> {
         let proof: Option<PrivateProof> =
             if self.partial { None } else { read_if_there(folder, PRIVATE)? };
         if let Some(proof) = &proof {
-            let signers =
-                if proof.roster == roster.id() { roster } else { self.trusted(proof.roster)? };
-            if !proof.holds(signers, &evidence.certificate.statement) {
+            // It names the roster that served when it was saved, and the bank's key may be the same.
+            let verdict = &evidence.certificate.statement;
+            let holds = proof.holds(roster, verdict)
+                || proof.roster != roster.id() && proof.holds(self.trusted(proof.roster)?, verdict);
+            if !holds {
                 return Err(self.unsound(&format!("the signature in {PRIVATE} is wrong")));
             }
             files.checked.push(PRIVATE.into());
@@ -247,13 +249,13 @@ impl FileJudge<'_> {
                     );
                     (true, what)
                 }
-                Some(proof) if folder.join(&name).exists() => {
+                Some(proof) => {
                     files.vouched.push(name.clone());
                     let signed = proof.tables.get(&table.name);
                     let what = format!("what the node of {} signed", proof.bank);
                     (signed == Some(&PrivateProof::digest_of(&saved())), what)
                 }
-                _ => continue,
+                None => continue,
             };
             if !matches {
                 return Err(self.unsound(&format!("{name} differs from {what}, or is missing")));
@@ -337,5 +339,5 @@ impl FileJudge<'_> {
 
 fn read_if_there<T: DeserializeOwned>(folder: &Path, name: &str) -> Result<Option<T>> {
     let path = folder.join(name);
-    path.exists().then(|| parse_json(&Source::open(&path)?, "as it was written")).transpose()
+    path.try_exists()?.then(|| parse_json(&Source::open(&path)?, "as it was written")).transpose()
 }
