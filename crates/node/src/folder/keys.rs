@@ -51,17 +51,7 @@ impl Folder {
 
     /// The keys in `keys/`, and those that `key_command` prints.
     fn keys(&self) -> Result<Vec<Secrets>, Error> {
-        let unreadable = |cause| Error::file(self.keys_path(), cause);
-        let mut keys = Vec::new();
-        // With a `key_command` the folder is empty, so a backup may well lack it.
-        let is_listed = files::exists(&self.keys_path())? || self.config()?.key_command.is_none();
-        let entries = is_listed.then(|| fs::read_dir(self.keys_path())).transpose();
-        for entry in entries.map_err(unreadable)?.into_iter().flatten() {
-            let path = entry.map_err(unreadable)?.path();
-            if path.extension().is_some_and(|extension| extension == "key") {
-                keys.push(read_key(&path)?);
-            }
-        }
+        let mut keys: Vec<_> = self.key_files()?.into_iter().map(|(_, key)| key).collect();
         // The command runs again only after a rotation, so a running node outlasts its secret store.
         let mut fetched = self.fetched.0.lock().expect("the lock is not poisoned");
         let has_newest = keys.iter().chain(fetched.iter().flatten()).any(|key| self.is_newest(key));
@@ -69,6 +59,23 @@ impl Folder {
             *fetched = Some(self.fetch_keys()?);
         }
         keys.extend(fetched.iter().flatten().cloned());
+        Ok(keys)
+    }
+
+    /// The keys in `keys/`, each with its file.
+    fn key_files(&self) -> Result<Vec<(PathBuf, Secrets)>, Error> {
+        let unreadable = |cause| Error::file(self.keys_path(), cause);
+        let mut keys = Vec::new();
+        // With a `key_command` the folder is empty, so a backup may well lack it.
+        if !files::exists(&self.keys_path())? && self.config()?.key_command.is_some() {
+            return Ok(keys);
+        }
+        for entry in fs::read_dir(self.keys_path()).map_err(unreadable)? {
+            let path = entry.map_err(unreadable)?.path();
+            if path.extension().is_some_and(|extension| extension == "key") {
+                keys.push((path.clone(), read_key(&path)?));
+            }
+        }
         Ok(keys)
     }
 
@@ -91,7 +98,7 @@ impl Folder {
         Ok(secrets)
     }
 
-    /// Erases a key that a rotation has retired.
+    /// Erases a key that a rotation has retired, whatever its files are called.
     pub(crate) fn erase_key(&self, secrets: &Secrets) -> Result<(), Error> {
         let mut fetched = self.fetched.0.lock().expect("the lock is not poisoned");
         if let Some(keys) = fetched.as_mut()
@@ -100,13 +107,15 @@ impl Folder {
             keys.remove(at);
             tracing::warn!("key_command prints a key that is retired; erase it from your store");
         }
-        let path = self.key_path(secrets);
-        match fs::remove_file(&path) {
-            Err(cause) if cause.kind() != std::io::ErrorKind::NotFound => {
-                Err(Error::file(path, cause))
+        for (path, key) in self.key_files()? {
+            // The folder may be a read-only mount, which only the operator can change.
+            if key.seed() == secrets.seed()
+                && let Err(cause) = fs::remove_file(&path)
+            {
+                tracing::warn!(?path, %cause, "this key is retired and could not be erased; erase it");
             }
-            _ => Ok(()),
         }
+        Ok(())
     }
 
     fn key_path(&self, secrets: &Secrets) -> PathBuf {

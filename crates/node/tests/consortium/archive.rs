@@ -198,7 +198,9 @@ fn private_tables_are_refused_without_the_key_of_their_day_and_come_back_with_it
     assert_eq!(bank.client().status().unwrap().needs_key, ["monday"]);
 
     bank.stop();
-    copy_folder(&backup.join("."), &keys);
+    // A secret store gives it back under a name of its own.
+    let old = fs::read_dir(&backup).unwrap().next().unwrap().unwrap().path();
+    fs::rename(old, keys.join("from-the-vault.key")).unwrap();
     bank.start();
     eventually("the old key's erasure", || fs::read_dir(&keys).unwrap().count() == 1);
     bank.stop();
