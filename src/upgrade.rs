@@ -38,7 +38,10 @@ fn describe(check: &UpgradeCheck) -> String {
         ],
         ["Standing order".into(), order],
     ];
+    let refusal =
+        check.unsettled.as_ref().map(|cause| format!("It would refuse to start: {cause}."));
     let advice = [
+        (refusal.is_some(), refusal.as_deref().unwrap_or_default()),
         (
             !check.open_sessions.is_empty(),
             "Finish or cancel the open sessions first, or they are interrupted.",
@@ -49,7 +52,7 @@ fn describe(check: &UpgradeCheck) -> String {
              finished, or `may_interrupt` in node.toml lists them.",
         ),
         (
-            check.roster_change.is_some(),
+            check.roster_change.is_some() && refusal.is_none(),
             "Finish the change of roster first, or approve it again afterwards.",
         ),
         (check.order_refused.is_some(), "Agree on a standing order that this release accepts."),

@@ -26,7 +26,9 @@ pub fn estate(engine: &mut dyn Disk, archive: &mut dyn Disk, roster: &Roster) ->
     estate.with_filers = WITH_FILERS.get(engine, &()).unwrap_or_default();
     let accusations = REPUTATION.get(engine, &()).unwrap_or_default().accusations;
     estate.accusations = accusations.into_iter().map(Into::into).collect();
-    match MEMBERSHIP.get(engine, &()).map(|membership| membership.phase) {
+    let phase = MEMBERSHIP.get(engine, &()).map(|membership| membership.phase);
+    estate.has_voted = matches!(phase, Some(Phase::Voting(_) | Phase::Withdrawing(_)));
+    match phase {
         None | Some(Phase::Content | Phase::Withdrawing(_)) => {}
         Some(Phase::Founding(own) | Phase::Voting(own)) => estate.approved = Some(own.successor),
         Some(Phase::Certified(succession)) => estate.succession = Some(succession),

@@ -324,6 +324,37 @@ def third_skipped(c: Consortium) -> None:
     night_without_dogwood(c, "third")
 
 
+def third_restored(c: Consortium) -> None:
+    """An open night. Alder corrected its draft, and was restored from a backup of the draft."""
+    c.found()
+    c.start(BANKS)
+    c.approve("open", None)
+    Path("draft.csv").write_text("cell,amount\nacme/rates,5000.00\n")
+    c.run("alder", "submit", "open", "draft.csv")
+    c.stop(["alder"])
+    shutil.copytree("alder/data", "backup")
+    c.start(["alder"])
+    c.run("alder", "status", "--wait")
+    c.submit("open", None)
+    c.stop(["alder"])
+    shutil.rmtree("alder/data")
+    shutil.move("backup", "alder/data")
+    c.start(["alder"])
+    c.run("alder", "status", "--wait")
+    c.stop(BANKS)
+
+
+def third_voting(c: Consortium) -> None:
+    """All but dogwood have voted for a new roster, whose handover waits for an open night."""
+    c.found()
+    c.start(BANKS)
+    c.approve("open", None)
+    c.submit("open", None)
+    c.each(BANKS[:3], "roster", "approve", *c.rotate("birch", "roster-2.json"))
+    time.sleep(10)
+    c.stop(BANKS)
+
+
 CASES = {
     "first": {case.__name__: case for case in [settled, midnight, handover, founding]},
     "second": {
@@ -339,6 +370,8 @@ CASES = {
         "third-handover": second_handover,
         "third-filers": third_filers,
         "third-skipped": third_skipped,
+        "third-restored": third_restored,
+        "third-voting": third_voting,
     },
 }
 

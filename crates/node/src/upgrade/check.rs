@@ -15,6 +15,9 @@ use tidewater_protocol::{inheritance::Estate, this_release};
 use tidewater_store::{StoreDisk, released};
 use tidewater_upgrade::{first::Released, renewed};
 
+/// How often a folder is read before a failure is believed.
+const READS: usize = 5;
+
 /// What the first start of this release would do to a folder of an earlier one.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct UpgradeCheck {
@@ -24,6 +27,8 @@ pub struct UpgradeCheck {
     pub open_sessions: Vec<String>,
     /// The sessions that filers may hold receipts for. The node would refuse to start.
     pub held_by_filers: Vec<String>,
+    /// A result or a change of roster that is under way, for which the node would refuse to start.
+    pub unsettled: Option<String>,
     /// The fingerprint of a roster that a change is under way to.
     pub roster_change: Option<Digest>,
     /// Whether the standing order would get the mended text of its program.
@@ -35,6 +40,7 @@ pub struct UpgradeCheck {
 /// What the check reads of a folder.
 struct EarlierFolder {
     estate: Estate,
+    unsettled: Option<String>,
     orders: Vec<Result<Standing, String>>,
     order_renewed: bool,
 }
@@ -45,8 +51,10 @@ pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
     let Some(from) = earlier_release(folder, this_release()?)? else {
         return Ok(UpgradeCheck::default());
     };
-    let contents = if from == 1 { read_first(folder) } else { read_tables(folder, from) };
-    let EarlierFolder { estate, orders, order_renewed } = contents
+    let read = || if from == 1 { read_first(folder) } else { read_tables(folder, from) };
+    // A running node may erase a file between two reads, which looks like damage.
+    let contents = (1..READS).fold(read(), |contents, _| contents.or_else(|_| read()));
+    let EarlierFolder { estate, unsettled, orders, order_renewed } = contents
         .map_err(|cause| Error::Start(format!("{cause}. If the node is running, try again")))?;
     let means = means::measure(folder, &folder.config()?, &roster);
     let refusal = |order: Result<Standing, String>| {
@@ -58,6 +66,7 @@ pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
     let signed = estate.succession.as_ref().map(|succession| succession.statement.successor);
     Ok(UpgradeCheck {
         needed: true,
+        unsettled,
         held_by_filers: guard::unreleased(folder, from, &estate)?,
         open_sessions: estate.unfinished.into_iter().map(|open| open.proposal.name).collect(),
         roster_change: signed.or(estate.approved),
@@ -69,8 +78,11 @@ pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
 fn read_first(folder: &Folder) -> Result<EarlierFolder, Error> {
     let mut old = Released::open(&folder.data_path())?;
     let order = old.standing_order();
+    let estate = old.estate();
+    let roster = old.rosters.last().map(|roster| roster.id()).unwrap_or_default();
     let contents = EarlierFolder {
-        estate: old.estate(),
+        unsettled: guard::unsettled(folder, roster, &estate)?,
+        estate,
         order_renewed: order.as_ref().is_some_and(|order| renewed(&order.job).is_some()),
         orders: order.map(first::standing).into_iter().collect(),
     };
@@ -82,11 +94,12 @@ fn read_tables(folder: &Folder, from: u32) -> Result<EarlierFolder, Error> {
     let under = released::read(&folder.archive_path(), &archive::disk_name(from));
     let mut draft = ScratchDisk { under, changes: BTreeMap::new() };
     let estate = convert::migrate(folder, from, &mut draft)?;
+    let unsettled = convert::unsettled(folder, &estate, &mut draft)?;
     let orders = store::as_stored(&mut draft);
     draft.commit()?;
     let order_renewed = orders.iter().any(|order| renewed(&order.job).is_some());
     let orders = orders.into_iter().map(store::with_todays_text).map(Ok).collect();
-    Ok(EarlierFolder { estate, orders, order_renewed })
+    Ok(EarlierFolder { estate, unsettled, orders, order_renewed })
 }
 
 /// A disk whose changes stay in memory.

@@ -8,7 +8,7 @@ use crate::{
 };
 use tidewater_base::{Disk, DiskError, Roster, Upgrade};
 use tidewater_protocol::{
-    archive::holds,
+    archive::{CERTIFICATES, OUTCOMES, holds},
     inheritance::{Estate, Unfinished},
 };
 use tidewater_store::released;
@@ -31,11 +31,24 @@ pub(super) fn convert(
         migrate(folder, from, new)?
     };
     guard::check(folder, from, &estate)?;
+    if let Some(cause) = unsettled(folder, &estate, new)? {
+        return Err(Error::file(folder.path(), cause));
+    }
     if from <= 3 {
         migrations::mark_padded_results(new);
     }
     bequeath(folder, estate, Upgrade { from, to }, new)?;
     new.failure().map_or(Ok(()), |cause| Err(cause.into()))
+}
+
+/// What the earlier release must finish before its last roster may end.
+pub(super) fn unsettled(
+    folder: &Folder,
+    estate: &Estate,
+    new: &mut dyn Disk,
+) -> Result<Option<String>, Error> {
+    let roster = last_roster(&lineage(folder, new)?)?;
+    guard::unsettled(folder, roster.id(), estate)
 }
 
 /// A damaged part of a result is left out, and the node then fetches it from its peers.
@@ -69,6 +82,8 @@ pub(super) fn migrate(folder: &Folder, from: u32, new: &mut dyn Disk) -> Result<
         };
         engine.failure().map_or(Ok(()), Err)?;
     }
+    let mut outcomes = OUTCOMES.keys(new).into_iter().filter(|place| place.roster == roster.id());
+    estate.has_uncertified_outcome = outcomes.any(|place| !CERTIFICATES.contains(new, &place));
     // These were approved under the roster before, and were about to be approved again.
     for proposal in UNRUN.get(new, &()).unwrap_or_default() {
         if estate.unfinished.iter().all(|open| open.proposal.name != proposal.name) {

@@ -5,6 +5,7 @@ use crate::{
     Error, Folder,
     api::{Submission, Timetable},
     archive::{self, DELIVERED_AT},
+    hub::unix_ms,
     standing::{Standing, store},
 };
 use std::sync::Arc;
@@ -58,5 +59,7 @@ pub(super) fn standing(order: formats::Standing) -> Result<Standing, String> {
         lead_minutes,
         ..Timetable::default()
     };
-    Ok(Standing::new(timetable, job_today(&job), cold)?.skipping(skipped))
+    let order = Standing::new(timetable, job_today(&job), cold)?.skipping(skipped);
+    // That release did not note when the order was set, so no earlier night counts as missed.
+    Ok(Standing { since_unix_ms: unix_ms(), ..order })
 }

@@ -1,10 +1,14 @@
-//! The sessions that an upgrade interrupts only on the operator's word.
+//! What an upgrade interrupts only on the operator's word.
 //!
 //! A member files its own book again when an interrupted session is run again. A filer runs no node:
 //! it would keep a receipt for a night that never ends, and not know.
+//!
+//! A result or a handover that this bank may have signed can be certified at other members. Every
+//! quorum has an honest signer of it, so as long as those hold back, none upgrades past it.
 
 use crate::{Error, Folder};
 use std::collections::BTreeSet;
+use tidewater_base::Digest;
 use tidewater_program::FILER_AXIS;
 use tidewater_protocol::{Proposal, inheritance::Estate};
 
@@ -27,6 +31,29 @@ pub(super) fn unreleased(
     let approved = guarded.map(|proposal| &proposal.name);
     let names = BTreeSet::from_iter(approved.chain(&estate.with_filers).cloned());
     Ok(names.into_iter().filter(|name| !released.contains(name)).collect())
+}
+
+/// Why the roster that ends may have certified more than this node knows, unless `node.toml` lists it.
+pub(super) fn unsettled(
+    folder: &Folder,
+    roster: Digest,
+    estate: &Estate,
+) -> Result<Option<String>, Error> {
+    let what = if estate.succession.is_some() {
+        return Ok(None);
+    } else if estate.has_uncertified_outcome {
+        "has computed a result that it has no certificate of. Start the old release until it has one"
+    } else if estate.has_voted {
+        "has approved a change of roster that it has not seen end. Finish or withdraw that with the \
+         old release"
+    } else {
+        return Ok(None);
+    };
+    let cause = format!(
+        "this node {what}, as other members may hold it certified. If a quorum has upgraded \
+         already, or no member has it, set may_interrupt = [\"{roster}\"] in node.toml instead"
+    );
+    Ok((!folder.config()?.may_interrupt.contains(&roster.to_string())).then_some(cause))
 }
 
 /// Refuses an upgrade that would drop filers' receipts.

@@ -4,7 +4,7 @@ use super::convert;
 use crate::{
     Error, Folder,
     archive::{self, Archive},
-    files::{exists, folders_in},
+    files::folders_in,
 };
 use std::{fs, path::PathBuf, sync::Mutex};
 use tidewater_base::{Digest, Disk, DiskError, Release, Table};
@@ -39,9 +39,6 @@ impl Trial {
                 return Ok((trial, archive));
             }
         }
-        if !exists(&path)? {
-            folder.drop_retired_settings()?;
-        }
         Ok((trial, Archive::open(&path, release)?))
     }
 
@@ -55,7 +52,6 @@ impl Trial {
     pub fn end(&self) -> Result<(), DiskError> {
         let mut borrowed = self.borrowed.lock().expect("the lock is not poisoned");
         let Some(store) = borrowed.as_ref() else { return Ok(()) };
-        self.folder.drop_retired_settings().map_err(|cause| DiskError(cause.to_string()))?;
         let taken = store.take_over(archive::owner(self.release));
         taken.map_err(|cause| DiskError(cause.to_string()))?;
         *borrowed = None;

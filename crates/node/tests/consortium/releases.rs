@@ -258,17 +258,15 @@ fn an_upgrade_leaves_a_backup_that_lies_in_the_data_folder() {
 }
 
 #[test]
-fn the_upgrade_drops_a_setting_that_only_the_first_release_had() {
+fn the_upgrade_needs_no_change_of_the_settings_that_the_first_release_wrote() {
     let mut consortium = unpack("founding");
     let path = consortium.banks[0].folder.path().join("node.toml");
-    let today = fs::read_to_string(&path).unwrap();
-    let old = format!("# Ours.\nhandover_grace_s = 2\n{today}");
+    let old = format!("handover_grace_s = 2\n{}", fs::read_to_string(&path).unwrap());
     fs::write(&path, &old).unwrap();
     start(&mut consortium, &[0, 1, 2]);
-    assert_eq!(fs::read_to_string(&path).unwrap(), format!("# Ours.\n{today}"));
-    fs::write(&path, &old).unwrap();
-    let refusal = consortium.banks[0].folder.config().unwrap_err().to_string();
-    assert!(refusal.contains("handover_grace_s"), "{refusal}");
+    consortium.banks[0].stop();
+    start(&mut consortium, &[0]);
+    assert_eq!(fs::read_to_string(&path).unwrap(), old);
 }
 
 #[test]
@@ -305,4 +303,29 @@ fn the_third_releases_nights_with_filers_are_kept_and_an_open_one_holds_the_upgr
     consortium.running().for_each(assert_reads_the_same);
     assert!(consortium.banks[1].table("night-done", "cells").contains("acme/fx,1,1100.80,"));
     assert_runs_the_next_night(&consortium);
+}
+
+#[test]
+fn a_bank_that_has_voted_for_a_roster_does_not_upgrade_past_that_vote_unless_told() {
+    let mut consortium = unpack("third-voting");
+    for bank in &consortium.banks[..3] {
+        assert!(check_upgrade(&bank.folder).unwrap().unsettled.is_some());
+        let before = files(bank.folder.path());
+        let refusal = Node::start(&bank.folder).err().unwrap().to_string();
+        assert!(refusal.contains("change of roster"), "{refusal}");
+        assert!(files(bank.folder.path()) == before);
+    }
+    assert_eq!(check_upgrade(&consortium.banks[3].folder).unwrap().unsettled, None);
+    let_go(&consortium.banks);
+    start(&mut consortium, &[0, 1, 2]);
+}
+
+#[test]
+fn a_rerun_does_not_file_the_draft_that_a_restore_brought_back() {
+    let mut consortium = unpack("third-restored");
+    start(&mut consortium, &[0, 1, 2, 3]);
+    let program = Program::Interrupted("open".into());
+    consortium.approve(&SessionRequest { program, ..clearing("again", "") });
+    let filed = |bank: &Bank| bank.client().submissions("again").unwrap().len();
+    assert_eq!(consortium.running().map(filed).collect::<Vec<_>>(), [0, 1, 1, 1]);
 }

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, fs, process::Command, time::Duration};
 use tempfile::TempDir;
 use tidewater_base::{Disk, Upgrade};
 use tidewater_lies::{Liar, Switch};
-use tidewater_node::{ConductFactory, Config, Folder, Hooks, RELEASE, api::*, check_upgrade};
+use tidewater_node::{ConductFactory, Config, Folder, Hooks, Node, RELEASE, api::*, check_upgrade};
 use tidewater_program::Outcome;
 
 const NAMES: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
@@ -26,7 +26,21 @@ pub fn unpack(case: &str) -> Consortium {
         folder.set_config(&config).unwrap();
         Bank { folder, node: None }
     });
+    // In these, the first release has votes for a roster: alder's alone, or those of a handover.
+    match case {
+        "settled" => let_go(&banks[..1]),
+        "handover" => let_go(&banks),
+        _ => {}
+    }
     Consortium { roster: banks[3].folder.roster().unwrap(), banks: banks.into(), root }
+}
+
+/// Lets each bank upgrade although it has a result or a change of roster under way.
+pub fn let_go(banks: &[Bank]) {
+    for Bank { folder, .. } in banks {
+        let may_interrupt = [folder.roster().unwrap().id().to_string()].into();
+        folder.set_config(&Config { may_interrupt, ..folder.config().unwrap() }).unwrap();
+    }
 }
 
 pub fn start(consortium: &mut Consortium, banks: &[usize]) {
@@ -157,6 +171,7 @@ fn a_settled_consortium_reads_the_same_and_runs_its_standing_order_rounded() {
         "the old store is erased"
     );
 
+    assert!(away.client().status().unwrap().orders[0].missing.is_none());
     // The order's own cut-off is hours away, so its job is run under another name.
     let source = away.client().schedule().unwrap().unwrap().next.source;
     let monday = away.client().evidence("monday").unwrap().proposal.job;
@@ -225,7 +240,8 @@ fn unsave(bank: &Bank, disk: &str, key: &str) {
     fs::rename(scratch.path().join("old"), path).unwrap();
 }
 
-/// Only alder had the last certificate when all stopped. The others had signed its outcome.
+/// Only alder had the last certificate when all stopped. The others had signed its outcome, so they
+/// upgrade only when told.
 #[test]
 fn a_certificate_that_one_member_holds_is_inherited_if_it_votes_in_time_and_else_is_late() {
     for (first, inherited) in [([0, 1, 2], true), ([1, 2, 3], false)] {
@@ -233,7 +249,11 @@ fn a_certificate_that_one_member_holds_is_inherited_if_it_votes_in_time_and_else
         for bank in &consortium.banks[1..3] {
             unsave(bank, &format!("{}/engine", consortium.roster.id()), "result/4/certificate");
             unsave(bank, "archive/node", "summary/6");
+            assert!(check_upgrade(&bank.folder).unwrap().unsettled.is_some());
+            let refusal = Node::start(&bank.folder).err().unwrap().to_string();
+            assert!(refusal.contains("no certificate of"), "{refusal}");
         }
+        let_go(&consortium.banks[1..3]);
         start(&mut consortium, &first);
         if inherited {
             consortium.banks[0].stop();

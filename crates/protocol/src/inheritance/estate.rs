@@ -22,10 +22,14 @@ pub struct Estate {
     pub unfinished: Vec<Unfinished>,
     /// The names of the open sessions with filers that it had no result of, approved by it or not.
     pub with_filers: BTreeSet<String>,
+    /// Whether the node has an outcome, which it may have signed, and not its certificate.
+    pub has_uncertified_outcome: bool,
     /// The lies that the node had proven of the roster's members.
     pub accusations: Vec<Accusation>,
     /// The fingerprint of a next roster that the bank had approved.
     pub approved: Option<Digest>,
+    /// Whether the bank may have voted for a next roster, which the others may then have certified.
+    pub has_voted: bool,
     /// A quorum's signatures on a next roster.
     pub succession: Option<Succession>,
 }
@@ -56,7 +60,9 @@ impl Estate {
             with_filers: filers::unfinished::load(engine),
             accusations: Reputation::load(engine, roster.committee().n).accusations().to_vec(),
             approved: membership.approved(),
+            has_voted: membership.approved().is_some(),
             succession: membership.succession().cloned(),
+            ..Self::default()
         }
     }
 }

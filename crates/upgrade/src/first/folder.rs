@@ -100,6 +100,12 @@ impl Released {
         unfinished.collect()
     }
 
+    fn has_uncertified_outcome(&mut self) -> bool {
+        let keys = self.engine().map(|engine| engine.keys("result/")).unwrap_or_default();
+        let mut results = keys.iter().filter_map(|key| key.strip_suffix("/outcome"));
+        results.any(|result| !keys.contains(&format!("{result}/certificate")))
+    }
+
     /// What is left of the roster in service. Its submissions come with [`Released::copy_results`].
     pub fn estate(&mut self) -> Estate {
         let saved = self.engine().and_then(|engine| load::<Reputation>(engine, "reputation"));
@@ -108,8 +114,10 @@ impl Released {
             submissions: Vec::new(),
             unfinished: self.unfinished(),
             with_filers: Default::default(),
+            has_uncertified_outcome: self.has_uncertified_outcome(),
             accusations: accusations.into_iter().map(Into::into).collect(),
             approved: self.orders().handover,
+            has_voted: self.orders().handover.is_some(),
             succession: self.engine().and_then(|engine| load(engine, "succession")),
         }
     }

@@ -21,7 +21,9 @@ pub fn estate(engine: &mut dyn Disk, archive: &mut dyn Disk, roster: &Roster) ->
     let mut estate = books(engine, archive, roster, approvals);
     let accusations = ACCUSATIONS.get(engine, &()).unwrap_or_default();
     estate.accusations = accusations.into_iter().map(Into::into).collect();
-    match PHASE.get(engine, &()) {
+    let phase = PHASE.get(engine, &());
+    estate.has_voted = matches!(phase, Some(Phase::Voting(_)));
+    match phase {
         None | Some(Phase::Content) => {}
         Some(Phase::Founding(own) | Phase::Voting(own)) => estate.approved = Some(own.successor),
         Some(Phase::Certified(succession)) => estate.succession = Some(succession),
