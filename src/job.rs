@@ -9,7 +9,7 @@ use clap::Args;
 use std::path::{Path, PathBuf};
 use tidewater_base::{MAX_PARTIES, MIN_PARTIES};
 use tidewater_node::api::{Program, TextFile};
-use tidewater_program::{Plan, compile, library::Disclosure};
+use tidewater_program::{Allowance, Plan, admit, library::Disclosure};
 use tidewater_tables::{
     DecimalMark, Reading, Rounding, Source, Unknown, lookalikes, plan_program, read_clearing,
 };
@@ -68,7 +68,7 @@ impl JobArgs {
                 let job =
                     read_clearing(&format.open(path)?, self.register()?.as_ref(), self.disclose)?;
                 // The program is ours, so only the catalogue can be at fault.
-                compile(job.into(), banks.len()).map_err(|error| {
+                admit(job.into(), banks, Allowance::default()).map_err(|error| {
                     tidewater_tables::Error::new(path.display().to_string(), None, error.cause)
                 })?
             }

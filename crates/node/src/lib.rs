@@ -70,6 +70,7 @@ mod service;
 mod socket;
 mod spool;
 mod standing;
+mod stored_jobs;
 mod terms;
 mod tls;
 mod tokens;

@@ -56,26 +56,41 @@ pub(crate) fn blame(program: &Program) -> impl Fn(Problem) -> Problem + use<> {
     }
 }
 
-fn compile(proposal: &Proposal, banks: usize) -> Result<Plan, Problem> {
+fn admit(proposal: &Proposal, banks: &[String]) -> Result<Plan, Problem> {
     check_name(&proposal.name).map_err(Problem::invalid)?;
-    let plan = Limits::default().compile(proposal, banks);
-    Ok(plan.map_err(|cause| Error::new(THE_PROGRAM, Some(cause.line.into()), cause.cause))?)
+    Limits::default().admit(proposal, banks).map_err(of_the_program)
+}
+
+fn of_the_program(fault: tidewater_program::Error) -> Problem {
+    Error::new(THE_PROGRAM, Some(fault.line.into()), fault.cause).into()
 }
 
 /// Refuses a proposal that a node with these means would not approve.
-pub(crate) fn check_means(proposal: &Proposal, banks: usize, means: &Means) -> Result<(), Problem> {
-    match means.shortfall(&compile(proposal, banks)?.footprint().when(proposal.cold)) {
+pub(crate) fn check_means(
+    proposal: &Proposal,
+    banks: &[String],
+    means: &Means,
+) -> Result<(), Problem> {
+    match means.shortfall(&admit(proposal, banks)?.footprint().when(proposal.cold)) {
         Some(cause) => Err(Problem::invalid(format_args!("this node cannot run the job: {cause}"))),
         None => Ok(()),
     }
 }
 
-/// Compiles a proposal, and says what it reveals and costs.
-pub(crate) fn preview(proposal: &Proposal, banks: usize) -> Result<Preview, Problem> {
-    let plan = compile(proposal, banks)?;
+/// Checks a proposal for these members, and says what it reveals and costs.
+pub(crate) fn preview(proposal: &Proposal, banks: &[String]) -> Result<Preview, Problem> {
+    Ok(describe(proposal, &admit(proposal, banks)?))
+}
+
+/// The same for the proposal of a session that has ended, which need not be fit to run again.
+pub(crate) fn review(proposal: &Proposal, banks: usize) -> Result<Preview, Problem> {
+    Ok(describe(proposal, &Limits::default().compile(proposal, banks).map_err(of_the_program)?))
+}
+
+fn describe(proposal: &Proposal, plan: &Plan) -> Preview {
     let cost = plan.cost();
     let footprint = plan.footprint().when(proposal.cold);
-    Ok(Preview {
+    Preview {
         name: proposal.name.clone(),
         proposal: proposal.digest(),
         cutoff_unix_s: cutoff_unix_s(proposal.cutoff),
@@ -93,8 +108,8 @@ pub(crate) fn preview(proposal: &Proposal, banks: usize) -> Result<Preview, Prob
             sent_bytes: footprint.sent,
             result_bytes: footprint.result,
         },
-        warnings: lookalikes(&plan),
-    })
+        warnings: lookalikes(plan),
+    }
 }
 
 /// Approves a proposal, unless an earlier roster used its name: the engine knows only its own.

@@ -6,6 +6,7 @@ use crate::{
     proposals::{self, cutoff_unix_s, stored},
     results,
     service::{Service, names},
+    stored_jobs::for_members,
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::Digest;
@@ -81,7 +82,24 @@ async fn settled(hub: &Arc<Hub>, name: &str) -> Result<Option<Digest>, Problem> 
 async fn settled_terms(hub: &Arc<Hub>, name: &str) -> Result<Proposal, Problem> {
     let view = hub.view();
     let digest = settled(hub, name).await?.or(view.session(name).map(|own| own.proposal));
-    fetch_patiently(hub, name, digest.ok_or_else(|| view.missing(name))?).await
+    let proposal = fetch_patiently(hub, name, digest.ok_or_else(|| view.missing(name))?).await?;
+    Ok(as_it_ran(proposal, members_then(hub, name).await?.as_deref()))
+}
+
+/// The members of the roster that ran a session, if that has ended.
+async fn members_then(hub: &Arc<Hub>, name: &str) -> Result<Option<Vec<String>>, Problem> {
+    let Some(id) = hub.view().result(name).map(|result| result.roster) else { return Ok(None) };
+    let terms = hub.with_archive(|hub| hub.archive.terms()).await?;
+    let ran = terms.iter().find(|term| term.roster.roster().is_ok_and(|own| own.id() == id));
+    Ok(ran.map(|term| term.roster.names()))
+}
+
+/// Terms to show or to compare with, and never to approve: their digest may have changed.
+fn as_it_ran(proposal: Proposal, members: Option<&[String]>) -> Proposal {
+    match members {
+        Some(members) => Proposal { job: for_members(proposal.job, members), ..proposal },
+        None => proposal,
+    }
 }
 
 pub(crate) async fn show(
@@ -112,14 +130,19 @@ pub(crate) async fn show(
         (None, Some(other)) => Some((other.clone(), settled_terms(hub, other).await?)),
         (None, None) => usual_comparison(hub, name, digest).await?,
     };
+    let then = members_then(hub, name).await?.filter(|_| settled == Some(digest));
     parsing(move || {
         let banks = service.banks();
-        let preview = proposals::preview(&proposal, banks.len())?;
+        let preview = match &then {
+            Some(members) => proposals::review(&proposal, members.len())?,
+            None => proposals::preview(&proposal, &banks)?,
+        };
+        let proposal = as_it_ran(proposal, then.as_deref());
         let earlier = match request.against {
             None => earlier,
             Some(program) => {
                 let own = Proposal { job: proposals::job(program, &banks)?, ..proposal.clone() };
-                proposals::preview(&own, banks.len())?;
+                proposals::preview(&own, &banks)?;
                 Some(("the given job".into(), own))
             }
         };

@@ -8,6 +8,7 @@ use crate::hint::Hint;
 use num_bigint::BigInt;
 use serde::Serialize;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use tidewater_algebra::ring::{Modulus, Shape};
 
 /// The position of a node in its circuit. Operands come before their users.
@@ -161,7 +162,7 @@ pub(crate) enum Estimated {
 pub(crate) enum Mapping {
     /// The job's map of this name.
     Named(String),
-    Listed(Vec<u32>),
+    Listed(Arc<[u32]>),
 }
 
 impl Mapping {
@@ -193,6 +194,17 @@ impl Op {
             Estimate { of: Estimated::Root(a), circuit, .. } => two(a, circuit),
         };
         operands.into_iter().flatten()
+    }
+
+    /// How many positions it lists itself.
+    pub fn listed(&self) -> usize {
+        if let Self::LookUp { map: Mapping::Listed(positions), .. }
+        | Self::Scatter { map: Some(Mapping::Listed(positions)), .. } = self
+        {
+            positions.len()
+        } else {
+            0
+        }
     }
 
     /// An operand that only the last round of its gate reads. It is the last of the operands.

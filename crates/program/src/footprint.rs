@@ -38,7 +38,7 @@ pub struct Footprint {
     pub sent: u64,
     /// The most that the encoded result can take.
     pub result: u64,
-    /// The array entries that it computes. This alone is no count of bytes.
+    /// The array entries and the matrices' terms that it computes. This alone is no count of bytes.
     pub work: u64,
 }
 
@@ -134,7 +134,8 @@ impl Plan {
             // An opened value goes through a relay, and the transport adds a tenth.
             sent: n * SENT_FOR_EACH_BANK + (inputs + making + 2 * opened + filers.sent) * 11 / 10,
             result,
-            work: self.nodes().iter().map(|node| node.len as u64).sum(),
+            work: self.nodes().iter().map(|node| node.len as u64).sum::<u64>()
+                + total(&self.layout().live, terms),
         }
     }
 
@@ -244,6 +245,11 @@ fn peak(mut phases: [u64; 3]) -> u64 {
     phases.sort_unstable();
     let [_, second, largest] = phases;
     largest + second / 4
+}
+
+/// The terms that a product of matrices adds up, which are in no array.
+fn terms(node: &Node) -> u64 {
+    if let Op::Matrices(.., shape) = node.op { (node.len * shape.inner) as u64 } else { 0 }
 }
 
 fn in_clear(node: &Node) -> u64 {

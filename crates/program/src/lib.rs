@@ -15,6 +15,7 @@
 //! # Ok::<(), tidewater_program::Error>(())
 //! ```
 
+mod admission;
 // Where a module must handle each operation or item, a new one fails to compile until it does.
 #[warn(clippy::wildcard_enum_match_arm)]
 mod build;
@@ -54,6 +55,9 @@ mod syntax;
 mod totals;
 mod wire;
 
+pub use admission::{
+    MEMBER_AXES, admit, label_fault, members_of, name_members, without_undeclared,
+};
 pub use bundles::Allowance;
 pub use declarations::{
     ArrayDeclaration, AxisDeclaration, Declarations, InputDeclaration, MapDeclaration,

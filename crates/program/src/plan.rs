@@ -69,17 +69,35 @@ pub fn compile_over(
     base: Modulus,
 ) -> Result<Plan, Error> {
     assert!(crate::gates::truncate::room(base) > 3, "the prime is too near a power of two");
+    build(job, banks, allowance, base, usize::MAX)
+}
+
+/// Compiles a job, unless that takes more `effort`.
+pub(crate) fn build(
+    job: Arc<Job>,
+    banks: usize,
+    allowance: Allowance,
+    base: Modulus,
+    effort: usize,
+) -> Result<Plan, Error> {
     if !(1..=MAX_PARTIES).contains(&banks) {
         return Err(Error::new(1, format!("a program runs for 1 to {MAX_PARTIES} banks")));
     }
-    build(job.clone(), banks, allowance, base).map_err(|error| error.quoting(&job.source))
+    assemble(job.clone(), banks, allowance, base, effort)
+        .map_err(|error| error.quoting(&job.source))
 }
 
-fn build(job: Arc<Job>, banks: usize, allowance: Allowance, base: Modulus) -> Result<Plan, Error> {
+fn assemble(
+    job: Arc<Job>,
+    banks: usize,
+    allowance: Allowance,
+    base: Modulus,
+    effort: usize,
+) -> Result<Plan, Error> {
     let statements = parse(&job.source)?;
     let base = if Declarations::of(&statements).wrapping { Modulus::F61 } else { base };
-    let (mut circuit, axes) =
-        crate::lower::lower(&statements, &job, banks, Builder::new(base, allowance.least_window))?;
+    let builder = Builder::new(base, allowance.least_window, effort);
+    let (mut circuit, axes) = crate::lower::lower(&statements, &job, banks, builder)?;
     crate::precision::assign(&mut circuit)?;
     crate::joining::join_flags(&mut circuit);
     let banks = Side::of(&mut circuit, Author::Bank, base)?;

@@ -87,7 +87,10 @@ pub fn is_clearing(declared: &Declarations) -> bool {
         array.name == name && array.axes == [axis] && array.scale == CENTS
     };
     let group_limit = declared.params.iter().find(|param| param.name == "group_limit");
+    let is_listed = |name| declared.axes.iter().any(|axis| axis.name == name && axis.len.is_none());
     matches!(&declared.inputs[..], [input] if is(&input.array, "amount", "cell"))
+        && is_listed("cell")
+        && is_listed("group")
         && declared.params.iter().any(|param| is(param, "limit", "cell"))
         && group_limit.is_none_or(|param| is(param, "group_limit", "group"))
         && (declared.maps.iter())
@@ -97,12 +100,14 @@ pub fn is_clearing(declared: &Declarations) -> bool {
 impl<'a> Night<'a> {
     /// `banks` are the members' names. Other programs' results give nothing.
     pub fn new(job: &'a Job, outcome: &'a Outcome, banks: &'a [String]) -> Option<Self> {
-        declarations(&job.source).ok().filter(is_clearing)?;
+        let declared = declarations(&job.source).ok().filter(is_clearing)?;
         job.axes.get("cell")?;
         let group_of = job.maps.get("group_of")?;
         let cell_limits = job.params.get("limit")?;
         let summed = by_group(job.axes.get("group")?.len(), group_of, cell_limits);
-        let group_limits = job.params.get("group_limit").cloned().unwrap_or(summed);
+        // A result of an earlier release may have entries that its program never read.
+        let given = job.params.get("group_limit").filter(|_| declared.takes_param("group_limit"));
+        let group_limits = given.cloned().unwrap_or(summed);
         let night = Self { job, outcome, banks, group_of, cell_limits, group_limits };
         [Level::Cell, Level::Group]
             .iter()

@@ -59,10 +59,10 @@ pub fn to_csv(grid: &dyn Grid) -> Vec<u8> {
 }
 
 /// Puts an apostrophe before whatever a spreadsheet would run as a formula: the label, or a part of
-/// it where the spreadsheet splits at semicolons or tabs. Parts that already look guarded get one
+/// it where the spreadsheet splits at semicolons, tabs or line breaks. Parts that already look guarded get one
 /// more, so that no two labels are written alike.
 fn as_text(label: &str) -> Cow<'_, str> {
-    let parts = || label.split_inclusive([';', '\t']);
+    let parts = || label.split_inclusive([';', '\t', '\n', '\r']);
     let runs = |part: &str| {
         let bare = part.trim_start_matches(|c: char| matches!(c, '\'' | '"') || c.is_whitespace());
         bare.starts_with(['=', '+', '-', '@'])

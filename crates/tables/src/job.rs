@@ -17,9 +17,10 @@ use indexmap::IndexSet;
 use rayon::prelude::*;
 use std::slice;
 use tidewater_program::{
-    ArrayDeclaration, AxisDeclaration, Declarations, Job, MapDeclaration, Plan, compile,
+    Allowance, ArrayDeclaration, AxisDeclaration, Declarations, Job, MapDeclaration, Plan, admit,
     declarations,
     library::{self, Disclosure},
+    name_members,
 };
 
 /// The most entries in one axis, map or parameter, and so the most cells in a catalogue.
@@ -81,7 +82,7 @@ pub fn plan_program(program: &Source, banks: &[String], tables: &[Source]) -> Re
     let source = program.text()?;
     // `read_job` would find the same faults, but knows no file name to give them.
     declarations(&source).map_err(locate)?;
-    compile(read_job(&source, banks, tables)?.into(), banks.len()).map_err(locate)
+    admit(read_job(&source, banks, tables)?.into(), banks, Allowance::default()).map_err(locate)
 }
 
 /// A program's text with plain line endings, so that it is one proposal however it was saved.
@@ -141,6 +142,7 @@ fn read(source: String, banks: &[String], texts: &[Text], purpose: Purpose) -> R
         }
         job.params.insert(param.name.clone(), values);
     }
+    name_members(&mut job, &declared, banks);
     Ok(job)
 }
 
@@ -156,7 +158,7 @@ pub(crate) fn map_columns<'a>(map: &'a MapDeclaration, declared: &Declarations) 
 }
 
 fn read_axis(axis: &str, declared: &Declarations, texts: &[Text]) -> Result<Vec<String>, Error> {
-    if register::is_register(axis, declared) {
+    if declared.is_register(axis) {
         return Ok(register::read(texts)?.iter().map(ToString::to_string).collect());
     }
     // Asking for a whole header keeps a title that merely mentions the axis from passing for one.
@@ -171,7 +173,7 @@ fn read_axis(axis: &str, declared: &Declarations, texts: &[Text]) -> Result<Vec<
 
     let sheet = find(texts, &header)?;
     check_above(&sheet, like_the_first_row(&sheet))?;
-    let blanks = may_be_blank(axis, declared);
+    let blanks = declared.may_be_blank(axis);
     let mut labels = IndexSet::<_, RandomState>::default();
     // A map has one row for each label of its first axis, so those are all new.
     let is_key = declared.maps.iter().any(|map| map.from == axis);
@@ -194,15 +196,6 @@ fn read_axis(axis: &str, declared: &Declarations, texts: &[Text]) -> Result<Vec<
         return Err(sheet.text.refusal(format!("has no rows; list at least one {axis}")));
     }
     Ok(labels.into_iter().collect())
-}
-
-/// A key of several parts may leave one blank, as a risk that has no bucket does.
-fn may_be_blank(axis: &str, declared: &Declarations) -> bool {
-    let arrays = declared.params.iter().chain(declared.inputs.iter().map(|input| &input.array));
-    let over: Vec<_> = arrays.filter(|array| array.axes.iter().any(|own| own == axis)).collect();
-    !over.is_empty()
-        && over.iter().all(|array| array.axes.len() > 1)
-        && !declared.maps.iter().any(|map| map.from == axis || map.to == axis)
 }
 
 /// Public tables make their own labels, so only its shape tells a row from a title: it has numbers

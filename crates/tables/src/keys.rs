@@ -3,19 +3,15 @@
 use crate::{Error, Labels, MAX_ENTRIES, decimal, lookalikes::look, rows::Rows, sheet::Sheet};
 use foldhash::{HashMap, HashSet};
 use std::cell::{Cell, OnceCell};
-
-/// The longest identifier, in bytes.
-pub const MAX_LABEL_BYTES: usize = 256;
+use tidewater_program::label_fault;
 
 /// The current row's identifier in a column, which defines or repeats a label.
 pub(crate) fn new_label<'a>(rows: &'a Rows, column: usize, axis: &str) -> Result<&'a str, Error> {
     let label = rows.field(column);
     if label.is_empty() {
         Err(rows.error(format!("the {axis} is blank; fill it in, or remove a row of totals")))
-    } else if label.len() > MAX_LABEL_BYTES {
-        Err(rows.error(format!("the {axis} is longer than {MAX_LABEL_BYTES} bytes")))
-    } else if label.contains(char::is_control) {
-        Err(rows.error(format!("the {axis} holds a line break or other control character")))
+    } else if let Some(fault) = label_fault(label) {
+        Err(rows.error(format!("the {axis} {fault}")))
     } else {
         Ok(label)
     }

@@ -43,7 +43,6 @@ pub use grid::{Field, Grid, to_csv, to_xlsx};
 pub use job::{
     MAX_ENTRIES, THE_PROGRAM, plain_lines, plan_program, read_catalogue, read_clearing, read_job,
 };
-pub use keys::MAX_LABEL_BYTES;
 pub use lookalikes::lookalikes;
 pub use mixture::Traits;
 pub use reading::{Reading, Unknown};
@@ -55,10 +54,11 @@ pub use rows::MAX_ROW_BYTES;
 pub use save::{Readers, make_folder, save};
 pub use source::{Error, MAX_ERRORS, MAX_FILE_BYTES, Source};
 pub use terms::{Difference, differences, job_files};
+pub use tidewater_program::limits::MAX_LABEL_BYTES;
 pub use totals::{SetAside, Totals};
 
 use std::borrow::Cow;
-use tidewater_program::{Declarations, Job};
+use tidewater_program::{Declarations, Job, MEMBER_AXES};
 
 /// The labels along a program's axes.
 struct Labels<'a> {
@@ -73,10 +73,27 @@ impl<'a> Labels<'a> {
         self.declared.axes.iter().find(|declared| declared.name == axis)?.len
     }
 
-    /// The labels of any other axis. Only `bank` and `peer` are not in the job.
+    /// The labels of any other axis.
     fn listed(&self, axis: &str) -> &'a [String] {
-        self.job.axes.get(axis).map_or(self.banks, Vec::as_slice)
+        listed(self.job, self.declared, self.banks, axis)
     }
+}
+
+/// A job cannot rename the members, and may leave out the labels of a twin.
+fn listed<'a>(
+    job: &'a Job,
+    declared: &Declarations,
+    banks: &'a [String],
+    axis: &str,
+) -> &'a [String] {
+    if MEMBER_AXES.contains(&axis) {
+        return banks;
+    }
+    // An original is declared before its twins.
+    let original = declared.axes.iter().rev().fold(axis, |name, declared| {
+        declared.like.as_deref().filter(|_| declared.name == name).unwrap_or(name)
+    });
+    job.axes.get(original).map_or(&[], Vec::as_slice)
 }
 
 /// The labels of any axis, as text.
@@ -88,6 +105,6 @@ fn labels_of<'a>(
 ) -> Cow<'a, [String]> {
     match (Labels { job, declared, banks }).fixed_len(axis) {
         Some(len) => (0..len).map(|position| position.to_string()).collect(),
-        None => job.axes.get(axis).map_or(banks, Vec::as_slice).into(),
+        None => listed(job, declared, banks, axis).into(),
     }
 }

@@ -1,7 +1,7 @@
 //! Identifiers that differ to a computer and not to a person.
 
 use foldhash::HashMap;
-use tidewater_program::Plan;
+use tidewater_program::{MEMBER_AXES, Plan};
 use unicode_normalization::UnicodeNormalization;
 
 /// More warnings than this would hide the rest of a preview.
@@ -14,7 +14,9 @@ const MAX_WARNINGS: usize = 10;
 pub fn lookalikes(plan: &Plan) -> Vec<String> {
     let mut warnings = Vec::new();
     for (axis, labels) in &plan.job().axes {
-        if !plan.declarations().maps.iter().any(|map| map.to == *axis) {
+        if MEMBER_AXES.contains(&&**axis)
+            || !plan.declarations().maps.iter().any(|map| map.to == *axis)
+        {
             continue;
         }
         let mut seen = HashMap::default();

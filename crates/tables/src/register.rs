@@ -8,14 +8,9 @@ use crate::{
 };
 use std::collections::BTreeSet;
 use tidewater_base::PublicKey;
-use tidewater_program::{Declarations, FILER_AXIS, Filer, Job, limits::MAX_SEATS};
+use tidewater_program::{FILER_AXIS, Filer, Job, limits::MAX_SEATS};
 
 pub(crate) const COLUMNS: [&str; 2] = [FILER_AXIS, "key"];
-
-/// Whether the labels of this axis are a register.
-pub(crate) fn is_register(axis: &str, declared: &Declarations) -> bool {
-    axis == FILER_AXIS && !declared.filer_inputs.is_empty()
-}
 
 pub(crate) fn read(texts: &[Text]) -> Result<Vec<Filer>, Error> {
     const REPEATED: &str = "an earlier row has this filer's name or key";

@@ -109,6 +109,20 @@ impl Table<'_> {
         to_csv(self)
     }
 
+    /// The header, as the keys of a JSON object. A name that comes again gets underscores.
+    fn keys(&self) -> Vec<String> {
+        let header = self.header();
+        let mut keys = Vec::new();
+        for name in &header {
+            let mut key = name.to_string();
+            while keys.contains(&key) || (key != *name && header.contains(&&*key)) {
+                key.push('_');
+            }
+            keys.push(key);
+        }
+        keys
+    }
+
     /// The decimal places of one of the header's columns, unless it holds text.
     fn places(&self, column: usize) -> Option<u32> {
         match &self.columns[column.checked_sub(self.axes.len())?] {
@@ -168,7 +182,7 @@ impl<F: Fn() -> I, I: Iterator<Item = (K, V)>, K: Serialize, V: Serialize> Seria
 
 impl Serialize for Table<'_> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let header = &self.header();
+        let header = &self.keys();
         let columns = || header.iter().enumerate();
         let labels =
             || columns().filter(|(at, _)| self.places(*at).is_none()).map(|(_, name)| name);
@@ -190,8 +204,8 @@ pub fn to_json(tables: &[Table]) -> Vec<u8> {
 /// All the tables as one JSON object of lists of columns, which is far quicker to read than rows.
 pub fn to_json_columns(tables: &[Table]) -> Vec<u8> {
     #[derive(Serialize)]
-    struct JsonColumn<'a, V> {
-        name: &'a str,
+    struct JsonColumn<V> {
+        name: String,
         places: Option<u32>,
         values: V,
     }
@@ -201,7 +215,7 @@ pub fn to_json_columns(tables: &[Table]) -> Vec<u8> {
                 let values = List(move || table.positions().map(move |at| table.field(at, column)));
                 JsonColumn { name, places: table.places(column), values }
             };
-            (&table.name, List(move || table.header().into_iter().enumerate().map(column)))
+            (&table.name, List(move || table.keys().into_iter().enumerate().map(column)))
         })
     };
     serde_json::to_vec(&Map(tables)).expect(IN_MEMORY)

@@ -4,13 +4,13 @@ use crate::{
     Field, Grid,
     job::{columns, map_columns},
     labels_of,
-    register::{Register, is_register},
+    register::Register,
     to_csv,
 };
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
-use tidewater_program::{Declarations, Job, declarations};
+use tidewater_program::{Declarations, Job, MEMBER_AXES, declarations, members_of};
 use utoipa::ToSchema;
 
 /// How many cases of each kind of difference are named.
@@ -49,7 +49,13 @@ enum Values<'a> {
 
 impl<'a> Data<'a> {
     fn new(job: &'a Job, banks: &'a [String]) -> Self {
-        Self { job, declared: declarations(&job.source).unwrap_or_default(), banks }
+        let declared = declarations(&job.source).unwrap_or_default();
+        Self { job, banks: members_of(job, &declared).unwrap_or(banks), declared }
+    }
+
+    /// The declared axes that have labels.
+    fn listed_axes(&self) -> impl Iterator<Item = &str> {
+        self.declared.axes.iter().filter(|axis| axis.len.is_none()).map(|axis| &*axis.name)
     }
 
     fn labels(&self, axis: &str) -> Cow<'_, [String]> {
@@ -105,7 +111,8 @@ fn places<'a>(at: usize, axes: &'a [Cow<[String]>]) -> impl Iterator<Item = usiz
     (0..axes.len()).map(move |axis| at / stride(axis) % axes[axis].len())
 }
 
-/// How `new` differs from `old`. Entries are matched by their labels. Both jobs must compile.
+/// How `new` differs from `old`. Entries are matched by their labels. Only equal jobs have no
+/// difference. Both must compile.
 pub fn differences(old: &Job, new: &Job, banks: &[String]) -> Vec<Difference> {
     let old = Data::new(old, banks);
     let new = Data::new(new, banks);
@@ -119,9 +126,12 @@ pub fn differences(old: &Job, new: &Job, banks: &[String]) -> Vec<Difference> {
         found.add("program lines reordered".into(), 0..1, |_| String::new());
     }
     let mut origins = HashMap::default();
-    for (axis, labels) in &new.job.axes {
-        let earlier = old.job.axes.get(axis).map_or(&[][..], Vec::as_slice);
-        origins.insert(&**axis, found.axis(axis, earlier, labels));
+    let members = found.axis(MEMBER_AXES[0], old.banks, new.banks);
+    origins.extend(MEMBER_AXES.map(|axis| (axis, members.clone())));
+    for axis in new.listed_axes() {
+        let was_listed = old.listed_axes().any(|own| own == axis);
+        let earlier = if was_listed { old.labels(axis) } else { Cow::default() };
+        origins.insert(axis, found.axis(axis, &earlier, &new.labels(axis)));
     }
     let earlier = old.arrays();
     for array in new.arrays() {
@@ -146,6 +156,9 @@ pub fn differences(old: &Job, new: &Job, banks: &[String]) -> Vec<Difference> {
                 places(at, &axes).zip(&axes).map(|(at, labels)| &*labels[at]).collect();
             format!("{}: {} to {}", key.join(", "), spell(before.get(was)), spell(array.get(at)))
         });
+    }
+    if found.0.is_empty() && old.job != new.job {
+        found.add("other entries of the job changed".into(), 0..1, |_| String::new());
     }
     found.0
 }
@@ -243,9 +256,9 @@ pub fn job_files(job: &Job, banks: &[String]) -> Vec<(String, Vec<u8>)> {
         });
         tables[place].arrays.push((array, by_cell.map(Vec::as_slice)));
     }
-    for axis in job.axes.keys().filter(|axis| !is_register(axis, &data.declared)) {
-        let is_target = data.declared.maps.iter().any(|map| map.to == *axis);
-        if !is_target && !tables.iter().any(|table| table.header().contains(&&**axis)) {
+    for axis in data.listed_axes().filter(|axis| !data.declared.is_register(axis)) {
+        let is_target = data.declared.maps.iter().any(|map| map.to == axis);
+        if !is_target && !tables.iter().any(|table| table.header().contains(&axis)) {
             tables.push(table(vec![axis]));
         }
     }

@@ -7,13 +7,18 @@
 
 use std::sync::Arc;
 use tidewater_evidence::Job;
-use tidewater_program::library::{Disclosure, EXAMPLES, clearing_source};
+use tidewater_program::{
+    library::{Disclosure, EXAMPLES, clearing_source},
+    without_undeclared,
+};
 
-/// The job with today's text, if it has that of one of those programs. Line ends do not matter.
+/// The job as it is to run today, if that is another. It has today's text of any of those programs,
+/// whatever its line ends, and none of the undeclared entries that earlier releases let through.
 pub fn renewed(job: &Job) -> Option<Arc<Job>> {
     let is = |text: &str| job.source.trim_end().lines().eq(text.trim_end().lines());
-    let (_, source) = replacements().into_iter().find(|(old, new)| is(old) && !is(new))?;
-    Some(Arc::new(Job { source, ..job.clone() }))
+    let replaced = replacements().into_iter().find(|(old, new)| is(old) && !is(new));
+    let replaced = replaced.map(|(_, source)| Job { source, ..job.clone() });
+    without_undeclared(replaced.as_ref().unwrap_or(job)).or(replaced).map(Arc::new)
 }
 
 /// Each released text, and today's.
@@ -71,6 +76,16 @@ mod tests {
         }
         let cover = renew(include_str!("../programs/second/cover-two.tw")).unwrap();
         assert!(cover.source.contains("significant("));
+    }
+
+    #[test]
+    fn a_stored_job_loses_what_its_program_does_not_take() {
+        let today = clearing_source(Disclosure::Groups, false);
+        for source in [today.clone(), second_clearing_source(Disclosure::Groups, false)] {
+            let params = [("group_limit".into(), Vec::new())].into();
+            let job = renewed(&Job { source, params, ..Job::default() }).unwrap();
+            assert_eq!(*job, Job { source: today.clone(), ..Job::default() });
+        }
     }
 
     #[test]

@@ -42,6 +42,11 @@ pub struct RosterFile {
 }
 
 impl RosterFile {
+    /// The members' names, in party order.
+    pub fn names(&self) -> Vec<String> {
+        self.members.iter().map(|card| card.name.clone()).collect()
+    }
+
     /// Its step between releases, if it is the upgrade of its predecessor.
     pub fn step(&self) -> Option<Upgrade> {
         match self.format {

@@ -8,13 +8,13 @@ use crate::{
     results,
     series::is_of_series,
     standing::Standing,
+    stored_jobs::revived,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_base::{Digest, Table};
 use tidewater_program::Job;
 use tidewater_protocol::{Phase, SessionStatus, name_digest};
-use tidewater_upgrade::renewed;
 
 /// The newest night of each prefix, by its digest. It outlasts a result that is discarded.
 const LAST_NIGHTS: Table<Digest, Baseline> = Table::public("last-night", 1);
@@ -64,7 +64,7 @@ pub(super) fn before(hub: &Hub, order: &Standing, name: &str) -> Result<Option<B
         Some(session) => Some(running(hub, session)?),
         None => delivered_before(hub, order, name)?,
     };
-    Ok(last.and_then(|last| fitted(last, order)))
+    fitted(hub, last, order)
 }
 
 fn running(hub: &Hub, session: &SessionStatus) -> Result<Baseline, Problem> {
@@ -100,7 +100,7 @@ pub(super) fn latest(hub: &Hub, order: &Standing) -> Result<Option<Baseline>, Pr
     let view = hub.view();
     let last = view.results.iter().rfind(|result| !result.abandoned);
     let last = last.map_or(Ok(None), |last| read(hub, last))?;
-    Ok(last.and_then(|last| fitted(last, order)))
+    fitted(hub, last, order)
 }
 
 /// The job of a prefix's order, or else that of its last night.
@@ -118,12 +118,17 @@ pub(crate) fn job_of(hub: &Hub, prefix: &str) -> Result<Arc<Job>, Problem> {
         );
         Problem::new(Code::NotFound, cause)
     })?;
-    Ok(renewed(&last.job).unwrap_or(last.job))
+    hub.transact(|disk| revived(disk, last.job))
 }
 
-fn fitted(last: Baseline, order: &Standing) -> Option<Baseline> {
-    let job = renewed(&last.job).unwrap_or(last.job);
-    Some(Baseline { job: with_tables(&order.job, &job)?, ..last })
+fn fitted(
+    hub: &Hub,
+    last: Option<Baseline>,
+    order: &Standing,
+) -> Result<Option<Baseline>, Problem> {
+    let Some(last) = last else { return Ok(None) };
+    let job = hub.transact(|disk| revived(disk, last.job))?;
+    Ok(with_tables(&order.job, &job).map(|job| Baseline { job, ..last }))
 }
 
 /// Gives nothing for a result that has been discarded.

@@ -44,8 +44,8 @@ impl Scales {
         let with_job = |job: &Arc<Job>| Proposal { job: job.clone(), ..own.clone() };
         let last = baseline::before(hub, order, &night.name);
         let is_sure = last.is_ok();
-        // Tables over the members do not fit a roster of another size.
-        let fits = |job: &Arc<Job>| proposals::preview(&with_job(job), banks.len()).is_ok();
+        // Tables over the members do not fit other members.
+        let fits = |job: &Arc<Job>| proposals::preview(&with_job(job), &banks).is_ok();
         let last = last.unwrap_or_default().filter(|last| fits(&last.job));
 
         let roster = &view.service()?.identity.roster;
@@ -94,8 +94,8 @@ impl Scales {
         if offer.job == last.job {
             return (OfferKind::Fallback, None);
         }
-        if let Err(problem) = proposals::preview(offer, self.banks.len()) {
-            return (OfferKind::Foreign, Some(format!("do not compile: {}", problem.message)));
+        if let Err(problem) = proposals::preview(offer, &self.banks) {
+            return (OfferKind::Foreign, Some(format!("are not valid: {}", problem.message)));
         }
         let objection = changes::need_backing(&last.job, &offer.job, &self.banks, self.percent);
         let kind = match objection {

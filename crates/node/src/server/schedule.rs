@@ -127,7 +127,7 @@ fn read_order(hub: &Hub, body: &Bytes) -> Result<Standing, Problem> {
     let order = Standing::new(timetable, job, cold).map_err(Problem::invalid)?;
     let night = order.proposal(&order.next(unix_ms() / 1000));
     let means = hub.means(&service.identity.roster);
-    proposals::check_means(&night, banks.len(), &means).map_err(blame)?;
+    proposals::check_means(&night, &banks, &means).map_err(blame)?;
     let order = order.set_at(unix_ms(), earlier);
     Ok(if is_own_job { order } else { order.without_own_job(earlier) })
 }
@@ -193,7 +193,11 @@ fn describe(order: &Standing, view: &View) -> Result<Schedule, Problem> {
     fixed.sort();
     let is_open_to_change = |name: &str| !fixed.iter().any(|other| other == name);
     let night = order.first(now_s, |name| is_open_to_change(name) && view.ending(name).is_none());
-    let next = proposals::preview(&order.proposal(&night), view.service()?.banks().len())?;
+    let next = proposals::preview(&order.proposal(&night), &view.service()?.banks());
+    let next = next.map_err(|problem| {
+        let message = format!("the order for {:?}: {}", order.timetable.prefix, problem.message);
+        Problem { message, ..problem }
+    })?;
     let unchanged = fixed.first().filter(|first| **first < night.name).cloned();
     Ok(Schedule { timetable: order.timetable.clone(), next, unchanged, all_unchanged: fixed })
 }

@@ -82,9 +82,9 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
         {
             return Err(Problem::invalid("those terms have another cut-off, or are not cold"));
         }
-        let banks = view.service()?.banks().len();
+        let banks = view.service()?.banks();
         return parsing(move || {
-            let preview = proposals::preview(&proposal, banks)?;
+            let preview = proposals::preview(&proposal, &banks)?;
             Ok(Previewed { proposal, preview, rerun_of: None })
         })
         .await;
@@ -118,7 +118,7 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
             program => (proposals::job(program, &banks)?, cold, None),
         };
         let proposal = Proposal { name, job, cutoff, cold };
-        let mut preview = proposals::preview(&proposal, banks.len())?;
+        let mut preview = proposals::preview(&proposal, &banks)?;
         if rerun_of.is_some() {
             preview.warnings.push(interrupted::WARNING.to_owned());
         }

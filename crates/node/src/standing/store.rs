@@ -1,13 +1,12 @@
 //! Standing orders in the archive.
 
 use super::{Standing, StandingOrders};
-use crate::api::Timetable;
+use crate::{api::Timetable, stored_jobs::revived};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_base::{Digest, Disk, Table};
 use tidewater_program::Job;
 use tidewater_protocol::name_digest;
-use tidewater_upgrade::renewed;
 
 /// By the digest of the prefix.
 const ORDERS: Table<Digest, Standing> = Table::public("orders", 1);
@@ -23,18 +22,15 @@ struct SoleOrder {
     skipped: Option<String>,
 }
 
+/// The orders, with their jobs as they are to run today.
 pub(crate) fn all(disk: &mut dyn Disk) -> StandingOrders {
-    let orders = as_stored(disk).into_iter().map(with_todays_text);
+    let orders = as_stored(disk).into_iter();
+    let orders = orders.map(|order| Standing { job: revived(disk, order.job), ..order });
     orders.map(|order| (order.timetable.prefix.clone(), Arc::new(order))).collect()
 }
 
 pub(crate) fn as_stored(disk: &mut dyn Disk) -> Vec<Standing> {
     ORDERS.keys(disk).iter().filter_map(|key| ORDERS.get(disk, key)).collect()
-}
-
-/// An order for a program of ours gets this release's text of it.
-pub(crate) fn with_todays_text(order: Standing) -> Standing {
-    Standing { job: renewed(&order.job).unwrap_or(order.job), ..order }
 }
 
 pub(crate) fn put(disk: &mut dyn Disk, order: &Standing) {

@@ -1,16 +1,17 @@
 //! What an upgrade would interrupt.
 
-use super::{convert, first, guard, trial::earlier_release};
+use super::{convert, first, guard, migrations, trial::earlier_release};
 use crate::{
-    Error, Folder, archive,
+    Error, Folder, RosterFile, archive,
     hub::unix_ms,
     means, proposals,
     standing::{Standing, store},
+    stored_jobs::revived,
 };
 use bytes::Bytes;
 use serde::Serialize;
-use std::collections::BTreeMap;
-use tidewater_base::{Digest, Disk, DiskError};
+use std::{collections::BTreeMap, sync::Arc};
+use tidewater_base::{Digest, Disk, DiskError, MemoryDisk};
 use tidewater_protocol::{inheritance::Estate, this_release};
 use tidewater_store::{StoreDisk, released};
 use tidewater_upgrade::{first::Released, renewed};
@@ -60,7 +61,7 @@ pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
     let refusal = |order: Result<Standing, String>| {
         let order = order?;
         let proposal = order.proposal(&order.next(unix_ms() / 1000));
-        proposals::check_means(&proposal, roster.committee().n, &means)
+        proposals::check_means(&proposal, &RosterFile::from(&roster).names(), &means)
             .map_err(|problem| problem.message)
     };
     let signed = estate.succession.as_ref().map(|succession| succession.statement.successor);
@@ -80,11 +81,14 @@ fn read_first(folder: &Folder) -> Result<EarlierFolder, Error> {
     let order = old.standing_order();
     let estate = old.estate();
     let roster = old.rosters.last().map(|roster| roster.id()).unwrap_or_default();
+    let mut lineage = MemoryDisk::default();
+    migrations::keep_rosters(&mut lineage, old.terms(), None);
+    let revive = |order: Standing| Standing { job: revived(&mut lineage, order.job), ..order };
     let contents = EarlierFolder {
         unsettled: guard::unsettled(folder, roster, &estate)?,
         estate,
         order_renewed: order.as_ref().is_some_and(|order| renewed(&order.job).is_some()),
-        orders: order.map(first::standing).into_iter().collect(),
+        orders: order.map(|order| first::standing(order).map(revive)).into_iter().collect(),
     };
     old.verdict()?;
     Ok(contents)
@@ -95,10 +99,9 @@ fn read_tables(folder: &Folder, from: u32) -> Result<EarlierFolder, Error> {
     let mut draft = ScratchDisk { under, changes: BTreeMap::new() };
     let estate = convert::migrate(folder, from, &mut draft)?;
     let unsettled = convert::unsettled(folder, &estate, &mut draft)?;
-    let orders = store::as_stored(&mut draft);
+    let order_renewed = store::as_stored(&mut draft).iter().any(|it| renewed(&it.job).is_some());
+    let orders = store::all(&mut draft).into_values().map(Arc::unwrap_or_clone).map(Ok).collect();
     draft.commit()?;
-    let order_renewed = orders.iter().any(|order| renewed(&order.job).is_some());
-    let orders = orders.into_iter().map(store::with_todays_text).map(Ok).collect();
     Ok(EarlierFolder { estate, unsettled, orders, order_renewed })
 }
 

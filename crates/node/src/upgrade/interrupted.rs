@@ -8,6 +8,7 @@ use crate::{
     fates::{FATES, Fate, Fates, fates},
     hub::{Hub, View},
     own_books,
+    stored_jobs::revived,
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Disk, DiskError, Table};
@@ -47,7 +48,7 @@ pub(crate) fn terms(hub: &Hub, old: &str, new: &str) -> Result<Proposal, Problem
     };
     let proposal = hub.transact(|disk| PROPOSALS.get(disk, &name_digest(old)))?;
     let proposal = proposal.filter(|_| is_free && refusal.code == Code::Closed).ok_or(refusal)?;
-    let job = tidewater_upgrade::renewed(&proposal.job).unwrap_or(proposal.job);
+    let job = hub.transact(|disk| revived(disk, proposal.job))?;
     Ok(Proposal { job, ..proposal })
 }
 

@@ -10,6 +10,7 @@ mod folders;
 mod guards;
 mod handover;
 mod harness;
+mod jobs;
 mod keys;
 mod listener;
 mod night;

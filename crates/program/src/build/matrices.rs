@@ -25,6 +25,8 @@ impl Builder {
         match [a, b].map(|factor| self.class(factor)) {
             [Class::Local, Class::Local] => Ok(None),
             [Class::Shared, Class::Shared] => {
+                let sides = [shape.rows, shape.inner, shape.columns].map(|len| sides(len).count());
+                self.exert(sides.into_iter().product())?;
                 let tile = best_tile(shape, count, banks, self.base.degree());
                 tile.map(|tile| self.in_tiles([a, b], shape, tile)).transpose()
             }
@@ -113,18 +115,19 @@ fn grid(shape: Shape, tile: Shape) -> Shape {
     }
 }
 
+/// The lengths that a tile's side may have. A side is cut into 1, 2, 3… parts, and then into about an
+/// eighth more each time.
+fn sides(len: usize) -> impl Iterator<Item = usize> {
+    let parts =
+        std::iter::successors(Some(1), move |&parts| (parts < len).then(|| parts + 1 + parts / 8));
+    parts.map(move |parts| len.div_ceil(parts))
+}
+
 /// The tile for which `count` products send least, unless triples send less.
 ///
 /// Small tiles open each entry several times. But every king makes at least one item, and half as
 /// many again are made as are needed, so large ones are wasted.
 fn best_tile(shape: Shape, count: usize, kings: usize, extra_rows: usize) -> Option<Shape> {
-    let sides = |len: usize| {
-        // Each side is cut into 1, 2, 3… parts, and then about an eighth more each time.
-        let parts = std::iter::successors(Some(1), move |&parts| {
-            (parts < len).then(|| parts + 1 + parts / 8)
-        });
-        parts.map(move |parts| len.div_ceil(parts))
-    };
     let cost = |tile: Shape| {
         let grid = grid(shape, tile);
         let [left, right, _] = tile.lens();

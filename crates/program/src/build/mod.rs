@@ -23,8 +23,9 @@ pub(crate) use range::Interval;
 use crate::Error;
 use crate::circuit::{Author, Circuit, Class, Mapping, Node, NodeId, Op};
 use crate::hint::Hint;
-use crate::limits::{MAX_ARRAY_LEN, MAX_OPERATIONS};
+use crate::limits::{MAX_ARRAY_LEN, MAX_EFFORT, MAX_OPERATIONS};
 use range::Overflow;
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::num::NonZeroUsize;
 use tidewater_algebra::ring::Modulus;
@@ -70,17 +71,20 @@ pub(crate) struct Builder {
     pub line: u32,
     /// See [`Allowance::least_window`](crate::Allowance::least_window).
     least_window: usize,
+    /// The positions that may still be listed or searched.
+    effort: Cell<usize>,
     facts: Vec<Facts>,
     known: HashMap<(Op, usize), NodeId>,
 }
 
 impl Builder {
-    pub fn new(base: Modulus, least_window: usize) -> Self {
+    pub fn new(base: Modulus, least_window: usize, effort: usize) -> Self {
         Self {
             circuit: Circuit::default(),
             base,
             line: 1,
             least_window,
+            effort: effort.into(),
             facts: Vec::new(),
             known: HashMap::new(),
         }
@@ -136,8 +140,29 @@ impl Builder {
         Ok(len)
     }
 
+    /// Refuses to go on if so many positions cannot be listed or searched. It gives what would be left.
+    fn afford(&self, positions: usize) -> Result<usize, Error> {
+        self.effort.get().checked_sub(positions).ok_or_else(|| {
+            self.error(format!(
+                "compiling the program would list or search more than {MAX_EFFORT} positions; \
+                 use shorter axes here, or fewer turns"
+            ))
+        })
+    }
+
+    /// Counts work that grows with an array, before it is done.
+    pub fn exert(&self, positions: usize) -> Result<(), Error> {
+        self.afford(positions).map(|left| self.effort.set(left))
+    }
+
+    /// Counts work that is too short to refuse ahead. The next expression is refused, if need be.
+    pub fn tire(&self, positions: usize) {
+        self.effort.set(self.effort.get().saturating_sub(positions));
+    }
+
     /// Adds a node, or finds the same one.
     pub fn node(&mut self, op: Op, len: usize, range: Option<Interval>) -> Built {
+        self.exert(op.listed())?;
         let key = (op, self.size([len])?);
         if let Some(&node) = self.known.get(&key) {
             return Ok(range.map_or(node, |range| self.narrow(node, range)));

@@ -5,6 +5,7 @@
 use super::{Builder, Built, Interval, Resize};
 use crate::Error;
 use crate::circuit::{Class, Mapping, NodeId, Op};
+use std::sync::Arc;
 
 /// The comparisons that a round of a tournament may always make. They cost about as much time as
 /// the layers that they save.
@@ -47,18 +48,20 @@ impl Builder {
         self.view(node, 0, vec![(outer, like.inner), (like.len, 0), (like.inner, 1)])
     }
 
-    fn take(&mut self, along: Along, positions: Vec<u32>) -> Built {
+    fn take(&mut self, along: Along, positions: Arc<[u32]>) -> Built {
         let resize = Resize { from: along.len, to: positions.len(), inner: along.inner };
         self.look_up(along.node, Mapping::Listed(positions), resize)
     }
 
     /// The positions of the earlier and the later in every pair.
-    fn pairs(&self, along: Along) -> Result<[Vec<u32>; 2], Error> {
+    fn pairs(&self, along: Along) -> Result<[Arc<[u32]>; 2], Error> {
         // There are about len/2 pairs for each entry. Refuse too many before listing them.
         self.size([self.len(along.node), along.len / 2])?;
+        // Each of the two lists goes into at least two nodes.
+        self.afford(2 * along.len * (along.len - 1))?;
         let pairs =
             (0..along.len as u32).flat_map(|later| (0..later).map(move |earlier| (earlier, later)));
-        Ok(<(_, _)>::into(pairs.unzip()))
+        Ok(<[Vec<_>; 2]>::from(pairs.unzip()).map(Arc::from))
     }
 
     /// For each entry, how many of those with a flag in `among` are smaller. With `settles_ties`, an
@@ -115,6 +118,7 @@ impl Builder {
         for heat in heats(along.len, budget) {
             // The last heat is filled up with its last entry, which an extreme does not mind.
             let winners = along.len.div_ceil(heat);
+            self.afford(winners * heat)?;
             let last = along.len as u32 - 1;
             let places = (0..(winners * heat) as u32).map(|place| place.min(last));
             let node = if heat == 2 {

@@ -30,9 +30,11 @@ impl Builder {
         let len = self.len(flag);
         let range = self.range(outside.value)?;
         let threshold = |at: &u32| thresholds[*at as usize % thresholds.len()];
+        self.exert(len)?;
         let mut rest: Vec<u32> = (0..len as u32).collect();
         let mut classes = Vec::new();
         for size in WindowSize::choices(self.base, compare::digits(self.base, range)) {
+            self.exert(rest.len())?;
             // The limit is one less than the threshold.
             let most = size.most_limit(self.base, range.magnitude().unsigned_abs());
             let fits = |at: &u32| (1..=most + 1).contains(&threshold(at));
@@ -68,7 +70,7 @@ impl Builder {
         entries: Vec<u32>,
     ) -> Built {
         let count = entries.len();
-        let map = Mapping::Listed(entries);
+        let map = Mapping::Listed(entries.into());
         let mut value = self.expand(outside.value, len)?;
         let mut threshold = outside.threshold;
         if count < len {

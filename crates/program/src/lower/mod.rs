@@ -132,7 +132,11 @@ impl<'a> Lowering<'a> {
 
     fn spend(&mut self) -> Result<(), Error> {
         self.work += 1;
-        if self.work > 4 * MAX_OPERATIONS { Err(self.build.too_long()) } else { Ok(()) }
+        if self.work > 4 * MAX_OPERATIONS {
+            Err(self.build.too_long())
+        } else {
+            self.build.exert(1)
+        }
     }
 
     fn define(&mut self, name: &'a str, binding: Binding<'a>) -> Result<(), Error> {

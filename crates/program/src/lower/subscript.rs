@@ -42,6 +42,7 @@ impl Lowering<'_> {
             ));
         }
         let position = labels.iter().position(|own| own == label);
+        self.build.exert(position.unwrap_or(labels.len()))?;
         position.map_or_else(|| self.refuse(format!("axis `{name}` has no label {label:?}")), Ok)
     }
 
@@ -50,7 +51,8 @@ impl Lowering<'_> {
         let mut axes = value.axes.clone();
         axes.retain(|&axis| !self.axes[axis].labels.is_empty());
         if axes.len() > 1 {
-            axes.retain(|&axis| self.position_of(axis, label).is_ok());
+            self.build.exert(axes.iter().map(|&axis| self.axes[axis].labels.len()).sum())?;
+            axes.retain(|&axis| self.axes[axis].labels.iter().any(|own| own == label));
         }
         match axes[..] {
             [axis] => Ok(axis),
@@ -91,6 +93,7 @@ impl Lowering<'_> {
         if from.min(to) <= PEER {
             return self.refuse("`bank` and `peer` cannot be renamed: use swap");
         }
+        self.build.exert(self.axes[from].labels.len())?;
         if old_len != new_len || self.axes[from].labels != self.axes[to].labels {
             return self.refuse(format!(
                 "axes `{old}` and `{new}` have different positions: declare `axis {new} = {old}`"

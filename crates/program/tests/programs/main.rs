@@ -1,5 +1,6 @@
 //! Whole programs, in the clear and on Shamir shares, against plain integer arithmetic.
 
+mod admission;
 mod budgets;
 mod bundles;
 mod cheats;

@@ -12,7 +12,7 @@ use crate::{
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use tidewater_base::{Digest, Disk, PartySet};
-use tidewater_program::{Error, Plan, compile_within};
+use tidewater_program::{Allowance, Error, Plan, admit, compile_within};
 
 const MAX_SOUGHT: usize = 4;
 
@@ -25,10 +25,19 @@ pub(crate) struct Proposals {
 }
 
 impl Limits {
-    /// A proposal's plan. A cold session gets no bundles: a group of them would outgrow its window.
+    /// The plan of a proposal that has been approved.
     pub fn compile(&self, proposal: &Proposal, banks: usize) -> Result<Plan, Error> {
-        let allowance = if proposal.cold { self.bundles.unbundled() } else { self.bundles };
-        compile_within(proposal.job.clone(), banks, allowance)
+        compile_within(proposal.job.clone(), banks, self.allowance(proposal))
+    }
+
+    /// The same plan, if these members may approve the proposal.
+    pub fn admit(&self, proposal: &Proposal, members: &[String]) -> Result<Plan, Error> {
+        admit(proposal.job.clone(), members, self.allowance(proposal))
+    }
+
+    /// A cold session gets no bundles: a group of them would outgrow its window.
+    fn allowance(&self, proposal: &Proposal) -> Allowance {
+        if proposal.cold { self.bundles.unbundled() } else { self.bundles }
     }
 }
 
