@@ -35,7 +35,7 @@ pub struct HandoverStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum HandoverStage {
-    /// This bank has approved it, and a quorum of its members has yet to make its key.
+    /// This bank has approved it, and a quorum of its members has yet to run and make its key.
     Founding,
     /// This bank has voted for it, and awaits a quorum or the open sessions.
     Proposed,

@@ -53,7 +53,12 @@ impl CandidateRoster {
             drop(sender.send(work));
         };
         let network = host.join(&roster, identity.me, identity.secrets.link_key(), sink)?;
-        let view = Arc::new(CandidateView { roster, waiting_for: Mutex::default() });
+        let view = Arc::new(CandidateView {
+            roster,
+            me: identity.me,
+            network: network.clone(),
+            waiting_for: Mutex::default(),
+        });
         hub.update(|whole| whole.candidate = Some(view.clone()));
         let links = network.clone();
         let body = move || drive(identity, store.disk("log"), &links, &works, &view, ear);

@@ -89,8 +89,8 @@ pub(super) fn proven(current: &Roster, next: &Term) -> Result<(), String> {
 
 /// The change that is under way, if any.
 pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
-    let current = &view.service.as_ref()?.identity.roster;
-
+    let service = view.service.as_ref()?;
+    let current = &service.identity.roster;
     let mut status = HandoverStatus {
         successor: current.id(),
         stage: HandoverStage::Incoming,
@@ -108,7 +108,8 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
     status.stage = match &handover.stage {
         HandoverPhase::Founding => {
             let candidate = view.candidate.as_ref();
-            let absent = candidate.map(|next| names(&next.roster, next.waiting_for()));
+            let absent = candidate
+                .map(|next| names(&next.roster, next.waiting_for() | next.absent(service)));
             status.waiting_for = absent.unwrap_or_default();
             HandoverStage::Founding
         }

@@ -51,7 +51,7 @@ pub(super) struct ServingRoster {
     /// The successor that this bank's approval stands for, and its founding if the bank is in it.
     approved: Option<(Digest, Option<CandidateRoster>)>,
     charter: Option<(Digest, Charter)>,
-    /// Gives the engine the news of that charter.
+    /// Tells the engine whether that roster could serve.
     telling: Option<JoinHandle<()>>,
     next: Option<Next>,
     /// Whether the keys of earlier rosters have been erased.
@@ -178,7 +178,7 @@ impl ServingRoster {
         }
         let standing = handover.filter(|own| own.stage != HandoverPhase::Withdrawing);
         self.approve(node, standing.map(|own| own.successor).and_then(|id| view.approved(id)))?;
-        self.tell_of_charter(node, view);
+        self.tell_of_readiness(node, view);
         // The old key unpads the private outputs of results that this bank missed.
         if !self.is_tidy && view.engine.active && !view.engine.needs_old_keys {
             self.is_tidy = true;
@@ -192,16 +192,24 @@ impl ServingRoster {
         Ok(None)
     }
 
-    /// Tells the engine that the successor is founded, for as long as it still waits for that.
-    fn tell_of_charter(&mut self, node: &NodeState, view: &View) {
-        let Some((successor, _)) = self.charter else { return };
+    /// Tells the engine whether the successor could serve, for as long as it believes otherwise.
+    fn tell_of_readiness(&mut self, node: &NodeState, view: &View) {
         let Some(own) = &view.engine.handover else { return };
-        let is_awaited = own.successor == successor && own.stage == HandoverPhase::Founding;
+        let is_founded = self.charter.as_ref().is_some_and(|(id, _)| *id == own.successor);
+        // A bank that leaves has no link to the new roster.
+        let is_running = view
+            .candidate
+            .as_ref()
+            .is_none_or(|next| next.absent(self.service()).len() <= next.roster.committee().t());
+        let command = match own.stage {
+            HandoverPhase::Founding if is_founded && is_running => Command::Founded(own.successor),
+            HandoverPhase::Proposed if !is_running => Command::Unready(own.successor),
+            _ => return,
+        };
         let is_telling = self.telling.as_ref().is_some_and(|task| !task.is_finished());
-        if is_awaited && view.engine.active && !is_telling {
+        if view.engine.active && !is_telling {
             let service = self.service().clone();
-            let command = Command::Founded(successor).into();
-            let tell = async move { drop(service.command(command).await) };
+            let tell = async move { drop(service.command(command.into()).await) };
             self.telling = Some(node.runtime.spawn(tell));
         }
     }

@@ -1,5 +1,6 @@
 //! What the threads show of themselves.
 
+use super::Service;
 use std::{
     sync::{
         Arc, Mutex,
@@ -7,8 +8,9 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use tidewater_base::{DiskError, PartySet, Roster};
+use tidewater_base::{DiskError, Party, PartySet, Roster};
 use tidewater_log::Status;
+use tidewater_net::Network;
 
 /// The log's status after its last turn.
 #[derive(Clone, Default)]
@@ -44,6 +46,8 @@ impl LogView {
 /// What operators see of a candidate.
 pub(crate) struct CandidateView {
     pub roster: Arc<Roster>,
+    pub me: Party,
+    pub network: Network,
     pub waiting_for: Mutex<PartySet>,
 }
 
@@ -51,6 +55,15 @@ impl CandidateView {
     /// The members of the new roster that its founding has not heard enough from.
     pub fn waiting_for(&self) -> PartySet {
         *self.waiting_for.lock().expect("the view's lock is not poisoned")
+    }
+
+    /// Those that do not run. One that keeps its card follows by itself, so its present link counts too.
+    pub fn absent(&self, present: &Service) -> PartySet {
+        let old = present.identity.roster.cards().iter().zip(present.network.peers());
+        let running = Vec::from_iter(old.filter(|(_, link)| link.up).map(|(card, _)| card));
+        let new = self.roster.cards().iter().zip(self.network.peers()).enumerate();
+        let absent = new.filter(|(_, (card, link))| !link.up && !running.contains(card));
+        absent.map(|(party, _)| party).filter(|party| *party != self.me).collect()
     }
 }
 

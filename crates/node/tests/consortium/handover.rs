@@ -276,6 +276,29 @@ fn no_roster_is_approved_that_one_fault_could_strand() {
 }
 
 #[test]
+fn a_founded_roster_is_not_handed_over_to_while_its_quorum_is_stopped() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("open", CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.file("open", "bolt-fx,1\n")));
+    let fifth = consortium.admit(consortium.roster.cards().to_vec());
+    let new = consortium.admit(fifth.cards().to_vec());
+    consortium.banks[4].folder.set_roster(&new).unwrap();
+    consortium.banks[4..].iter_mut().for_each(Bank::start);
+    (0..4).for_each(|bank| consortium.approve_at(bank, &new));
+    let first = |consortium: &Consortium| handover(&consortium.banks[0]).unwrap();
+    eventually("a quorum votes", || first(&consortium).sessions == ["open"]);
+    consortium.banks[4..].iter_mut().for_each(Bank::stop);
+    for bank in consortium.running() {
+        eventually("it takes its vote back", || stage(bank) == Some(HandoverStage::Founding));
+    }
+    assert_eq!(first(&consortium).waiting_for, ["bank-004", "bank-005"]);
+    consortium.finish("open");
+    consortium.night(&clearing("meanwhile", CATALOGUE), "acme-fx,1\n");
+    consortium.banks[4].start();
+    consortium.await_switch(&new);
+}
+
+#[test]
 fn the_old_roster_serves_while_its_successor_cannot_and_the_plan_can_be_changed() {
     let mut consortium = Consortium::found(4);
     let fifth = consortium.admit(consortium.roster.cards().to_vec());

@@ -7,8 +7,9 @@
 //! **Source.** Reconfiguration by stopping one replicated state machine and starting another.
 //!
 //! **Departures.** The next machine is made ready before this one stops. The ledger does not check
-//! that: a member votes only once its node has seen the successor's charter, and a quorum of votes
-//! includes an honest one. Nothing passes over but the digest of the last verdict.
+//! that: a member votes only once its node has seen the successor's charter, and one that stays only
+//! while it is linked to a quorum of the successor. A quorum of votes includes an honest one that
+//! stays. Nothing passes over but the digest of the last verdict.
 
 mod rules;
 mod state;
@@ -37,8 +38,11 @@ pub enum Request {
 pub enum Command {
     /// Approve the roster with this fingerprint, in place of any other, for [`LAPSE`] sessions.
     Approve(Digest),
-    /// The node has checked this roster's charter. An approval is cast as a vote only after that.
+    /// The node has checked this roster's charter, and sees no sign that it lacks a running quorum. An
+    /// approval is cast as a vote only after that.
     Founded(Digest),
+    /// Fewer than a quorum of this roster run. The vote is taken back until it is `Founded` again.
+    Unready(Digest),
     /// Take the approval back.
     Withdraw,
 }
@@ -59,7 +63,7 @@ pub struct Handover {
 /// How far a change of roster has come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HandoverPhase {
-    /// This bank has approved it, and its node has seen no charter of it.
+    /// This bank has approved it, and its node has seen no charter of it, or no running quorum.
     Founding,
     /// This bank votes for it, and awaits a quorum or the open sessions.
     Proposed,

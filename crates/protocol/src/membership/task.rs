@@ -79,7 +79,7 @@ impl Membership {
         if let Some(chosen) = certified.or(cx.ledger.successor) {
             return match command {
                 Command::Approve(successor) if successor == chosen => Ok(()),
-                Command::Founded(_) => Ok(()),
+                Command::Founded(_) | Command::Unready(_) => Ok(()),
                 Command::Approve(_) | Command::Withdraw => Err(Refusal::Conflict(format!(
                     "a quorum has already chosen roster {chosen}; change that once it serves"
                 ))),
@@ -101,6 +101,11 @@ impl Membership {
             {
                 self.enter(cx.disk, MembershipPhase::Voting(own));
             }
+            (Command::Unready(roster), &MembershipPhase::Voting(own))
+                if own.successor == roster =>
+            {
+                self.begin(cx, MembershipPhase::Founding(own), 2);
+            }
             // The approval may be on its way, so the withdrawal is cast whatever the ledger shows.
             (
                 Command::Withdraw,
@@ -108,7 +113,7 @@ impl Membership {
             ) => {
                 self.begin(cx, MembershipPhase::Withdrawing(own.successor), 1);
             }
-            (Command::Founded(_) | Command::Withdraw, _) => {}
+            (Command::Founded(_) | Command::Unready(_) | Command::Withdraw, _) => {}
         }
         Ok(())
     }
