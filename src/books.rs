@@ -8,8 +8,14 @@ use crate::{
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
-use std::path::{Path, PathBuf};
-use tidewater_node::api::{Book, BookCheck, Submission, SubmissionState, Submitted, TextFile};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+use tidewater_base::{Digest, fresh_entropy};
+use tidewater_node::api::{Book, BookCheck, Submission, SubmissionState, TextFile};
+use tidewater_protocol::Receipt;
 use tidewater_tables::{Readers, Source, Totals, read_book};
 
 /// A book's files, and how to read them.
@@ -101,7 +107,7 @@ pub struct Submit {
     session: String,
     #[command(flatten)]
     book: BookArgs,
-    /// A name for this submission. Repeating it never undoes a later correction
+    /// A name for this submission. Running the command again with it never undoes a later correction
     #[arg(long)]
     key: Option<String>,
     /// Save the receipt in this file
@@ -118,52 +124,75 @@ impl Submit {
     /// Hands the book to the node, and waits for its receipt.
     pub fn run(self, context: &Context) -> Result<()> {
         let name = &self.session;
-        let key = self.key.as_deref();
-        let Submitted { version, book } = match &self.book.open()?[..] {
+        // This command's own retries must not undo a correction either.
+        let key = self.key.unwrap_or_else(|| Digest(fresh_entropy()).to_string());
+        let key = Some(&*key);
+        let submitted = match &self.book.open()?[..] {
             [file] => context.ask(|node| node.submit_csv(name, file, key))?,
             files => {
                 let book = as_book(files);
                 context.ask(|node| node.submit(name, &book, key))?
             }
         };
-        self.book.save_rejects(&book)?;
+        self.book.save_rejects(&submitted.book)?;
         let submission = match self.no_wait {
-            true => Submission { version, state: SubmissionState::Dealing, receipt: None },
+            // A repeat names a submission whose fate may be known.
+            true => context.ask(|node| node.wait_submitted(name, &submitted, Duration::ZERO))?,
             false => context.wait(&self.patience, "the receipt", |node, wait| {
-                let submission = node.wait_submission(name, version, wait)?;
+                let submission = node.wait_submitted(name, &submitted, wait)?;
                 Ok((submission.state != SubmissionState::Dealing).then_some(submission))
             })?,
         };
-        let text = conclude(name, &submission, self.receipt.as_deref())?;
-        let Submission { state, receipt, .. } = submission;
+        let mut text = conclude(name, &submission)?;
+        let Submission { version, state, later, receipt, .. } = submission;
+        if let Some((path, receipt)) = self.receipt.zip(receipt.as_ref()) {
+            if later.is_some() && holds_later_receipt(&path, receipt) {
+                text += &format!(" {} keeps the later receipt.", path.display());
+            } else {
+                write_json(&path, receipt)?;
+            }
+        }
+        let totals = submitted.book.totals;
         context.print(
-            &json!({ "version": version, "state": state, "totals": book.totals, "receipt": receipt }),
-            describe(&book.totals) + &text,
+            &json!({
+                "version": version, "state": state, "later": later, "totals": totals,
+                "receipt": receipt,
+            }),
+            describe(&totals) + &text,
         )
     }
 }
 
-/// Saves any receipt, and says where a submission stands.
-fn conclude(session: &str, submission: &Submission, out: Option<&Path>) -> Result<String> {
-    if let Some(receipt) = &submission.receipt
-        && let Some(path) = out
-    {
-        write_json(path, receipt)?;
-    }
+/// Whether a file has the receipt of a correction of this one's book.
+fn holds_later_receipt(path: &Path, receipt: &Receipt) -> bool {
+    let bytes = path.is_file().then(|| fs::read(path).ok()).flatten().unwrap_or_default();
+    serde_json::from_slice(&bytes).is_ok_and(|Receipt { statement: saved, .. }| {
+        let own = &receipt.statement;
+        (saved.proposal, saved.bank) == (own.proposal, own.bank) && saved.version > own.version
+    })
+}
+
+/// Says where a submission stands.
+fn conclude(session: &str, submission: &Submission) -> Result<String> {
+    use SubmissionState::{Accepted, Dealing, Interrupted, Late, Replaced};
     let subject = format!("Version {} of the book for {session}", submission.version);
-    match submission.state {
-        SubmissionState::Accepted => Ok(format!("{subject} is accepted.")),
-        SubmissionState::Dealing => Ok(format!("{subject} is saved, and not yet accepted.")),
-        SubmissionState::Replaced => {
-            Err(Kind::Refused.because(format!("{subject} was replaced by a later one")))
+    let refusal = match (submission.state, submission.later) {
+        (Accepted, None) => return Ok(format!("{subject} is accepted.")),
+        (Accepted, Some(later)) => {
+            return Ok(format!("{subject} had its receipt, and version {later} corrects it."));
         }
-        SubmissionState::Interrupted => Err(Kind::Refused.because(format!(
-            "{subject} has no receipt, as its roster ended first; the result says if it counted"
-        ))),
-        SubmissionState::Late => Err(Kind::Refused.because(format!(
-            "{subject} missed the cut-off; `tidewater receipt` shows if an earlier one counts"
-        ))),
-    }
+        (Dealing, _) => return Ok(format!("{subject} is saved, and not yet accepted.")),
+        (Replaced, None) if submission.withdrawn => {
+            "was withdrawn, as the bank left the terms that it was read with; submit it again"
+        }
+        (Replaced, _) | (Interrupted, Some(_)) => "was replaced by a later one",
+        (Interrupted, None) => {
+            "has no receipt, as its roster ended first; submit it again, or if the session has a \
+             result, that says whether it counted"
+        }
+        (Late, _) => "missed the cut-off; `tidewater receipt` shows if an earlier one counts",
+    };
+    Err(Kind::Refused.because(format!("{subject} {refusal}")))
 }
 
 /// The arguments of `receipt`.
@@ -182,16 +211,25 @@ pub struct ShowReceipt {
 impl ShowReceipt {
     /// Gives the receipt of the book that counts, or says why there is none.
     pub fn run(self, context: &Context) -> Result<()> {
-        let own = context.ask(|node| node.own_book(&self.session))?;
-        let counted = own.counted.as_ref().ok_or_else(|| Kind::Refused.because(&own.note))?;
-        if let Some(path) = &self.proof {
-            let proof = context.ask(|node| node.book_proof(&self.session))?;
-            write_file(path, &serde_json::to_vec(&proof)?, Readers::Owner)?;
+        let name = &self.session;
+        let (own, counted) = loop {
+            let own = context.ask(|node| node.own_book(name))?;
+            let counted = own.counted.clone().ok_or_else(|| Kind::Refused.because(&own.note))?;
+            let Some(path) = &self.proof else { break (own, counted) };
+            let proof = context.ask(|node| node.book_proof(name))?;
+            // A correction may have been accepted between the two answers.
+            if counted.receipt.as_ref().is_some_and(|it| it.statement == proof.receipt.statement) {
+                write_file(path, &serde_json::to_vec(&proof)?, Readers::Owner)?;
+                break (own, counted);
+            }
+        };
+        if let Some((path, receipt)) = self.out.zip(counted.receipt.as_ref()) {
+            write_json(&path, receipt)?;
         }
-        let mut text = conclude(&self.session, counted, self.out.as_deref())?;
+        let mut text = format!("Version {} of the book for {name} is accepted.", counted.version);
         if own.later.is_some() {
             text += &format!("\n{}.", own.note);
         }
-        context.print(counted, text)
+        context.print(&counted, text)
     }
 }

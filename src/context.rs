@@ -79,7 +79,7 @@ impl Context {
     pub fn ask<T>(&self, request: impl Fn(&Client) -> Result<T, ClientError>) -> Result<T> {
         let start = Instant::now();
         loop {
-            match request(&self.client()?) {
+            match request(&self.client()?.retrying(start.elapsed())) {
                 Err(error)
                     if error.code() == Some(Code::Unavailable) && start.elapsed() < CATCH_UP =>
                 {

@@ -74,14 +74,15 @@ pub fn start(identity: &Identity, ledger: &Ledger, disk: &mut MemoryDisk) -> Eng
     engine
 }
 
-fn commands(tick: usize, bank: Party) -> Vec<Command> {
+fn commands(engine: &Engine, tick: usize, bank: Party) -> Vec<Command> {
     let job = Arc::new(Job { source: PROGRAM.into(), ..Job::default() });
     let proposal = Proposal { name: SESSION.into(), job, cutoff: Cutoff::Manual, cold: true };
     match tick {
         0 => vec![Command::Approve(proposal)],
         1 => {
             let figures = vec![bank as i128 + 1; 8];
-            vec![Command::Submit { session: SESSION.into(), key: None, figures }]
+            let origin = engine.origin(proposal.digest());
+            vec![Command::Submit { session: SESSION.into(), key: None, figures, origin }]
         }
         CUTOFF_TICK => vec![Command::CutOff(SESSION.into())],
         _ => Vec::new(),
@@ -97,7 +98,7 @@ struct Recorder {
 impl Recorder {
     fn turn(&mut self, tick: usize, from: Party) -> Vec<(Party, Bytes)> {
         let (engine, disk) = &mut self.nodes[from];
-        for command in commands(tick, from) {
+        for command in commands(engine, tick, from) {
             engine.command(clock(tick), disk, command).expect("an honest command");
         }
         let effects = engine.turn(clock(tick), disk, &Default::default());

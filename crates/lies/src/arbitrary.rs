@@ -128,6 +128,13 @@ impl<'a> Arbitrary<'a> {
                 let seeded = self.mostly(known?.seeded, Self::parties);
                 Motion::Avss(avss::Motion::Deal { purpose, seeded, header, label: header })
             }
+            1 if self.below(8) == 0 => Motion::Avss(avss::Motion::Retract(dealing)),
+            1 if self.below(8) == 0 => {
+                let mark = avss::Mark { filed: Some((1, self.number())), key: Some(self.number()) };
+                let marks = vec![mark; self.below(2 * tidewater_protocol::MAX_MARKS)];
+                let trail = avss::Trail { serial: self.number(), marks, last: None };
+                Motion::Avss(avss::Motion::Trail(trail))
+            }
             1 => Motion::Avss(avss::Motion::Ack(dealing)),
             2 => {
                 let roots = (0..self.below(4)).map(|_| (self.party(), self.digest()));

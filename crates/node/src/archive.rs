@@ -5,7 +5,7 @@ use crate::{
     api::{ResultSummary, Submission, SubmissionState, Term},
     files::{exists, folders_in},
 };
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     path::Path,
     sync::{Arc, Mutex},
@@ -14,7 +14,7 @@ use std::{
 };
 use tidewater_base::{Digest, Disk, DiskError, Key, Party, Release, Table};
 use tidewater_protocol::{
-    Accusation, Delivery, Proposal,
+    Accusation, Delivery, Proposal, Receipt,
     archive::{self, LISTING, Listed, Place},
     name_digest,
 };
@@ -28,11 +28,19 @@ const LINK_KEYS: Table<Digest, (Party, [u8; 32])> = Table::secret("link-key", 1)
 pub(crate) const UNRUN: Table<(), Vec<Proposal>> = Table::public("unrun", 1);
 /// When each listed result became durable here, in milliseconds since the Unix epoch.
 pub(crate) const DELIVERED_AT: Table<u64, u64> = Table::public("delivered-at", 1);
-/// This bank's submissions under earlier rosters, by the digest of the session's name and the
-/// roster's fingerprint. The engine holds those of the roster in service.
-const SUBMISSIONS: Table<(Digest, Digest), Vec<Submission>> = Table::public("submissions", 1);
+/// This bank's submissions under earlier releases, by the digest of the session's name and the
+/// roster's fingerprint. The engine holds those of this release.
+const SUBMISSIONS: Table<(Digest, Digest), Vec<OldSubmission>> = Table::public("submissions", 1);
 /// The lies that earlier releases had proven, by the roster that took its members over.
 pub(crate) const ACCUSATIONS: Table<Digest, Vec<Accusation>> = Table::public("accusations", 1);
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Submission")]
+struct OldSubmission {
+    version: u32,
+    state: SubmissionState,
+    receipt: Option<Receipt>,
+}
 
 /// The name of a release's disk in the archive's store. Each has its own, so that an upgrade leaves
 /// the earlier release's as it is.
@@ -159,18 +167,15 @@ impl Archive {
         self.transact(|disk| {
             let mut newest_first = rosters.iter().rev();
             let found = newest_first.find_map(|roster| SUBMISSIONS.get(disk, &(name, *roster)));
-            found.unwrap_or_default()
-        })
-    }
-
-    /// Keeps the submissions of a roster that ends, by the digests of their sessions' names.
-    pub fn add_submissions(
-        &self,
-        roster: Digest,
-        all: Vec<(Digest, Vec<Submission>)>,
-    ) -> Result<()> {
-        self.transact(|disk| {
-            all.into_iter().for_each(|(name, own)| keep_submissions(disk, roster, name, own));
+            let shown = |OldSubmission { version, state, receipt }| Submission {
+                version,
+                id: None,
+                state,
+                withdrawn: false,
+                later: None,
+                receipt,
+            };
+            found.into_iter().flatten().map(shown).collect()
         })
     }
 
@@ -222,18 +227,17 @@ pub(crate) fn patiently<T>(
     }
 }
 
-/// Keeps the submissions to one session of a roster that has ended.
+/// Keeps the submissions to one session of an earlier release's roster.
 pub(crate) fn keep_submissions(
     disk: &mut dyn Disk,
     roster: Digest,
     name: Digest,
     own: impl IntoIterator<Item = Submission>,
 ) {
-    let ended = |submission: Submission| match submission.state {
-        SubmissionState::Dealing => {
-            Submission { state: SubmissionState::Interrupted, ..submission }
-        }
-        _ => submission,
+    let ended = |Submission { version, state, receipt, .. }| {
+        let is_open = state == SubmissionState::Dealing;
+        let state = if is_open { SubmissionState::Interrupted } else { state };
+        OldSubmission { version, state, receipt }
     };
     SUBMISSIONS.put(disk, &(name, roster), &own.into_iter().map(ended).collect());
 }

@@ -53,6 +53,7 @@ mod hub;
 mod listener;
 mod loaded;
 mod logs;
+mod mandate;
 mod means;
 mod names;
 mod node;

@@ -20,7 +20,11 @@ use tidewater_protocol::this_release;
 use tokio::{
     runtime::{self, Runtime},
     signal::unix::{SignalKind, signal},
+    time::timeout,
 };
+
+/// How long a node that stops waits for the changes that are under way.
+const CHANGES_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Runs a bank's node until SIGTERM or SIGINT, its removal from the roster, or a failure.
 pub fn run(folder: &Folder) -> Result<Exit, Error> {
@@ -96,6 +100,7 @@ impl Node {
         if obey_signals {
             stop_on_signals(&runtime, &hub).map_err(Error::start)?;
         }
+        runtime.block_on(hub.changes.audit_unfinished(&hub.audit))?;
         let listeners = runtime.block_on(server::Listeners::open(folder, &config))?;
         let api_address = listeners.address;
         let filers = config.filers.as_ref().map(|own| Listener::start(&hub, own)).transpose()?;
@@ -109,9 +114,14 @@ impl Node {
         runtime.spawn(upgrade::interrupted::tend(hub.clone()));
         runtime.spawn(scrub::keep(hub.clone()));
 
+        let changes = hub.changes.clone();
         let supervisor = thread::Builder::new().name("supervisor".to_owned()).spawn(move || {
             let exit = rosters.run();
             drop(filers);
+            // So that the audit log can say what each change did.
+            let ended = async { timeout(CHANGES_PATIENCE, changes.ended(None)).await };
+            runtime.block_on(ended).unwrap_or_default();
+            drop(changes);
             runtime.shutdown_timeout(Duration::from_secs(2));
             match &exit {
                 Ok(exit) => tracing::info!(?exit, "stopped"),

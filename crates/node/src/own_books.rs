@@ -1,38 +1,44 @@
 //! Which of this bank's books counts in a session.
 //!
-//! A name and a version do not say that. Versions start again under a new roster, and a restored
-//! disk lacks the later ones. So a book is known by the digest of its input, which the certificate
-//! names, or the ledger until there is one.
+//! A name and a version do not say that, as a restored disk lacks the later versions. So a book is
+//! known by the digest of its input, which the certificate names, or the ledger until there is one.
 
 use crate::{
     api::{Code, OwnBook, Problem, Submission, SubmissionState},
     hub::{Hub, View, blocking},
+    mandate,
     results::{self, Counted},
 };
 use std::sync::Arc;
 use tidewater_base::Digest;
-use tidewater_protocol::{Command, Refusal, Reply};
+use tidewater_protocol::{Command, Origin, Refusal, Reply};
 use tidewater_tables::is_clearing;
 
-/// Files a book, keeps a copy for the report, and returns its version. The book that counts may be
-/// given again after the session has closed, under whichever roster.
+/// Files a book, keeps a copy for the report, and returns its version and its id. The book that
+/// counts may be given again after the session has closed, under whichever roster.
 pub(crate) async fn submit(
     hub: &Arc<Hub>,
     session: String,
     key: Option<String>,
     figures: Vec<i128>,
-) -> Result<u32, Problem> {
+    origin: Origin,
+) -> Result<(u32, Option<String>), Problem> {
     let view = hub.view();
     let service = view.service()?;
     let roster = service.identity.roster.id();
-    if view.result(&session).is_some_and(|result| result.roster != roster) {
-        let books = OwnBooks::of(hub, &session).await?;
-        let closed = books.explain(Refusal::Closed(session).into());
-        return blocking(move || books.version_with(&figures).ok_or(closed)).await;
+    match view.result(&session) {
+        Some(result) if result.abandoned => return Err(abandoned(&session)),
+        Some(result) if result.roster != roster => {
+            let books = OwnBooks::of(hub, &session).await?;
+            let closed = books.explain(Refusal::Closed(session).into());
+            return blocking(move || books.counted_with(&figures).ok_or(closed)).await;
+        }
+        Some(_) | None => {}
     }
-    let is_reported = view.plans.get(&session).is_some_and(|plan| is_clearing(plan.declarations()));
+    let plan = view.plans.get(&session);
+    let is_reported = plan.is_some_and(|(_, plan)| is_clearing(plan.declarations()));
     let copy = (is_reported && hub.config.keep_positions).then(|| figures.clone());
-    let command = Command::Submit { session: session.clone(), key, figures };
+    let command = Command::Submit { session: session.clone(), key, figures, origin };
     let version = match service.command(command).await {
         Ok(Reply::Submitted(version)) => version,
         Ok(Reply::Done) => unreachable!("the engine answers a submission with its version"),
@@ -41,12 +47,23 @@ pub(crate) async fn submit(
         }
         Err(problem) => return Err(problem),
     };
+    mandate::note(format_args!("version {version}"));
     tracing::info!(session, version, "book submitted");
     if let Some(copy) = copy {
-        let hub = hub.clone();
+        let (hub, session) = (hub.clone(), session.clone());
         blocking(move || results::keep_book(&hub, &session, roster, version, &copy)).await?;
     }
-    Ok(version)
+    let ids = service.query(move |engine, disk| engine.submission_ids(disk, &session)).await?;
+    Ok((version, id_of(&ids, version)))
+}
+
+fn id_of(ids: &[(u32, u64)], version: u32) -> Option<String> {
+    ids.iter().find(|(own, _)| *own == version).map(|(_, id)| format!("{id:016x}"))
+}
+
+/// The refusal for the books of a night without a result.
+pub(crate) fn abandoned(name: &str) -> Problem {
+    Problem::new(Code::Closed, format_args!("a quorum abandoned {name:?}, so no book counts in it"))
 }
 
 /// This bank's submissions to one session, held against the input that counts.
@@ -65,14 +82,21 @@ impl OwnBooks {
         let service = view.service()?.clone();
         let me = service.identity.me;
         let session = name.to_owned();
-        let (present, accepted) = service
+        let (present, live) = service
             .query(move |engine, disk| {
-                let live = engine.ledger().session_named(&session);
-                let accepted = live.and_then(|live| live.accepted_of(me)).map(|input| input.digest);
-                (engine.submissions(disk, &session), accepted)
+                let ids = engine.submission_ids(disk, &session);
+                let shown = |own: (u32, _)| Submission { id: id_of(&ids, own.0), ..own.into() };
+                let present = engine.submissions(disk, &session).into_iter().map(shown);
+                // The view is older, and may still show a session that the ledger has dropped.
+                let ledger = engine.ledger();
+                let live = match ledger.session_named(&session) {
+                    Some(live) => Some(live.accepted_of(me).map(|input| input.digest)),
+                    None => (!ledger.names.contains(&session)).then_some(None),
+                };
+                (present.collect::<Vec<_>>(), live)
             })
             .await?;
-        let present: Vec<_> = present.into_iter().map(Submission::from).collect();
+        let live = live.filter(|_| view.engine.active && view.session(name).is_some());
         let hub = hub.clone();
         let name = name.to_owned();
         blocking(move || {
@@ -80,28 +104,31 @@ impl OwnBooks {
             let result = hub.view().result(&name).cloned();
             let counted = match &result {
                 Some(result) => Counted::in_result(&hub, result)?,
-                None if view.engine.active => {
-                    accepted.map(|input| Counted::read(&hub, input)).transpose()?
-                }
-                None => None,
+                None => live.flatten().map(|input| Counted::read(&hub, input)).transpose()?,
             };
             let earlier: &[Digest] = match &result {
-                Some(result) if result.roster != service.identity.roster.id() => &[result.roster],
+                Some(result) => &[result.roster],
                 None if present.is_empty() && view.session(&name).is_none() => &view.rosters,
-                Some(_) | None => &[],
+                None => &[],
             };
-            let submissions = match earlier {
-                [] => present,
-                rosters => {
-                    hub.archive.submissions(&name, rosters).map_err(|e| hub.disk_failed(e))?
-                }
-            };
-            let is_live = view.engine.active && view.session(&name).is_some();
-            let mut books = Self { submissions, counted, is_sure: result.is_some() || is_live };
+            let old = hub.archive.submissions(&name, earlier).map_err(|e| hub.disk_failed(e))?;
+            let submissions = if old.is_empty() { present } else { old };
+            let is_sure = result.is_some() || live.is_some();
+            let mut books = Self { submissions, counted, is_sure };
             books.void_replaced_receipts();
+            books.name_later_versions();
             Ok(books)
         })
         .await
+    }
+
+    fn name_later_versions(&mut self) {
+        let mut later = None;
+        for own in self.submissions.iter_mut().rev() {
+            own.later = later;
+            let stands = matches!(own.state, SubmissionState::Dealing | SubmissionState::Accepted);
+            later = later.or(stands.then_some(own.version));
+        }
     }
 
     /// Adds to the refusal of a book that it may be the one that counts.
@@ -135,15 +162,19 @@ impl OwnBooks {
         self.submissions.iter().find(|submission| counted.is_named_by(submission))
     }
 
-    /// The version of the book that counts, if it has these figures.
-    fn version_with(&self, figures: &[i128]) -> Option<u32> {
+    /// The version and the id of the book that counts, if it has these figures.
+    fn counted_with(&self, figures: &[i128]) -> Option<(u32, Option<String>)> {
         let counted = self.counted.as_ref().filter(|counted| counted.has(figures))?;
         let posted = counted.opening.as_ref()?.posting.version;
-        Some(self.receipted().map_or(posted, |submission| submission.version))
+        let own = self.receipted().or(self.submissions.iter().find(|own| own.version == posted));
+        Some(own.map_or((posted, None), |own| (own.version, own.id.clone())))
     }
 
     /// Says which book counts. A session that has ended without a result has none.
     pub fn describe(&self, view: &View, name: &str) -> Result<OwnBook, Problem> {
+        if view.result(name).is_some_and(|result| result.abandoned) {
+            return Err(abandoned(name));
+        }
         if !self.is_sure {
             let is_known = view.session(name).is_some() || !view.engine.caught_up;
             return Err(if is_known { Refusal::CatchingUp.into() } else { view.missing(name) });

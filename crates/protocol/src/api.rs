@@ -151,10 +151,13 @@ pub enum Command {
         /// The session's name.
         session: String,
         /// A key of the client's choice. A repeated key names the earlier submission, even after a
-        /// correction. Without one, only a repeat of the newest figures is recognised.
+        /// correction, and is refused with other figures. Without one, only a repeat of the newest
+        /// figures is recognised.
         key: Option<String>,
         /// The figures.
         figures: Vec<i128>,
+        /// What they were read with, and when they came.
+        origin: Origin,
     },
     /// This bank's word that a session's manual cut-off has come, or that a late session is to wait
     /// for no more books.
@@ -183,6 +186,37 @@ pub enum Command {
 
 delegate!(Command: Membership(membership::Command));
 
+/// Where a book's figures come from. They are filed under no other terms or roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    /// The fingerprint of the roster that they were read with.
+    pub roster: Digest,
+    /// The digest of the proposal that they were read with.
+    pub proposal: Digest,
+    /// When their request came. Of two books the later one wins, whichever was read faster.
+    pub arrival: Arrival,
+    /// Whether the client put them in order itself, so that a retry does not read them anew.
+    pub is_bare: bool,
+}
+
+/// When a request first came to a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrival {
+    /// When that node started, since the Unix epoch.
+    pub started: Duration,
+    /// `started`, moved by the node's monotonic clock. It is earlier for a request that a client has
+    /// been trying to send since before the start.
+    pub at: Duration,
+}
+
+impl Arrival {
+    /// Whether it came before one that is on file. A request that was first sent after a restart
+    /// never did, however the clock was set.
+    pub fn is_before(self, filed: Self) -> bool {
+        self.at < filed.at && (self.started == filed.started || self.at < self.started)
+    }
+}
+
 /// The answer to a [`Command`], to be sent once the disk has been committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reply {
@@ -207,6 +241,12 @@ pub enum Refusal {
     /// The session ended before its seal.
     #[error("session {0:?} is closed: {1}")]
     Ended(String, Ending),
+    /// The terms or the roster that a book was read with are no longer the bank's.
+    #[error(
+        "the terms of {0:?} or the roster changed while the book was being read, so nothing was \
+         filed; submit it again"
+    )]
+    OtherTerms(String),
     /// The request clashes with what is already recorded.
     #[error("{0}")]
     Conflict(String),
@@ -230,4 +270,8 @@ pub enum Submission {
     Replaced,
     /// The session closed first.
     Late,
+    /// The bank left its terms, or withdrew its approval, before it got a receipt.
+    Withdrawn,
+    /// Its roster ended before it got a receipt.
+    Interrupted,
 }

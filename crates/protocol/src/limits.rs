@@ -15,6 +15,10 @@ pub const MAX_APPROVALS: usize = 16;
 pub const MAX_SESSIONS: usize = 8;
 /// The inputs that one bank may deal to one session, corrections included.
 pub const MAX_SUBMISSIONS: u32 = 64;
+/// The keys that one bank's clients may give the repeats of its books in one session.
+pub const MAX_KEYS: usize = 4096;
+/// The submissions and keys that the ledger keeps for one bank in one session.
+pub const MAX_MARKS: usize = 2 * MAX_SUBMISSIONS as usize;
 /// The largest encoded proposal or outcome.
 pub const MAX_DOCUMENT: usize = 256 << 20;
 /// The disk losses that one party may log in one session, and its repairs of one input.
@@ -256,7 +260,7 @@ impl Limits {
     pub(crate) fn rules(&self) -> impl Serialize {
         let lengths = (MAX_NAME, MAX_TERMS, MAX_SECTIONS, MAX_DOCUMENT);
         let caps = (MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION, CHECKPOINT_IDS, LAPSE);
-        (self, lengths, caps)
+        (self, lengths, caps, (MAX_KEYS, MAX_MARKS))
     }
 
     /// Sizes at which a few hundred multiplications need several lots, steps and checkpoints, and

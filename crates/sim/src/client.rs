@@ -84,7 +84,7 @@ impl Diary {
                 Submission::Dealing => continue,
                 Submission::Accepted { receipt } => _ = self.receipts.insert(tag, receipt),
                 Submission::Late => self.late.push(tag),
-                Submission::Replaced => {
+                Submission::Replaced | Submission::Withdrawn | Submission::Interrupted => {
                     // A restored node may find its draft overtaken by one that it has forgotten.
                     self.told.versions.remove(&version);
                     self.told.replaced.insert(version, tag);
@@ -148,7 +148,9 @@ impl Client {
             }
             if !is_over || diary.settled < diary.sent {
                 let tasks = self.tasks(scenario, index, now, dice);
-                commands.extend(tasks.into_iter().map(|task| self.command(scenario, index, task)));
+                commands.extend(
+                    tasks.into_iter().map(|task| self.command(scenario, engine, index, task)),
+                );
             }
         }
         commands
@@ -193,13 +195,20 @@ impl Client {
         if habits.keyed { versions.next() } else { versions.next_back() }.map(Task::Repeat)
     }
 
-    fn command(&mut self, scenario: &Scenario, night: usize, task: Task) -> (Errand, Command) {
+    fn command(
+        &mut self,
+        scenario: &Scenario,
+        engine: &Engine,
+        night: usize,
+        task: Task,
+    ) -> (Errand, Command) {
         let habits = &scenario.nights[night].banks[self.me];
         let diary = &mut self.diaries[night];
         let session = Scenario::name(night);
         let submit = |session, tag: usize, key| {
             let figures = habits.books[tag - 1].1.clone();
-            Command::Submit { session, key, figures }
+            let origin = engine.origin(scenario.proposal(night).digest());
+            Command::Submit { session, key, figures, origin }
         };
         let command = match task {
             Task::Approve => Command::Approve(scenario.proposal(night)),

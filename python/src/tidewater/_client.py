@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import json
 import os
 import ssl
+import uuid
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import date, datetime
@@ -212,23 +214,38 @@ class Client:
         a file for the rows that `unknown="set-aside"` leaves out.
         """
         path = f"{_session(session)}/submissions"
-        headers = {} if key is None else {"Idempotency-Key": key}
+        # This call's own retries must not undo a correction either.
+        headers = {"Idempotency-Key": uuid.uuid4().hex if key is None else key}
         saved = self._send_book(path, (book, *more), reading, rejects, headers)
         version = saved["version"]
-        answer = self._line.poll(f"{path}/{version}?", lambda a: a["state"] != "dealing", timeout)
+
+        def is_settled(answer: Json) -> bool:
+            if answer.get("id") not in (None, saved.get("id")):
+                lost = "the node has lost this submission, and another book has its version"
+                raise RefusedError("not-found", lost)
+            return bool(answer["state"] != "dealing")
+
+        answer = self._line.poll(f"{path}/{version}?", is_settled, timeout)
         if (state := answer["state"]) != "accepted":
-            fate = "missed the cut-off" if state == "late" else f"was {state}"
-            raise RefusedError(state, f"version {version} for {session!r} {fate}")
-        return Submission(version, read_totals(saved["book"]), answer["receipt"])
+            raise RefusedError(state, f"version {version} for {session!r} {_fate(answer)}")
+        return Submission(
+            version, read_totals(saved["book"]), answer["receipt"], answer.get("later")
+        )
 
     def receipt(self, session: str, *, proof: StrPath | None = None) -> Json:
         """The receipt of the book that counts. `proof` is a file for what ties it to that book."""
-        own = self.own_book(session)
-        if own["counted"] is None:
-            raise RefusedError("not-found", own["note"])
-        if proof is not None:
-            save(proof, self._line.fetch("GET", f"{_session(session)}/proof"), private=True)
-        return dict(own["counted"]["receipt"])
+        while True:
+            own = self.own_book(session)
+            if own["counted"] is None:
+                raise RefusedError("not-found", own["note"])
+            receipt = dict(own["counted"]["receipt"])
+            if proof is None:
+                return receipt
+            content = self._line.fetch("GET", f"{_session(session)}/proof")
+            # A correction may have been accepted between the two answers.
+            if json.loads(content)["receipt"]["statement"] == receipt["statement"]:
+                save(proof, content, private=True)
+                return receipt
 
     def own_book(self, session: str) -> Json:
         """Which of this bank's books counts, and what became of a later one."""
@@ -377,6 +394,14 @@ def _session(name: str) -> str:
 
 def _result(name: str) -> str:
     return f"/v1/results/{quote(name, safe='')}"
+
+
+def _fate(submission: Json) -> str:
+    if submission["state"] == "late":
+        return "missed the cut-off"
+    if submission.get("later") is None and submission.get("withdrawn"):
+        return "was withdrawn, as the bank left the terms that it was read with; submit it again"
+    return f"was {submission['state']}"
 
 
 def _unix_s(cutoff: datetime) -> int:

@@ -86,12 +86,14 @@ class Line:
         self, method: str, path: str, body: Body = None, headers: Mapping[str, str] | None = None
     ) -> bytes:
         """One request, with its answer as it comes."""
-        deadline = time.monotonic() + _CATCH_UP_S
+        began = time.monotonic()
         while True:
+            # By this a book that is sent again keeps its place in time.
+            age = {"Tidewater-Age-Ms": str(int((time.monotonic() - began) * 1000))}
             try:
-                return self._send(method, path, body, headers or {})
+                return self._send(method, path, body, {**age, **(headers or {})})
             except _NotYet:
-                if time.monotonic() > deadline:
+                if time.monotonic() > began + _CATCH_UP_S:
                     raise
                 time.sleep(_RETRY_S)
 

@@ -62,6 +62,8 @@ class Submission:
     totals: tuple[Totals, ...]
     receipt: dict[str, Any] = field(repr=False)
     """A quorum's signatures. Saved as JSON, it is what `tidewater verify` takes."""
+    later: int | None = None
+    """The version that corrects it, if one has been submitted since."""
 
 
 @dataclass(frozen=True)

@@ -6,6 +6,10 @@ use tidewater_protocol::Receipt;
 use tidewater_tables::{Rejects, Totals};
 use utoipa::ToSchema;
 
+/// The header in which a client that sends a book again says how many milliseconds ago it first
+/// tried. The book keeps that place in time, so it undoes no correction that was sent meanwhile.
+pub const AGE_HEADER: &str = "tidewater-age-ms";
+
 /// A bank's input as JSON. A single file can also be sent as it is, as `text/csv`.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
@@ -38,6 +42,9 @@ impl BookCheck {
 pub struct Submitted {
     /// Its version. Of a bank's accepted versions, the highest counts.
     pub version: u32,
+    /// Its id, which the [`Submission`] of that version must have too.
+    #[serde(default)]
+    pub id: Option<String>,
     /// What the node read in it.
     pub book: BookCheck,
 }
@@ -47,8 +54,17 @@ pub struct Submitted {
 pub struct Submission {
     /// Its version.
     pub version: u32,
+    /// A lost disk may give a version out twice, but never an id. Earlier releases' have none.
+    #[serde(default)]
+    pub id: Option<String>,
     /// Where it stands.
     pub state: SubmissionState,
+    /// Whether it is `replaced` because the bank left its terms, and not by another book.
+    #[serde(default)]
+    pub withdrawn: bool,
+    /// The newest later version that is accepted or being dealt, and so takes its place.
+    #[serde(default)]
+    pub later: Option<u32>,
     /// A quorum's signatures on its acceptance.
     #[schema(value_type = Option<super::ReceiptForm>)]
     pub receipt: Option<Receipt>,
@@ -75,7 +91,8 @@ pub enum SubmissionState {
     Dealing,
     /// It has a receipt. It counts unless a later version has one too.
     Accepted,
-    /// A later version took its place before it got a receipt, or one that this disk has lost did.
+    /// A later version took its place before it got a receipt, or one that this disk has lost did,
+    /// or the bank left its terms.
     Replaced,
     /// The session closed first.
     Late,

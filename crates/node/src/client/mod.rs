@@ -30,6 +30,7 @@ pub struct Client {
     agent: ureq::Agent,
     url: String,
     token: String,
+    age: Option<Duration>,
 }
 
 impl Client {
@@ -43,12 +44,18 @@ impl Client {
     /// them may be the node's own.
     pub fn remote(url: &str, token: &str, ca: Option<&[u8]>) -> Result<Self> {
         let agent = remote_agent(url, ca)?;
-        Ok(Self { agent, url: url.trim_end_matches('/').into(), token: token.into() })
+        Ok(Self { agent, url: url.trim_end_matches('/').into(), token: token.into(), age: None })
     }
 
     /// The same client with another token.
     pub fn with_token(self, token: &str) -> Self {
         Self { token: token.into(), ..self }
+    }
+
+    /// The same client for a retry of a request that was first tried this long ago. A book that it
+    /// sends keeps that place in time, and so undoes no correction that was sent meanwhile.
+    pub fn retrying(self, age: Duration) -> Self {
+        Self { age: Some(age), ..self }
     }
 
     /// A client for the node of a folder on this host. It uses the folder's Unix socket, where no
@@ -57,7 +64,7 @@ impl Client {
         let dialler = Dialler(folder.socket_path());
         let url = format!("http://{}", folder.endpoint()?);
         let agent = ureq::Agent::with_parts(config(), dialler, DefaultResolver::default());
-        Ok(Self { agent, url, token: folder.token()? })
+        Ok(Self { agent, url, token: folder.token()?, age: None })
     }
 
     /// The node's address, which is also that of its status page.
@@ -114,12 +121,12 @@ impl Client {
     /// Submits or corrects a book in one CSV file. A repeated `key` names the earlier submission.
     pub fn submit_csv(&self, name: &str, file: &Source, key: Option<&str>) -> Result<Submitted> {
         let path = session(name, format_args!("/submissions?{}", describe(file)));
-        self.send_csv(keyed(self.request(Method::POST, &path), key), &file.bytes)
+        self.send_csv(self.submission(&path, key), &file.bytes)
     }
 
     /// Submits or corrects a book. A repeated `key` names the earlier submission.
     pub fn submit(&self, name: &str, book: &Book, key: Option<&str>) -> Result<Submitted> {
-        self.send_json(keyed(self.request(Method::POST, &session(name, "/submissions")), key), book)
+        self.send_json(self.submission(&session(name, "/submissions"), key), book)
     }
 
     /// This bank's submissions to a session, oldest first.
@@ -135,6 +142,21 @@ impl Client {
     /// A submission, once it is no longer being dealt.
     pub fn wait_submission(&self, name: &str, version: u32, wait: Duration) -> Result<Submission> {
         self.poll(&session(name, format_args!("/submissions/{version}?")), wait)
+    }
+
+    /// The same for a book that this client submitted. It never gives another book's receipt.
+    pub fn wait_submitted(
+        &self,
+        name: &str,
+        own: &Submitted,
+        wait: Duration,
+    ) -> Result<Submission> {
+        let found = self.wait_submission(name, own.version, wait)?;
+        if found.id != own.id && found.id.is_some() {
+            let cause = "the node has lost this submission, and another book has its version";
+            return Err(ClientError::Refused(Problem::new(Code::NotFound, cause)));
+        }
+        Ok(found)
     }
 
     /// What shows that the receipt of the book that counts is for that book.
@@ -308,6 +330,13 @@ impl Client {
             .header("authorization", format!("Bearer {}", self.token))
     }
 
+    fn submission(&self, path: &str, key: Option<&str>) -> Builder {
+        let key = key.map(|key| ("idempotency-key", key.to_owned()));
+        let age = self.age.map(|age| (AGE_HEADER, age.as_millis().to_string()));
+        let headers = key.into_iter().chain(age);
+        headers.fold(self.request(Method::POST, path), |all, (name, value)| all.header(name, value))
+    }
+
     fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         parse(&self.send(self.request(Method::GET, path), &[], Duration::ZERO)?)
     }
@@ -349,13 +378,6 @@ impl Client {
             ClientError::Refused(Problem::new(Code::Invalid, message))
         })?;
         exchange(&self.agent, &self.url, request, wait + PATIENCE, u64::MAX)
-    }
-}
-
-fn keyed(request: Builder, key: Option<&str>) -> Builder {
-    match key {
-        Some(key) => request.header("idempotency-key", key),
-        None => request,
     }
 }
 

@@ -9,9 +9,7 @@ use super::{
     throttle::MessageThrottle,
 };
 use crate::{
-    Error,
-    api::Submission,
-    archive,
+    Error, archive,
     hooks::Hooks,
     hub::{Hub, unix_ms},
     logs,
@@ -21,7 +19,7 @@ use std::{
     sync::{Arc, mpsc::Receiver},
     time::{Duration, Instant},
 };
-use tidewater_base::{Digest, Disk, DiskError, Identity, fresh_entropy};
+use tidewater_base::{Disk, DiskError, Identity, fresh_entropy};
 use tidewater_net::Permit;
 use tidewater_protocol::{Clock, Conduct, Effects, Engine, Input, Limits, Message, Refusal, Reply};
 use tidewater_store::{Durable, WriteBehind};
@@ -71,13 +69,11 @@ impl EngineSeat {
     }
 
     /// Keeps the receipts and approvals of a roster that ends. Its results are in the archive already.
-    pub fn retire(mut self, hub: &Hub, roster: Digest) -> Result<(), DiskError> {
-        let all = Engine::all_submissions(&mut self.disk).into_iter();
-        let all = all.map(|(name, own)| (name, own.into_iter().map(Submission::from).collect()));
+    pub fn retire(mut self, hub: &Hub) -> Result<(), DiskError> {
+        self.conduct.engine().retire(&mut self.disk);
         let unrun = self.conduct.engine().unrun(&mut self.disk);
-        self.disk.failure().map_or(Ok(()), Err)?;
-        hub.archive.set_unrun(unrun)?;
-        hub.archive.add_submissions(roster, all.collect())
+        self.disk.commit_new_entries()?;
+        hub.archive.set_unrun(unrun)
     }
 
     fn clock(&self) -> Clock {
@@ -161,9 +157,9 @@ impl EngineSeat {
     fn status(&self, hub: Arc<Hub>, service: Arc<Service>) -> impl FnOnce() + use<> {
         let engine = self.conduct.engine();
         let status = engine.status(self.clock());
-        let plans = (status.sessions.iter())
-            .filter_map(|session| Some((session.name.clone(), engine.plan(&session.name)?)))
-            .collect();
+        let plan =
+            |name: &String| Some((name.clone(), engine.approved(name).zip(engine.plan(name))?));
+        let plans = status.sessions.iter().filter_map(|session| plan(&session.name)).collect();
         let names = &engine.ledger().names;
         let known = hub.view().opened;
         let opened = if names.len() == known.len() { known } else { names.clone().into() };

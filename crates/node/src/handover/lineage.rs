@@ -189,7 +189,7 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
 
 /// Keeps what outlives the stopped engine's roster, and commits to the next term.
 pub(super) fn switch(hub: &Hub, old: Digest, seat: EngineSeat, next: Term) -> Result<(), Error> {
-    seat.retire(hub, old)?;
+    seat.retire(hub)?;
     // Only now is it sure that no other roster that was founded here will ever serve.
     let chosen = next.succession.as_ref().map(|signed| signed.statement.successor);
     erase_stores(hub, |store| store != old && Some(store) != chosen)?;

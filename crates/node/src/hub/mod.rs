@@ -12,6 +12,7 @@ use crate::{
     audit::AuditLog,
     fates::fates,
     loaded::Recent,
+    mandate::Changes,
     means,
     standing::{OrdersView, store},
 };
@@ -29,6 +30,7 @@ pub(crate) struct Hub {
     pub archive: Archive,
     pub config: Config,
     pub audit: Arc<AuditLog>,
+    pub changes: Arc<Changes>,
     pub recent: Recent,
     writing: Mutex<()>,
     view: watch::Sender<View>,
@@ -49,9 +51,12 @@ impl Hub {
         };
         let view = watch::Sender::new(view);
         let end = watch::Sender::new(None);
+        let ending = end.clone();
+        let on_failure = move |cause: DiskError| end_with(&ending, Err(cause.into()));
         Ok(Self {
             config: folder.config()?,
             audit: AuditLog::new(&folder),
+            changes: Changes::new(archive.clone(), on_failure).into(),
             recent: Recent::default(),
             folder,
             archive,
@@ -84,11 +89,7 @@ impl Hub {
 
     /// Stops the node. The first failure is the one reported, even if a stop was asked for.
     pub fn end(&self, outcome: Result<(), Error>) {
-        self.end.send_modify(|end| {
-            if !matches!(end, Some(Err(_))) {
-                *end = Some(outcome);
-            }
-        });
+        end_with(&self.end, outcome);
     }
 
     /// Waits until the node must stop.
@@ -130,6 +131,14 @@ impl Hub {
         self.end(Err(cause.into()));
         Problem::interrupted()
     }
+}
+
+fn end_with(end: &watch::Sender<Option<Result<(), Error>>>, outcome: Result<(), Error>) {
+    end.send_modify(|end| {
+        if !matches!(end, Some(Err(_))) {
+            *end = Some(outcome);
+        }
+    });
 }
 
 /// Runs work whose cost grows with its input, so that it never holds up other requests.

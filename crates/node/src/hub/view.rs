@@ -21,8 +21,9 @@ pub(crate) struct View {
     /// The roster in service, except during a switch.
     pub service: Option<Arc<Service>>,
     pub engine: Arc<Status>,
-    /// The plans of the sessions that this bank approved, so that checking a book needs no engine.
-    pub plans: Arc<BTreeMap<String, Plan>>,
+    /// The plans of the sessions that this bank approved, each with its proposal's digest, so that
+    /// checking a book needs no engine.
+    pub plans: Arc<BTreeMap<String, (Digest, Plan)>>,
     /// The names of all sessions that have opened under this roster.
     pub opened: Arc<BTreeSet<String>>,
     /// In the order in which they arrived here.
@@ -128,6 +129,9 @@ impl View {
         }
         if let Some(ending) = self.ending(name) {
             return Refusal::Ended(name.to_owned(), ending).into();
+        }
+        if self.service.is_none() {
+            return Problem::interrupted();
         }
         if !self.engine.active || (self.opened.contains(name) && self.session(name).is_none()) {
             return Refusal::CatchingUp.into();

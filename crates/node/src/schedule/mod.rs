@@ -32,6 +32,7 @@ pub(crate) async fn change(
     prefix: String,
     change: impl FnOnce(&View) -> Result<Option<Arc<Standing>>, Problem> + Send + 'static,
 ) -> Result<(), Problem> {
+    crate::mandate::exercise().await?;
     let hub = hub.clone();
     blocking(move || {
         let _writing = hub.writing();

@@ -5,13 +5,14 @@ use crate::{
     accept::Caller,
     api::*,
     hub::{Hub, blocking},
+    mandate::{self, Mandate},
     names::is_plain_name,
     tokens::{OWNER, RESERVED, TokenHolder},
 };
 use axum::{
     Extension, Json,
     extract::{MatchedPath, Path, Query, Request, State},
-    http::{Method, StatusCode, header},
+    http::{HeaderValue, Method, StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -61,8 +62,7 @@ fn admit(holder: &TokenHolder, method: &Method, route: &str) -> Result<(), Probl
     Err(Problem::new(Code::Forbidden, message))
 }
 
-fn identify(hub: &Hub, request: &Request) -> Result<TokenHolder, Problem> {
-    let offered = request.headers().get(header::AUTHORIZATION);
+fn identify(hub: &Hub, offered: Option<&HeaderValue>) -> Result<TokenHolder, Problem> {
     let offered = offered.and_then(|value| value.to_str().ok()?.split_once(' '));
     let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
     let holder = offered.map_or(Ok(None), |(_, token)| hub.folder.holder(token.trim_start()));
@@ -78,7 +78,8 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     let method = request.method().clone();
     let caller = request.extensions().get::<Caller>();
     let route = request.extensions().get().map_or("", MatchedPath::as_str).to_owned();
-    let holder = identify(&hub, &request);
+    let offered = request.headers().get(header::AUTHORIZATION).cloned();
+    let holder = identify(&hub, offered.as_ref());
     // A stranger's path could be anything, even its token.
     let path = if holder.is_ok() && !route.is_empty() { request.uri().path() } else { &route };
     // Clients escape more or less of a name, and a search for it must find them all.
@@ -100,23 +101,43 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     }
     let admitted = holder.and_then(|holder| admit(&holder, &method, &route));
     let is_secret = route.starts_with("/v1/results/") || route.ends_with("/proof");
-    if admitted.is_ok() && method == Method::GET && !is_secret {
-        return next.run(request).await;
-    }
-    // In a task of its own, so that a client cannot escape the log by leaving early.
-    let answered = tokio::spawn(async move {
+    let is_audited = admitted.is_err() || method != Method::GET || is_secret;
+    let own = hub.clone();
+    let mandate = Mandate::new(hub.changes.clone(), entry.clone(), move || {
+        admit(&identify(&own, offered.as_ref())?, &method, &route)
+    });
+    let answer = async move {
         let response = match admitted {
-            Ok(()) => next.run(request).await,
+            Ok(()) => mandate.cover(next.run(request)).await.into_response(),
             Err(problem) => problem.into_response(),
         };
-        entry.status = response.status().as_u16();
-        entry.detail = response.extensions().get().map(|Detail(text)| text.clone());
-        if response.status() != StatusCode::SERVICE_UNAVAILABLE {
+        let status = response.status();
+        let effect = mandate.effect();
+        let is_refused = matches!(status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN);
+        let is_void = status == StatusCode::SERVICE_UNAVAILABLE && effect.is_none();
+        if (is_audited || is_refused) && !is_void {
+            let detail = response.extensions().get().map(|Detail(text)| text.clone());
+            entry.status = status.as_u16();
+            entry.detail = detail.or(effect.filter(|_| !status.is_success()));
             hub.audit.note(entry).await;
         }
+        mandate.close().await;
         response
-    });
+    };
+    if !is_audited {
+        return answer.await;
+    }
+    // In a task of its own, so that a client cannot escape the log by leaving early.
+    let answered = tokio::spawn(answer);
     answered.await.unwrap_or_else(|_| Problem::interrupted().into_response())
+}
+
+/// Checks the token again once the body is in, which its sender can put off.
+pub(super) async fn confirm(request: Request, next: Next) -> Result<Response, Problem> {
+    if request.method() != Method::GET {
+        mandate::check()?;
+    }
+    Ok(next.run(request).await)
 }
 
 fn unusable(cause: impl ToString) -> Problem {
@@ -137,20 +158,35 @@ pub(super) async fn new_token(
     State(hub): State<Arc<Hub>>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<NewToken>), Problem> {
-    blocking(move || {
-        let grant: Grant = parse(&body)?;
-        if !is_plain_name(&grant.name) || RESERVED.contains(&&*grant.name) {
-            return Err(Problem::invalid(
-                "a token's name is 1 to 64 letters, digits, dots, dashes and underscores, \
-                 and not `owner`, `schedule` or `keep_results`",
-            ));
-        }
-        let rights: Vec<_> = grant.rights.iter().map(word).collect();
-        let note = detail(format_args!("{} may [{}]", grant.name, rights.join(", ")));
-        let _writing = hub.writing();
-        Ok((note, Json(hub.folder.grant(grant).map_err(unusable)?)))
-    })
-    .await
+    let grant: Grant = blocking(move || parse(&body)).await?;
+    if !is_plain_name(&grant.name) || RESERVED.contains(&&*grant.name) {
+        return Err(Problem::invalid(
+            "a token's name is 1 to 64 letters, digits, dots, dashes and underscores, \
+             and not `owner`, `schedule` or `keep_results`",
+        ));
+    }
+    let rights: Vec<_> = grant.rights.iter().map(word).collect();
+    let note = detail(format_args!("{} may [{}]", grant.name, rights.join(", ")));
+    let name = grant.name.clone();
+    let new = end_token(&hub, &name, move |hub| hub.folder.grant(grant).map_err(unusable)).await?;
+    Ok((note, Json(new)))
+}
+
+/// Makes a change after which no token that had this name has any effect.
+async fn end_token<T: Send + 'static>(
+    hub: &Arc<Hub>,
+    name: &str,
+    change: impl FnOnce(&Hub) -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
+    mandate::exercise().await?;
+    let own = hub.clone();
+    let changed = blocking(move || {
+        let _writing = own.writing();
+        change(&own)
+    });
+    let changed = changed.await?;
+    hub.changes.ended(Some(name)).await;
+    Ok(changed)
 }
 
 /// End a named token.
@@ -160,15 +196,13 @@ pub(super) async fn revoke_token(
     State(hub): State<Arc<Hub>>,
     Path(name): Path<String>,
 ) -> Result<StatusCode, Problem> {
-    blocking(move || {
-        let _writing = hub.writing();
-        let was_there = hub.folder.revoke(&name).map_err(unusable)?;
-        if !was_there {
-            return Err(Problem::new(Code::NotFound, format_args!("no token is named {name:?}")));
-        }
-        Ok(StatusCode::NO_CONTENT)
-    })
-    .await
+    let missing = Problem::new(Code::NotFound, format_args!("no token is named {name:?}"));
+    let revoked = name.clone();
+    let revoke = move |hub: &Hub| match hub.folder.revoke(&revoked).map_err(unusable)? {
+        true => Ok(StatusCode::NO_CONTENT),
+        false => Err(missing),
+    };
+    end_token(&hub, &name, revoke).await
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -2,6 +2,7 @@
 
 use super::{
     access::{Detail, detail},
+    arrivals::Arrived,
     bodies::measure,
     description::FileBytes,
     wire::{Wait, json},
@@ -21,16 +22,15 @@ use axum::{
 };
 use bytes::Bytes;
 use std::sync::Arc;
+use tidewater_base::Digest;
 use tidewater_program::{Plan, compile};
 use tidewater_protocol::{
-    Refusal,
+    Origin, Refusal,
     archive::{OPENINGS, Opening},
 };
 use tidewater_tables::{self as tables, DecimalMark, Rounding, Source, Unknown, read_book};
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
-
-const MAX_KEY: usize = 128;
 
 /// Describes a body that is one file. `column`, `where` and `ignore` may be repeated.
 #[derive(IntoParams)]
@@ -91,30 +91,41 @@ pub(super) async fn check(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Json<BookCheck>, Problem> {
-    let Read { book, .. } = read(&hub, &name, options, &headers, body).await?;
+    let terms = reading_terms(&hub, &name).await?;
+    let Read { book, .. } = read(&hub, &name, terms, options, &headers, body).await?;
     Ok(Json(BookCheck::of(&book)))
 }
 
 /// Submit or correct this bank's book. A bad one is refused before anything is shared.
 #[utoipa::path(post, path = "/v1/sessions/{name}/submissions",
     params(("name" = String, Path), FileOptions, ("Idempotency-Key" = Option<String>, Header,
-        description = "A repeated key names the earlier submission, even after a correction.")),
+        description = "A repeated key names the earlier submission, even after a correction."),
+        ("Tidewater-Age-Ms" = Option<u64>, Header,
+        description = "On a retry, how many milliseconds ago the client first tried to send it.")),
     request_body(content((inline(FileBytes) = "application/octet-stream"), (Book = "application/json"))),
     responses((status = OK, body = Submitted, description = "It is on disk. Its receipt comes later.")))]
 pub(super) async fn submit(
     State(hub): State<Arc<Hub>>,
     Path(session): Path<String>,
     Query(options): Query<Pairs>,
+    Extension(arrived): Extension<Arrived>,
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Submitted>), Problem> {
-    let key = idempotency_key(&headers)?;
-    let Read { book, sketch } = read(&hub, &session, options, &headers, body).await?;
+    let terms = reading_terms(&hub, &session).await?;
+    let origin = arrived.origin(terms.roster, terms.proposal)?;
+    let read = read(&hub, &session, terms, options, &headers, body).await;
+    if read.as_ref().is_err_and(|problem| problem.code == Code::Invalid) {
+        arrived.forget();
+    }
+    let Read { book, sketch, is_bare } = read?;
+    let origin = Origin { is_bare, ..origin };
     let found = BookCheck::of(&book);
-    let roster = hub.view().service()?.identity.roster.id();
-    let version = own_books::submit(&hub, session, key, book.figures).await?;
-    usual::note(&hub, sketch, roster, version).await?;
-    Ok((detail(format_args!("version {version}")), Json(Submitted { version, book: found })))
+    let key = arrived.key.clone();
+    let (version, id) = own_books::submit(&hub, session, key, book.figures, origin).await?;
+    arrived.forget();
+    usual::note(&hub, sketch, origin.roster, version).await?;
+    Ok((detail(format_args!("version {version}")), Json(Submitted { version, id, book: found })))
 }
 
 /// List this bank's submissions to a session, oldest first.
@@ -195,29 +206,22 @@ async fn list(hub: &Arc<Hub>, name: &str) -> Result<Vec<Submission>, Problem> {
     if known { Ok(found) } else { Err(view.missing(name)) }
 }
 
-fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
-    let Some(key) = headers.get("idempotency-key") else { return Ok(None) };
-    match key.to_str() {
-        Ok(key) if (1..=MAX_KEY).contains(&key.len()) => Ok(Some(key.to_owned())),
-        _ => Err(Problem::invalid(format_args!("a key is 1 to {MAX_KEY} ASCII characters"))),
-    }
-}
-
 /// A book that has been read.
 struct Read {
     book: tables::Book,
     sketch: Sketch,
+    is_bare: bool,
 }
 
 /// Parses and checks a book, on a thread of its own, and compares it with the last counted one.
 async fn read(
     hub: &Arc<Hub>,
     name: &str,
+    ReadingTerms { plan, banks, .. }: ReadingTerms,
     options: Pairs,
     headers: &HeaderMap,
     body: Bytes,
 ) -> Result<Read, Problem> {
-    let (plan, banks) = plan(hub, name).await?;
     let kind = headers.get(CONTENT_TYPE).map(|kind| kind.as_bytes().to_ascii_lowercase());
     let is_json = kind.is_some_and(|kind| kind.starts_with(b"application/json"));
     let session = name.to_owned();
@@ -227,6 +231,7 @@ async fn read(
             true => parse_json(&plan, &options, body)?,
             false => Given::Files(vec![upload(options, body)?]),
         };
+        let is_bare = matches!(given, Given::Figures(_));
         let book = match given {
             Given::Files(files) => {
                 is_unusual |= files.iter().any(|file| file.reading.unusual);
@@ -239,7 +244,7 @@ async fn read(
             }
         };
         let sketch = Sketch::of(&session, &plan, &book);
-        Ok((Read { book, sketch }, is_unusual))
+        Ok((Read { book, sketch, is_bare }, is_unusual))
     })
     .await?;
     if !is_unusual {
@@ -271,11 +276,24 @@ fn parse_json(plan: &Plan, options: &Pairs, body: Bytes) -> Result<Given, Proble
     })
 }
 
-/// The plan that a session's books are read by, and the names of its banks.
-async fn plan(hub: &Arc<Hub>, name: &str) -> Result<(Plan, Vec<String>), Problem> {
+/// What a session's books are read with.
+struct ReadingTerms {
+    roster: Digest,
+    proposal: Digest,
+    plan: Plan,
+    /// The names of that roster's members.
+    banks: Vec<String>,
+}
+
+async fn reading_terms(hub: &Arc<Hub>, name: &str) -> Result<ReadingTerms, Problem> {
     let view = hub.view();
-    match (view.plans.get(name), view.result(name)) {
-        (Some(plan), _) => Ok((plan.clone(), view.service()?.banks())),
+    match (view.plans.get(name).cloned(), view.result(name)) {
+        (Some((proposal, plan)), _) => {
+            let service = view.service()?;
+            let roster = service.identity.roster.id();
+            Ok(ReadingTerms { roster, proposal, plan, banks: service.banks() })
+        }
+        (None, Some(result)) if result.abandoned => Err(own_books::abandoned(name)),
         // A client that lost its answer may repeat a submission after the session has finished.
         (None, Some(_)) => {
             results::with(hub, name, |hub, summary| {
@@ -283,7 +301,9 @@ async fn plan(hub: &Arc<Hub>, name: &str) -> Result<(Plan, Vec<String>), Problem
                 let plan = compile(loaded.record.proposal.job.clone(), loaded.banks.len());
                 // Only a program of an earlier release can fail here.
                 let plan = plan.map_err(|_| Refusal::Closed(summary.name))?;
-                Ok((plan, loaded.banks.clone()))
+                let proposal = loaded.record.certificate.statement.proposal;
+                let banks = loaded.banks.clone();
+                Ok(ReadingTerms { roster: summary.roster, proposal, plan, banks })
             })
             .await
         }

@@ -1,6 +1,7 @@
 //! The HTTP server. The router and the OpenAPI description are built from the same list.
 
 mod access;
+mod arrivals;
 mod bodies;
 mod books;
 mod connections;
@@ -34,7 +35,9 @@ pub(crate) async fn serve(listeners: Listeners, hub: Arc<Hub>) {
     let app = guarded
         .layer(DefaultBodyLimit::disable())
         .layer(from_fn_with_state(readers::ResultReaders::new(hub.clone()), readers::ration))
+        .layer(from_fn(access::confirm))
         .layer(from_fn(bodies::receive))
+        .layer(from_fn_with_state(arrivals::Arrivals::new(hub.clone()), arrivals::note))
         .layer(from_fn_with_state(hub.clone(), access::guard))
         // These hold nothing about the consortium, so they need no token.
         .merge(page::routes())

@@ -95,6 +95,7 @@ pub(super) async fn set_schedule(
         Ok(Some(new))
     })
     .await?;
+    crate::mandate::note(format_args!("the order for {prefix}"));
     if let Some(earlier) = earlier {
         replace_early_approvals(&hub, earlier, order.clone()).await?;
     }

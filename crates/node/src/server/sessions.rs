@@ -20,7 +20,7 @@ use axum::{
 use bytes::Bytes;
 use serde::Deserialize;
 use std::sync::Arc;
-use tidewater_protocol::{Command, Cutoff, Proposal, Refusal};
+use tidewater_protocol::{Command, Cutoff, Origin, Proposal, Refusal};
 use utoipa::IntoParams;
 
 /// A later cut-off is almost surely in milliseconds by mistake.
@@ -51,13 +51,20 @@ pub(super) async fn approve(
     Query(caution): Query<Caution>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Preview>), Problem> {
+    let roster = hub.view().service()?.identity.roster.id();
     let Previewed { proposal, preview, rerun_of } = propose(&hub, body).await?;
     if caution.unless_warned == Some(true) && !preview.warnings.is_empty() {
         return Ok((detail("nothing, as there were warnings"), Json(preview)));
     }
     proposals::approve(&hub, proposal).await?;
     if let Some(old) = rerun_of {
-        interrupted::refile(&hub, old, preview.name.clone()).await?;
+        let origin = Origin {
+            roster,
+            proposal: preview.proposal,
+            arrival: Default::default(),
+            is_bare: false,
+        };
+        interrupted::refile(&hub, old, preview.name.clone(), origin).await?;
     }
     Ok((detail(format_args!("{} on the terms {}", preview.name, preview.proposal)), Json(preview)))
 }

@@ -55,7 +55,9 @@ pub(super) async fn hand_over(
     State(hub): State<Arc<Hub>>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<RosterChange>), Problem> {
-    let change = handover::approve(&hub, blocking(move || parse(&body)).await?).await?;
+    let next = blocking(move || parse(&body)).await?;
+    crate::mandate::exercise().await?;
+    let change = handover::approve(&hub, next).await?;
     Ok((detail(format_args!("the roster {}", change.successor)), Json(change)))
 }
 

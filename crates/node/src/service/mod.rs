@@ -8,6 +8,7 @@ pub(crate) use views::{CandidateView, LogView, TurnMeter};
 
 use crate::{
     api::{Code, Problem, Submission, SubmissionState},
+    mandate,
     spool::Spool,
 };
 use std::sync::{Arc, Mutex, mpsc};
@@ -95,9 +96,13 @@ impl Service {
 
     /// Gives the engine a command. The answer comes once its effect is on disk.
     pub async fn command(&self, command: Command) -> Result<Reply, Problem> {
+        mandate::exercise().await?;
         let (answer, answered) = oneshot::channel();
         self.tell_engine(EngineWork::Command(command, answer));
-        answered.await.map_err(|_| Problem::interrupted())?.map_err(Problem::from)
+        let answer = answered.await.inspect_err(|_| mandate::note(mandate::UNCONFIRMED));
+        let reply = answer.map_err(|_| Problem::interrupted())??;
+        mandate::note("it took effect");
+        Ok(reply)
     }
 
     /// Has the engine fetch a damaged result again.
@@ -144,7 +149,7 @@ impl From<Refusal> for Problem {
             Refusal::CatchingUp => Code::Unavailable,
             Refusal::Unknown(_) => Code::NotFound,
             Refusal::Closed(_) | Refusal::Ended(..) => Code::Closed,
-            Refusal::Conflict(_) => Code::Conflict,
+            Refusal::Conflict(_) | Refusal::OtherTerms(_) => Code::Conflict,
             Refusal::Invalid(_) => Code::Invalid,
         };
         Self::new(code, refusal)
@@ -153,14 +158,18 @@ impl From<Refusal> for Problem {
 
 impl From<(u32, protocol::Submission)> for Submission {
     fn from((version, submission): (u32, protocol::Submission)) -> Self {
+        let withdrawn = submission == protocol::Submission::Withdrawn;
         let (state, receipt) = match submission {
             protocol::Submission::Dealing => (SubmissionState::Dealing, None),
             protocol::Submission::Accepted { receipt } => {
                 (SubmissionState::Accepted, Some(receipt))
             }
-            protocol::Submission::Replaced => (SubmissionState::Replaced, None),
+            protocol::Submission::Replaced | protocol::Submission::Withdrawn => {
+                (SubmissionState::Replaced, None)
+            }
+            protocol::Submission::Interrupted => (SubmissionState::Interrupted, None),
             protocol::Submission::Late => (SubmissionState::Late, None),
         };
-        Self { version, state, receipt }
+        Self { version, id: None, state, withdrawn, later: None, receipt }
     }
 }

@@ -12,7 +12,7 @@ use crate::{
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Disk, DiskError, Table};
-use tidewater_protocol::{Proposal, inheritance::Unfinished, name_digest};
+use tidewater_protocol::{Origin, Proposal, inheritance::Unfinished, name_digest};
 
 /// By the digest of the session's name, until its fate is settled.
 const PROPOSALS: Table<Digest, Proposal> = Table::public("interrupted-proposal", 1);
@@ -53,7 +53,12 @@ pub(crate) fn terms(hub: &Hub, old: &str, new: &str) -> Result<Proposal, Problem
 }
 
 /// Files the saved figures of `old` to its rerun, which this bank has just approved.
-pub(crate) async fn refile(hub: &Arc<Hub>, old: String, new: String) -> Result<(), Problem> {
+pub(crate) async fn refile(
+    hub: &Arc<Hub>,
+    old: String,
+    new: String,
+    origin: Origin,
+) -> Result<(), Problem> {
     let name = name_digest(&old);
     let session = new.clone();
     let figures = hub.with_archive(move |hub| {
@@ -63,7 +68,7 @@ pub(crate) async fn refile(hub: &Arc<Hub>, old: String, new: String) -> Result<(
     if let Some(figures) = figures.await? {
         // With a key, so that approving again cannot undo a correction.
         let key = Some("interrupted".to_owned());
-        own_books::submit(hub, session, key, figures).await?;
+        own_books::submit(hub, session, key, figures, origin).await?;
     }
     Ok(())
 }
@@ -73,6 +78,7 @@ pub(crate) async fn discard(hub: &Arc<Hub>, name: String) -> Result<bool, Proble
     match hub.view().interruption(&name) {
         Some(refusal) if refusal.code != Code::Closed => Err(refusal),
         Some(_) => {
+            crate::mandate::exercise().await?;
             hub.with_archive(move |hub| decide(hub, &name, Fate::Settled)).await.map(|()| true)
         }
         None => Ok(false),

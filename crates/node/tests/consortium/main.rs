@@ -18,6 +18,8 @@ mod orders;
 mod page;
 mod releases;
 mod reports;
+mod retries;
+mod revocation;
 mod rights;
 mod sessions;
 mod terms;

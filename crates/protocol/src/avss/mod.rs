@@ -40,7 +40,7 @@ pub(crate) mod state;
 mod tests;
 
 pub use rules::Motion;
-pub use state::{Fault, Grounds, Slot};
+pub use state::{Fault, Grounds, LastWord, Mark, Slot, Trail};
 
 use crate::{DealingId, LotId, Urgency};
 use bytes::Bytes;

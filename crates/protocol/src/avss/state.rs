@@ -223,3 +223,33 @@ pub struct Repairs {
     /// The lot of each party's latest repair, which may be gone.
     pub(super) lots: BTreeMap<Party, LotId>,
 }
+
+/// What the ledger has of a bank's submissions. Its hashes are keyed by the bank's secret, so they
+/// tell the others only how many submissions and keys there were.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trail {
+    /// A higher one replaces a lower one.
+    pub serial: u64,
+    /// The submissions and their keys, in no order.
+    pub marks: Vec<Mark<u64>>,
+    /// The submission that is the bank's last word.
+    pub last: Option<LastWord>,
+}
+
+/// A submission, with one of its keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark<K> {
+    /// Its version and its id. A request that a later one overtook has neither.
+    pub filed: Option<(u32, u64)>,
+    /// The key, if it had one.
+    pub key: Option<K>,
+}
+
+/// The submission that a bank made last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastWord {
+    /// Its id.
+    pub id: u64,
+    /// A hash of its terms and figures, until the bank leaves those terms or the roster ends.
+    pub figures: Option<u64>,
+}

@@ -207,7 +207,24 @@ impl Engine {
         Filings::load(disk, session).report()
     }
 
-    /// The same for every session, by the [`name_digest`](crate::name_digest) of each.
+    /// The id of each of those versions. A lost disk may give a version out twice, but not an id.
+    pub fn submission_ids(&self, disk: &mut dyn Disk, session: &str) -> Vec<(u32, u64)> {
+        Filings::load(disk, session).ids()
+    }
+
+    /// The origin of figures that are read with this proposal, for a driver that files books in the
+    /// order in which they come.
+    pub fn origin(&self, proposal: Digest) -> crate::Origin {
+        let roster = self.shared.identity.roster.id();
+        crate::Origin { roster, proposal, arrival: Default::default(), is_bare: false }
+    }
+
+    /// Puts what the next roster's engine goes on from in the tables that outlive rosters.
+    pub fn retire(&self, disk: &mut dyn Disk) {
+        Filings::retire(disk);
+    }
+
+    /// The submissions to every session of this roster, by the [`name_digest`](crate::name_digest) of each.
     pub fn all_submissions(disk: &mut dyn Disk) -> Vec<(Digest, Vec<(u32, Submission)>)> {
         Filings::report_all(disk)
     }

@@ -46,6 +46,23 @@ impl World {
         reply
     }
 
+    /// Submits figures that were read with the terms that a party has approved for a night.
+    pub fn submit(
+        &mut self,
+        party: Party,
+        night: usize,
+        key: Option<&str>,
+        figures: Vec<i128>,
+    ) -> Result<Reply, Refusal> {
+        let session = Scenario::name(night);
+        let process = self.nodes[party].process.as_ref().ok_or(Refusal::CatchingUp)?;
+        let engine = process.engine.engine();
+        let proposal = engine.approved(&session);
+        let origin =
+            engine.origin(proposal.unwrap_or_else(|| self.scenario.proposal(night).digest()));
+        self.command(party, Command::Submit { session, key: key.map(Into::into), figures, origin })
+    }
+
     /// Tells a party's engine something, as its driver would.
     pub fn tell(&mut self, party: Party, input: Input) {
         if let Input::Expire(place) = input {

@@ -28,18 +28,17 @@ fn a_session_that_finds_every_place_taken_opens_when_one_is_free() -> Outcome {
 fn the_last_correction_that_a_session_takes_counts_and_the_next_is_refused() -> Outcome {
     let mut world = World::new(Scenario { corrupt: set([3]), ..long_night(4, SUMS, 400) });
     await_receipts(&mut world, everyone(4))?;
-    let submit = |version: u32| Command::Submit {
-        session: Scenario::name(0),
-        key: Some(format!("correction-{version}")),
-        figures: vec![1, 0, 0, i128::from(version % 2)],
+    let submit = |world: &mut World, version: u32| {
+        let key = format!("correction-{version}");
+        world.submit(3, 0, Some(&key), vec![1, 0, 0, i128::from(version % 2)])
     };
     for version in 2..=MAX_SUBMISSIONS {
-        world.command(3, submit(version)).unwrap();
+        submit(&mut world, version).unwrap();
         world.run_until(|world| {
             world.session(0).unwrap().accepted_of(3).unwrap().version() == version
         })?;
     }
-    assert!(matches!(world.command(3, submit(MAX_SUBMISSIONS + 1)), Err(Refusal::Invalid(_))));
+    assert!(matches!(submit(&mut world, MAX_SUBMISSIONS + 1), Err(Refusal::Invalid(_))));
     world.play([Step::Crash(set([3]))])?;
     world.run_until(|world| world.session(0).unwrap().is_sealed())?;
     assert_eq!(world.session(0).unwrap().accepted_of(3).unwrap().version(), MAX_SUBMISSIONS);
@@ -83,6 +82,8 @@ fn a_name_that_is_too_long_is_refused() -> Outcome {
 fn a_bank_with_no_version_left_is_refused_a_correction() -> Outcome {
     let mut world = World::new(Scenario { corrupt: set([3]), ..long_night(4, SUMS, 30) });
     await_receipts(&mut world, everyone(4))?;
+    // Or its engine would retract that input.
+    world.take_over(3);
     let session = world.session(0).unwrap();
     let purpose = Purpose::Input { version: u32::MAX };
     let seeded = set([0]);
@@ -90,8 +91,6 @@ fn a_bank_with_no_version_left_is_refused_a_correction() -> Outcome {
         avss::Motion::Deal { purpose, seeded, header: session.context, label: session.context };
     world.cast(3, &Vote::In(session.id, deal.into()));
     world.run_for(seconds(5))?;
-    let figures = vec![2, 0, 0, 0];
-    let submit = Command::Submit { session: Scenario::name(0), key: None, figures };
-    assert!(matches!(world.command(3, submit), Err(Refusal::Invalid(_))));
+    assert!(matches!(world.submit(3, 0, None, vec![2, 0, 0, 0]), Err(Refusal::Invalid(_))));
     world.finish().map(drop)
 }

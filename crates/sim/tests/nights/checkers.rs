@@ -5,7 +5,7 @@ use std::ops::Range;
 use tidewater_algebra::ring::{self, Column, Item, Stream};
 use tidewater_base::Disk;
 use tidewater_protocol::{
-    Command, Motion, SHARES, Vote, avss,
+    Motion, SHARES, Vote, avss,
     ledger::{Dealing, LotPhase},
 };
 use tidewater_sharing::dealing::{Key, Reveal};
@@ -93,7 +93,7 @@ fn an_answer_that_changes_with_a_restart_is_caught() -> Outcome {
 fn swap_book(program: Program, figures: Vec<i128>) -> Result<Option<Promise>, Breach> {
     let mut world = World::new(long_night(4, program, 10));
     await_receipts(&mut world, everyone(4))?;
-    world.command(1, Command::Submit { session: Scenario::name(0), key: None, figures }).unwrap();
+    world.submit(1, 0, None, figures).unwrap();
     Ok(broken(world))
 }
 

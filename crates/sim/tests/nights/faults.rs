@@ -4,7 +4,7 @@
 use crate::*;
 use std::{cell::Cell, rc::Rc};
 use tidewater_base::Disk;
-use tidewater_protocol::{Batch, Command, Halt, Refusal, Request, Topic, Vote, avss::Motion};
+use tidewater_protocol::{Batch, Halt, Refusal, Request, Topic, Vote, avss::Motion};
 use tidewater_sharing::dealing::Reveal;
 use tidewater_sim::{Milestone, Traffic};
 
@@ -134,10 +134,7 @@ fn a_dealer_sends_nothing_that_its_header_does_not_name() -> Outcome {
 fn the_engine_refuses_figures_past_their_bounds() -> Outcome {
     let mut world = World::new(long_night(4, SUMS, 60));
     await_receipts(&mut world, everyone(4))?;
-    let submit =
-        Command::Submit { session: Scenario::name(0), key: None, figures: vec![64, 0, 0, 0] };
-    assert!(
-        matches!(world.command(0, submit), Err(Refusal::Invalid(why)) if why.contains("outside"))
-    );
+    let refused = world.submit(0, 0, None, vec![64, 0, 0, 0]);
+    assert!(matches!(refused, Err(Refusal::Invalid(why)) if why.contains("outside")));
     world.finish().map(drop)
 }

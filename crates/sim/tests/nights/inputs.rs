@@ -101,8 +101,7 @@ fn a_restored_bank_can_go_back_to_its_earlier_figures() -> Outcome {
     await_receipt(&mut world, 2)?;
     world.play(replace(1, Loss::Old))?;
     world.play([Step::CaughtUp(1)])?;
-    let again = Command::Submit { session: Scenario::name(0), key: None, figures: book(1) };
-    assert_eq!(world.command(1, again), Ok(Reply::Submitted(3)));
+    assert_eq!(world.submit(1, 0, None, book(1)), Ok(Reply::Submitted(3)));
     world.run_until(|world| world.delivery(0, 0).is_some())?;
     assert_eq!(tags(&mut world, 0)[1], 1);
     Ok(())
@@ -129,13 +128,12 @@ fn a_bank_deals_nothing_to_a_program_that_it_did_not_approve() -> Outcome {
     let rival = long_night(4, SUMS, 20).proposal(0);
     let mut world = World::new(scenario);
     world.run_for(seconds(2))?;
-    let submit = || Command::Submit { session: Scenario::name(0), key: None, figures: book(1) };
     assert_eq!(world.command(1, Command::Approve(rival)), Ok(Reply::Done));
-    assert_eq!(world.command(1, submit()), Ok(Reply::Submitted(1)));
+    assert_eq!(world.submit(1, 0, None, book(1)), Ok(Reply::Submitted(1)));
     world.reach(0, Milestone::Filed(3))?;
     world.run_for(seconds(5))?;
     assert!(!world.session(0).unwrap().filings.contains_key(&1));
-    assert_eq!(world.command(1, submit()), Err(Refusal::Unknown(Scenario::name(0))));
+    assert_eq!(world.submit(1, 0, None, book(1)), Err(Refusal::Unknown(Scenario::name(0))));
     world.finish().map(drop)
 }
 

@@ -24,6 +24,7 @@ mod patience;
 mod privacy;
 mod recovery;
 mod reruns;
+mod retries;
 mod seeds;
 mod sessions;
 mod spoiling;

@@ -134,7 +134,10 @@ impl Dealer {
         let draft = self.drafts.get(&purpose.slot());
         let is_drafted =
             draft.zip(before).is_some_and(|(draft, (_, named))| draft.header_digest == named);
-        require(!is_drafted && session.takes_header(cx.me, purpose))?;
+        // The last header that the ledger takes may be this one's, from before a restart.
+        let is_pending =
+            session.pending_of(cx.me).is_some_and(|it| Some(it.digest) == entry.digest());
+        require(!is_drafted && (is_pending || session.takes_header(cx.me, purpose)))?;
         let identity = cx.identity;
         let shape = session.shape(cx.me, purpose);
         let seeded =

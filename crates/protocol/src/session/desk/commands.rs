@@ -5,7 +5,13 @@ use crate::{
     Command, Cutoff, MAX_APPROVALS, MAX_DOCUMENT, MAX_NAME, Means, Proposal, Refusal, Reply, Terms,
     filers::FilerTerms,
     runtime::context::Cx,
-    session::{Stance, abandon::Signed, filing::Filings, proposals::Proposals, results::Results},
+    session::{
+        Stance,
+        abandon::Signed,
+        filing::{Filings, Offer},
+        proposals::Proposals,
+        results::Results,
+    },
 };
 use tidewater_base::{Digest, Disk, codec};
 
@@ -18,16 +24,9 @@ impl Desk {
         command: Command,
     ) -> Result<Reply, Refusal> {
         match command {
-            Command::Submit { session, key, figures } => {
-                let me = cx.me;
-                let accepted = results.accepted_input(&mut cx.view(), &session, me);
-                let accepted = accepted.map(|(_, input)| input);
-                let closed = self.closure(cx, &session).is_some();
-                let filings = Filings::load(cx.disk, &session);
-                let version = match filings.repeat_of(accepted, &key, &figures, closed)? {
-                    Some(earlier) => earlier,
-                    None => self.submit(cx, proposals, session, key, figures)?,
-                };
+            Command::Submit { session, key, figures, origin } => {
+                let offer = Offer { key, figures, origin };
+                let version = self.submit(cx, proposals, results, session, offer)?;
                 return Ok(Reply::Submitted(version));
             }
             Command::Approve(proposal) => self.approve(cx, proposals, &proposal)?,
@@ -126,44 +125,6 @@ impl Desk {
         if let Some(mut filings) = self.filings.remove(name) {
             filings.withdraw(disk);
         }
-    }
-
-    fn submit(
-        &mut self,
-        cx: &mut Cx,
-        proposals: &Proposals,
-        name: String,
-        key: Option<String>,
-        figures: Vec<i128>,
-    ) -> Result<u32, Refusal> {
-        let session = cx.ledger.session_named(&name);
-        if let Some(refusal) = self.closure(cx, &name) {
-            return Err(refusal);
-        }
-        let terms = self
-            .orders
-            .approvals
-            .get(&name)
-            .filter(|terms| session.is_none_or(|session| session.terms == **terms));
-        let Some((terms, filings)) = terms.zip(self.filings.get_mut(&name)) else {
-            return Err(Refusal::Unknown(name));
-        };
-        if cx.ledger.record.convicts.contains_key(&cx.me) {
-            return Err(Refusal::Conflict(
-                "this bank was convicted of a bad dealing, and its inputs no longer count".into(),
-            ));
-        }
-        let plan = proposals.plan(terms.proposal);
-        let Some(plan) = plan.filter(|plan| plan.input_len() == figures.len()) else {
-            return Err(Refusal::Invalid(
-                "the number of figures does not match the program".into(),
-            ));
-        };
-        // A proof that fails is not zero-knowledge.
-        if !self.unchecked {
-            plan.check_figures(&figures).map_err(|error| Refusal::Invalid(error.to_string()))?;
-        }
-        filings.submit(cx, terms, key, figures)
     }
 
     fn cancel(&mut self, cx: &mut Cx, name: String) -> Result<(), Refusal> {

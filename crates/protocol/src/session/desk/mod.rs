@@ -1,5 +1,6 @@
 //! The bank's own instructions: what it approved, submitted, cut off and cancelled.
 
+mod books;
 mod commands;
 mod cutoffs;
 mod times;

@@ -16,7 +16,7 @@ impl Desk {
         self.follow_cancellations(cx);
         self.follow_cutoffs(cx);
         self.follow_stances(cx, results);
-        self.filings.values_mut().for_each(|filings| filings.advance(cx, results));
+        self.follow_books(cx, results);
     }
 
     pub(in crate::session) fn follow_approvals(&self, cx: &mut Cx) {

@@ -1,4 +1,8 @@
-//! This bank's submissions to one session: its figures, their versions and their receipts.
+//! This bank's submissions to one name, under every roster: its figures, their versions and their
+//! receipts.
+
+mod retries;
+mod trail;
 
 use super::{
     Request,
@@ -6,23 +10,38 @@ use super::{
     results::{Results, Signatures, pad_seed},
 };
 use crate::{
-    Acceptance, Label, MAX_SUBMISSIONS, Posting, Purpose, Receipt, Refusal, Submission, Terms,
+    Acceptance, Label, MAX_SUBMISSIONS, Origin, Posting, Purpose, Receipt, Refusal, Submission,
+    avss::{self, LastWord, Trail},
     ledger::{Dealing, Session},
     runtime::context::Cx,
 };
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Disk, PartySet, Seed, Table};
+use trail::{Hasher, OwnTrail, short};
 
-/// Each session's submissions, by the digest of its name.
-const ENTRIES: Table<Digest, Vec<SavedSubmission>> = Table::public("filing", 1);
+/// Each name's submissions, by its digest. They are committed together with the figures.
+const ENTRIES: Table<Digest, Saved> = Table::public("filing", 2);
+/// The same as earlier rosters left them. This roster goes on from there.
+const CARRIED: Table<Digest, Saved> = Table::public("archive/filing", 1);
 const FIGURES: Table<Digest, Figures> = Table::secret("figures", 1);
-
-/// The longest key that a client may give a submission.
-const MAX_KEY: usize = 256;
 
 /// What tables file a session under.
 pub fn name_digest(session: &str) -> Digest {
     Digest::of("tidewater 1 session name", session)
+}
+
+/// A book as a client gave it.
+pub(crate) struct Offer {
+    pub key: Option<String>,
+    pub figures: Vec<i128>,
+    pub origin: Origin,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Saved {
+    /// Oldest first.
+    entries: Vec<SavedSubmission>,
+    trail: OwnTrail,
 }
 
 /// One submission.
@@ -31,10 +50,9 @@ pub fn name_digest(session: &str) -> Digest {
 pub(crate) struct SavedSubmission {
     /// The version that the client was told.
     number: u32,
-    key: Option<String>,
     proposal: Digest,
     /// Its label and the salt in it, by which a repeat is known once the figures are erased.
-    book: Option<(Label, Digest)>,
+    book: (Label, Digest),
     /// The version in the ledger. It is higher if the ledger has one that this disk has lost.
     pub version: u32,
     /// The seeded set and the header's digest, saved before the header is posted.
@@ -51,6 +69,8 @@ enum SubmissionState {
     Accepted(Receipt),
     Replaced,
     Late,
+    Withdrawn,
+    Interrupted,
 }
 
 /// The newest submission's secrets.
@@ -72,6 +92,8 @@ impl SavedSubmission {
             SubmissionState::Accepted(receipt) => Submission::Accepted { receipt: receipt.clone() },
             SubmissionState::Replaced => Submission::Replaced,
             SubmissionState::Late => Submission::Late,
+            SubmissionState::Withdrawn => Submission::Withdrawn,
+            SubmissionState::Interrupted => Submission::Interrupted,
         };
         (self.number, state)
     }
@@ -96,7 +118,7 @@ impl SavedSubmission {
     /// Saves what opens its label, once it is dealt. It may count although no receipt ever comes.
     fn keep_opening(&self, cx: &mut Cx) -> Option<()> {
         let input = self.digest()?;
-        let (label, salt) = self.book?;
+        let (label, salt) = self.book;
         if !OPENINGS.contains(cx.disk, &input) {
             let posting = Posting { version: self.version, header: self.dealt?.1, label };
             let pad_seed = own_pads(cx, self.proposal);
@@ -107,11 +129,17 @@ impl SavedSubmission {
 
     /// The digest of its label.
     pub fn label(&self) -> Digest {
-        self.book.map(|(label, _)| label.digest()).unwrap_or_default()
+        self.book.0.digest()
     }
 
-    fn has(&self, figures: &[i128]) -> Option<bool> {
-        self.book.map(|(label, salt)| label.book == Label::of_book(salt, figures))
+    /// Unlike a version, no lost disk gives this out twice, as the label has a fresh salt.
+    fn id(&self) -> u64 {
+        short(self.label())
+    }
+
+    fn has(&self, figures: &[i128]) -> bool {
+        let (label, salt) = self.book;
+        label.book == Label::of_book(salt, figures)
     }
 
     /// The digest that the ledger gives its dealing.
@@ -122,7 +150,11 @@ impl SavedSubmission {
 
 pub(crate) struct Filings {
     name: String,
-    entries: Vec<SavedSubmission>,
+    saved: Saved,
+    /// The serial of the ledger's trail, when that was last taken in.
+    learnt: u64,
+    /// The trail that the ledger should have, once that is worked out.
+    for_log: Option<Trail>,
     /// The newest entry was submitted to this incarnation, so it is the bank's last word.
     fresh: bool,
     signatures: Signatures,
@@ -132,23 +164,38 @@ pub(crate) struct Filings {
 
 impl Filings {
     pub fn load(disk: &mut dyn Disk, name: &str) -> Self {
-        let mut filings = Self {
+        let key = name_digest(name);
+        Self {
             name: name.to_owned(),
-            entries: Vec::new(),
+            saved: ENTRIES.get(disk, &key).or_else(|| CARRIED.get(disk, &key)).unwrap_or_default(),
+            learnt: 0,
+            for_log: None,
             fresh: false,
             signatures: Signatures::default(),
             draft_signatures: Signatures::default(),
-        };
-        filings.entries = ENTRIES.get(disk, &filings.key()).unwrap_or_default();
-        filings
+        }
+    }
+
+    /// Leaves every name's submissions to the next roster. Their figures end with this one.
+    pub fn retire(disk: &mut dyn Disk) {
+        for key in ENTRIES.keys(disk) {
+            let Some(mut saved) = ENTRIES.get(disk, &key) else { continue };
+            for entry in saved.entries.iter_mut().filter(|it| it.state == SubmissionState::Dealing)
+            {
+                entry.state = SubmissionState::Interrupted;
+            }
+            saved.trail.release_figures();
+            CARRIED.put(disk, &key, &saved);
+        }
     }
 
     fn key(&self) -> Digest {
         name_digest(&self.name)
     }
 
-    fn save(&self, disk: &mut dyn Disk) {
-        ENTRIES.put(disk, &self.key(), &self.entries);
+    fn save(&mut self, disk: &mut dyn Disk) {
+        self.for_log = None;
+        ENTRIES.put(disk, &self.key(), &self.saved);
     }
 
     pub fn figures(&self, disk: &mut dyn Disk) -> Option<Figures> {
@@ -161,104 +208,109 @@ impl Filings {
 
     /// The newest submission, unless it can no longer count.
     pub fn newest(&self) -> Option<&SavedSubmission> {
-        self.entries.last().filter(|entry| {
+        self.saved.entries.last().filter(|entry| {
             matches!(entry.state, SubmissionState::Dealing | SubmissionState::Accepted(_))
         })
     }
 
     pub fn has_receipt(&self) -> bool {
-        self.entries.iter().any(|entry| matches!(entry.state, SubmissionState::Accepted(_)))
+        self.saved.entries.iter().any(|entry| matches!(entry.state, SubmissionState::Accepted(_)))
     }
 
     pub fn awaits_receipt(&self) -> bool {
-        self.entries.last().is_some_and(|entry| entry.state == SubmissionState::Dealing)
+        self.saved.entries.last().is_some_and(|entry| entry.state == SubmissionState::Dealing)
     }
 
     pub fn report(&self) -> Vec<(u32, Submission)> {
-        self.entries.iter().map(SavedSubmission::report).collect()
+        self.saved.entries.iter().map(SavedSubmission::report).collect()
+    }
+
+    /// The id of each version.
+    pub fn ids(&self) -> Vec<(u32, u64)> {
+        self.saved.entries.iter().map(|entry| (entry.number, entry.id())).collect()
     }
 
     pub fn report_all(disk: &mut dyn Disk) -> Vec<(Digest, Vec<(u32, Submission)>)> {
         let keys = ENTRIES.keys(disk);
         let report = |key| {
-            Some((key, ENTRIES.get(disk, &key)?.iter().map(SavedSubmission::report).collect()))
+            Some((
+                key,
+                ENTRIES.get(disk, &key)?.entries.iter().map(SavedSubmission::report).collect(),
+            ))
         };
         keys.into_iter().filter_map(report).collect()
     }
 
-    /// Whether the ledger has accepted an input that this disk has never heard of, and that may be
-    /// newer than all it has. Versions cannot tell, because an empty disk starts them again.
-    fn is_superseded(&self, accepted: Option<Digest>) -> bool {
-        let knows = |entry: &SavedSubmission| {
-            entry.digest() == accepted || entry.replaces.contains(&accepted)
-        };
-        accepted.is_some() && !self.entries.iter().any(knows)
+    /// Whether the ledger has an input that this disk has never heard of, and that may be newer
+    /// than all it has. Versions cannot tell, because an empty disk starts them again.
+    fn is_superseded(&self, input: Option<Digest>) -> bool {
+        let knows =
+            |entry: &SavedSubmission| entry.digest() == input || entry.replaces.contains(&input);
+        input.is_some() && !self.saved.entries.iter().any(knows)
     }
 
-    /// The earlier submission that this one repeats, if any. `accepted` is the input that counts.
-    pub fn repeat_of(
-        &self,
-        accepted: Option<Digest>,
-        key: &Option<String>,
-        values: &[i128],
-        closed: bool,
-    ) -> Result<Option<u32>, Refusal> {
-        // After a late correction, the book that counts is an earlier one.
-        let counted =
-            || self.entries.iter().rfind(|e| matches!(e.state, SubmissionState::Accepted(_)));
-        let newest = (self.newest().or_else(|| counted().filter(|_| closed)))
-            .filter(|_| !self.is_superseded(accepted))
-            .and_then(|entry| Some((entry.number, entry.has(values)?)));
-        match (self.entries.iter().find(|entry| key.is_some() && entry.key == *key), newest) {
-            (Some(entry), Some((number, false))) if entry.number == number => {
-                Err(Refusal::Conflict(
-                    "this key was used for other figures; give a correction a new key".into(),
-                ))
-            }
-            (Some(entry), _) => Ok(Some(entry.number)),
-            // A new key must be remembered, or its repeat could later undo a correction.
-            (None, Some((number, true))) if key.is_none() || closed => Ok(Some(number)),
-            _ => Ok(None),
+    /// Takes in what the ledger's trail has and this disk lacks.
+    pub fn learn(&mut self, cx: &mut Cx) {
+        let logged = cx.ledger.session_named(&self.name).and_then(|it| it.trails.get(&cx.me));
+        let Some(logged) = logged.filter(|logged| logged.serial != self.learnt) else { return };
+        self.learnt = logged.serial;
+        if self.for_log(cx) == logged {
+            return;
+        }
+        self.saved.trail.merge(Hasher::new(cx, &self.name), logged, self.fresh);
+        self.save(cx.disk);
+        if self.newest().is_some_and(|entry| !self.saved.trail.is_last(entry.id())) {
+            self.conclude(cx.disk, SubmissionState::Replaced);
         }
     }
 
-    pub fn submit(
-        &mut self,
-        cx: &mut Cx,
-        terms: &Terms,
-        key: Option<String>,
-        values: Vec<i128>,
-    ) -> Result<u32, Refusal> {
-        let session = cx.ledger.session_named(&terms.name);
-        let known = self.entries.iter().map(|entry| entry.version);
-        let version = known.fold(posted_version(cx, session), u32::max).saturating_add(1);
+    fn for_log(&mut self, cx: &Cx) -> &Trail {
+        self.for_log.get_or_insert_with(|| self.saved.trail.for_log(Hasher::new(cx, &self.name)))
+    }
+
+    /// The desk takes its turn before the dealer, so a submission is in the log before its dealing.
+    fn post_trail(&mut self, cx: &mut Cx) {
+        let session = cx.ledger.session_named(&self.name).filter(|session| !session.is_sealed());
+        let Some(session) = session else { return };
+        let posted = session.trails.get(&cx.me).map_or(0, |posted| posted.serial);
+        let own = self.for_log(cx);
+        if own.serial > posted {
+            cx.motion(session, avss::Motion::Trail(own.clone()));
+        }
+    }
+
+    /// Makes a book the bank's last word.
+    fn file(&mut self, cx: &mut Cx, offer: Offer) -> Result<u32, Refusal> {
+        let Offer { key, figures: values, origin } = offer;
+        let proposal = origin.proposal;
+        let session = cx.ledger.session_named(&self.name);
+        let known = self.saved.entries.iter().map(|entry| entry.version);
+        let logged = posted_version(cx, session).max(self.saved.trail.highest_version());
+        let version = known.fold(logged, u32::max).saturating_add(1);
         if version > MAX_SUBMISSIONS {
             return Err(Refusal::Invalid(format!(
                 "a session takes at most {MAX_SUBMISSIONS} submissions from one bank"
             )));
         }
-        if key.as_ref().is_some_and(|key| key.len() > MAX_KEY) {
-            return Err(Refusal::Invalid(format!(
-                "a submission's key may have at most {MAX_KEY} bytes"
-            )));
-        }
         self.conclude(cx.disk, SubmissionState::Replaced);
-        let salt =
-            Digest(cx.fresh("tidewater 1 label's salt", &(terms.proposal, version)).expose());
-        let pads = Label::of_pads(own_pads(cx, terms.proposal));
-        let book = Some((Label { book: Label::of_book(salt, &values), pads }, salt));
-        let seed = cx.fresh("tidewater 1 submission", &(terms.proposal, version, &values));
-        FIGURES.put(cx.disk, &self.key(), &Figures { seed, values });
-        self.entries.push(SavedSubmission {
+        let salt = Digest(cx.fresh("tidewater 1 label's salt", &(proposal, version)).expose());
+        let pads = Label::of_pads(own_pads(cx, proposal));
+        let entry = SavedSubmission {
             number: version,
-            key,
-            proposal: terms.proposal,
-            book,
+            proposal,
+            book: (Label { book: Label::of_book(salt, &values), pads }, salt),
             version,
             dealt: None,
             replaces: session.map_or([None; 2], |s| s.inputs_of(cx.me).map(|d| Some(d?.digest))),
             state: SubmissionState::Dealing,
-        });
+        };
+        let id = entry.id();
+        let figures = Some(Hasher::new(cx, &self.name).figures(id, proposal, &values));
+        self.saved.trail.mark(Some((version, id)), key.as_deref());
+        self.saved.trail.set_last(LastWord { id, figures });
+        self.saved.entries.push(entry);
+        let seed = cx.fresh("tidewater 1 submission", &(proposal, version, &values));
+        FIGURES.put(cx.disk, &self.key(), &Figures { seed, values });
         self.fresh = true;
         self.save(cx.disk);
         Ok(version)
@@ -266,17 +318,25 @@ impl Filings {
 
     /// The bank has approved another proposal of this name, or none.
     pub fn withdraw(&mut self, disk: &mut dyn Disk) {
-        self.conclude(disk, SubmissionState::Replaced);
+        self.conclude(disk, SubmissionState::Withdrawn);
         self.erase_figures(disk);
+        if self.saved.trail.last().is_some() {
+            self.saved.trail.release_figures();
+            self.save(disk);
+        }
     }
 
     pub fn record_dealing(&mut self, disk: &mut dyn Disk, seeded: PartySet, header: Digest) {
-        self.update(disk, |entry| entry.dealt = Some((seeded, header)));
+        let dealt = Some((seeded, header));
+        // Dealing it again after a restart keeps the signatures that have come.
+        if self.newest().is_some_and(|entry| entry.dealt != dealt) {
+            self.update(disk, |entry| entry.dealt = dealt);
+        }
     }
 
     fn update(&mut self, disk: &mut dyn Disk, change: impl FnOnce(&mut SavedSubmission)) {
         if let Some(entry) =
-            self.entries.last_mut().filter(|entry| entry.state == SubmissionState::Dealing)
+            self.saved.entries.last_mut().filter(|entry| entry.state == SubmissionState::Dealing)
         {
             change(entry);
             self.signatures = Signatures::default();
@@ -291,6 +351,8 @@ impl Filings {
 
     /// Follows the newest submission to its receipt or its refusal.
     pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
+        self.learn(cx);
+        self.post_trail(cx);
         let Some(entry) =
             self.newest().filter(|entry| entry.state == SubmissionState::Dealing).cloned()
         else {
@@ -333,7 +395,7 @@ impl Filings {
                 && accepted.is_some()
                 && entry.digest() == accepted
         };
-        if let Some(draft) = self.entries.iter_mut().find(counts) {
+        if let Some(draft) = self.saved.entries.iter_mut().find(counts) {
             draft.keep_opening(cx);
             match draft.collect_receipt(cx, &self.name, &mut self.draft_signatures) {
                 Some(receipt) => draft.state = SubmissionState::Accepted(receipt),
@@ -380,4 +442,4 @@ fn own_pads(cx: &Cx, proposal: Digest) -> Digest {
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(ENTRIES), table(FIGURES));
+tidewater_golden::pin!(table(ENTRIES), table(CARRIED), table(FIGURES));

@@ -1,0 +1,171 @@
+//! A request's right to take effect.
+//!
+//! A request may spend long on its body, in a queue or in a wait. So its token is checked again at
+//! the moment when it changes something, and a revocation is answered only once the changes that
+//! began before it have ended. Each change is noted on disk before it is made, so that no stop or
+//! crash keeps it out of the audit log.
+
+use crate::{
+    api::{AuditEntry, Problem},
+    archive::Archive,
+    audit::AuditLog,
+};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+use tidewater_base::{Disk, DiskError, Table};
+use tokio::sync::watch;
+
+/// The changes that have begun and have no line in the audit log yet, each as such a line.
+const BEGUN: Table<u64, String> = Table::public("begun-changes", 1);
+
+/// What the audit log says of a change whose outcome the node did not see.
+pub(crate) const UNCONFIRMED: &str = "the node stopped; this may have taken effect";
+
+tokio::task_local!(static CURRENT: Arc<Mandate>);
+
+/// The changes that are under way, each with the name of its token.
+pub(crate) struct Changes {
+    archive: Archive,
+    /// Stops the node.
+    on_failure: Box<dyn Fn(DiskError) + Send + Sync>,
+    next: AtomicU64,
+    running: watch::Sender<BTreeMap<u64, Option<String>>>,
+}
+
+impl Changes {
+    pub fn new(archive: Archive, on_failure: impl Fn(DiskError) + Send + Sync + 'static) -> Self {
+        let (next, running) = Default::default();
+        Self { archive, on_failure: Box::new(on_failure), next, running }
+    }
+
+    async fn write(
+        &self,
+        work: impl FnOnce(&mut dyn Disk) + Send + 'static,
+    ) -> Result<(), Problem> {
+        let archive = self.archive.clone();
+        let written = tokio::task::spawn_blocking(move || archive.transact(work)).await.ok();
+        written.and_then(|it| it.map_err(&self.on_failure).ok()).ok_or_else(Problem::interrupted)
+    }
+
+    /// Audits the changes that the last process began and never saw the end of.
+    pub async fn audit_unfinished(&self, audit: &Arc<AuditLog>) -> Result<(), DiskError> {
+        for number in self.archive.transact(|disk| BEGUN.keys(disk))? {
+            let line = self.archive.transact(|disk| BEGUN.salvage(disk, &number))?;
+            if let Some(entry) = line.and_then(|line| serde_json::from_str(&line).ok()) {
+                audit.note(entry).await;
+            }
+            self.archive.transact(|disk| BEGUN.remove(disk, &number))?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the changes that have begun by the token of this name, or else by any.
+    pub async fn ended(&self, who: Option<&str>) {
+        let is_awaited = |by: &Option<String>| who.is_none() || by.as_deref() == who;
+        // The sender is in `self`, so the wait cannot fail.
+        drop(self.running.subscribe().wait_for(|all| !all.values().any(is_awaited)).await);
+    }
+}
+
+/// What one request may do.
+pub(crate) struct Mandate {
+    changes: Arc<Changes>,
+    entry: AuditEntry,
+    admit: Box<dyn Fn() -> Result<(), Problem> + Send + Sync>,
+    /// Its number among the changes, once it is about to make one.
+    number: OnceLock<u64>,
+    /// Whether it was still admitted then. If so it runs to its end, and is not left half done.
+    exercised: OnceLock<()>,
+    effect: Mutex<Option<String>>,
+}
+
+impl Mandate {
+    /// `admit` checks the request's token as the tokens now stand.
+    pub fn new(
+        changes: Arc<Changes>,
+        entry: AuditEntry,
+        admit: impl Fn() -> Result<(), Problem> + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let (number, exercised, effect) = Default::default();
+        Arc::new(Self { changes, entry, admit: Box::new(admit), number, exercised, effect })
+    }
+
+    /// Runs a request. Unless it has changed something, it gets its answer only if it is still admitted.
+    pub async fn cover<T>(
+        self: &Arc<Self>,
+        request: impl Future<Output = T>,
+    ) -> Result<T, Problem> {
+        let answer = CURRENT.scope(self.clone(), request).await;
+        self.check().map(|()| answer)
+    }
+
+    fn check(&self) -> Result<(), Problem> {
+        if self.exercised.get().is_some() { Ok(()) } else { (self.admit)() }
+    }
+
+    /// What the request is known to have done, if anything.
+    pub fn effect(&self) -> Option<String> {
+        self.effect.lock().expect("the lock is not poisoned").clone()
+    }
+
+    /// Ends a request, once it has any line that it needs in the audit log.
+    pub async fn close(&self) {
+        if let Some(&number) = self.number.get().filter(|_| self.exercised.get().is_some()) {
+            // A failed disk has stopped the node.
+            drop(self.changes.write(move |disk| BEGUN.remove(disk, &number)).await);
+        }
+    }
+
+    async fn exercise(&self) -> Result<(), Problem> {
+        if self.exercised.get().is_some() {
+            return Ok(());
+        }
+        // Listed before the check, so that a revocation either fails the check or waits.
+        let changes = &self.changes;
+        let number = *self.number.get_or_init(|| changes.next.fetch_add(1, Ordering::Relaxed));
+        changes.running.send_modify(|all| drop(all.insert(number, self.entry.who.clone())));
+        self.check()?;
+        self.exercised.get_or_init(|| ());
+        let detail = Some(UNCONFIRMED.to_owned());
+        let line = AuditEntry { status: 503, detail, ..self.entry.clone() };
+        let line = serde_json::to_string(&line).expect("a line has text keys");
+        changes.write(move |disk| BEGUN.put(disk, &number, &line)).await
+    }
+}
+
+impl Drop for Mandate {
+    fn drop(&mut self) {
+        if let Some(number) = self.number.get() {
+            self.changes.running.send_modify(|all| drop(all.remove(number)));
+        }
+    }
+}
+
+/// Refuses the present request if its token no longer admits it.
+pub(crate) fn check() -> Result<(), Problem> {
+    CURRENT.try_with(|mandate| mandate.check()).unwrap_or(Ok(()))
+}
+
+/// Call this just before anything is changed. The node's own tasks need no mandate.
+pub(crate) async fn exercise() -> Result<(), Problem> {
+    match CURRENT.try_with(Arc::clone) {
+        Ok(mandate) => mandate.exercise().await,
+        Err(_) => Ok(()),
+    }
+}
+
+/// Says what the present request has changed, in case it fails before it can answer. No figure goes here.
+pub(crate) fn note(effect: impl ToString) {
+    let set = |mandate: &Arc<Mandate>| {
+        *mandate.effect.lock().expect("the lock is not poisoned") = Some(effect.to_string());
+    };
+    CURRENT.try_with(set).unwrap_or_default();
+}
+
+#[cfg(test)]
+tidewater_golden::pin!(table(BEGUN));

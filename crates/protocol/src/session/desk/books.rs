@@ -1,0 +1,76 @@
+//! Takes the bank's books, and follows them.
+
+use super::Desk;
+use crate::{
+    Origin, Refusal, avss,
+    runtime::context::Cx,
+    session::{
+        filing::{Filings, Offer},
+        proposals::Proposals,
+        results::Results,
+    },
+};
+
+impl Desk {
+    /// Files a book, or finds the submission that it repeats, and returns the version.
+    pub(super) fn submit(
+        &mut self,
+        cx: &mut Cx,
+        proposals: &Proposals,
+        results: &Results,
+        name: String,
+        offer: Offer,
+    ) -> Result<u32, Refusal> {
+        if let Some(closure) = self.closure(cx, &name) {
+            let me = cx.me;
+            let counted = results.accepted_input(&mut cx.view(), &name, me).map(|(_, input)| input);
+            return Filings::load(cx.disk, &name).repeat_when_closed(cx, &offer, counted, closure);
+        }
+        let session = cx.ledger.session_named(&name);
+        let terms = self.orders.approvals.get(&name);
+        let terms = terms.filter(|terms| session.is_none_or(|session| session.terms == **terms));
+        let Some((terms, filings)) = terms.zip(self.filings.get_mut(&name)) else {
+            return Err(Refusal::Unknown(name));
+        };
+        // Figures go by position, so under other terms or members they would be another book.
+        let Origin { roster, proposal, .. } = offer.origin;
+        if (roster, proposal) != (cx.identity.roster.id(), terms.proposal) {
+            return Err(Refusal::OtherTerms(name));
+        }
+        if cx.ledger.record.convicts.contains_key(&cx.me) {
+            return Err(Refusal::Conflict(
+                "this bank was convicted of a bad dealing, and its inputs no longer count".into(),
+            ));
+        }
+        let plan = proposals.plan(terms.proposal);
+        let Some(plan) = plan.filter(|plan| plan.input_len() == offer.figures.len()) else {
+            return Err(Refusal::Invalid(
+                "the number of figures does not match the program".into(),
+            ));
+        };
+        // A proof that fails is not zero-knowledge.
+        if !self.unchecked {
+            let checked = plan.check_figures(&offer.figures);
+            checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        }
+        filings.submit(cx, offer)
+    }
+
+    pub(super) fn follow_books(&mut self, cx: &mut Cx, results: &Results) {
+        self.filings.values_mut().for_each(|filings| filings.advance(cx, results));
+        for session in cx.ledger.sessions.values().filter(|session| !session.is_sealed()) {
+            let filings = self.filings.get(&session.terms.name);
+            // A restored node may not approve the session again before the roster ends.
+            if filings.is_none() && cx.thorough && session.trails.contains_key(&cx.me) {
+                Filings::load(cx.disk, &session.terms.name).learn(cx);
+            }
+            // Only a lost disk leaves an input that nobody is dealing. Those that acked it would lack
+            // it until the seal, or else it would complete after the bank was told that another counts.
+            if let Some(pending) = session.pending_of(cx.me)
+                && !filings.is_some_and(Filings::awaits_receipt)
+            {
+                cx.motion(session, avss::Motion::Retract(pending.id));
+            }
+        }
+    }
+}

@@ -1,0 +1,114 @@
+"""A client's own retries behind a proxy, through Python and through the command."""
+
+import http.client
+import http.server
+import json
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pandas
+import pytest
+from conftest import tidewater
+
+from tidewater import Client, RefusedError
+
+CATALOGUE = pandas.DataFrame({"cell": ["retried"], "group": ["g"], "limit": ["1"]})
+
+
+def book(folder: Path, amount: int) -> Path:
+    path = folder / f"{amount}.csv"
+    path.write_text(f"cell,amount\nretried,{amount}\n")
+    return path
+
+
+@contextmanager
+def faulty_proxy(node: str, *, passes_on: bool, meanwhile: Callable[[], object]) -> Iterator[str]:
+    """It answers the first POST with 502, once `meanwhile` has run."""
+    has_failed = threading.Event()
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            fails = self.command == "POST" and not has_failed.is_set()
+            if passes_on or not fails:
+                link = http.client.HTTPConnection(node, timeout=60)
+                headers = {k: v for k, v in self.headers.items() if k.lower() != "expect"}
+                link.request(self.command, self.path, body or None, headers)
+                reply = link.getresponse()
+                status, answer = reply.status, reply.read()
+                link.close()
+            if fails:
+                has_failed.set()
+                meanwhile()
+                status, answer = 502, b"Bad Gateway"
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(answer)))
+            self.end_headers()
+            self.wfile.write(answer)
+
+        def do_GET(self) -> None:
+            self.do_POST()
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+    assert has_failed.is_set()
+
+
+@pytest.mark.parametrize("passes_on", [True, False])
+@pytest.mark.parametrize("by", ["python", "command"])
+def test_a_clients_own_retry_undoes_no_correction(
+    folders: list[Path], tmp_path: Path, by: str, passes_on: bool
+) -> None:
+    banks = [Client.from_folder(folder) for folder in folders]
+    night = f"retried-{by}-{passes_on}"
+    for bank in banks:
+        bank.approve(night, CATALOGUE)
+    receipts = []
+
+    def correct() -> None:
+        # A request that never arrived has its place in time only to within a retry's own delay.
+        time.sleep(0 if passes_on else 5)
+        receipts.append(banks[0].submit(night, book(tmp_path, 200), timeout=60).receipt)
+
+    node = (folders[0] / "endpoint").read_text().strip()
+    draft = book(tmp_path, 100)
+    with (
+        faulty_proxy(node, passes_on=passes_on, meanwhile=correct) as url,
+        suppress(RefusedError, subprocess.CalledProcessError),
+    ):
+        if by == "python":
+            Client(url, (folders[0] / "token").read_text()).submit(night, draft, timeout=60)
+        else:
+            tidewater(folders[0], "--url", url, "submit", night, draft, "--timeout", "60")
+    own = banks[0].own_book(night)
+    assert ([own["counted"]["receipt"]], own["later"]) == (receipts, None)
+    for bank in banks[:3]:
+        bank.cancel(night)
+
+
+def test_the_repeat_of_a_corrected_book_says_so_and_leaves_the_later_receipt(
+    folders: list[Path], tmp_path: Path
+) -> None:
+    banks = [Client.from_folder(folder) for folder in folders]
+    for bank in banks:
+        bank.approve("corrected", CATALOGUE)
+    saved = tmp_path / "receipt.json"
+    submit = ("submit", "corrected", "--receipt", saved, "--timeout", "60")
+    draft = book(tmp_path, 100)
+    tidewater(folders[0], *submit, draft, "--key", "job")
+    tidewater(folders[0], *submit, book(tmp_path, 200))
+    assert "version 2 corrects it" in tidewater(folders[0], *submit, draft, "--key", "job")
+    assert json.loads(saved.read_text())["statement"]["version"] == 2
+    assert banks[0].submit("corrected", draft, key="job", timeout=60).later == 2
+    for bank in banks[:3]:
+        bank.cancel("corrected")
