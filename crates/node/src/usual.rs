@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_base::{Digest, Table};
 use tidewater_program::Plan;
-use tidewater_tables::{Book, is_clearing};
+use tidewater_tables::{Book, Traits, is_clearing};
 
 /// The books filed since the last counted one of their kind, and that one. Oldest first.
 const FILED: Table<(), Vec<Filed>> = Table::secret("usual-books", 1);
@@ -108,7 +108,7 @@ impl Sketch {
                 least: gross / step * step,
                 most: gross.div_ceil(step).saturating_mul(step),
                 currency: traits.currency,
-                dates: traits.dates,
+                dates: traits.date.into_iter().collect(),
             });
         }
         let job = plan.job();
@@ -151,7 +151,7 @@ impl Sketch {
                 && now != then
             {
                 Some("it is in another currency".into())
-            } else if !is_same_day && !new.dates.is_empty() && new.dates == old.dates {
+            } else if !is_same_day && Traits::repeats_date(&new.dates, &old.dates) {
                 Some("it has the same reporting date; check that it is not the old export".into())
             } else {
                 None

@@ -5,10 +5,12 @@ use crate::{
     decimal::is_number,
     entries::Entries,
     is_clearing,
-    job::columns,
+    job::{columns, map_columns},
     keys::Keys,
-    mixture::{Traits, check_above},
-    rows::Rows,
+    mixture::Traits,
+    mixture::names::is_currency,
+    rows::{Rows, ends_in_quotes},
+    sheet::outside::{check_above, check_unread},
     sheet::{Sheet, Text, check_filters, decode, find_all},
 };
 use std::ptr;
@@ -41,6 +43,11 @@ pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book
     check_options(&parts)?;
     let is_read = |text: &Text| parts.iter().flatten().any(|sheet| ptr::eq(text, sheet.text));
     let unread: Vec<_> = texts.iter().filter(|text| !is_read(text)).collect();
+    let declared = plan.declarations();
+    let is_public = |text: &Text| {
+        declared.maps.iter().any(|map| text.has_table(&map_columns(map, declared)))
+            || declared.params.iter().any(|param| text.has_table(&columns(param)))
+    };
     check_files(files, &parts, &headers)?;
 
     let wants_rejects = files.iter().any(|file| file.reading.rejects);
@@ -53,16 +60,24 @@ pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book
         book.figures.resize(start + keys.len(), 0);
         let mut entries = Entries::new(input, &keys, sheets, &mut book.figures[start..]);
         let mut unread_sheets = Vec::new();
+        let mut passed_over = 0;
+        let axes = input.array.axes.len();
         for (part, sheet) in sheets.iter().enumerate() {
-            let is_entry = |rows: &Rows| is_entry(rows, &keys, input.array.axes.len());
-            check_above(sheet, is_entry)?;
+            passed_over += check_above(sheet, |rows| may_be_entry(rows, &keys, axes))?;
             for other in unread.iter().filter(|other| ptr::eq(other.source, sheet.text.source)) {
-                unread_sheets.extend(check_unread(sheet, other, &keys)?);
+                let may_go_on = axes > 0 && !is_public(other);
+                if check_unread(sheet, other, |rows| may_go_on && is_entry(rows, &keys, axes))? {
+                    unread_sheets.extend(other.sheet.clone());
+                }
             }
-            entries.add(part, &mut book.rejects)?;
+            let read = entries.add(part, &mut book.rejects)?;
+            if read.rows == 0 {
+                check_nil_return(sheet, &keys, read.notices)?;
+            }
+            passed_over += read.notices;
         }
         book.traits.push(entries.traits().clone());
-        book.totals.push(Totals { unread_sheets, ..entries.finish()? });
+        book.totals.push(Totals { unread_sheets, passed_over, ..entries.finish()? });
     }
     check_expected(files, inputs, &book.totals).map_err(|cause| Error::in_all(&texts, cause))?;
     plan.check_figures(&book.figures).map_err(|error| {
@@ -99,49 +114,57 @@ fn check_options(parts: &[Vec<Sheet>]) -> Result<(), Error> {
     Ok(())
 }
 
-/// Refuses a file that would be left out, or counted twice.
+/// Refuses a file that would be left out.
 fn check_files(files: &[Source], parts: &[Vec<Sheet>], headers: &[Vec<&str>]) -> Result<(), Error> {
-    for (index, file) in files.iter().enumerate() {
-        let mut sheets = parts.iter().flatten().filter(|sheet| ptr::eq(file, sheet.text.source));
-        let Some(sheet) = sheets.next() else {
-            let headers: Vec<_> = headers.iter().map(|header| header.join(",")).collect();
-            let wanted = headers.join("` or `");
-            return Err(file.error(format!("would be left out: it has no header with `{wanted}`")));
-        };
-        let is_twin = |other: &&Source| other.bytes == file.bytes && other.reading == file.reading;
-        let Some(twin) = files[..index].iter().find(is_twin) else { continue };
-        let has_rows = sheet.rows().next_record()?;
-        if has_rows {
-            let name = &twin.name;
-            return Err(file.error(format!("is a copy of {name}, so its rows would count twice")));
-        }
-    }
-    Ok(())
+    let is_read = |file: &Source| parts.iter().flatten().any(|own| ptr::eq(file, own.text.source));
+    let Some(file) = files.iter().find(|file| !is_read(file)) else { return Ok(()) };
+    let headers: Vec<_> = headers.iter().map(|header| header.join(",")).collect();
+    let wanted = headers.join("` or `");
+    Err(file.error(format!("would be left out: it has no header with `{wanted}`")))
 }
 
-/// The name of a workbook's other sheet, if it has rows. It is refused if the table goes on there.
-fn check_unread(sheet: &Sheet, other: &Text, keys: &Keys) -> Result<Option<String>, Error> {
-    let continued = sheet.continued_in(other);
-    let mut rows = continued.rows();
-    let has_rows = rows.next_record()?;
-    if !has_rows {
-        return Ok(None);
-    }
-    if keys.find(&rows).is_some() && keys.names_a_label(&rows) && rows.has_number() {
-        return Err(rows.error(
-            "this sheet starts with a row of data and has no header, so it would be left out; \
-             put all rows on one sheet or in several files, or name the book's only one with --sheet",
-        ));
-    }
-    Ok(other.sheet.clone())
+/// A table without rows files zeros, so its header must be no more than a header. A file that has
+/// lost its line ends has all its rows there, and `capital,1200.50` its only one.
+fn check_nil_return(sheet: &Sheet, keys: &Keys, notices: u64) -> Result<(), Error> {
+    let is_name = |field: &str| {
+        // As in `Label1`. More digits, or some without a name, may be an amount.
+        let digits = field.matches(char::is_numeric).count();
+        let mut words = field.split(|c: char| !c.is_alphabetic());
+        let is_numbered = field.starts_with(char::is_alphabetic) && !words.any(is_currency);
+        let is_label = !field.is_empty() && keys.has_label(field);
+        !is_label
+            && !field.contains(char::is_control)
+            && (digits == 0 || (digits <= 2 && is_numbered))
+    };
+    let is_used = |place| sheet.used_places().any(|used| used == place);
+    let mut others = sheet.fields.iter().enumerate().filter(|(place, _)| !is_used(*place));
+    let line = &sheet.text.content[sheet.header.clone()];
+    let cause = if !others.all(|(_, field)| is_name(field)) {
+        "this line has the columns' names beside what may be data, and no rows follow; put each \
+         row on a line of its own below the names (curl keeps line ends with --data-binary), or \
+         for a nil return leave out the other columns"
+    } else if ends_in_quotes(line, sheet.separator) {
+        "a quote opens here and is not closed; the file may be cut short"
+    } else if notices > 0 {
+        "this header has only a notice below it, which may say that the export failed; for a nil \
+         return, remove that"
+    } else {
+        return Ok(());
+    };
+    Err(sheet.text.error(sheet.header.start, cause))
 }
 
-/// Tells `acme/fx,900.00` from an export's detail, such as `Rows,2`.
+/// Whether a row has one of the job's labels and a number, whichever columns they are in.
 fn is_entry(rows: &Rows, keys: &Keys, column: usize) -> bool {
-    let amount = rows.field(column);
-    let fits = rows.fills_the_header() && is_number(amount);
     (keys.names_a_label(rows) && rows.has_number())
-        || (fits && (amount.contains(['.', ',']) || keys.find(rows).is_some()))
+        || (rows.fills_the_header() && is_number(rows.field(column)) && keys.find(rows).is_some())
+}
+
+/// Tells `new/fx,900.00` from an export's detail, such as `Rows,2`.
+fn may_be_entry(rows: &Rows, keys: &Keys, column: usize) -> bool {
+    let amount = rows.field(column);
+    is_entry(rows, keys, column)
+        || (rows.fills_the_header() && is_number(amount) && amount.contains(['.', ',']))
 }
 
 /// Control totals are those of the whole book, whichever of its files gives them.

@@ -72,20 +72,25 @@ pub(crate) struct SheetCells {
     fields: String,
     /// What merged cells repeat of those fields.
     copied_len: usize,
-    height: usize,
-    width: usize,
+    /// How many fields the rows have, each up to its last cell.
+    places: usize,
 }
 
 /// The type of each field of a sheet. It is empty for a CSV file.
 #[derive(Default)]
 pub(crate) struct FieldKinds {
     all: Vec<FieldKind>,
-    width: usize,
+    /// Each row that has a cell, and where its fields are in `all`.
+    rows: Vec<(u32, Range<u32>)>,
+    /// Whether each column has a cell.
+    pub columns: Vec<bool>,
 }
 
 impl FieldKinds {
     pub fn of_row(&self, row: usize) -> &[FieldKind] {
-        self.all.get(row * self.width..(row + 1) * self.width).unwrap_or_default()
+        let found = self.rows.binary_search_by_key(&row, |(own, _)| *own as usize);
+        let Range { start, end } = found.map_or(0..0, |found| self.rows[found].1.clone());
+        &self.all[start as usize..end as usize]
     }
 }
 
@@ -94,28 +99,30 @@ impl SheetCells {
     pub fn push(&mut self, position: Coordinates, value: &DataRef, format: NumberFormat) -> bool {
         let start = self.fields.len() as u32;
         let Some(kind) = spell(value, format, &mut self.fields) else { return true };
-        let in_order = self.cells.last().is_none_or(|last| last.position < position);
-        self.add(SheetCell { position, kind, field: start..self.fields.len() as u32 });
-        in_order
+        let last = self.cells.last().map(|last| last.position);
+        let reached =
+            last.filter(|last| last.0 == position.0).map_or(0, |last| last.1 as usize + 1);
+        self.places += (position.1 as usize + 1).saturating_sub(reached);
+        self.cells.push(SheetCell { position, kind, field: start..self.fields.len() as u32 });
+        last.is_none_or(|last| last < position)
     }
 
-    fn add(&mut self, cell: SheetCell) {
-        let (row, column) = cell.position;
-        self.height = self.height.max(row as usize + 1);
-        self.width = self.width.max(column as usize + 1);
-        self.cells.push(cell);
+    fn rows(&self) -> impl Iterator<Item = &[SheetCell]> {
+        self.cells.chunk_by(|a, b| a.position.0 == b.position.0)
     }
 
-    /// Puts added cells in their places. Of two in one place the earlier stays.
+    /// Puts added cells in their places.
     fn settle(&mut self) {
         self.cells.sort_by_key(|cell| cell.position);
         self.cells.dedup_by_key(|cell| cell.position);
+        self.places = self.rows().map(|row| row[row.len() - 1].position.1 as usize + 1).sum();
     }
 
     /// The most bytes that the sheet takes as CSV.
     pub fn csv_len(&self) -> usize {
+        let height = self.cells.last().map_or(0, |last| last.position.0 as usize + 1);
         // Every place has a comma or a line end after it.
-        self.height.saturating_mul(self.width).saturating_add(self.fields.len() + self.copied_len)
+        height + self.places + self.fields.len() + self.copied_len
     }
 
     pub fn mark_uncalculated(&mut self, formulas: &[Coordinates]) {
@@ -127,13 +134,13 @@ impl SheetCells {
             let kind = FieldKind::Uncalculated;
             match self.cells[..sorted].binary_search_by_key(&position, |cell| cell.position) {
                 Ok(found) => self.cells[found].kind = kind,
-                Err(_) => self.add(SheetCell { position, kind, field: 0..0 }),
+                Err(_) => self.cells.push(SheetCell { position, kind, field: 0..0 }),
             }
         }
         self.settle();
     }
 
-    /// Copies each merged cell down into those rows of its range that have anything else.
+    /// Copies each merged cell down into those rows of its range that show anything else.
     pub fn fill_merges(
         &mut self,
         merges: &[Dimensions],
@@ -142,36 +149,68 @@ impl SheetCells {
         if merges.is_empty() {
             return Ok(());
         }
+        self.drop_covered(merges, check_size)?;
         let sorted = self.cells.len();
-        let mut rows: Vec<_> = self.cells.iter().map(|cell| cell.position.0).collect();
-        rows.dedup();
+        let rows: Vec<_> = self.rows().map(|row| row[0].position.0).collect();
         for merge in merges {
             let found = self.cells[..sorted].binary_search_by_key(&merge.start, |c| c.position);
             let Ok(first) = found.map(|found| self.cells[found].clone()) else { continue };
-            let (top, column) = merge.start;
-            let below = &rows[rows.partition_point(|row| *row <= top)..];
-            for &row in below.iter().take_while(|row| **row <= merge.end.0) {
+            let kind = match first.kind {
+                FieldKind::Uncalculated => first.kind,
+                _ => FieldKind::Merged,
+            };
+            for &row in rows_within(&rows, merge).iter().skip(1) {
                 self.copied_len += first.field.len();
-                self.add(SheetCell {
-                    position: (row, column),
-                    kind: FieldKind::Merged,
-                    ..first.clone()
-                });
+                let position = (row, merge.start.1);
+                self.cells.push(SheetCell { position, kind, field: first.field.clone() });
             }
-            check_size((self.cells.len() - sorted) * size_of::<SheetCell>())?;
         }
         self.settle();
         Ok(())
     }
 
-    /// Every row that has a cell gets the same number of fields.
+    /// A merged range shows only its first cell, but some writers keep the values of the others.
+    fn drop_covered(
+        &mut self,
+        merges: &[Dimensions],
+        check_size: impl Fn(usize) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let rows: Vec<_> = self.rows().map(|row| row[0].position.0).collect();
+        let mut is_covered = vec![false; self.cells.len()];
+        // Ranges could overlap without end, so the cells and copies that they stand for are bounded.
+        let mut spanned = 0;
+        for merge in merges {
+            for &row in rows_within(&rows, merge) {
+                let start = self.cells.partition_point(|c| c.position < (row, merge.start.1));
+                let end = self.cells.partition_point(|c| c.position <= (row, merge.end.1));
+                let end = end.max(start);
+                for (is_covered, cell) in
+                    is_covered[start..end].iter_mut().zip(&self.cells[start..])
+                {
+                    *is_covered |= cell.position != merge.start;
+                }
+                spanned += (end - start).max(1);
+            }
+            check_size(spanned * size_of::<SheetCell>())?;
+        }
+        let mut is_covered = is_covered.into_iter();
+        self.cells.retain(|_| is_covered.next() == Some(false));
+        Ok(())
+    }
+
+    /// Every row ends with its last cell.
     pub fn into_csv(self) -> (String, FieldKinds) {
         let mut text = String::new();
-        let mut kinds = vec![FieldKind::Text; self.height * self.width];
+        let mut kinds = FieldKinds::default();
         let mut lines = 0;
-        for cells in self.cells.chunk_by(|a, b| a.position.0 == b.position.0) {
-            let row = cells[0].position.0 as usize;
-            text.extend(std::iter::repeat_n('\n', row - lines));
+        for cells in self.rows() {
+            let row = cells[0].position.0;
+            text.extend(std::iter::repeat_n('\n', row as usize - lines));
+            let start = kinds.all.len();
+            let width = cells[cells.len() - 1].position.1 as usize + 1;
+            kinds.all.resize(start + width, FieldKind::Text);
+            kinds.rows.push((row, start as u32..kinds.all.len() as u32));
+            kinds.columns.resize(width.max(kinds.columns.len()), false);
             let mut commas = 0;
             for cell in cells {
                 let column = cell.position.1 as usize;
@@ -179,15 +218,21 @@ impl SheetCells {
                 // An empty line would be no row.
                 let field = &self.fields[cell.field.start as usize..cell.field.end as usize];
                 text += if field.is_empty() { "\"\"" } else { field };
-                kinds[row * self.width + column] = cell.kind;
+                kinds.all[start + column] = cell.kind;
+                kinds.columns[column] = true;
                 commas = column;
             }
-            text.extend(std::iter::repeat_n(',', self.width - 1 - commas));
             text.push('\n');
-            lines = row + 1;
+            lines = row as usize + 1;
         }
-        (text, FieldKinds { all: kinds, width: self.width })
+        (text, kinds)
     }
+}
+
+/// Those of some rising rows that a range spans.
+fn rows_within<'a>(rows: &'a [u32], range: &Dimensions) -> &'a [u32] {
+    let rows = &rows[rows.partition_point(|row| *row < range.start.0)..];
+    &rows[..rows.partition_point(|row| *row <= range.end.0)]
 }
 
 /// Writes a cell as a CSV field, unless it is empty.

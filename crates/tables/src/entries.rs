@@ -1,7 +1,8 @@
 //! Adds up the rows of one input, from all the files that have it.
 
 use crate::{
-    Error, MAX_ERRORS, Rejects, Rounding, SetAside, Totals, Unknown, format_decimal,
+    Error, MAX_ERRORS, MAX_FILE_BYTES, Rejects, Rounding, SetAside, Totals, Unknown,
+    format_decimal,
     keys::Keys,
     mixture::{Mixture, Traits},
     numbers::Numbers,
@@ -9,11 +10,13 @@ use crate::{
     rounding::Unrounded,
     rows::Rows,
     sheet::Sheet,
-    sides::{Sides, Unsigned},
+    sides::{Seen, Sides},
     source::LineCounter,
     totals::spell,
 };
 use ethnum::I256;
+use foldhash::quality::RandomState;
+use std::hash::BuildHasher;
 use tidewater_program::InputDeclaration;
 
 /// Where a row is. The default is no row, since a header comes first.
@@ -30,6 +33,13 @@ struct Aside {
     rows: u64,
     net: I256,
     gross: I256,
+}
+
+/// What one table had below its header.
+pub(crate) struct Read {
+    /// With those that were left out or set aside.
+    pub rows: u64,
+    pub notices: u64,
 }
 
 /// An input while its rows are read.
@@ -51,7 +61,11 @@ pub(crate) struct Entries<'a> {
     left_out: u64,
     aside: Aside,
     traits: Traits,
-    unsigned: Unsigned,
+    sides: Seen,
+    /// Gives each entry its weight in those digests.
+    weights: RandomState,
+    /// For each table so far, a weighted sum of what it adds to the entries.
+    digests: Vec<i128>,
 }
 
 impl<'a> Entries<'a> {
@@ -77,12 +91,14 @@ impl<'a> Entries<'a> {
             left_out: 0,
             aside: Aside::default(),
             traits: Traits::default(),
-            unsigned: Unsigned::default(),
+            sides: Seen::default(),
+            weights: RandomState::default(),
+            digests: Vec::new(),
         }
     }
 
     /// Reads one of the input's tables.
-    pub fn add(&mut self, part: usize, rejects: &mut Option<Rejects>) -> Result<(), Error> {
+    pub fn add(&mut self, part: usize, rejects: &mut Option<Rejects>) -> Result<Read, Error> {
         let sheet = &self.sheets[part];
         let keys = self.keys;
         let array = &self.input.array;
@@ -95,6 +111,7 @@ impl<'a> Entries<'a> {
         let mut sides = Sides::new(sheet);
         let mut lines = LineCounter::new(&sheet.text.content);
         let mut rows = sheet.rows();
+        let (mut count, mut digest) = (0, 0i128);
         rows.each_among(&|label| keys.has_label(label), |rows| {
             let position = match keys.find(rows) {
                 None if sets_aside && keys.is_new(rows) => None,
@@ -102,7 +119,13 @@ impl<'a> Entries<'a> {
                 found => found,
             };
             let amount = sides.signed(rows, numbers.read_unrounded(rows)?)?;
-            mixture.note(rows);
+            mixture.note(rows)?;
+            count += 1;
+            if let Some(position) = position.filter(|_| self.sheets.len() > 1) {
+                let weight = i128::from(self.weights.hash_one(position) | 1);
+                let units = amount.round(Rounding::HalfEven).unwrap_or(amount.units);
+                digest = digest.wrapping_add(weight.wrapping_mul(units));
+            }
             let origin = Origin { part: part as u32, offset: rows.offset as u32 };
             match position {
                 Some(position) => self.add_row(position, amount, origin),
@@ -110,9 +133,23 @@ impl<'a> Entries<'a> {
             }
         })?;
         self.left_out += rows.left_out;
-        sides.check(&mut self.unsigned)?;
+        sides.check(&mut self.sides)?;
         let traits = mixture.check(&array.name)?;
-        self.traits.join(traits).map_err(|cause| sheet.text.refusal(cause))
+        self.traits.join(traits).map_err(|cause| sheet.text.refusal(cause))?;
+        self.check_copy(sheet, digest)?;
+        Ok(Read { rows: count + rows.left_out, notices: rows.notices })
+    }
+
+    /// A copy adds the same to every entry, however it was saved, sorted or summed up.
+    fn check_copy(&mut self, sheet: &Sheet, digest: i128) -> Result<(), Error> {
+        let twin = self.digests.iter().position(|own| *own == digest && digest != 0);
+        self.digests.push(digest);
+        let Some(twin) = twin else { return Ok(()) };
+        Err(sheet.text.refusal(format!(
+            "is a copy of {} in its figures, so they would count twice; leave it out, or put the \
+             rows of both in one file if they do add up",
+            self.sheets[twin].text.source.name
+        )))
     }
 
     pub fn traits(&self) -> &Traits {
@@ -165,7 +202,13 @@ impl<'a> Entries<'a> {
             let labels = array.axes.iter().enumerate().map(label).collect();
             let file = rows.sheet.text.source.name.clone();
             let column = rejects.column(&array.name);
-            rejects.push(Reject { file, line, labels, column, amount, scale: array.scale });
+            if !rejects.push(Reject { file, line, labels, column, amount, scale: array.scale }) {
+                return Err(rows.error(format!(
+                    "the rows that are set aside are over the limit of {} MiB; check the \
+                     columns, or leave out --rejects",
+                    MAX_FILE_BYTES >> 20
+                )));
+            }
         }
         Ok(())
     }
@@ -198,6 +241,7 @@ impl<'a> Entries<'a> {
             input: self.input.array.name.clone(),
             rows: self.rows,
             left_out: self.left_out,
+            passed_over: 0,
             entries: self.units.iter().filter(|entry| **entry != 0).count() as u64,
             net: spell(self.units.iter().copied().map(I256::from).sum(), scale),
             gross: spell(self.gross, scale),

@@ -1,31 +1,128 @@
 //! The option `where`.
 
-use crate::mixture::without_time;
+use crate::{
+    DecimalMark, decimal,
+    lookalikes::look,
+    mixture::days::{Moment, is_same_day, without_time},
+    mixture::names::{date_rank, is_currency, is_missing},
+};
 
 /// A value that a row must have to be kept.
 pub(crate) struct Filter<'a> {
     pub place: usize,
-    pub value: &'a str,
-    /// The column holds identifiers, whose letter case matters.
-    pub is_exact: bool,
-    /// The options say that a row which is blank here is no part of the table.
-    pub drops_blanks: bool,
+    value: &'a str,
+    kind: Kind<'a>,
+    /// The options say that a row is no part of the table if the filter cannot tell.
+    pub drops_doubts: bool,
 }
 
-impl Filter<'_> {
+enum Kind<'a> {
+    /// The column holds identifiers, whose letter case matters.
+    Label,
+    Day(Moment<'a>),
+    /// With how the value looks.
+    Word(String),
+}
+
+/// What a filter makes of a field.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Verdict {
+    Keeps,
+    Drops,
+    /// It cannot tell. With what the field is, and how to mend it.
+    Doubts(&'static str, &'static str),
+}
+
+const BLANK: Verdict = Verdict::Doubts("is blank", "fill it in");
+const NO_VALUE: Verdict = Verdict::Doubts("has no value", "fill it in");
+const MISSPELLED: Verdict = Verdict::Doubts("is spelled in another way", "spell it as the others");
+/// Its rows may be the rest of one export, or a second snapshot of the same positions.
+const OTHER_TIME: Verdict = Verdict::Doubts(
+    "has the wanted day at another time",
+    "give the day alone to keep all its rows",
+);
+
+impl<'a> Filter<'a> {
+    pub fn new(
+        place: usize,
+        name: &str,
+        value: &'a str,
+        is_read: bool,
+        drops_doubts: bool,
+    ) -> Self {
+        // Eight digits may as well be a trade's number.
+        let is_spelled = !value.bytes().all(|byte| byte.is_ascii_digit());
+        let kind = match Moment::of(value).filter(|_| is_spelled || date_rank(name).is_some()) {
+            _ if is_read => Kind::Label,
+            Some(moment) => Kind::Day(moment),
+            None => Kind::Word(look(value)),
+        };
+        Self { place, value, kind, drops_doubts }
+    }
+
+    pub fn keeps(&self, field: &str) -> bool {
+        self.judge(field) == Verdict::Keeps
+    }
+
     /// Values are alike here if they are alike to the check for mixed currencies and dates. That
     /// check advises this filter, which must not then drop rows that it would have added up.
-    pub fn keeps(&self, field: &str) -> bool {
-        if self.is_exact {
-            return field == self.value;
+    pub fn judge(&self, field: &str) -> Verdict {
+        match &self.kind {
+            _ if field == self.value => Verdict::Keeps,
+            _ if field.is_empty() => BLANK,
+            Kind::Label => Verdict::Drops,
+            _ if is_same_word(field, self.value) => Verdict::Keeps,
+            _ if is_missing(field) && !is_missing(self.value) => NO_VALUE,
+            Kind::Day(wanted) => {
+                let Some(found) = Moment::of(field) else { return MISSPELLED };
+                match wanted.day.is(found.day) {
+                    None => MISSPELLED,
+                    Some(false) => Verdict::Drops,
+                    Some(true) if wanted.has_time() && wanted.time != found.time => OTHER_TIME,
+                    Some(true) => Verdict::Keeps,
+                }
+            }
+            Kind::Word(_) if field.contains(':') && is_same_day(field, self.value) => {
+                if without_time(self.value) == self.value {
+                    Verdict::Keeps
+                } else {
+                    OTHER_TIME
+                }
+            }
+            Kind::Word(wanted) if self.may_be_meant(field, wanted) => MISSPELLED,
+            Kind::Word(_) => Verdict::Drops,
         }
-        let is_date = self.value.contains(|c: char| c.is_ascii_digit());
-        is_same_word(field, self.value)
-            || (is_date && is_same_word(without_time(field), self.value))
+    }
+
+    /// Whether a field may be the value in another spelling. `wanted` is how the value looks.
+    fn may_be_meant(&self, field: &str, wanted: &str) -> bool {
+        let looks_alike = match field.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
+            true => field.eq_ignore_ascii_case(wanted),
+            false => look(field) == wanted,
+        };
+        let number = |text| decimal::parse(text, DecimalMark::Point, 9).ok();
+        let is_code = field.len() == 3 && field.bytes().all(|byte| byte.is_ascii_alphabetic());
+        let is_day = || Moment::of(field).is_some() || field.split('.').next() == Some(self.value);
+        looks_alike
+            || number(self.value).is_some_and(|value| number(field) == Some(value))
+            || (is_currency(self.value) && !is_code)
+            || (is_serial(self.value) && is_day())
     }
 }
 
-/// Whether two values differ in their letter case at most.
+/// A workbook's date without its format is a count of days.
+fn is_serial(value: &str) -> bool {
+    value.len() == 5 && value.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// Whether two values differ at most in their letter case, or as `-1` and `-1.0` do.
 pub(crate) fn is_same_word(a: &str, b: &str) -> bool {
-    a.eq_ignore_ascii_case(b) || (!a.is_ascii() && a.to_lowercase() == b.to_lowercase())
+    whole(a).eq_ignore_ascii_case(whole(b))
+        || (!a.is_ascii() && a.to_lowercase() == b.to_lowercase())
+}
+
+/// A whole number without the zero that a column of floats gives it. Other text is as it was.
+pub(crate) fn whole(text: &str) -> &str {
+    let number = text.trim_end_matches('0').strip_suffix('.');
+    number.filter(|number| number.parse::<i64>().is_ok()).unwrap_or(text)
 }

@@ -4,12 +4,11 @@ use crate::{
     Error, Labels, Source,
     breaches::by_group,
     cells,
-    decimal::is_number,
     keys::{Keys, new_label},
-    mixture::check_above,
     numbers::Numbers,
     register,
     rows::Rows,
+    sheet::outside::check_public,
     sheet::{Sheet, Text, check_filters, decode, find, fold},
 };
 use foldhash::fast::RandomState;
@@ -108,6 +107,7 @@ fn read(source: String, banks: &[String], texts: &[Text], purpose: Purpose) -> R
         return Err(text.source.error(cause));
     }
     let declared = declare(&source)?;
+    check_public(&declared, texts)?;
     let mut job = Job { source, ..Job::default() };
     // Each array is a pass over its file, and the passes run side by side.
     let listed: Vec<_> = declared.axes.iter().filter(|axis| axis.len.is_none()).collect();
@@ -172,7 +172,6 @@ fn read_axis(axis: &str, declared: &Declarations, texts: &[Text]) -> Result<Vec<
     let (header, column) = sources.chain(params).chain(targets).next().unwrap_or((vec![axis], 0));
 
     let sheet = find(texts, &header)?;
-    check_above(&sheet, like_the_first_row(&sheet))?;
     let blanks = declared.may_be_blank(axis);
     let mut labels = IndexSet::<_, RandomState>::default();
     // A map has one row for each label of its first axis, so those are all new.
@@ -196,22 +195,6 @@ fn read_axis(axis: &str, declared: &Declarations, texts: &[Text]) -> Result<Vec<
         return Err(sheet.text.refusal(format!("has no rows; list at least one {axis}")));
     }
     Ok(labels.into_iter().collect())
-}
-
-/// Public tables make their own labels, so only its shape tells a row from a title: it has numbers
-/// where the first row has. Without numbers, a blank line must set a title apart from the header.
-fn like_the_first_row<'a>(sheet: &'a Sheet) -> impl Fn(&Rows) -> bool + 'a {
-    let mut first = sheet.rows();
-    let has_row = first.advance().unwrap_or(false);
-    let width = if has_row { sheet.named } else { 0 };
-    let numeric: Vec<_> = (0..width).filter(|place| is_number(first.at(*place))).collect();
-    move |rows| {
-        let below = || sheet.text.content[rows.offset..sheet.header.start].lines();
-        let is_blank = |line: &str| line.chars().all(|c| c.is_whitespace() || ",;|".contains(c));
-        rows.fills_the_header()
-            && numeric.iter().all(|place| is_number(rows.at(*place)))
-            && (!numeric.is_empty() || !below().any(is_blank))
-    }
 }
 
 fn read_map(map: &MapDeclaration, labels: &Labels, texts: &[Text]) -> Result<Vec<u32>, Error> {
@@ -270,7 +253,6 @@ fn read_values<T: Copy + PartialEq>(
 ) -> Result<Vec<Option<T>>, Error> {
     let mut found = vec![None; keys.len()];
     let mut offsets = vec![0; keys.len()];
-    check_above(sheet, like_the_first_row(sheet))?;
     sheet.rows().each(|rows| {
         let position = keys.read(rows)?;
         let value = value(rows)?;

@@ -1,6 +1,9 @@
 //! Reads a sheet's fields as labels, and finds the entry that a row names.
 
-use crate::{Error, Labels, MAX_ENTRIES, decimal, lookalikes::look, rows::Rows, sheet::Sheet};
+use crate::{
+    Error, Labels, MAX_ENTRIES, decimal, lookalikes::look, mixture::names::is_currency, rows::Rows,
+    sheet::Sheet,
+};
 use foldhash::{HashMap, HashSet};
 use std::cell::{Cell, OnceCell};
 use tidewater_program::label_fault;
@@ -89,7 +92,7 @@ impl Axis<'_> {
     }
 
     /// With columns out of place the label could be an amount, so only a plain name is quoted.
-    fn unknown(&self, label: &str) -> String {
+    fn unknown(&self, label: &str, is_in_place: bool) -> String {
         let name = self.name;
         if let Positions::Labelled(index) = &self.positions
             && let Some(twin) = index.lookalike(label)
@@ -105,7 +108,12 @@ impl Axis<'_> {
         let plain = (letters > 3 || label.starts_with(char::is_alphabetic))
             && (label.chars().all(|c| c.is_alphanumeric() || "-_/:".contains(c))
                 || !label.contains(char::is_numeric));
-        let quoted = if plain { format!(" {label:?}") } else { String::new() };
+        // `USD1234` is an amount, and `R1234` may be one unless the row has its amount elsewhere.
+        let mut words = label.split(|c: char| !c.is_alphabetic());
+        let may_be_amount = label.contains(char::is_numeric)
+            && letters <= 5
+            && (!is_in_place || words.any(is_currency));
+        let quoted = if plain && !may_be_amount { format!(" {label:?}") } else { String::new() };
         if let Positions::Labelled(index) = &self.positions
             && index.has_padded(label)
         {
@@ -171,7 +179,8 @@ impl<'a> Keys<'a> {
         }
         let (axis, column) =
             self.unknown(rows).next().unwrap_or((&self.axes[0], self.first_column));
-        Err(rows.error(axis.unknown(new_label(rows, column, axis.name)?)))
+        let is_in_place = decimal::is_number(rows.field(rows.sheet.places.len() - 1));
+        Err(rows.error(axis.unknown(new_label(rows, column, axis.name)?, is_in_place)))
     }
 
     /// The axes that lack the current row's label, each with its column.

@@ -1,67 +1,34 @@
-//! Refuses tables that parse well and would still give a wrong sum.
+//! Refuses amounts of several dates or in several currencies, which parse well and do not add up.
+
+pub(crate) mod days;
+pub(crate) mod names;
 
 use crate::{
     Error,
-    decimal::is_number,
     rows::Rows,
-    sheet::{SEPARATORS, Sheet},
+    sheet::{Sheet, fold},
 };
+use days::{Moment, is_same_day};
+use names::{
+    currency_in, date_rank, is_currency, is_missing, is_motley, is_own_date, names_currencies,
+    names_the_base,
+};
+use std::collections::{BTreeMap, BTreeSet};
 
-/// The codes of the currencies that are much traded. A column of them is known under any name.
-const CURRENCIES: &str = "AED ARS AUD BGN BRL CAD CHF CLP CNH CNY COP CZK DKK EGP EUR GBP HKD HUF \
-    IDR ILS INR ISK JPY KRW KWD MXN MYR NGN NOK NZD PEN PHP PLN QAR RON RUB SAR SEK SGD THB TRY \
-    TWD UAH USD VND ZAR";
-/// What the date of a whole book is called. A trade's own dates, such as its maturity, are not.
-const DATES: &str = "date day asof asat businessday cob eod period snapshot datum stichtag fecha";
-/// Words that make such a name when `date` follows.
-const DATED: &str = "asof asat balance business close closing cob data eod exposure extract \
-    position ref reference report reporting risk run snapshot val valuation";
-
-/// Refuses a row of data above the header, where sorting or joining files puts it. Anything else
-/// there is a title or the details of an export.
-pub(crate) fn check_above(sheet: &Sheet, is_data: impl Fn(&Rows) -> bool) -> Result<(), Error> {
-    let mut start = 0;
-    // Line by line, since a title may hold a lone quote.
-    for line in sheet.text.content[..sheet.header.start].split_inclusive(['\n', '\r']) {
-        let span = start..start + line.len();
-        start = span.end;
-        for separator in SEPARATORS.into_iter().filter(|_| !line.trim().is_empty()) {
-            let mut rows = Rows::new(sheet, span.clone(), separator);
-            let has_row = rows.next_record()?;
-            if has_row && is_data(&rows) {
-                return Err(rows.error(format!(
-                    "this looks like a row of data, but the header is on line {}; \
-                     move the header above it, or remove it",
-                    sheet.text.line(sheet.header.start)
-                )));
-            }
-        }
-    }
-    Ok(())
-}
-
-impl Rows<'_> {
-    /// Whether this row has the header's width, and something in each wanted column.
-    pub fn fills_the_header(&self) -> bool {
-        let filled = |column| !self.field(column).is_empty();
-        self.width() >= self.sheet.named
-            && (self.sheet.named..self.width()).all(|place| self.at(place).is_empty())
-            && (0..self.sheet.places.len()).all(filled)
-    }
-
-    /// Whether any of this row's fields is a number.
-    pub fn has_number(&self) -> bool {
-        (0..self.width()).any(|place| is_number(self.at(place)))
-    }
-}
+/// How many other values are told apart in a column that may hold currencies.
+const MAX_OTHERS: usize = 8;
 
 /// What an input's files say of all its amounts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Traits {
-    /// Their currency, in capitals.
+    /// Their currency, in capitals. Where columns name several, all of those.
     pub currency: Option<String>,
-    /// The value in each known column of reporting dates.
-    pub dates: Vec<String>,
+    /// Their reporting date, from the column that most surely holds it.
+    pub date: Option<String>,
+    /// That column's name.
+    date_column: String,
+    /// The one value of each column of dates or currencies, by its name.
+    columns: BTreeMap<String, (Role, String)>,
 }
 
 impl Traits {
@@ -73,87 +40,174 @@ impl Traits {
                  column with --ignore if they do add up"
             )
         };
-        if self.currency.as_ref().zip(other.currency.as_ref()).is_some_and(|(a, b)| a != b) {
+        for (name, (role, value)) in &other.columns {
+            if self.columns.get(name).is_some_and(|(_, own)| !is_same_day(own, value)) {
+                let what = if *role == Role::Date { "date" } else { "currency" };
+                return Err(refusal(&format!("{what} under {name:?}")));
+            }
+        }
+        // One file may have more such columns than another, and so name more currencies.
+        let lacks =
+            |a: &str, b: &str| a.split('/').any(|code| !b.split('/').any(|own| own == code));
+        let currencies = self.currency.as_ref().zip(other.currency.as_ref());
+        if currencies.is_some_and(|(a, b)| lacks(a, b) && lacks(b, a)) {
             return Err(refusal("currency"));
         }
-        let [fewer, more] = match self.dates.len() <= other.dates.len() {
-            true => [&self.dates, &other.dates],
-            false => [&other.dates, &self.dates],
-        };
-        // One file may have more columns of dates than another, but those that both have must
-        // agree.
-        if !fewer.iter().all(|date| more.contains(date)) {
+        // A file that has the other's best column, and a better one, was compared above.
+        let shares_column = self.columns.contains_key(&other.date_column)
+            || other.columns.contains_key(&self.date_column);
+        let dates = self.date.as_ref().zip(other.date.as_ref());
+        if !shares_column && dates.is_some_and(|(a, b)| !is_same_day(a, b)) {
             return Err(refusal("date"));
         }
-        self.dates = more.clone();
-        self.currency = self.currency.take().or(other.currency);
+        let rank = |traits: &Self| date_rank(&traits.date_column).unwrap_or(usize::MAX);
+        if rank(&other) < rank(self) {
+            (self.date, self.date_column) = (other.date, other.date_column);
+        }
+        let named = [self.currency.take(), other.currency].into_iter().flatten();
+        self.currency = named.max_by_key(String::len);
+        self.columns.extend(other.columns);
         Ok(())
+    }
+
+    /// Whether a book has an earlier one's reporting date, given the dates noted of each.
+    ///
+    /// A note of an earlier release lists every date of its book. The reporting date is the first
+    /// of those days, since an export is run after it.
+    pub fn repeats_date(new: &[String], old: &[String]) -> bool {
+        let old = old.iter().min_by_key(|date| Moment::of(date).map(|moment| moment.day));
+        new.first().zip(old).is_some_and(|(new, old)| is_same_day(new, old))
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Role {
     Date,
     Currency,
-    /// A currency, if all its values turn out to be codes.
-    Unnamed,
 }
 
+/// A column that is not read.
+#[derive(Default)]
 struct Watched {
     place: usize,
-    role: Role,
+    /// What its name says that it holds.
+    named: Option<Role>,
+    may_be_dates: bool,
+    may_be_currencies: bool,
+    /// Its values are named after all sorts of things, and currencies may be among those.
+    is_motley: bool,
     /// The first value, and where its row is.
     first: Option<(String, usize)>,
     /// Where the first row with another value is.
     other: Option<usize>,
+    /// The latest value, and what it could be.
+    latest: (String, Option<Role>),
+    /// The rows with a value, and those with a date and with a currency's code.
+    filled: u64,
+    dates: u64,
+    coded: u64,
+    codes: BTreeSet<String>,
+    /// Some of the values that are no such code.
+    others: BTreeSet<String>,
+}
+
+impl Watched {
+    fn note(&mut self, value: &str, offset: usize) {
+        if value != self.latest.0 {
+            self.meet(value, offset);
+        }
+        self.filled += u64::from(!is_missing(value));
+        self.dates += u64::from(self.latest.1 == Some(Role::Date));
+        self.coded += u64::from(self.latest.1 == Some(Role::Currency));
+    }
+
+    /// Takes in a value that differs from the row above's.
+    fn meet(&mut self, value: &str, offset: usize) {
+        let (first, _) = self.first.get_or_insert_with(|| (value.to_owned(), offset));
+        if self.other.is_none() && !is_same_day(first, value) {
+            self.other = Some(offset);
+        }
+        value.clone_into(&mut self.latest.0);
+        // `Ron` is a trader.
+        let is_one_case = || value == value.to_uppercase() || value == value.to_lowercase();
+        self.latest.1 = if self.may_be_currencies && is_currency(value) && is_one_case() {
+            self.codes.insert(value.to_uppercase());
+            Some(Role::Currency)
+        } else {
+            if self.others.len() < MAX_OTHERS && !is_missing(value) {
+                self.others.insert(value.to_owned());
+            }
+            (self.may_be_dates && Moment::of(value).is_some()).then_some(Role::Date)
+        };
+    }
+
+    /// What the column holds, by its name or else by most of its values.
+    fn role(&self) -> Option<Role> {
+        let is_half = |count: u64| count > 0 && 2 * count >= self.filled;
+        let has_most_codes = self.codes.len() > self.others.len() && self.others.len() < MAX_OTHERS;
+        let has_codes =
+            (is_half(self.coded) || has_most_codes) && (!self.is_motley || self.others.is_empty());
+        self.named
+            .or(is_half(self.dates).then_some(Role::Date))
+            .or(has_codes.then_some(Role::Currency))
+    }
 }
 
 /// Watches the columns that are not read for amounts in several currencies or of several dates.
 pub(crate) struct Mixture<'a> {
     sheet: &'a Sheet<'a>,
     columns: Vec<Watched>,
+    /// The currency in the name of the amounts' column.
+    unit: Option<String>,
 }
 
 impl<'a> Mixture<'a> {
     /// The amounts are in the sheet's last wanted column.
     pub fn new(sheet: &'a Sheet) -> Self {
-        let amounts = sheet.places.last().into_iter().flatten();
-        let converted = amounts.map(|place| &sheet.fields[*place]).any(|name| names_a_unit(name));
+        let amounts = || sheet.places.last().into_iter().flatten().map(|at| &sheet.fields[*at]);
+        let unit = amounts().find_map(|name| currency_in(name));
+        let is_converted = unit.is_some() || amounts().any(|name| names_the_base(name));
         let columns = sheet.unread().filter_map(|(place, name)| {
-            let role = role(name);
-            let watched = Watched { place, role, first: None, other: None };
-            (role == Role::Date || !converted).then_some(watched)
+            let named = (date_rank(name).map(|_| Role::Date))
+                .or((!is_converted && names_currencies(name)).then_some(Role::Currency));
+            let may_be_dates = named.is_none() && !is_own_date(name);
+            let may_be_currencies = named.is_none() && !is_converted;
+            let watched = Watched {
+                place,
+                named,
+                may_be_dates,
+                may_be_currencies,
+                is_motley: is_motley(name),
+                ..Watched::default()
+            };
+            (named.is_some() || may_be_dates || may_be_currencies).then_some(watched)
         });
-        Self { sheet, columns: columns.collect() }
+        Self { sheet, columns: columns.collect(), unit }
     }
 
-    pub fn note(&mut self, rows: &Rows) {
-        self.columns.retain_mut(|column| {
+    pub fn note(&mut self, rows: &Rows) -> Result<(), Error> {
+        for column in &mut self.columns {
+            if column.named.is_some() {
+                rows.check_calculated(column.place)?;
+            }
             let value = rows.at(column.place);
-            let value = if column.role == Role::Date { without_time(value) } else { value };
-            if value.is_empty()
-                || column.first.as_ref().is_some_and(|(first, _)| first.eq_ignore_ascii_case(value))
-            {
-                return true;
+            if !value.is_empty() {
+                column.note(value, rows.offset);
             }
-            match column.first {
-                None => column.first = Some((value.to_owned(), rows.offset)),
-                Some(_) => column.other = column.other.or(Some(rows.offset)),
-            }
-            column.role != Role::Unnamed || is_currency(value)
-        });
+        }
+        Ok(())
     }
 
     /// The values are not quoted: with columns out of place, they could be amounts.
     pub fn check(self, amount: &str) -> Result<Traits, Error> {
         let text = self.sheet.text;
         let faults = self.columns.iter().filter_map(|column| {
-            let other = column.other?;
+            let (role, other) = column.role().zip(column.other)?;
             let first = text.line(column.first.as_ref()?.1);
             let name = &self.sheet.fields[column.place];
-            let (mixed, way_out) = match column.role {
+            let (mixed, way_out) = match role {
                 Role::Date => ("of several dates", format!("keep one with --where '{name}=DATE'")),
-                _ => (
+                Role::Currency => (
                     "in several currencies",
                     format!("take a converted column with --column {amount}=NAME"),
                 ),
@@ -164,68 +218,33 @@ impl<'a> Mixture<'a> {
             );
             Some(text.error(other, cause))
         });
-        Error::any(faults.collect())?;
+        Error::any(faults.take(crate::MAX_ERRORS).collect())?;
         Ok(self.traits())
     }
 
     fn traits(&self) -> Traits {
-        let values = |is_date: bool| {
-            let columns =
-                self.columns.iter().filter(move |own| (own.role == Role::Date) == is_date);
-            columns.filter_map(|column| Some(column.first.as_ref()?.0.to_uppercase()))
-        };
-        let amounts = self.sheet.places.last().into_iter().flatten();
-        let mut named = amounts.flat_map(|place| words(&self.sheet.fields[*place]));
-        let unit = named.find_map(|word| {
-            let ending = word.strip_prefix("amount").unwrap_or(&word);
-            is_currency(ending).then(|| ending.to_uppercase())
-        });
-        Traits { currency: unit.or(values(false).next()), dates: values(true).collect() }
+        let mut traits = Traits::default();
+        let mut best_date = usize::MAX;
+        // The codes of the columns that are named as currencies, as the base one, and otherwise.
+        let mut codes: [BTreeSet<String>; 3] = Default::default();
+        for column in &self.columns {
+            let Some((role, (value, _))) = column.role().zip(column.first.as_ref()) else {
+                continue;
+            };
+            let name = &self.sheet.fields[column.place];
+            let value = value.to_uppercase();
+            if let Some(rank) = date_rank(name).filter(|rank| *rank < best_date) {
+                best_date = rank;
+                (traits.date, traits.date_column) = (Some(value.clone()), fold(name));
+            }
+            if role == Role::Currency {
+                let kind = column.named.map_or(2, |_| usize::from(names_the_base(name)));
+                codes[kind].insert(value.clone());
+            }
+            traits.columns.insert(fold(name), (role, value));
+        }
+        let surest = codes.into_iter().find(|codes| !codes.is_empty());
+        traits.currency = self.unit.clone().or(surest.map(|codes| Vec::from_iter(codes).join("/")));
+        traits
     }
-}
-
-fn role(name: &str) -> Role {
-    let words = words(name);
-    let whole = words.concat();
-    let stem = ["date", "dt", "time", "timestamp"].iter().find_map(|end| whole.strip_suffix(end));
-    let currency = whole.contains("currency")
-        || words.iter().any(|word| matches!(&**word, "ccy" | "cur" | "curr"));
-    if DATES.split(' ').any(|date| date == whole) || DATED.split(' ').any(|s| Some(s) == stem) {
-        Role::Date
-    } else if currency && !whole.contains("pair") {
-        Role::Currency
-    } else {
-        Role::Unnamed
-    }
-}
-
-/// `AmountUSD` and `amount_base` are in one currency, whatever the trades were in.
-fn names_a_unit(name: &str) -> bool {
-    let unit = |word: &String| {
-        let ending = word.strip_prefix("amount").unwrap_or(word);
-        is_currency(ending) || matches!(ending, "base" | "reporting" | "converted")
-    };
-    words(name).iter().any(unit)
-}
-
-fn is_currency(text: &str) -> bool {
-    text.len() == 3 && CURRENCIES.split(' ').any(|code| code.eq_ignore_ascii_case(text))
-}
-
-/// The words of `AmountUSD`, `amount (usd)` or `amount_usd`, in lower case.
-fn words(name: &str) -> Vec<String> {
-    let mut spaced = String::new();
-    let mut after_lower = false;
-    for c in name.chars() {
-        spaced.extend((after_lower && c.is_uppercase()).then_some(' '));
-        spaced.extend(c.to_lowercase());
-        after_lower = c.is_lowercase();
-    }
-    spaced.split(|c: char| !c.is_alphanumeric()).filter(|w| !w.is_empty()).map(Into::into).collect()
-}
-
-/// An export that runs for a while stamps its rows with several times of one day.
-pub(crate) fn without_time(moment: &str) -> &str {
-    let Some((before, _)) = moment.split_once(':') else { return moment };
-    before.rsplit_once([' ', 'T']).map_or(moment, |(day, _)| day)
 }

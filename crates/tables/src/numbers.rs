@@ -106,15 +106,22 @@ impl<'a> Numbers<'a> {
     /// A spreadsheet's arithmetic leaves dust, as in `1000000.1 - 1000000`, which it does not show.
     fn read_stored(&self, text: &str) -> Result<Unrounded, Flaw> {
         let value = self.parse(text, DecimalMark::Point);
-        if value != Err(Flaw::TooPrecise) {
+        let has_more_places = value.map_or_else(|flaw| flaw == Flaw::TooPrecise, |v| v.rest != 0);
+        let Some(number) = has_more_places.then(|| text.parse::<f64>().ok()).flatten() else {
             return value;
-        }
-        let Ok(number) = text.parse::<f64>() else { return value };
-        let shown = format!("{number:.*}", self.scale as usize);
+        };
+        let without_dust = |places: u32, dust: f64| {
+            let shown = format!("{number:.*}", places as usize);
+            let is_dust = shown.parse().is_ok_and(|shown: f64| (shown - number).abs() < dust);
+            is_dust.then(|| self.parse(&shown, DecimalMark::Point))
+        };
         // A millionth, or less where that would be over a ten-thousandth of the last place.
         let dust = 10f64.powi(-(self.scale.max(2) as i32) - 4);
-        let is_dust = shown.parse().is_ok_and(|shown: f64| (shown - number).abs() < dust);
-        if is_dust { self.parse(&shown, DecimalMark::Point) } else { value }
+        // Dust would also tip a half, or parts of a cent that add up to a whole one.
+        without_dust(self.scale, dust)
+            .or_else(|| without_dust(self.scale + 1, dust))
+            .or_else(|| without_dust(self.scale + 3, dust / 100.0))
+            .unwrap_or(value)
     }
 
     /// Whether a number such as `1.500` or `1,500` may be meant in two ways.

@@ -3,10 +3,11 @@
 use crate::{
     Error, Field, Grid,
     keys::new_label,
-    mixture::check_above,
+    rows::Rows,
+    sheet::outside::{check_above, check_unread},
     sheet::{Text, find},
 };
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ptr};
 use tidewater_base::PublicKey;
 use tidewater_program::{FILER_AXIS, Filer, Job, limits::MAX_SEATS};
 
@@ -15,7 +16,12 @@ pub(crate) const COLUMNS: [&str; 2] = [FILER_AXIS, "key"];
 pub(crate) fn read(texts: &[Text]) -> Result<Vec<Filer>, Error> {
     const REPEATED: &str = "an earlier row has this filer's name or key";
     let sheet = find(texts, &COLUMNS)?;
-    check_above(&sheet, |rows| rows.field(1).parse::<PublicKey>().is_ok())?;
+    let has_key =
+        |rows: &Rows| (0..rows.width()).any(|at| rows.at(at).parse::<PublicKey>().is_ok());
+    check_above(&sheet, has_key)?;
+    for other in texts.iter().filter(|text| text.sheet.is_some() && !ptr::eq(*text, sheet.text)) {
+        check_unread(&sheet, other, has_key)?;
+    }
     let mut names = BTreeSet::new();
     let mut keys = BTreeSet::new();
     let mut register = Vec::new();

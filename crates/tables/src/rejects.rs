@@ -1,12 +1,17 @@
 //! The rows that a book sets aside, since the catalogue lacks their cells.
 
-use crate::{Field, Grid, to_csv};
+use crate::{Field, Grid, MAX_FILE_BYTES, to_csv};
 use tidewater_program::InputDeclaration;
+
+/// How many rows are turned into CSV at once. As CSV they take a tenth of the memory.
+const BATCH: usize = 4096;
 
 /// Rows that were set aside. They are as secret as the book.
 pub struct Rejects {
     /// Every input's axes and name, each once.
     columns: Vec<String>,
+    /// The earlier rows as CSV, without a header.
+    written: String,
     rows: Vec<Reject>,
 }
 
@@ -30,20 +35,37 @@ impl Rejects {
                 columns.push(name.clone());
             }
         }
-        Self { columns, rows: Vec::new() }
+        Self { columns, written: String::new(), rows: Vec::new() }
     }
 
     pub(crate) fn column(&self, name: &str) -> usize {
         self.columns.iter().position(|own| own == name).expect("every input's columns are listed")
     }
 
-    pub(crate) fn push(&mut self, row: Reject) {
+    /// Adds a row, and says whether all still fit in a file.
+    pub(crate) fn push(&mut self, row: Reject) -> bool {
+        if self.written.len() > MAX_FILE_BYTES {
+            return false;
+        }
         self.rows.push(row);
+        if self.rows.len() == BATCH {
+            self.written += &self.batch().1;
+            self.rows.clear();
+        }
+        true
+    }
+
+    /// The header and the latest rows, as CSV.
+    fn batch(&self) -> (String, String) {
+        let mut header = String::from_utf8(to_csv(self)).expect("its fields are text");
+        let rows = header.split_off(header.find('\n').map_or(0, |end| end + 1));
+        (header, rows)
     }
 
     /// The rows in the columns of a clean book, and then the file and line of each.
     pub fn to_csv(&self) -> String {
-        String::from_utf8(to_csv(self)).expect("its fields are text")
+        let (header, latest) = self.batch();
+        header + &self.written + &latest
     }
 }
 

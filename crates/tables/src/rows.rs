@@ -1,8 +1,12 @@
-//! Walks a table's rows, and refuses those whose fields cannot be trusted to be in place.
+//! Walks a table's rows.
+
+mod omitted;
+mod shape;
+
+pub(crate) use shape::ends_in_quotes;
 
 use crate::{
-    Error, MAX_ERRORS, cells::FieldKind, decimal::is_number, filter::Filter, sheet::Sheet,
-    source::line_ends,
+    Error, MAX_ERRORS, cells::FieldKind, decimal::is_number, sheet::Sheet, source::line_ends,
 };
 use csv::{ReaderBuilder, StringRecord};
 use std::{
@@ -12,10 +16,9 @@ use std::{
 
 /// The longest row. The CSV reader takes eight bytes of memory for each field.
 pub const MAX_ROW_BYTES: usize = 1 << 20;
-/// The most notices below a table.
-const MAX_FOOTER_LINES: usize = 50;
-/// Text of this many words is taken for a sentence, and not for an identifier.
-const NOTICE_WORDS: usize = 5;
+
+/// Knows a table's labels, if they are known beforehand.
+type IsLabel<'a> = Option<&'a dyn Fn(&str) -> bool>;
 
 pub(crate) fn reader<R: Read>(text: R, separator: u8) -> csv::Reader<R> {
     ReaderBuilder::new().has_headers(false).flexible(true).delimiter(separator).from_reader(text)
@@ -49,9 +52,14 @@ pub(crate) struct Rows<'a> {
     joined: Vec<String>,
     /// Where the current row starts.
     pub offset: usize,
+    /// In a workbook, the row at that offset.
+    offset_row: usize,
     /// How many rows the filters have left out.
     pub left_out: u64,
-    first_width: Option<usize>,
+    /// How many notices are below the table.
+    pub notices: u64,
+    /// The width that all rows must have if any is padded, and the row that set it.
+    first_width: Option<(usize, usize)>,
     /// Nothing below this row can be told apart.
     lost: bool,
 }
@@ -59,10 +67,16 @@ pub(crate) struct Rows<'a> {
 impl<'a> Rows<'a> {
     pub fn new(sheet: &'a Sheet<'a>, span: Range<usize>, separator: u8) -> Self {
         let above = sheet.text.sheet.as_ref().map(|_| &sheet.text.content[..span.start]);
+        Self::starting_at(sheet, span, separator, above.map_or(0, line_ends))
+    }
+
+    fn starting_at(sheet: &'a Sheet<'a>, span: Range<usize>, separator: u8, row: usize) -> Self {
         Self {
             sheet,
             start: span.start,
-            first_row: above.map_or(0, line_ends),
+            first_row: row,
+            offset_row: row,
+            notices: 0,
             kinds: &[],
             reader: reader(sheet.text.content[span].as_bytes().take(0), separator),
             record: StringRecord::new(),
@@ -90,7 +104,7 @@ impl<'a> Rows<'a> {
 
     fn walk(
         &mut self,
-        is_label: Option<&dyn Fn(&str) -> bool>,
+        is_label: IsLabel,
         mut visit: impl FnMut(&Self) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let mut faults = Vec::new();
@@ -98,7 +112,10 @@ impl<'a> Rows<'a> {
         while faults.len() < MAX_ERRORS {
             let outcome = match self.next_record() {
                 Ok(false) => break,
-                Ok(true) if self.starts_the_footer(is_label) => break,
+                Ok(true) if let Some(notices) = self.footer(is_label) => {
+                    self.notices = notices;
+                    break;
+                }
                 Ok(true) => self.check_row(),
                 Err(fault) => Err(fault),
             };
@@ -107,6 +124,7 @@ impl<'a> Rows<'a> {
                 self.left_out += 1;
                 continue;
             }
+            let outcome = outcome.and_then(|()| self.check_second_header(true));
             faults.extend(outcome.and_then(|()| visit(self)).err());
             kept = true;
         }
@@ -134,93 +152,11 @@ impl<'a> Rows<'a> {
         self.sheet.filters.iter().all(|filter| filter.keeps(self.at(filter.place)))
     }
 
-    fn check_row(&mut self) -> Result<(), Error> {
-        if self.sheet.text.sheet.is_none() {
-            self.check_quotes().inspect_err(|_| self.lost = true)?;
-            return self.check_width();
-        }
-        // A workbook's fields cannot shift, and a formula does not matter in a row that is left out.
-        let is_known = |filter: &&Filter| self.kind_at(filter.place) != FieldKind::Uncalculated;
-        let mut known = self.sheet.filters.iter().filter(is_known);
-        match self.uncalculated() {
-            Some(place) if known.all(|filter| filter.keeps(self.at(filter.place))) => Err(self
-                .error(format!(
-                    "the column {:?} has a formula that was never calculated; open and save the \
-                     workbook in a spreadsheet, or write values",
-                    self.sheet.fields[place]
-                ))),
-            _ => Ok(()),
-        }
-    }
-
-    /// The first column that is used, and has a formula without a result.
-    fn uncalculated(&self) -> Option<usize> {
-        self.sheet.used_places().find(|place| self.kind_at(*place) == FieldKind::Uncalculated)
-    }
-
-    /// Exports often give a date or a desk only on its first row. The others must not be dropped.
-    fn check_left_out(&self, is_label: Option<&dyn Fn(&str) -> bool>) -> Result<(), Error> {
-        let is_blank = |filter: &Filter| !filter.drops_blanks && self.at(filter.place).is_empty();
-        let mut unmet = self.sheet.filters.iter().filter(|own| !own.keeps(self.at(own.place)));
-        let Some(first) = unmet.next().filter(|first| is_blank(first)) else { return Ok(()) };
-        let mut fields = (0..self.sheet.places.len()).map(|column| self.field(column));
-        let has_value = fields.next_back().is_some_and(|value| !value.is_empty());
-        let has_labels = fields.all(|field| is_label.map_or(!field.is_empty(), |is| is(field)));
-        if !(unmet.all(is_blank) && has_value && has_labels) {
-            return Ok(());
-        }
-        let name = &self.sheet.fields[first.place];
-        Err(self.error(format!(
-            "the column {name:?} is blank, so --where cannot tell whether this row belongs; fill \
-             it in, or give --ignore '{name}' to leave such rows out"
-        )))
-    }
-
-    /// Whether only notices follow from here on, set apart by a blank line.
-    fn starts_the_footer(&self, is_label: Option<&dyn Fn(&str) -> bool>) -> bool {
-        if !self.is_notice(is_label) {
-            return false;
-        }
-        let content = &self.sheet.text.content;
-        let is_filler = |c: char| c.is_whitespace() || c == char::from(self.sheet.separator);
-        let gap_start = content[..self.offset].trim_end_matches(is_filler).len();
-        let gap_end = content.len() - content[self.offset..].trim_start_matches(is_filler).len();
-        // One line end closes the row above, and a second makes a blank line.
-        if line_ends(&content[gap_start..gap_end]) < 2 {
-            return false;
-        }
-        let mut below = Rows::new(self.sheet, self.offset..content.len(), self.sheet.separator);
-        for _ in 0..MAX_FOOTER_LINES {
-            match below.next_record() {
-                Ok(true) if below.is_notice(is_label) && below.check_quotes().is_ok() => {}
-                other => return other == Ok(false),
-            }
-        }
-        false
-    }
-
-    /// Whether the row is a single field of words. One that has a label or ends with a number
-    /// could be a row of data that has lost its separator, or has another.
-    fn is_notice(&self, is_label: Option<&dyn Fn(&str) -> bool>) -> bool {
-        let mut filled = self.record.iter().filter(|field| !field.is_empty());
-        let (Some(text), None) = (filled.next(), filled.next()) else { return false };
-        let text = unquote(text);
-        let words: Vec<_> = text.split([' ', ',', ';', '\t', '|']).collect();
-        let is_prose = match is_label {
-            Some(is_label) => {
-                let fields = text.split([',', ';', '\t', '|']).map(str::trim);
-                words.len() > 1 && !fields.chain([text, words[0]]).any(is_label)
-            }
-            None => words.len() >= NOTICE_WORDS,
-        };
-        let ends_in_amount = words.len() < NOTICE_WORDS && is_number(words[words.len() - 1]);
-        self.sheet.places.len() > 1 && is_prose && !ends_in_amount && !is_number(text)
-    }
-
     /// Moves to the next row, whatever its shape.
     pub fn next_record(&mut self) -> Result<bool, Error> {
         while !self.lost {
             self.offset = self.position();
+            self.offset_row = self.first_row + self.reader.position().line() as usize - 1;
             self.reader.get_mut().set_limit(MAX_ROW_BYTES as u64);
             let read = self.reader.read_record(&mut self.record);
             if read.is_err() || self.reader.get_ref().limit() == 0 {
@@ -237,6 +173,8 @@ impl<'a> Rows<'a> {
                 // The reader is now on the next line, and counts from 1.
                 let row = self.first_row + self.reader.position().line() as usize - 2;
                 self.kinds = self.sheet.text.kinds.of_row(row);
+            } else {
+                self.mend_quotes();
             }
             let is_filled = self.record.iter().any(|field| !unquote(field).is_empty());
             if is_filled || self.uncalculated().is_some() {
@@ -289,69 +227,25 @@ impl<'a> Rows<'a> {
         self.record.len()
     }
 
+    /// Whether this row has the header's width, and something in each wanted column. A workbook's
+    /// row ends with its last cell.
+    pub fn fills_the_header(&self) -> bool {
+        let filled = |column| !self.field(column).is_empty();
+        (self.width() >= self.sheet.named || self.sheet.text.sheet.is_some())
+            && (self.sheet.named..self.width()).all(|place| self.at(place).is_empty())
+            && (0..self.sheet.places.len()).all(filled)
+    }
+
+    /// Whether any of this row's fields is a number.
+    pub fn has_number(&self) -> bool {
+        (0..self.width()).any(|place| is_number(self.at(place)))
+    }
+
     pub fn error(&self, cause: impl Into<String>) -> Error {
         self.sheet.text.error(self.offset, cause)
     }
 
     fn position(&self) -> usize {
         self.start + self.reader.position().byte() as usize
-    }
-
-    /// The reader forgives a stray quote by swallowing the rows after it, which would lose them.
-    fn check_quotes(&self) -> Result<(), Error> {
-        let spans_lines = |field: &&str| memchr::memchr2(b'\n', b'\r', field.as_bytes()).is_some();
-        if !spans_lines(&self.record.as_slice()) {
-            return Ok(());
-        }
-        let whole = &self.sheet.text.content[self.offset..self.position()];
-        let mut rest = whole;
-        for field in self.record.iter().filter(spans_lines) {
-            let quoted = format!("\"{}\"", field.replace('"', "\"\""));
-            let closed = rest.split_once(&quoted);
-            rest = closed.ok_or_else(|| self.error("a quote opens here and is not closed"))?.1;
-        }
-        // Two ditto marks, or two inch signs, close each other.
-        if whole.split(['\n', '\r']).filter(|line| self.is_like_this_row(line)).count() > 1 {
-            return Err(self.error(
-                "a quote opens here and takes in what looks like another row; \
-                 remove it, or write a quote in a field as \"\"\"\"",
-            ));
-        }
-        Ok(())
-    }
-
-    /// Whether a line has the header's fields, with a number wherever the current row wants one.
-    fn is_like_this_row(&self, line: &str) -> bool {
-        let fields: Vec<_> = line.split(char::from(self.sheet.separator)).collect();
-        let number = |place: usize| is_number(fields[place].trim().trim_matches('"'));
-        fields.len() >= self.sheet.named.max(2)
-            && self.sheet.places.iter().flatten().all(|&p| !is_number(self.at(p)) || number(p))
-    }
-
-    /// A row of another width has its fields under the wrong names.
-    fn check_width(&mut self) -> Result<(), Error> {
-        let named = self.sheet.named;
-        let width = self.sheet.fields.len();
-        let found = self.record.len();
-        let spills = self.record.iter().skip(named).any(|field| !field.trim().is_empty());
-        if found < named {
-            return Err(
-                self.error(format!("this row has only {found} of the header's {named} fields"))
-            );
-        }
-        // An export may pad all its rows with blank fields. A row that alone has more than the
-        // header has gained a separator.
-        if !spills {
-            self.first_width.get_or_insert(found);
-        }
-        if spills || (self.first_width != Some(found) && found > width) {
-            Err(self.error(format!(
-                "this row has {found} fields and the header has {named}; \
-                 put quotes around any value that contains {:?}",
-                char::from(self.sheet.separator)
-            )))
-        } else {
-            Ok(())
-        }
     }
 }

@@ -1,11 +1,14 @@
 //! Finds the table in a file as a spreadsheet or ledger saved it.
 
+pub(crate) mod outside;
+
 use crate::{
-    Error, Reading, Source,
-    cells::{FieldKinds, LINE_BREAK},
+    Error, MAX_FILE_BYTES, Reading, Source,
+    cells::{FieldKind, FieldKinds, LINE_BREAK},
+    decimal::is_number,
     filter::Filter,
-    rows::{Rows, reader, unquote},
-    source::line_at,
+    rows::{Rows, ends_in_quotes, reader, unquote},
+    source::{line_at, line_ends},
     workbook::{self, SheetText},
 };
 use std::{borrow::Cow, ops::Range};
@@ -14,6 +17,8 @@ use std::{borrow::Cow, ops::Range};
 const MAX_HEADER_LINE: usize = 50;
 /// The longest line that is tried as a header.
 const MAX_HEADER_BYTES: usize = 64 << 10;
+/// The most further lines that one header takes.
+const MAX_WRAPS: usize = 64;
 /// How many of a header's columns a refusal lists.
 const LISTED_COLUMNS: usize = 30;
 pub(crate) const SEPARATORS: [u8; 4] = *b",;\t|";
@@ -38,6 +43,7 @@ struct HeaderLine {
 /// Decodes files, and checks that their options name only these columns.
 pub(crate) fn decode<'a>(files: &'a [Source], columns: &[&str]) -> Result<Vec<Text<'a>>, Error> {
     let mut texts = Vec::new();
+    let mut unpacked = 0;
     for source in files {
         let known = |name: &&String| columns.iter().any(|column| fold(column) == fold(name));
         if let Some(name) = source.reading.columns.keys().find(|name| !known(name)) {
@@ -51,13 +57,36 @@ pub(crate) fn decode<'a>(files: &'a [Source], columns: &[&str]) -> Result<Vec<Te
                 content: text.into(),
                 kinds,
             };
-            texts.extend(workbook::sheets(source)?.into_iter().map(text));
+            let (sheets, len) = workbook::sheets(source)?;
+            unpacked += len;
+            texts.extend(sheets.into_iter().map(text));
         } else {
-            let content = source.text()?;
+            let content = with_plain_ends(source.text()?);
+            unpacked += content.len();
             texts.push(Text { source, sheet: None, content, kinds: FieldKinds::default() });
+        }
+        // All are held at once, and a small request can bring any number of packed files.
+        if unpacked > MAX_FILE_BYTES && files.len() > 1 {
+            let limit = MAX_FILE_BYTES >> 20;
+            return Err(
+                source.error(format!("takes the files over their limit of {limit} MiB in all"))
+            );
         }
     }
     Ok(texts)
+}
+
+/// Mainframes end a line with NEL, and DOS a file with Ctrl-Z. Where lines end in the usual way, a
+/// NEL is part of a field.
+fn with_plain_ends(mut text: Cow<str>) -> Cow<str> {
+    const ENDS: [char; 3] = ['\u{85}', '\u{2028}', '\u{2029}'];
+    if text.ends_with('\u{1a}') {
+        text = text.trim_end_matches('\u{1a}').to_owned().into();
+    }
+    if !text.trim_end().contains(['\n', '\r']) && text.contains(ENDS) {
+        text = text.replace(ENDS, "\n").into();
+    }
+    text
 }
 
 impl Text<'_> {
@@ -73,39 +102,92 @@ impl Text<'_> {
             let tried = |line: &str| !line.trim().is_empty() && line.len() <= MAX_HEADER_BYTES;
             spans.filter(move |(_, line)| tried(line)).take(MAX_HEADER_LINE)
         };
-        let hashed = lines().filter_map(|(span, line)| Some((span, line.strip_prefix('#')?)));
-        lines().chain(hashed).flat_map(|(span, line)| {
+        let hashed = lines().filter(|(_, line)| line.starts_with('#')).map(|(span, _)| (span, 1));
+        lines().map(|(span, _)| (span, 0)).chain(hashed).flat_map(move |(span, skipped)| {
             SEPARATORS.map(|separator| {
-                let record = reader(line.as_bytes(), separator).into_records().flatten().next();
-                let fields: Vec<_> = record.iter().flatten().map(unwrapped).collect();
+                let start = span.start + skipped;
+                let end = self.wrapped_end(start..span.end, separator).unwrap_or(span.end);
+                let fields = fields_of(&self.content[start..end], separator);
                 let names = fields.iter().map(|field: &String| fold(field)).collect();
-                HeaderLine { line: span.clone(), separator, fields, names }
+                HeaderLine { line: span.start..end, separator, fields, names }
             })
         })
+    }
+
+    /// Where a header ends whose quoted names go on in further lines. A line with a number may be
+    /// a row that a stray quote would swallow.
+    fn wrapped_end(&self, mut span: Range<usize>, separator: u8) -> Option<usize> {
+        let mut lines = self.content[span.end..].split_inclusive(['\n', '\r']).take(MAX_WRAPS);
+        while ends_in_quotes(&self.content[span.clone()], separator) {
+            let line = lines.next().filter(|line| span.len() + line.len() <= MAX_HEADER_BYTES)?;
+            // A name may end in a year.
+            let rest = line.split_once('"').filter(|(end, _)| !end.contains(char::from(separator)));
+            let mut pieces = rest.map_or(line, |(_, rest)| rest).split(char::from(separator));
+            if pieces.any(|piece| is_number(piece.trim().trim_matches('"'))) {
+                return None;
+            }
+            span.end += line.len();
+        }
+        Some(span.end)
+    }
+
+    /// Takes in the further rows of a workbook's header, into which the wanted names are merged down.
+    fn extend_header(&self, header: &mut HeaderLine, places: &[Vec<usize>]) {
+        // Its cells may reach further right than the header's.
+        header.fields.resize(header.fields.len().max(self.kinds.columns.len()), String::new());
+        let first = line_ends(&self.content[..header.line.end]);
+        let lines = self.content[header.line.end..].split_inclusive('\n');
+        for (row, line) in (first..).zip(lines).take(MAX_WRAPS) {
+            let is_copy = |at: usize| self.kinds.of_row(row).get(at) == Some(&FieldKind::Merged);
+            if !places.iter().flatten().all(|place| is_copy(*place)) {
+                break;
+            }
+            header.line.end += line.len();
+            for (place, own) in fields_of(line, b',').into_iter().enumerate() {
+                if !is_copy(place) {
+                    let name = &mut header.fields[place];
+                    *name = format!("{name} {own}").trim().to_owned();
+                }
+            }
+        }
+        header.names = header.fields.iter().map(|field| fold(field)).collect();
+    }
+
+    /// Whether it has a header with all of `columns`.
+    pub fn has_table(&self, columns: &[&str]) -> bool {
+        !matches!(self.find(columns), Ok(None))
+    }
+
+    /// Whether it is a table of this one column.
+    pub fn is_list_of(&self, column: &str) -> bool {
+        matches!(self.find(&[column]), Ok(Some(Sheet { named: 1, .. })))
     }
 
     /// The table whose header has all of `columns`, if there is one.
     fn find(&self, columns: &[&str]) -> Result<Option<Sheet<'_>>, Error> {
         let wanted = wanted(&self.source.reading, columns);
         let fits = |header: &HeaderLine| header.count(&wanted) == wanted.iter().flatten().count();
-        let Some(header) = self.headers().find(fits) else { return Ok(None) };
-        let place = |name: &str| {
+        let Some(mut header) = self.headers().find(fits) else { return Ok(None) };
+        let place = |header: &HeaderLine, name: &str| {
             let name = fold(name);
             let mut found = (0..header.names.len()).filter(|&place| header.names[place] == name);
             let first = found.next();
             let cause = || format!("two columns are named {name:?}; rename or remove one");
             found.next().map_or(Ok(first), |_| Err(self.error(header.line.start, cause())))
         };
-        let parts = |parts: &Vec<&str>| parts.iter().filter_map(|p| place(p).transpose()).collect();
+        let parts = |parts: &Vec<&str>| {
+            parts.iter().filter_map(|part| place(&header, part).transpose()).collect()
+        };
         let places: Vec<Vec<usize>> = wanted.iter().map(parts).collect::<Result<_, _>>()?;
+        if self.sheet.is_some() {
+            self.extend_header(&mut header, &places);
+        }
         let reading = &self.source.reading;
         let mut filters = Vec::new();
         for (name, value) in &reading.filters {
-            filters.extend(place(name)?.map(|place| Filter {
-                place,
-                value: value.trim(),
-                is_exact: places.iter().flatten().any(|read| *read == place),
-                drops_blanks: ignores(reading, name),
+            filters.extend(place(&header, name)?.map(|place| {
+                let is_read = places.iter().flatten().any(|read| *read == place);
+                Filter::new(place, name, value.trim(), is_read, ignores(reading, name))
             }));
         }
         if reading.negate.len() > 1 {
@@ -113,7 +195,7 @@ impl Text<'_> {
         }
         let mut negated = None;
         if let Some((name, value)) = reading.negate.first_key_value() {
-            negated = place(name)?.map(|place| (place, value.trim()));
+            negated = place(&header, name)?.map(|place| (place, value.trim()));
         }
         let HeaderLine { line, separator, fields, names } = header;
         let named = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
@@ -138,10 +220,15 @@ impl Text<'_> {
     }
 }
 
+fn fields_of(header: &str, separator: u8) -> Vec<String> {
+    let record = reader(header.as_bytes(), separator).into_records().flatten().next();
+    record.iter().flatten().map(unwrapped).collect()
+}
+
 /// A header's field on one line, however a spreadsheet wraps it.
 fn unwrapped(field: &str) -> String {
-    let lines = unquote(field).split(LINE_BREAK).map(str::trim).filter(|line| !line.is_empty());
-    lines.collect::<Vec<_>>().join(" ")
+    let lines = unquote(field).split([LINE_BREAK, '\n', '\r']).map(str::trim);
+    lines.filter(|line| !line.is_empty()).collect::<Vec<_>>().join(" ")
 }
 
 fn ignores(reading: &Reading, column: &str) -> bool {
@@ -204,7 +291,7 @@ fn no_header(texts: &[Text], columns: &[&str]) -> Error {
         let lines = text.headers().filter(|header| header.fields.len() > 1).map(|header| {
             let count = header.count(&wanted);
             let plain = header.fields.iter().filter(|f| is_word(f) || (count > 0 && is_name(f)));
-            (count, plain.cloned().collect::<Vec<_>>(), header.fields.len())
+            (count, plain.map(|name| without_digits(name)).collect::<Vec<_>>(), header.fields.len())
         });
         let lines = lines.filter(|(count, names, all)| *count > 0 || names.len() == *all);
         lines.min_by_key(|(count, names, _)| std::cmp::Reverse((*count, names.len())))
@@ -223,6 +310,14 @@ fn no_header(texts: &[Text], columns: &[&str]) -> Error {
         found.unwrap_or_default()
     );
     Error::in_all(texts, cause)
+}
+
+/// A name may have run into an amount, as in `cell900.25`, or be a total such as `USD 900.25`.
+fn without_digits(name: &str) -> String {
+    match name.split_once(char::is_numeric) {
+        Some((start, _)) => format!("{start}\u{2026}"),
+        None => name.to_owned(),
+    }
 }
 
 /// Refuses a filter or a side that applies to none of the tables read, since it would do nothing.
@@ -294,7 +389,8 @@ impl Sheet<'_> {
     pub fn unread(&self) -> impl Iterator<Item = (usize, &str)> {
         let is_read = |place: usize| self.places.iter().flatten().any(|read| *read == place);
         let columns = self.fields.iter().map(String::as_str).enumerate();
-        columns.filter(move |(place, name)| !is_read(*place) && !self.ignores(name))
+        let is_empty = |place: usize| self.text.kinds.columns.get(place) == Some(&false);
+        columns.filter(move |(at, name)| !is_read(*at) && !is_empty(*at) && !self.ignores(name))
     }
 
     /// The places of every column that decides what is read.
@@ -308,7 +404,7 @@ impl Sheet<'_> {
     pub fn continued_in<'b>(&self, text: &'b Text<'b>) -> Sheet<'b> {
         Sheet {
             text,
-            separator: self.separator,
+            separator: if text.sheet.is_some() { b',' } else { self.separator },
             header: 0..0,
             fields: self.fields.clone(),
             places: self.places.clone(),

@@ -19,6 +19,9 @@ pub struct Totals {
     /// The other rows, which `where` left out.
     #[serde(default)]
     pub left_out: u64,
+    /// The titles above a header and the notices below a table, in lines.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub passed_over: u64,
     /// The entries that are not zero, once rows have been added up.
     pub entries: u64,
     /// The sum of the entries, as an exact decimal.
@@ -34,6 +37,10 @@ pub struct Totals {
     /// Their other sheets that have rows and are not hidden.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unread_sheets: Vec<String>,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// The totals of the rows whose cells the catalogue lacks.
@@ -90,6 +97,9 @@ impl fmt::Display for Totals {
         write!(f, "{input}: {rows} rows, {entries} non-zero entries, net {net}, gross {gross}")?;
         if *left_out > 0 {
             write!(f, "; {left_out} other rows were left out")?;
+        }
+        if self.passed_over > 0 {
+            write!(f, "; {} lines of titles or notices were passed over", self.passed_over)?;
         }
         if let Some(SetAside { rows, net, gross }) = &self.set_aside {
             write!(f, "; {rows} unknown rows were set aside, with net {net} and gross {gross}")?;

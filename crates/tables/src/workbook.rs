@@ -5,11 +5,13 @@ use crate::{
     cells::{Coordinates, FieldKinds, NumberFormat, SheetCells},
     package::Survey,
 };
-use calamine::{
-    DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx, XlsxCellFormulaMetadataRecord,
-    XlsxError,
-};
+use calamine::{DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx, XlsxError};
+use foldhash::HashSet;
 use std::{io::Cursor, thread};
+
+/// The shortest XML of a cell with a value. Several sheets can name one part of the archive, which
+/// then counts for each.
+const CELL_BYTES: usize = 15;
 
 type XlsxReader<'a> = Xlsx<Cursor<&'a [u8]>>;
 
@@ -32,15 +34,15 @@ struct Structure {
 #[derive(Clone, Copy)]
 enum Pass<'a> {
     Formats(&'a [NumberFormat]),
-    Formulas { is_stale: bool },
+    Formulas(&'a Survey),
 }
 
 pub(crate) fn is_workbook(bytes: &[u8]) -> bool {
     bytes.starts_with(b"PK\x03\x04")
 }
 
-/// The sheet that the options name, or else those that are not hidden.
-pub(crate) fn sheets(source: &Source) -> Result<Vec<SheetText>, Error> {
+/// The sheet that the options name, or else those that are not hidden, and their size unpacked.
+pub(crate) fn sheets(source: &Source) -> Result<(Vec<SheetText>, usize), Error> {
     let survey = Survey::of(&source.bytes).map_err(|_| damaged(source))?;
     source.check_size(survey.unpacked_len)?;
     let mut workbook = open(source).map_err(|_| damaged(source))?;
@@ -51,27 +53,38 @@ pub(crate) fn sheets(source: &Source) -> Result<Vec<SheetText>, Error> {
     let is_formatted = formats.iter().any(|format| *format != NumberFormat::Plain);
     let first_pass = match is_formatted || !survey.has_formulas {
         true => Pass::Formats(&formats),
-        false => Pass::Formulas { is_stale: survey.is_stale },
+        false => Pass::Formulas(&survey),
     };
-    let second_pass = (is_formatted && survey.has_formulas).then_some(survey.is_stale);
-    let (values, structures) = thread::scope(|scope| {
-        let structures = scope.spawn(|| structures(source, &names, second_pass, survey.has_merges));
-        let values: Result<Vec<_>, _> =
-            names.iter().map(|name| values(source, &mut workbook, name, first_pass)).collect();
-        (values, structures.join().expect("reading a workbook does not panic"))
-    });
-    let structures = structures.map_err(|_| damaged(source))?;
+    let needs_formulas = is_formatted && survey.has_formulas;
+    let second = (needs_formulas || survey.has_merges).then(|| open(source));
+    let mut second = second.transpose().map_err(|_| damaged(source))?;
     let mut sheets = Vec::new();
-    let mut used = 0;
-    for ((name, mut cells), structure) in names.into_iter().zip(values?).zip(structures) {
-        cells.mark_uncalculated(&structure.uncalculated);
-        cells.fill_merges(&structure.merges, |len| source.check_size(len))?;
-        used += cells.csv_len();
-        source.check_size(used)?;
+    let mut used = Used::default();
+    for name in names {
+        let (cells, structure) = thread::scope(|scope| {
+            let structure = second.as_mut().map(|second| {
+                scope.spawn(|| structure(source, second, &name, &survey, needs_formulas))
+            });
+            let cells = values(source, &mut workbook, &name, first_pass, &mut used);
+            (cells, structure.map(|own| own.join().expect("reading a workbook does not panic")))
+        });
+        let mut cells = cells?;
+        let Structure { uncalculated, merges } = structure.transpose()?.unwrap_or_default();
+        cells.mark_uncalculated(&uncalculated);
+        cells.fill_merges(&merges, |len| source.check_size(len))?;
+        used.csv_len += cells.csv_len();
+        source.check_size(used.csv_len)?;
         let (text, kinds) = cells.into_csv();
         sheets.push(SheetText { name, text, kinds });
     }
-    Ok(sheets)
+    Ok((sheets, used.csv_len.max(survey.unpacked_len)))
+}
+
+/// What the sheets have taken so far of the one limit that they share.
+#[derive(Default)]
+struct Used {
+    csv_len: usize,
+    cells: usize,
 }
 
 fn open(source: &Source) -> Result<XlsxReader<'_>, XlsxError> {
@@ -110,66 +123,93 @@ fn values(
     workbook: &mut XlsxReader,
     name: &str,
     pass: Pass,
+    used: &mut Used,
 ) -> Result<SheetCells, Error> {
     let failed = |_| damaged(source);
-    let mut reader = workbook.worksheet_cells_reader(name).map_err(failed)?;
     let mut cells = SheetCells::default();
     let mut add = |position, value: &DataRef, format| {
-        let in_order = cells.push(position, value, format);
-        if in_order { source.check_size(cells.csv_len()) } else { Err(damaged(source)) }
+        if !cells.push(position, value, format) {
+            return Err(damaged(source));
+        }
+        used.cells += usize::from(*value != DataRef::Empty);
+        source.check_size((used.csv_len + cells.csv_len()).max(used.cells * CELL_BYTES))
     };
-    let mut uncalculated = Vec::new();
     match pass {
         Pass::Formats(formats) => {
+            let mut reader = workbook.worksheet_cells_reader(name).map_err(failed)?;
             while let Some((cell, style)) = reader.next_cell_with_style_id().map_err(failed)? {
                 let format = formats.get(style).copied().unwrap_or_default();
                 add(cell.get_position(), cell.get_value(), format)?;
             }
         }
-        Pass::Formulas { is_stale } => {
-            while let Some(cell) = reader.next_cell_with_formula_metadata().map_err(failed)? {
-                add(cell.pos, &cell.value, NumberFormat::Plain)?;
-                uncalculated.extend(is_uncalculated(&cell, is_stale).then_some(cell.pos));
-            }
+        Pass::Formulas(survey) => {
+            let visit = |position, value: &DataRef| add(position, value, NumberFormat::Plain);
+            let uncalculated = uncalculated(source, workbook, name, survey, visit)?;
+            cells.mark_uncalculated(&uncalculated);
         }
     }
-    cells.mark_uncalculated(&uncalculated);
     Ok(cells)
 }
 
-/// `formulas` is given if they are to be looked for, and says whether the workbook is stale.
-fn structures(
+fn structure(
     source: &Source,
-    names: &[String],
-    formulas: Option<bool>,
-    has_merges: bool,
-) -> Result<Vec<Structure>, XlsxError> {
-    let mut structures: Vec<_> = names.iter().map(|_| Structure::default()).collect();
-    if formulas.is_none() && !has_merges {
-        return Ok(structures);
+    workbook: &mut XlsxReader,
+    name: &str,
+    survey: &Survey,
+    needs_formulas: bool,
+) -> Result<Structure, Error> {
+    let mut structure = Structure::default();
+    if needs_formulas {
+        structure.uncalculated = uncalculated(source, workbook, name, survey, |_, _| Ok(()))?;
     }
-    let mut workbook = open(source)?;
-    for (name, Structure { uncalculated, merges }) in names.iter().zip(&mut structures) {
-        if let Some(is_stale) = formulas {
-            let mut reader = workbook.worksheet_cells_reader(name)?;
-            while let Some(cell) = reader.next_cell_with_formula_metadata()? {
-                uncalculated.extend(is_uncalculated(&cell, is_stale).then_some(cell.pos));
-            }
-        }
-        if has_merges {
-            *merges = workbook.merge_cells_by_sheet_name(name)?;
-        }
+    if survey.has_merges {
+        structure.merges = workbook.merge_cells_by_sheet_name(name).map_err(|_| damaged(source))?;
     }
-    Ok(structures)
+    Ok(structure)
 }
 
-/// A library that writes a formula saves no value for it, or else a zero or an empty text.
-fn is_uncalculated(cell: &XlsxCellFormulaMetadataRecord, is_stale: bool) -> bool {
-    let is_placeholder = match &cell.value {
-        DataRef::Float(number) => *number == 0.0,
-        DataRef::DateTime(moment) => moment.as_f64() == 0.0,
-        DataRef::String(text) => text.is_empty(),
-        _ => false,
+/// Visits a sheet's cells, and lists the formulas that have no result.
+///
+/// A library that writes a formula saves no value for it, or else a zero or an empty text. Those are
+/// believed only if the workbook shows no such writer, and a zero only if its column has another number.
+fn uncalculated(
+    source: &Source,
+    workbook: &mut XlsxReader,
+    name: &str,
+    survey: &Survey,
+    mut visit: impl FnMut(Coordinates, &DataRef) -> Result<(), Error>,
+) -> Result<Vec<Coordinates>, Error> {
+    let mut reader = workbook.worksheet_cells_reader(name).map_err(|_| damaged(source))?;
+    // Only the slower of the library's two ways knows the later cells of an array formula.
+    let mut next = || match survey.has_arrays {
+        true => reader
+            .next_cell_with_formula()
+            .map(|cell| cell.map(|cell| (cell.pos, cell.value, cell.formula.is_some()))),
+        false => reader
+            .next_cell_with_formula_metadata()
+            .map(|cell| cell.map(|cell| (cell.pos, cell.value, cell.formula.is_some()))),
     };
-    cell.formula.is_some() && (cell.value == DataRef::Empty || (is_stale && is_placeholder))
+    let (mut found, mut zeros) = (Vec::new(), Vec::new());
+    let mut with_numbers = HashSet::default();
+    while let Some((position, value, is_formula)) = next().map_err(|_| damaged(source))? {
+        visit(position, &value)?;
+        let number = match &value {
+            DataRef::Float(number) => Some(*number),
+            DataRef::Int(number) => Some(*number as f64),
+            DataRef::DateTime(moment) => Some(moment.as_f64()),
+            _ => None,
+        };
+        match (&value, number) {
+            (_, Some(number)) if number != 0.0 => drop(with_numbers.insert(position.1)),
+            _ if !is_formula => {}
+            (_, Some(_)) => zeros.push(position),
+            (DataRef::Empty, _) => found.push(position),
+            (DataRef::String(text), _) if text.is_empty() && survey.is_stale() => {
+                found.push(position)
+            }
+            _ => {}
+        }
+    }
+    zeros.retain(|(_, column)| survey.is_stale() || !with_numbers.contains(column));
+    Ok([found, zeros].concat())
 }

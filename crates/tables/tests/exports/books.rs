@@ -41,8 +41,9 @@ fn a_stray_minus_does_not_make_a_book_signed() {
     let reversed = format!("{unsigned}{}acme/fx,Long,-1\n", "acme/fx,Long,1\n".repeat(20));
     refused(&*reversed, "", &["gives sides"]);
     gives(reversed, "negate side=Short", "-81.00");
-    // Market values have either sign on either side.
-    gives(format!("{unsigned}acme/fx,Long,-1\n"), "", "1899.00");
+    // Market values have either sign on either side, and so have unsigned amounts with reversals.
+    refused(format!("{unsigned}acme/fx,Long,-1\n"), "", &["gives sides"]);
+    gives(format!("{unsigned}acme/fx,Long,-1\n"), "ignore side", "1899.00");
     gives(format!("{unsigned}acme/fx,Short sale,5\n"), "negate side=Short, ignore side", "-95.00");
     let akin = format!("{unsigned}acme/fx,Short sale,5\n");
     refused(akin, "negate side=Short", &["line 4", "spell them alike"]);
@@ -66,7 +67,8 @@ fn a_filter_keeps_all_that_would_have_been_added_up() {
     let timed = "cell,as_of,amount\nacme/fx,2030-01-31,900\nacme/fx,2030-01-31T17:00:00,50\n\
                  acme/fx,2030-01-30,7\n";
     gives(timed, "where as_of=2030-01-31", "950.00");
-    gives(timed, "where as_of=2030-01-31T17:00:00", "50.00");
+    refused(timed, "where as_of=2030-01-31T17:00:00", &["line 2", "at another time"]);
+    gives(timed, "where as_of=2030-01-31T17:00:00, ignore as_of", "50.00");
 
     let sparse = "cell,desk,amount\nacme/fx,one,900\nacme/rates,,50\n";
     refused(sparse, "where desk=one", &["line 3", "\"desk\" is blank"]);

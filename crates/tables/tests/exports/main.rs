@@ -1,6 +1,8 @@
 //! Files as ledgers export them: each gives its right value, or a refusal with the way out.
 
 mod books;
+mod columns;
+mod lines;
 mod support;
 mod workbooks;
 
@@ -159,7 +161,11 @@ fn gzip_and_other_encodings_are_read() {
     refused(gzip(b"PK\x03\x04"), "", &["workbook or zip file", "unpack"]);
     refused(*b"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1", "", &["password"]);
     refused(&packed[..packed.len() - 9], "", &["cannot be read"]);
-    refused(gzip(&vec![b'\n'; 1 << 20]).repeat(257), "", &["over the limit of 256 MiB"]);
+    let mebibyte = gzip(&vec![b'\n'; 1 << 20]);
+    refused(mebibyte.repeat(257), "", &["over the limit of 256 MiB"]);
+    let files = ["a", "b", "c"].map(|name| Source::new(name, mebibyte.repeat(130)));
+    let error = read_book(&catalogue(CATALOGUE).unwrap(), &[], &files).err().unwrap();
+    assert_eq!(error.to_string(), "b: takes the files over their limit of 256 MiB in all");
 }
 
 #[test]

@@ -2,8 +2,13 @@
 
 use crate::support::*;
 use rust_xlsxwriter::{Format, Formula, Workbook, Worksheet, XlsxError};
+use std::{
+    collections::HashSet,
+    io::{Cursor, Write},
+    time::Instant,
+};
 use tidewater_program::library::Disclosure;
-use tidewater_tables::{Source, read_catalogue};
+use tidewater_tables::{Source, read_book, read_catalogue};
 
 type Written = Result<(), XlsxError>;
 
@@ -134,7 +139,8 @@ fn hidden_sheets_are_skipped_and_unread_ones_are_named() {
     refused(&*continued, "", &["[Sheet2], line 1", "no header"]);
     gives(continued, "sheet Sheet1", "3.00");
 
-    let noted = saved([book_with_a_note(), visible()]);
+    refused(saved([book_with_a_note(), visible()]), "", &["[Sheet2], line 2", "--sheet"]);
+    let noted = saved([book_with_a_note(), sheet(&["Checked cells"], |_| Ok(()))]);
     let totals = totals(&catalogue(CATALOGUE).unwrap(), noted, "").unwrap().to_string();
     assert!(totals.ends_with("3.00; from the sheet \"Sheet1\"; not read: \"Sheet2\""), "{totals}");
 }
@@ -145,4 +151,139 @@ fn book_with_a_note() -> Worksheet {
         amounts([1.0, 2.0])(sheet)?;
         sheet.write(2, 5, "checked").map(drop)
     })
+}
+
+/// A workbook with a sheet for each text, whose fields are numbers where they can be.
+pub fn written(sheets: &[&str]) -> Vec<u8> {
+    let mut workbook = Workbook::new();
+    for text in sheets {
+        let sheet = workbook.add_worksheet();
+        for (row, line) in (0..).zip(text.lines()) {
+            for (column, field) in (0..).zip(line.split(',')) {
+                match field.parse::<f64>() {
+                    Ok(number) => sheet.write(row, column, number).unwrap(),
+                    Err(_) => sheet.write(row, column, field).unwrap(),
+                };
+            }
+        }
+    }
+    workbook.save_to_buffer().unwrap()
+}
+
+/// A workbook as another writer would have saved it, with some of its XML replaced.
+fn edited(workbook: &[u8], edits: &[(&str, &str)]) -> Vec<u8> {
+    let mut old = zip::ZipArchive::new(Cursor::new(workbook)).unwrap();
+    let mut new = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    let mut made = HashSet::<&&str>::new();
+    for index in 0..old.len() {
+        let mut part = old.by_index(index).unwrap();
+        new.start_file(part.name().unwrap(), zip::write::SimpleFileOptions::default()).unwrap();
+        let mut xml = std::io::read_to_string(&mut part).unwrap();
+        for (from, to) in edits {
+            made.extend(xml.contains(from).then_some(from));
+            xml = xml.replace(from, to);
+        }
+        new.write_all(xml.as_bytes()).unwrap();
+    }
+    assert_eq!(made.len(), edits.len());
+    new.finish().unwrap().into_inner()
+}
+
+fn merged(text: &str, ranges: &[&str]) -> Vec<u8> {
+    let ranges: String = ranges.iter().map(|own| format!("<mergeCell ref=\"{own}\"/>")).collect();
+    let end = format!("</sheetData><mergeCells>{ranges}</mergeCells>");
+    edited(&written(&[text]), &[("</sheetData>", &end)])
+}
+
+#[test]
+fn a_value_that_a_merge_covers_is_not_read() {
+    let legs = "cell,leg,amount\nacme/fx,near,900\nzenith/fx,far,900";
+    refused(merged(legs, &["C2:C3"]), "", &["line 3", "merged"]);
+    refused(merged(legs, &["B3:C3"]), "", &["line 3", "blank"]);
+    gives(merged(legs, &["A2:A3", "B2:B3", "C2:C3"]), "", "900.00");
+    let plan = catalogue(CATALOGUE).unwrap();
+    let book = read_book(&plan, &[], &[Source::new("b", merged(legs, &["A2:A3"]))]).unwrap();
+    assert_eq!(book.figures[..3], [180_000, 0, 0]);
+}
+
+#[test]
+fn a_header_may_be_merged_down() {
+    let text = "cell,amount,Trade\n,,id,side\nacme/fx,900,T7,Long\nacme/fx,1,T8,Short";
+    let workbook = merged(text, &["A1:A2", "B1:B2", "C1:D1"]);
+    refused(&*workbook, "", &["line 4", "\"side\" gives sides"]);
+    gives(workbook, "negate side=Short", "899.00");
+}
+
+#[test]
+fn a_zero_is_believed_only_of_a_spreadsheet() {
+    const FLAG: &str = " fullCalcOnLoad=\"1\"";
+    let with = |first: f64| {
+        book(|sheet| sheet.write(1, 1, first)?.write(2, 1, Formula::new("=2*3")).map(drop))
+    };
+    let never = ["line 3", "never calculated"];
+    gives(edited(&with(5.0), &[(FLAG, "")]), "", "5.00");
+    refused(edited(&with(0.0), &[(FLAG, "")]), "", &never);
+    refused(edited(&with(5.0), &[(FLAG, " forceFullCalc=\"1\"")]), "", &never);
+    refused(edited(&with(5.0), &[(FLAG, ""), ("calcPr", "other")]), "", &never);
+    refused(
+        edited(&with(5.0), &[(FLAG, ""), ("<v>0</v></c></row>", "<v>0.0</v></c></row>")]),
+        "",
+        &never,
+    );
+
+    for name in ["side", "ccy", "as_of"] {
+        let hidden = sheet(&["cell", "amount", name], |sheet| {
+            amounts([900.0, 50.0])(sheet)?;
+            sheet.write_column(1, 2, ["=D2", "=D3"].map(Formula::new)).map(drop)
+        });
+        refused(saved([hidden]), "", &["line 2", name, "never calculated"]);
+    }
+    let array = book(|sheet| {
+        sheet.write_column(1, 2, ["mon", "tue"])?;
+        sheet.write_array_formula(1, 1, 2, 1, "{=D2:D3}").map(drop)
+    });
+    refused(array, "where as_of=tue", &never);
+}
+
+#[test]
+fn dust_tips_no_rounding() {
+    for (number, way, net) in [
+        (1000000.1 - 1000000.0, "floor", "0.10"),
+        (1000000.3 - 1000000.0, "ceiling", "0.30"),
+        (1000000.005 - 1000000.0, "half_even", "0.00"),
+        (0.10001, "ceiling", "0.11"),
+    ] {
+        gives(book(amounts([number, 0.0])), &format!("round {way}"), net);
+    }
+}
+
+#[test]
+fn a_stray_cell_does_not_widen_every_row() {
+    let mut wide = sheet(&["cell", "amount"], amounts([0.05; 2]));
+    for row in 3..=18_000 {
+        wide.write(row, 0, "acme/fx").unwrap().write(row, 1, 0.05).unwrap();
+    }
+    wide.write(0, 16_383, "x").unwrap();
+    gives(saved([wide]), "", "900.00");
+}
+
+#[test]
+fn sheets_share_one_limit() {
+    let notes = format!("{}\n", "terms ".repeat(5000)).repeat(5000);
+    let workbook = written(&["cell,amount\nacme/fx,900", &notes, &notes, "7"]);
+    // The last sheet is damaged, which shows only if it is read.
+    let workbook = edited(&workbook, &[("<c r=\"A1\"><v>7</v>", "<c r=\"?\"><v>7</v>")]);
+    refused(workbook, "", &["over the limit of 256 MiB"]);
+}
+
+#[test]
+fn headings_take_no_longer_below_many_rows() {
+    let group = "\nCounterparty one Ltd\nacme/fx,1,trade\n";
+    let long = format!("cell,amount,kind\nacme/fx,0,trade,{}\n", "x".repeat(30_000));
+    let above = long.lines().last().map(|row| format!("{row}\n")).unwrap().repeat(1000);
+    let workbook = written(&[&format!("{long}{above}{}", group.repeat(20_000))]);
+    // To count the 30 MB above each heading would take a quarter of an hour.
+    let start = Instant::now();
+    gives(workbook, "where kind=trade", "20000.00");
+    assert!(start.elapsed().as_secs() < 60);
 }

@@ -1,0 +1,227 @@
+//! The day that a field names, however it is spelled and whatever time follows it.
+
+const MONTHS: [&str; 12] = [
+    "january",
+    "february",
+    "march",
+    "april",
+    "may",
+    "june",
+    "july",
+    "august",
+    "september",
+    "october",
+    "november",
+    "december",
+];
+const WEEKDAYS: [&str; 7] =
+    ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
+/// No date with its time and zone is longer.
+const MAX_BYTES: usize = 64;
+
+/// A year, a month and a day.
+type Date = [u32; 3];
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Day {
+    Known(Date),
+    /// The numbers of a date such as 01/02/2030, which can be read in several orders.
+    Unordered([u32; 3]),
+}
+
+/// A field that names a day.
+pub(crate) struct Moment<'a> {
+    pub day: Day,
+    /// The time of day as it is spelled, if there is one.
+    pub time: &'a str,
+}
+
+#[derive(Clone, Copy)]
+enum Part {
+    Year(u32),
+    Month(u32),
+    /// One or two digits.
+    Short(u32),
+}
+
+impl<'a> Moment<'a> {
+    pub fn of(text: &'a str) -> Option<Self> {
+        if !(6..=MAX_BYTES).contains(&text.len()) {
+            return None;
+        }
+        let mut parts = [Part::Short(0); 3];
+        let mut count = 0;
+        let mut time = "";
+        let mut rest = text;
+        while count < 3 {
+            let token = rest.trim_start_matches([' ', '-', '/', '.', ',', '\u{a0}']);
+            let is_attached = count > 0 && token.len() == rest.len();
+            let is_number = token.as_bytes().first()?.is_ascii_digit();
+            let is_alike = |c: char| if is_number { c.is_ascii_digit() } else { c.is_alphabetic() };
+            let word;
+            (word, rest) = token.split_at(token.find(|c| !is_alike(c)).unwrap_or(token.len()));
+            parts[count] = match (is_number, word.len()) {
+                (_, 0) => return None,
+                (false, _) if let Some(month) = place_among(&MONTHS, word) => {
+                    Part::Month(month + 1)
+                }
+                // The zone or half of the day, after a time that came early.
+                (false, 1..=4) if !time.is_empty() => continue,
+                (false, _) if count == 0 && place_among(&WEEKDAYS, word).is_some() => continue,
+                (false, _) if is_attached && ["st", "nd", "rd", "th"].contains(&word) => continue,
+                // In `31JAN30:17:00:00` the first number before a colon is the year.
+                (true, 1 | 2) if rest.starts_with(':') && !is_attached => {
+                    (time, rest) = token.split_at(token.find(' ')?);
+                    continue;
+                }
+                (true, 1 | 2) => Part::Short(word.parse().ok()?),
+                (true, 4) => Part::Year(word.parse().ok()?),
+                (true, 8 | 12 | 14) if count == 0 => {
+                    let [year, month, day] = [0..4, 4..6, 6..8].map(|at| word[at].parse().ok());
+                    parts = [Part::Year(year?), Part::Short(month?), Part::Short(day?)];
+                    rest = &token[8..];
+                    break;
+                }
+                _ => return None,
+            };
+            count += 1;
+        }
+        if !rest.is_empty() {
+            time = time_in(rest)?;
+        }
+        Some(Self { day: Day::of(parts)?, time })
+    }
+
+    /// Programs write midnight for a day that has no time.
+    pub fn has_time(&self) -> bool {
+        let mut clock = self.time.chars().take_while(|c| c.is_ascii_digit() || ":.".contains(*c));
+        clock.any(|c| ('1'..='9').contains(&c))
+    }
+}
+
+/// Which of these names a word is, in full or by three letters or more.
+fn place_among(names: &[&str], word: &str) -> Option<u32> {
+    let starts = |name: &&str| name.get(..word.len()).is_some_and(|s| s.eq_ignore_ascii_case(word));
+    names.iter().position(starts).filter(|_| word.len() >= 3).map(|place| place as u32)
+}
+
+/// What follows a date, if it is a time of day or a zone.
+fn time_in(rest: &str) -> Option<&str> {
+    let time = rest.trim_start_matches([' ', ',', 'T', 't', ':', '-', '_', '+', '\u{a0}']);
+    let after = time.trim_start_matches(|c: char| c.is_ascii_digit());
+    let is_half = ["am", "pm"].iter().any(|half| half.eq_ignore_ascii_case(after.trim()));
+    let is_time = match time.len() - after.len() {
+        0 => time == "Z",
+        1 | 2 => is_half || after.starts_with([':', '.']),
+        digits => digits == 4 || digits == 6,
+    };
+    is_time.then_some(time)
+}
+
+impl Day {
+    fn of(parts: [Part; 3]) -> Option<Self> {
+        use Part::*;
+        let date = match parts {
+            [Year(year), Short(month) | Month(month), Short(day)]
+            | [Short(day), Month(month), Year(year) | Short(year)]
+            | [Month(month), Short(day), Year(year) | Short(year)] => checked([year, month, day])?,
+            [Short(a), Short(b), Year(c) | Short(c)] => {
+                let mut readings = readings([a, b, c]);
+                let first = readings.next()?;
+                if readings.any(|other| other != first) {
+                    return Some(Self::Unordered([a, b, c]));
+                }
+                first
+            }
+            _ => return None,
+        };
+        Some(Self::Known(date))
+    }
+
+    /// Whether two days are the same, if that can be told. One column has one order of its numbers.
+    pub fn is(self, other: Self) -> Option<bool> {
+        match (self, other) {
+            (Self::Known(date), Self::Unordered(numbers))
+            | (Self::Unordered(numbers), Self::Known(date)) => {
+                readings(numbers).all(|reading| reading != date).then_some(false)
+            }
+            (Self::Unordered(own), Self::Unordered(numbers))
+                if (own[2] < 100) != (numbers[2] < 100) =>
+            {
+                readings(own).all(|a| readings(numbers).all(|b| a != b)).then_some(false)
+            }
+            _ => Some(self == other),
+        }
+    }
+}
+
+fn readings([a, b, c]: [u32; 3]) -> impl Iterator<Item = Date> {
+    [[c, b, a], [c, a, b], [a, b, c]].into_iter().filter_map(checked)
+}
+
+fn checked([year, month, day]: Date) -> Option<Date> {
+    let year = if year < 100 { 2000 + year } else { year };
+    let is_valid =
+        (1900..2200).contains(&year) && (1..=12).contains(&month) && (1..=31).contains(&day);
+    is_valid.then_some([year, month, day])
+}
+
+/// Whether two fields of a column of dates surely name one day. Either may be no date.
+pub(crate) fn is_same_day(a: &str, b: &str) -> bool {
+    a.eq_ignore_ascii_case(b)
+        || match (Moment::of(a), Moment::of(b)) {
+            (Some(a), Some(b)) => a.day.is(b.day) == Some(true),
+            _ => without_time(a).eq_ignore_ascii_case(without_time(b)),
+        }
+}
+
+/// The text before the time of a date that is not understood, as in `31 janv. 2030 17:00`.
+pub(crate) fn without_time(moment: &str) -> &str {
+    let Some((day, time)) = moment.rsplit_once(' ') else { return moment };
+    let is_time =
+        time.contains(':') && time.chars().all(|c| c.is_ascii_digit() || ":.".contains(c));
+    if is_time { day.trim_end() } else { moment }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_day_is_known_in_every_usual_spelling() {
+        for text in [
+            "2030-01-31",
+            "2030-01-31 17:00:00.123",
+            "2030-01-31T17:00:00+01:00",
+            "2030-01-31-17.00.00.000000",
+            "2030/1/31 5 PM",
+            "20300131",
+            "20300131T170000Z",
+            "20300131170000",
+            "31/01/2030, 17:00",
+            "17:00 31.01.2030",
+            "1/31/2030 5:00:00 PM",
+            "Jan 31 2030  9:59PM",
+            "January 31st, 2030",
+            "31JAN2030:00:00:00",
+            "31JAN30:17:00:00",
+            "31-JAN-30 05.00.00.000000 PM",
+            "Thu Jan 31 17:00:00 UTC 2030",
+        ] {
+            assert!(Moment::of(text).is_some_and(|m| m.day == Day::Known([2030, 1, 31])), "{text}");
+        }
+        for text in ["47514", "2030-01", "2030-13-01", "2030-01-31 EOD", "12345678", "1,234.50"] {
+            assert!(Moment::of(text).is_none(), "{text}");
+        }
+    }
+
+    #[test]
+    fn the_order_of_day_and_month_is_not_guessed() {
+        let is = |a, b| Moment::of(a).unwrap().day.is(Moment::of(b).unwrap().day);
+        assert_eq!(is("01/02/2030", "1/2/2030 17:00"), Some(true));
+        assert_eq!(is("01/02/2030", "02/01/2030"), Some(false));
+        assert_eq!(is("01/02/2030", "2030-02-01"), None);
+        assert_eq!(is("01/02/2030", "01/02/30"), None);
+        assert_eq!(is("01/02/2030", "2030-02-02"), Some(false));
+    }
+}

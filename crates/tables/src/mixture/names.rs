@@ -1,0 +1,101 @@
+//! What a column's name says of its values.
+
+/// The codes of the currencies that are much traded. A column of them is known under any name.
+const CURRENCIES: &str = "AED ARS AUD BGN BRL CAD CHF CLP CNH CNY COP CZK DKK EGP EUR GBP HKD HUF \
+    IDR ILS INR ISK JPY KRW KWD MXN MYR NGN NOK NZD PEN PHP PLN QAR RON RUB SAR SEK SGD THB TRY \
+    TWD UAH USD VND ZAR";
+/// What the date of a whole book is called, without any ending. The surest come first, and the
+/// export's own time last.
+const DATES: &str = "asof asat cob eod stichtag business position exposure risk valuation val close \
+    closing reporting balance reference ref date day datum fecha snapshot report data extract run \
+    period";
+/// Those that need no ending.
+const BARE_DATES: &str = "asof asat cob eod stichtag date day datum fecha snapshot period";
+const DATE_ENDINGS: [&str; 8] =
+    ["datetime", "date", "dt", "timestamp", "time", "day", "period", "month"];
+/// How the words begin that make a date one of a trade's own, or a number no date.
+const OWN_DATES: &str = "trad deal exec order book entry enter input captur creat updat modif amend \
+    chang insert transact txn trx value settl deliver pay due matur expir exer terminat start begin \
+    end effect incept issu origin fix reset coupon accru call put break roll next last prev first \
+    final near far spot forward fwd open confirm clear review rating birth invoice purchas acqui \
+    tenor bucket label valuta handel laufzeit fällig faellig échéance echeance vencim";
+const OWN_WORDS: [&str; 8] = ["id", "no", "nr", "number", "code", "ref", "mat", "exp"];
+/// What exports write where a value is missing.
+const MISSING: [&str; 12] =
+    ["", "-", "?", "null", "(null)", "<null>", "\\N", "nan", "nat", "n/a", "n.a.", "<na>"];
+
+/// How surely a name is that of the reporting date, if it is one. The surest has 0.
+pub(crate) fn date_rank(name: &str) -> Option<usize> {
+    let whole = words(name).concat();
+    let mut stems = DATE_ENDINGS.iter().filter_map(|ending| whole.strip_suffix(ending));
+    let rank = |stem: &str| DATES.split(' ').position(|date| date == stem);
+    let bare = BARE_DATES.split(' ').find(|date| *date == whole);
+    bare.and_then(rank).or_else(|| stems.find_map(rank))
+}
+
+/// Whether dates under this name belong to single trades, as a maturity does.
+pub(crate) fn is_own_date(name: &str) -> bool {
+    let words = words(name);
+    let is_own = |word: &String| {
+        OWN_WORDS.contains(&&**word) || OWN_DATES.split(' ').any(|own| word.starts_with(own))
+    };
+    // `period_end` and `trading_day` are the whole book's.
+    let is_general = |word: &String| {
+        ["as", "asof", "cob", "eod", "period", "month", "quarter", "day", "reporting", "snapshot"]
+            .contains(&&**word)
+    };
+    words.iter().any(is_own) && !words.iter().any(is_general)
+}
+
+/// Desks and risk factors are often named after a currency, whatever their amounts are in.
+pub(crate) fn is_motley(name: &str) -> bool {
+    let kinds =
+        ["desk", "book", "portfolio", "qualifier", "underlying", "bucket", "curve", "factor"];
+    words(name).iter().any(|word| kinds.contains(&&**word))
+}
+
+pub(crate) fn names_currencies(name: &str) -> bool {
+    let words = words(name);
+    let whole = words.concat();
+    let is_short = |word: &String| matches!(&**word, "ccy" | "cur" | "curr");
+    (whole.contains("currency") || words.iter().any(is_short)) && !whole.contains("pair")
+}
+
+/// Whether a word of the name, or what follows `amount` in one, meets a test.
+fn has_word(name: &str, test: impl Fn(&str) -> bool) -> Option<String> {
+    let ending = |word: String| word.strip_prefix("amount").map(Into::into).unwrap_or(word);
+    words(name).into_iter().map(ending).find(|word| test(word))
+}
+
+/// The currency of `AmountUSD`, in capitals.
+pub(crate) fn currency_in(name: &str) -> Option<String> {
+    has_word(name, is_currency).map(|code| code.to_uppercase())
+}
+
+/// `amount_base` is in one currency whatever the trades were in, and `base_ccy` names that one.
+pub(crate) fn names_the_base(name: &str) -> bool {
+    has_word(name, |word| matches!(word, "base" | "reporting" | "converted")).is_some()
+}
+
+pub(crate) fn is_currency(text: &str) -> bool {
+    let mut codes = CURRENCIES.as_bytes().chunks(4);
+    text.len() == 3 && codes.any(|code| code[..3].eq_ignore_ascii_case(text.as_bytes()))
+}
+
+/// Whether a field is blank, or says that its value is missing, as `NULL` and `#N/A` do.
+pub(crate) fn is_missing(field: &str) -> bool {
+    let is_error = field.starts_with('#') && (field.ends_with(['!', '?', '#']) || field == "#N/A");
+    is_error || MISSING.iter().any(|word| word.eq_ignore_ascii_case(field))
+}
+
+/// The words of `AmountUSD`, `amount (usd)` or `amount_usd`, in lower case.
+pub(crate) fn words(name: &str) -> Vec<String> {
+    let mut spaced = String::new();
+    let mut after_lower = false;
+    for c in name.chars() {
+        spaced.extend((after_lower && c.is_uppercase()).then_some(' '));
+        spaced.extend(c.to_lowercase());
+        after_lower = c.is_lowercase();
+    }
+    spaced.split(|c: char| !c.is_alphanumeric()).filter(|w| !w.is_empty()).map(Into::into).collect()
+}

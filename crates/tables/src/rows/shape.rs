@@ -1,0 +1,213 @@
+//! Refuses rows whose fields cannot be trusted to be in place.
+
+use super::{Rows, reader};
+use crate::{Error, cells::FieldKind, decimal::is_number, filter::Filter, sheet::fold};
+use csv::StringRecord;
+use std::io::Read;
+
+/// Whether text ends within a field's quotes.
+pub(crate) fn ends_in_quotes(text: &str, separator: u8) -> bool {
+    // A further line end is then part of the last field, where it would otherwise end the row.
+    let last = |end: &[u8]| reader(text.as_bytes().chain(end), separator).into_records().last();
+    text.contains('"') && last(b"").and_then(Result::ok) != last(b"\n").and_then(Result::ok)
+}
+
+/// Whether a field is the start of a quoted one that a space hid from the CSV reader.
+fn opens_hidden_quote(field: &str) -> bool {
+    let text = field.trim();
+    field.starts_with(' ') && text.starts_with('"') && text.matches('"').count() % 2 == 1
+}
+
+impl Rows<'_> {
+    pub(super) fn check_row(&mut self) -> Result<(), Error> {
+        if self.sheet.text.sheet.is_none() {
+            self.check_quotes().inspect_err(|_| self.lost = true)?;
+            return self.check_width();
+        }
+        // A workbook's fields cannot shift, and a formula does not matter in a row that is left out.
+        let is_known = |filter: &&Filter| self.kind_at(filter.place) != FieldKind::Uncalculated;
+        let mut known = self.sheet.filters.iter().filter(is_known);
+        match self.uncalculated() {
+            Some(place) if known.all(|filter| filter.keeps(self.at(filter.place))) => {
+                self.check_calculated(place)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The first column that is used, and has a formula without a result.
+    pub(super) fn uncalculated(&self) -> Option<usize> {
+        self.sheet.used_places().find(|place| self.kind_at(*place) == FieldKind::Uncalculated)
+    }
+
+    pub fn check_calculated(&self, place: usize) -> Result<(), Error> {
+        if self.kind_at(place) != FieldKind::Uncalculated {
+            return Ok(());
+        }
+        Err(self.error(format!(
+            "the column {:?} has a formula that was never calculated, or whose zero may not be its \
+             result; open and save the workbook in a spreadsheet, or write values",
+            self.sheet.fields[place]
+        )))
+    }
+
+    /// Joins the pieces of a field such as the last of `a, "b, c"`.
+    pub(super) fn mend_quotes(&mut self) {
+        if self.record.len() <= self.sheet.named || !self.record.iter().any(opens_hidden_quote) {
+            return;
+        }
+        let mut mended = StringRecord::new();
+        let mut open: Option<String> = None;
+        for field in &self.record {
+            match &mut open {
+                None if opens_hidden_quote(field) => open = Some(field.trim_start()[1..].into()),
+                None => mended.push_field(field),
+                Some(text) => {
+                    text.push(self.sheet.separator.into());
+                    *text += field;
+                    if field.matches('"').count() % 2 == 1 {
+                        let Some(inner) = text.trim_end().strip_suffix('"') else { return };
+                        mended.push_field(&inner.replace("\"\"", "\""));
+                        open = None;
+                    }
+                }
+            }
+        }
+        if open.is_none() {
+            self.record = mended;
+        }
+    }
+
+    /// The reader forgives a stray quote by swallowing the rows after it, which would lose them.
+    pub(super) fn check_quotes(&self) -> Result<(), Error> {
+        const OPEN: &str = "a quote opens here and is not closed";
+        let content = &self.sheet.text.content;
+        if self.position() == content.len() && !content.ends_with(['\n', '\r']) {
+            let is_hidden = self.record.iter().next_back().is_some_and(opens_hidden_quote);
+            if is_hidden || ends_in_quotes(&content[self.offset..], self.sheet.separator) {
+                return Err(self.error(format!("{OPEN}; the file may be cut short")));
+            }
+        }
+        let spans_lines = |field: &&str| memchr::memchr2(b'\n', b'\r', field.as_bytes()).is_some();
+        if !spans_lines(&self.record.as_slice()) {
+            return Ok(());
+        }
+        let whole = &content[self.offset..self.position()];
+        let mut rest = whole;
+        for field in self.record.iter().filter(spans_lines) {
+            let quoted = format!("\"{}\"", field.replace('"', "\"\""));
+            rest = rest.split_once(&quoted).ok_or_else(|| self.error(OPEN))?.1;
+        }
+        // Two ditto marks, or two inch signs, close each other.
+        if whole.split(['\n', '\r']).filter(|line| self.is_like_this_row(line)).count() > 1 {
+            return Err(self.error(
+                "a quote opens here and takes in what looks like another row; \
+                 remove it, or write a quote in a field as \"\"\"\"",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Whether a line has the header's fields, and a number in a place where the current row has one.
+    fn is_like_this_row(&self, line: &str) -> bool {
+        let fields: Vec<_> = line.split(char::from(self.sheet.separator)).collect();
+        if fields.len() < self.sheet.named.max(2) {
+            return false;
+        }
+        let number = |place: usize| is_number(fields[place].trim().trim_matches('"'));
+        let numeric = |place: &usize| is_number(self.at(*place));
+        let mut wanted = self.sheet.places.iter().flatten().copied().filter(numeric).peekable();
+        let mut all = (0..self.sheet.named).filter(numeric).peekable();
+        match wanted.peek() {
+            Some(_) => wanted.all(number),
+            None => all.peek().is_none() || all.any(number),
+        }
+    }
+
+    /// A row of another width has its fields under the wrong names.
+    fn check_width(&mut self) -> Result<(), Error> {
+        let named = self.sheet.named;
+        let found = self.record.len();
+        if found < named {
+            return Err(
+                self.error(format!("this row has only {found} of the header's {named} fields"))
+            );
+        }
+        let too_wide = |offset: usize, found: usize| {
+            let cause = format!(
+                "this row has {found} fields and the header has {named}; \
+                 put quotes around any value that contains {:?}",
+                char::from(self.sheet.separator)
+            );
+            Err(self.sheet.text.error(offset, cause))
+        };
+        let is_wide = |found: usize| found > self.sheet.fields.len();
+        let spills = self.record.iter().skip(named).any(|field| !field.trim().is_empty());
+        if spills || (is_wide(found) && self.may_be_split()) {
+            return too_wide(self.offset, found);
+        }
+        // An export may pad all its rows with blank fields. If only some have more than the header,
+        // those have gained a separator.
+        let (first, offset) = *self.first_width.get_or_insert((found, self.offset));
+        if found < first && is_wide(first) {
+            self.first_width = Some((found, self.offset));
+            return too_wide(offset, first);
+        }
+        if found > first && is_wide(found) { too_wide(self.offset, found) } else { Ok(()) }
+    }
+
+    /// Whether a comma in a number or a name may have moved a wanted field, in a row that is padded.
+    fn may_be_split(&self) -> bool {
+        let sheet = self.sheet;
+        let last = sheet.used_places().max().unwrap_or(0);
+        // A move would have pushed the last column's value into the padding.
+        if sheet.separator != b',' || last + 1 == sheet.named {
+            return false;
+        }
+        let is_spaced = sheet.text.content[sheet.header.clone()].contains(", ");
+        let pairs = self.record.iter().zip(self.record.iter().skip(1)).take(last + 1);
+        pairs.into_iter().any(|(left, right)| {
+            let goes_on =
+                right.strip_prefix(' ').is_some_and(|r| r.starts_with(char::is_alphabetic));
+            (goes_on && !is_spaced) || is_number(format!("{left},{right}").trim())
+        })
+    }
+
+    /// The name of the header's column that a field is, by its place.
+    fn column_named(&self, field: &str) -> Option<usize> {
+        let is_it = |name: &String| name.len() == field.len() && fold(name) == fold(field);
+        self.sheet.fields.iter().position(is_it).filter(|_| !field.is_empty())
+    }
+
+    /// Whether this row is the header again.
+    fn repeats_the_header(&self) -> bool {
+        let is_same = |place| fold(self.at(place)) == fold(&self.sheet.fields[place]);
+        let first = self.at(0).trim_start_matches(['\u{feff}', '#']).trim_matches('"');
+        let first = first.bytes().next().map(|byte| byte.to_ascii_lowercase());
+        first == self.sheet.fields[0].bytes().next().map(|byte| byte.to_ascii_lowercase())
+            && (usize::from(self.sheet.named > 1)..self.sheet.named).all(is_same)
+    }
+
+    /// Files that were joined have a second header, below which the columns may be others.
+    pub(super) fn check_second_header(&self, is_kept: bool) -> Result<(), Error> {
+        let last = self.sheet.places.len() - 1;
+        let is_header = match is_kept {
+            true => (0..self.sheet.named).all(|place| {
+                self.column_named(self.at(place).trim_start_matches('\u{feff}')).is_some()
+            }),
+            false if is_number(self.field(last)) || self.repeats_the_header() => false,
+            false => {
+                let filled = (0..self.width()).map(|at| self.at(at)).filter(|own| !own.is_empty());
+                let names = filled.clone().filter_map(|field| self.column_named(field)).count();
+                names > 1 || (names == 1 && filled.count() > 1 && !self.has_number())
+            }
+        };
+        if !is_header {
+            return Ok(());
+        }
+        Err(self.error(
+            "this is a second header, and the rows below it may have other columns; remove it, \
+             or give each export as a file of its own",
+        ))
+    }
+}

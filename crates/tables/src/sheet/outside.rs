@@ -1,0 +1,159 @@
+//! Accounts for what a file has outside its table: lines above the header, and further sheets.
+
+use crate::{
+    Error,
+    decimal::is_number,
+    job::{columns, map_columns},
+    register,
+    rows::Rows,
+    sheet::{SEPARATORS, Sheet, Text, find},
+};
+use std::ptr;
+use tidewater_program::Declarations;
+
+/// Refuses a row of data above the header, where sorting or joining files puts it. Anything else
+/// there is a title or the details of an export. Gives the number of those lines.
+pub(crate) fn check_above(sheet: &Sheet, is_data: impl Fn(&Rows) -> bool) -> Result<u64, Error> {
+    let mut start = 0;
+    let mut titles = 0;
+    // Line by line, since a title may hold a lone quote.
+    for line in sheet.text.content[..sheet.header.start].split_inclusive(['\n', '\r']) {
+        let span = start..start + line.len();
+        start = span.end;
+        if is_blank(line) {
+            continue;
+        }
+        titles += 1;
+        for separator in SEPARATORS {
+            let mut rows = Rows::new(sheet, span.clone(), separator);
+            let has_row = rows.next_record()?;
+            if has_row && is_data(&rows) {
+                return Err(rows.error(format!(
+                    "this looks like a row of data, but the header is on line {}; \
+                     move the header above it, or remove it",
+                    sheet.text.line(sheet.header.start)
+                )));
+            }
+        }
+    }
+    Ok(titles)
+}
+
+fn is_blank(line: &str) -> bool {
+    line.chars().all(|c| c.is_whitespace() || ",;|".contains(c))
+}
+
+/// Refuses a sheet or file that is not read, if the table may go on there. Says whether it has rows.
+pub(crate) fn check_unread(
+    sheet: &Sheet,
+    other: &Text,
+    is_data: impl Fn(&Rows) -> bool,
+) -> Result<bool, Error> {
+    let continued = sheet.continued_in(other);
+    let mut rows = continued.rows();
+    let mut has_rows = false;
+    while rows.next_record()? {
+        if is_data(&rows) {
+            return Err(rows.error(match other.sheet {
+                Some(_) => {
+                    "this looks like a row of data, but its sheet has no header with the columns, \
+                     so it would be left out; put all rows on one sheet, or name the only one to \
+                     be read with --sheet"
+                }
+                None => {
+                    "this looks like a row of data, but its file has no header with the columns, \
+                     so it would be left out; put all rows in one file"
+                }
+            }));
+        }
+        has_rows = true;
+    }
+    Ok(has_rows)
+}
+
+/// One of a job's public tables.
+struct Public<'a> {
+    sheet: Sheet<'a>,
+    columns: Vec<&'a str>,
+    /// Whether its last column holds numbers.
+    has_numbers: bool,
+    /// Whether that may be blank.
+    is_optional: bool,
+}
+
+impl Public<'_> {
+    /// Public tables make their own labels, so only its shape tells a row from a title.
+    fn fits(&self, rows: &Rows) -> bool {
+        let field =
+            |places: &Vec<usize>| places.iter().map(|at| rows.at(*at)).find(|f| !f.is_empty());
+        let mut fields = self.sheet.places.iter().map(field);
+        if !self.has_numbers {
+            return fields.all(|field| field.is_some());
+        }
+        let has_number = fields.next_back().flatten().is_some_and(is_number);
+        // A key of several parts may leave some blank.
+        has_number && (fields.len() == 0 || fields.any(|field| field.is_some()))
+    }
+}
+
+/// Refuses rows of a job's tables that lie above a header, or in a sheet or file that is not read.
+pub(crate) fn check_public(declared: &Declarations, texts: &[Text]) -> Result<(), Error> {
+    let tables = public_tables(declared, texts);
+    let is_input = |text: &Text| {
+        let mut inputs = declared.inputs.iter().chain(&declared.filer_inputs);
+        inputs.any(|input| text.has_table(&columns(&input.array)))
+    };
+    let is_read = |text: &Text| tables.iter().any(|table| ptr::eq(table.sheet.text, text));
+    let unread: Vec<_> = texts.iter().filter(|text| !is_read(text) && !is_input(text)).collect();
+    for text in texts {
+        let own: Vec<_> = tables.iter().filter(|table| ptr::eq(table.sheet.text, text)).collect();
+        let Some(Public { sheet, .. }) = own.first() else { continue };
+        let is_required =
+            |table: &&&Public| !table.is_optional || own.iter().all(|t| t.is_optional);
+        let fits = |rows: &Rows| own.iter().filter(is_required).all(|table| table.fits(rows));
+        let has_numbers = own.iter().any(|table| table.has_numbers);
+        // Without numbers, a blank line must set a title apart from the header.
+        let is_set_apart =
+            |rows: &Rows| text.content[rows.offset..sheet.header.start].lines().any(is_blank);
+        check_above(sheet, |rows| fits(rows) && (has_numbers || !is_set_apart(rows)))?;
+        for other in &unread {
+            if let Some(table) = own.iter().find(|table| other.has_table(&table.columns)) {
+                return Err(other.refusal(format!(
+                    "would be left out, since {} has the columns `{}` too; put all rows in one file",
+                    text.source.name,
+                    table.columns.join(",")
+                )));
+            }
+            // A list of an axis's labels is spare where a table over the axis gives them.
+            let is_list = declared.axes.iter().any(|axis| other.is_list_of(&axis.name));
+            if !is_list {
+                check_unread(sheet, other, fits)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The tables that are read. One that is missing is refused where it is read.
+fn public_tables<'a>(declared: &'a Declarations, texts: &'a [Text]) -> Vec<Public<'a>> {
+    let table = |columns: Vec<&'a str>, has_numbers, is_optional| {
+        Some(Public { sheet: find(texts, &columns).ok()?, columns, has_numbers, is_optional })
+    };
+    let maps =
+        declared.maps.iter().map(|map| table(map_columns(map, declared).into(), false, false));
+    let params = declared.params.iter().map(|param| {
+        // A table of cells need not give their group's value in every row.
+        let is_coarse = declared.maps.iter().any(|map| param.axes.contains(&map.to));
+        table(columns(param), true, is_coarse)
+    });
+    let lists = declared.axes.iter().filter(|axis| axis.len.is_none() && axis.like.is_none());
+    let lists = lists.map(|axis| axis.name.as_str()).map(|axis| {
+        let is_mapped = declared.maps.iter().any(|map| map.from == axis || map.to == axis);
+        let has_param = declared.params.iter().any(|own| own.axes.iter().any(|own| own == axis));
+        match declared.is_register(axis) {
+            true => table(register::COLUMNS.into(), false, false),
+            false => table(vec![axis], false, false).filter(|_| !is_mapped && !has_param),
+        }
+    });
+    maps.chain(params).chain(lists).flatten().collect()
+}

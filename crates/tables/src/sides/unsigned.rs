@@ -1,0 +1,177 @@
+//! Notices a column of sides whose amounts do not carry their signs.
+
+use super::{NEGATIVE, PAIRS, is_spelled, is_spelled_as, names_sides, side};
+use crate::{
+    Error,
+    mixture::names::{is_missing, words},
+    rows::Rows,
+    sheet::{Sheet, fold},
+};
+use std::{
+    cmp::{Ordering, Reverse},
+    collections::BTreeMap,
+};
+
+/// How many values that are no known side are told apart in a column that is named as sides.
+const MAX_VALUES: usize = 16;
+/// Columns in which `short`, `long`, `B` or `C` are steps of a scale, if it has other steps too.
+const SCALES: [&str; 9] =
+    ["tenor", "term", "maturity", "horizon", "duration", "bucket", "rating", "grade", "class"];
+
+/// The columns that an input's files have had so far, by their names.
+pub(crate) type Seen = BTreeMap<String, Column>;
+
+/// The rows of one file that have one value in a column, and whose amount is not zero.
+struct Value {
+    text: String,
+    side: Option<&'static str>,
+    /// Where the first is.
+    offset: usize,
+    /// Whether it is in the latest file.
+    is_new: bool,
+    rows: u64,
+    negatives: u64,
+}
+
+impl Value {
+    /// Reversals give either kind of book a few amounts of the other sign.
+    fn is_negative(&self) -> bool {
+        3 * self.negatives > 2 * self.rows
+    }
+
+    fn word(&self) -> &str {
+        self.side.unwrap_or(&self.text)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Column {
+    values: Vec<Value>,
+    /// The rows with any value that is neither among those nor missing.
+    others: u64,
+}
+
+/// A column that is not read.
+pub(super) struct Suspect {
+    place: usize,
+    is_named: bool,
+    is_scale: bool,
+    column: Column,
+}
+
+impl Suspect {
+    pub fn new(place: usize, name: &str) -> Self {
+        let is_scale = words(name).iter().any(|word| SCALES.contains(&&**word));
+        Self { place, is_named: names_sides(name), is_scale, column: Column::default() }
+    }
+
+    pub fn note(&mut self, rows: &Rows, sign: Ordering) -> Result<(), Error> {
+        if self.is_named {
+            rows.check_calculated(self.place)?;
+        }
+        let field = rows.at(self.place);
+        let side = side(field);
+        let Column { values, others } = &mut self.column;
+        if side.is_none() && !self.is_named {
+            *others += u64::from(!is_missing(field));
+            return Ok(());
+        }
+        let word = side.unwrap_or(field);
+        let found = values.iter().position(|value| value.word().eq_ignore_ascii_case(word));
+        let value = match found {
+            Some(found) => &mut values[found],
+            None if side.is_none() && values.len() >= MAX_VALUES => return Ok(()),
+            None => {
+                let (text, offset) = (field.to_owned(), rows.offset);
+                values.push_mut(Value { text, side, offset, is_new: true, rows: 0, negatives: 0 })
+            }
+        };
+        value.rows += 1;
+        value.negatives += u64::from(sign == Ordering::Less);
+        Ok(())
+    }
+
+    /// A book may have a file for each side, so the column is judged with those of earlier files.
+    pub fn check(self, sheet: &Sheet, earlier: &mut Seen) -> Result<(), Error> {
+        let name = &sheet.fields[self.place];
+        let column = earlier.entry(fold(name)).or_default();
+        column.values.iter_mut().for_each(|value| value.is_new = false);
+        column.values.extend(self.column.values);
+        column.others += self.column.others;
+        if self.is_scale && !self.is_named && column.has_other_steps() {
+            return Ok(());
+        }
+        let Some((word, offset)) = column.unsigned(self.is_named) else { return Ok(()) };
+        // With columns out of place, another value could be an amount.
+        let word = side(word).unwrap_or("SIDE");
+        let cause = format!(
+            "the column {name:?} gives sides and the amounts' signs do not follow them, so opposite \
+             positions would be added; name the negative side, as in --negate '{name}={word}', or \
+             give --ignore '{name}' if they do add up"
+        );
+        Err(sheet.text.error(offset, cause))
+    }
+}
+
+impl Column {
+    fn of<'a>(&'a self, word: &'a str) -> impl Iterator<Item = &'a Value> {
+        self.values.iter().filter(move |value| value.word().eq_ignore_ascii_case(word))
+    }
+
+    fn rows(&self, word: &str) -> u64 {
+        self.of(word).map(|value| value.rows).sum()
+    }
+
+    fn has_other_steps(&self) -> bool {
+        let is_within = |pair: &[&str; 2]| self.values.iter().all(|own| pair.contains(&own.word()));
+        self.others > 0 || !PAIRS.iter().any(is_within)
+    }
+
+    /// Whether the one side's amounts are negative in every file, and the other's in none.
+    fn has_signs(&self, positive: &str, negative: &str) -> bool {
+        self.of(negative).all(Value::is_negative) && !self.of(positive).any(Value::is_negative)
+    }
+
+    /// A side that may have to be negated, and where in the latest file that shows.
+    fn unsigned(&self, is_named: bool) -> Option<(&str, usize)> {
+        let all = self.others + self.values.iter().map(|value| value.rows).sum::<u64>();
+        let is_pair = |[a, b]: &&[&str; 2]| {
+            let is_clear = is_named || is_spelled(a) || 2 * (self.rows(a) + self.rows(b)) > all;
+            self.rows(a) > 0 && self.rows(b) > 0 && is_clear
+        };
+        let mut pairs: Vec<_> = PAIRS.iter().filter(is_pair).copied().collect();
+        let is_alone = |word: &str| {
+            let is_sign = is_named && ["s", "-1"].contains(&word);
+            let starts =
+                |own: &&str| word.get(..own.len()).is_some_and(|s| s.eq_ignore_ascii_case(own));
+            is_sign || (NEGATIVE.iter().any(starts) && (is_named || 2 * self.others <= all))
+        };
+        // An `S` beside an `H` is a debit.
+        let is_paired = |word: &str| !is_spelled(word) && pairs.iter().any(|p| p.contains(&word));
+        let mut alone =
+            self.values.iter().map(Value::word).filter(|w| is_alone(w) && !is_paired(w));
+        let alone = alone.find(|word| !self.of(word).all(Value::is_negative));
+        if is_named && pairs.is_empty() {
+            pairs.extend(self.commonest());
+        }
+        let is_unsigned = |[a, b]: &[&str; 2]| {
+            !(self.has_signs(a, b) || (self.has_signs(b, a) && !NEGATIVE.contains(b)))
+        };
+        let [a, b] = pairs.into_iter().find(is_unsigned).or(alone.map(|word| [word; 2]))?;
+        let latest = self.of(a).chain(self.of(b)).filter(|value| value.is_new);
+        Some((b, latest.map(|value| value.offset).max()?))
+    }
+
+    /// The two values with the most rows, unless all values name one side, as `Long` and `Buy` do.
+    fn commonest(&self) -> Option<[&str; 2]> {
+        let is_one_side = |which| self.values.iter().all(|own| is_spelled_as(own.word(), which));
+        let mut words: Vec<_> = self.values.iter().map(Value::word).collect();
+        words.sort_by_cached_key(|word| Reverse(self.rows(word)));
+        let first = *words.first()?;
+        // A side that carries a sign shows more than any that does not.
+        let others = || words.iter().copied().filter(|word| !word.eq_ignore_ascii_case(first));
+        let is_known = |word: &&str| side(word).is_some() && self.has_signs(first, word);
+        let second = others().find(is_known).or_else(|| others().next())?;
+        (!is_one_side(0) && !is_one_side(1)).then_some([first, second])
+    }
+}

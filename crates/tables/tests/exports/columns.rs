@@ -1,0 +1,213 @@
+//! An odd value in a column of dates, currencies or sides never turns its check off.
+
+use crate::{support::*, workbooks::written};
+use flate2::{Compression, write::GzEncoder};
+use std::io::Write;
+use tidewater_tables::*;
+
+/// A book of `acme/fx` with a further column. Rows are its value and the amount, as in `Long:9`.
+fn book(name: &str, rows: &str) -> String {
+    let row = |row: &str| {
+        let (value, amount) = row.rsplit_once(':').unwrap();
+        format!("acme/fx,\"{value}\",{amount}\n")
+    };
+    format!("cell,{name},amount\n{}", rows.split('|').map(row).collect::<String>())
+}
+
+fn read(files: &[&[u8]], options: &str) -> Result<Book, String> {
+    let files: Vec<_> = files.iter().map(|bytes| file("f", *bytes, options)).collect();
+    read_book(&catalogue(CATALOGUE).unwrap(), &[], &files).map_err(|error| error.to_string())
+}
+
+#[test]
+fn a_filter_keeps_every_spelling_of_its_day() {
+    for (old, first, second, day) in [
+        ("Jan 30 2030  9:59PM", "Jan 31 2030  9:59PM", "Jan 31 2030 10:00PM", "Jan 31 2030"),
+        ("31OCT2029:00:00:00", "31OCT2030:00:00:00", "31OCT2030:17:00:00", "31OCT2030"),
+        ("2030-01-30-17.00.00.0", "2030-01-31-17.00.00.0", "2030-01-31-17.00.01.0", "2030-01-31"),
+        ("2030-01-30", "31/01/2030", "20300131", "2030-01-31 00:00:00"),
+        ("02/01/2030", "1/2/2030 9:00", "01/02/2030", "01/02/2030"),
+        ("30 janv. 2030 9:00", "31 janv. 2030 9:00", "31 janv. 2030 9:01", "31 janv. 2030"),
+    ] {
+        let same = format!("{first}:900|{second}:40");
+        gives(book("as_of", &same), "", "940.00");
+        let mixed = book("as_of", &format!("{old}:7|{same}"));
+        refused(&*mixed, "", &["several dates"]);
+        gives(mixed, &format!("where as_of={day}"), "940.00");
+    }
+}
+
+#[test]
+fn a_filter_refuses_a_row_that_may_belong() {
+    for (name, value, odd) in [
+        ("as_of", "2030-02-01", "NULL"),
+        ("as_of", "2030-02-01", "#N/A"),
+        ("as_of", "2030-02-01", "47515"),
+        ("as_of", "2030-02-01", "01/02/2030"),
+        ("as_of", "47515", "2030-02-01"),
+        ("as_of", "2030-02-01 17:00:00", "2030-02-01 17:00:01"),
+        ("desk", "rates", "NaN"),
+        ("desk", "rates", "#REF!"),
+        ("desk", "rates", "Rates."),
+        ("ccy", "USD", "US$"),
+        ("book", "1.1", "1.10"),
+    ] {
+        let text = book(name, &format!("{value}:900|{odd}:40"));
+        refused(&*text, &format!("where {name}={value}"), &["line 3", "cannot tell", "--ignore"]);
+        gives(text, &format!("where {name}={value}, ignore {name}"), "900.00");
+    }
+    gives(book("region", "EU:900|NA:40"), "where region=EU", "900.00");
+    gives(book("book", "7:900|7.0:40|8:1"), "where book=7", "940.00");
+    gives(book("trade", "20300131:900|12345678:40"), "where trade=20300131", "900.00");
+}
+
+#[test]
+fn negate_refuses_signed_rows_and_third_values() {
+    for (rows, cause) in [
+        ("Long:900|Short:-900|Short:-400|Long:-1", "negative already"),
+        ("Long:900|Short:-900|Short:-400|Short:5", "negative already"),
+        ("Long:900|Short:-900|Short:5", "negative already"),
+        ("Long:900|Short:900|SHRT:400", "spell them alike"),
+        ("Short:900|SHRT:400", "spell them alike"),
+        ("SHRT:400", "spell them alike"),
+        ("Long:900|Short:900|Flat:400", "third value"),
+        ("Short:900|N/A:400", "third value"),
+        ("Verk.:400", "matches no row"),
+    ] {
+        refused(book("side", rows), "negate side=Short", &[cause, "--ignore"]);
+    }
+    for other in ["SellShort", "SS"] {
+        refused(book("side", &format!("Sell:9|{other}:4")), "negate side=Sell", &["line 3"]);
+    }
+    gives(
+        book("side", "Long:900|Buy:1|Short:200|Short:-200|Flat:0"),
+        "negate side=Short",
+        "901.00",
+    );
+    gives(book("side", "K:900|V:200"), "negate side=V", "700.00");
+    gives(book("is_short", "False:900"), "negate is_short=True", "900.00");
+    refused(book("is_short", "True:900"), "negate is_short=1", &["matches no row"]);
+    gives(book("sign", "-1.0:900"), "negate sign=-1", "-900.00");
+    gives(book("sign", "1.0:900|-1:200"), "negate sign=-1.0", "700.00");
+}
+
+#[test]
+fn no_other_word_hides_unsigned_sides() {
+    for (name, rows) in [
+        ("Buy/Sell", "Buy:9|Sell:9|N/A:1"),
+        ("Long/Short", "Flat:1|Long:9|Short:9"),
+        ("Dr/Cr", "DR:9|CR:9|ADJ:-1"),
+        ("x", "n/a:1|other:1|more:1|Buy:9|Sell:9"),
+        ("x", "B:9|S:9|X:1"),
+        ("x", "1:9|-1:9"),
+        ("side", "Buy:9|Sell Short:9"),
+        ("side", "Sell Short:9"),
+        ("side", "Buy:9|Sell:-9|Sell Short:9"),
+        ("dr_cr", "Dr.:9|Cr.:9"),
+        ("sign", "1:9|-1:9"),
+        ("sign", "-1.0:9"),
+        ("D/C", ":9|C:9"),
+        ("x", "Debet:9|Credit:9"),
+        ("TradeDirection", "in:9|out:9"),
+    ] {
+        refused(book(name, rows), "", &["gives sides", "--negate", "--ignore"]);
+    }
+    for (name, rows) in [
+        ("Buy/Sell", "Buy:9|Sell:-9|N/A:1"),
+        ("side", "Long:2|Buy:-1"),
+        ("Dr/Cr", "DR:-9|CR:10"),
+        ("S/H", "S:10|H:-9"),
+        ("direction", "in:10|out:-9"),
+        ("tenor", "short:2|medium:-2|long:1"),
+        ("rating", "B:1|C:1|C:1|D:-2"),
+        ("note", "Short term loan:2|Long bond:-1"),
+        ("sign_off", "ann:2|bob:-1"),
+        ("asset_class", "credit:2|rates:-1"),
+    ] {
+        gives(book(name, rows), "", "1.00");
+    }
+}
+
+#[test]
+fn reversals_do_not_make_a_book_signed() {
+    for rows in [
+        "Long:200|Short:200|Long:50|Long:-50",
+        "Long:200|Short:200|Short:-200|Short:50",
+        "Long:-50|Short:200",
+        "Long:-50|Short:-200",
+    ] {
+        refused(book("side", rows), "", &["gives sides"]);
+    }
+    gives(book("side", "Long:9|Long:-1|Short:-2|Short:-2|Short:-2|Short:2"), "", "4.00");
+}
+
+#[test]
+fn dates_and_currencies_are_known_by_their_values() {
+    for name in ["reporting_period", "Bestandsdatum", "period_end", "dt", "x"] {
+        let days = book(name, "2030-01-30:900|2030-01-31:40|NULL:1");
+        refused(days, "", &["line 3", "several dates"]);
+    }
+    refused(book("reporting_period", "2030-01:900|2030-02:40"), "", &["several dates"]);
+    for name in ["Settlement Date", "expiry", "StartDate", "last_updated", "trade_id"] {
+        gives(book(name, "20300130:900|20300131:40"), "", "940.00");
+    }
+    for rows in ["USD:9|N/A:1|JPY:9", "USD:9|USD:9|KZT:1", "gold:1|gold:1|gold:1|USD:9|JPY:9"] {
+        refused(book("unit", rows), "", &["several currencies"]);
+    }
+    gives(book("trader", "Ron:900|Bob:40"), "", "940.00");
+    gives(book("ticker", "IBM:900|PEN:40|SAP:1"), "", "941.00");
+}
+
+#[test]
+fn a_second_column_hides_no_other_date_or_currency() {
+    let one = |names: &str, values: &str, amount: u32| {
+        format!("{names},cell,amount\n{values},acme/fx,{amount}\n")
+    };
+    let both = |a: [&str; 2], b: [&str; 2]| {
+        read(&[one(a[0], a[1], 9).as_bytes(), one(b[0], b[1], 8).as_bytes()], "").map(drop)
+    };
+    let dates = ["run_date,as_of", "2030-01-31,2030-01-31"];
+    let currencies = ["base_ccy,currency", "USD,USD"];
+    for (a, b, what) in [
+        (dates, ["run_date,as_of", "2030-01-31,2030-01-30"], "date"),
+        (dates, ["run_date,cob", "2030-01-31,2030-01-30"], "date"),
+        (["x", "2030-01-31"], ["x", "2030-01-30"], "date"),
+        (currencies, ["base_ccy,currency", "USD,JPY"], "currency"),
+        (["base_ccy,currency", "USD,JPY"], ["ccy", "USD"], "currency"),
+    ] {
+        assert!(both(a, b).is_err_and(|error| error.contains(&format!("another {what}"))), "{b:?}");
+    }
+    assert_eq!(both(dates, ["As of", "31/01/2030"]), Ok(()));
+    assert_eq!(
+        both(["as_of,run_date", "2030-01-30,2030-01-31"], ["run_date", "2030-01-31"]),
+        Ok(())
+    );
+    assert_eq!(both(["base_ccy,currency", "USD,JPY"], ["ccy", "JPY"]), Ok(()));
+
+    let text = one("run_date,as_of,base_ccy,currency", "2030-01-31,2030-01-30,USD,SEK", 9);
+    let traits = read(&[text.as_bytes()], "").unwrap().traits.remove(0);
+    assert_eq!([traits.date, traits.currency], ["2030-01-30", "SEK"].map(|own| Some(own.into())));
+    let noted = ["2030-01-31", "2030-01-30"].map(String::from);
+    assert!(Traits::repeats_date(&["30.01.2030".into()], &noted));
+    assert!(!Traits::repeats_date(&noted[..1], &noted));
+}
+
+#[test]
+fn a_copy_is_known_however_it_was_saved() {
+    let text = "cell,amount\nacme/fx,800.00\nacme/rates,400.00\nacme/fx,1\n";
+    let mut packer = GzEncoder::new(Vec::new(), Compression::fast());
+    packer.write_all(text.as_bytes()).unwrap();
+    for copy in [
+        packer.finish().unwrap(),
+        text.replace('\n', "\r\n").into(),
+        written(&[text]),
+        "amount;cell\n400;acme/rates\n801,0;acme/fx\n".into(),
+    ] {
+        assert!(
+            read(&[text.as_bytes(), &copy], "").is_err_and(|error| error.contains("is a copy"))
+        );
+    }
+    let swapped = b"cell,amount\nacme/fx,400\nacme/rates,801\n";
+    let nil = b"cell,amount\n";
+    assert_eq!(read(&[text.as_bytes(), swapped, nil, nil], "").unwrap().figures[..2], [120_100; 2]);
+}
