@@ -31,7 +31,7 @@ class Reading(TypedDict, total=False):
 
     columns: Mapping[str, str] | None
     """Takes a column from another, as in `{"amount": "AmountUSD"}`. `"A+B"` joins two with `/`."""
-    where: Mapping[str, str] | None
+    where: Mapping[str, object] | None
     """Keeps only the rows that have these values."""
     ignore: Sequence[str] | None
     """Columns that look like a currency, a reporting date or a side, and may differ anyway."""
@@ -45,7 +45,7 @@ class Reading(TypedDict, total=False):
 class BookReading(Reading, total=False):
     """Those options, and the ones that only a book has."""
 
-    negate: Mapping[str, str] | None
+    negate: Mapping[str, object] | None
     """Reverses the sign of the rows that have this value, as in `{"side": "Short"}`."""
     unknown: Literal["refuse", "set-aside"] | None
     """What becomes of a row whose cell the catalogue lacks."""
@@ -100,7 +100,7 @@ def load(data: Data, reading: Reading, *, rejects: bool = False) -> File:
     if "expect_net" in options:
         options["expect_net"] = _spell(options["expect_net"], "expect_net", floats=False)
     for name in options.keys() & {"columns", "where", "negate"}:
-        options[name] = {column: str(value) for column, value in options[name].items()}
+        options[name] = {column: _spell_option(value) for column, value in options[name].items()}
     if isinstance(options.get("ignore"), str):
         options["ignore"] = [options["ignore"]]
     if isinstance(data, str | os.PathLike):
@@ -134,13 +134,15 @@ def _to_csv(frame: pandas.DataFrame, *, floats: bool) -> bytes:
     return text.getvalue().encode()
 
 
+def _spell_option(value: object) -> str:
+    """A value to be looked for is spelled as a frame's own are."""
+    return _spell(value, "", floats=False) if isinstance(value, Decimal | date) else str(value)
+
+
 def _spell(value: object, column: str, floats: bool) -> str:
     if isinstance(value, Decimal):
-        digits = str(value)
-        if "E" in digits and abs(value.adjusted()) < 100:
-            digits = f"{value:f}"
-        # Arithmetic leaves zeros such as those of 1.2500, which would pass for decimal places.
-        return digits.rstrip("0").rstrip(".") if "." in digits and "E" not in digits else digits
+        # Its zeros stay, since `1.10` and `1.1` are two identifiers.
+        return f"{value:f}" if abs(value.adjusted()) < 100 else str(value)
     if isinstance(value, datetime) and value.time() == time():
         return str(value.date())
     if isinstance(value, str | Integral | date) or (floats and isinstance(value, float)):

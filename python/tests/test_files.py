@@ -1,0 +1,87 @@
+"""A file gives the same figure or refusal through the command, the API and the client."""
+
+import subprocess
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import pandas
+import pytest
+
+from tidewater import Client, InvalidError
+
+CATALOGUE = "cell,group,limit\na,g,1\nb,g,1\n1.1,g,1\n"
+DAY = {"where": {"as_of": "2030-01-31"}}
+SHORT = {"negate": {"side": "Short"}}
+
+
+@pytest.fixture(scope="module")
+def catalogue(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    path = tmp_path_factory.mktemp("files") / "catalogue.csv"
+    path.write_text(CATALOGUE)
+    return path
+
+
+@pytest.fixture(scope="module")
+def node(folders: list[Path], catalogue: Path) -> Client:
+    """A node that has approved the session `files`, which never opens."""
+    client = Client.from_folder(folders[0])
+    client.approve("files", catalogue)
+    return client
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "outcome"),
+    [
+        ("cell,amount,note\na,1,234.50,\nb,400,\n", {}, "put quotes around"),
+        ("cell,amount,ccya,900,USDb,400,USD", {}, "no rows follow"),
+        ("cell,amount,ccy\x85a,900,USD\x85", {}, Decimal(900)),
+        ("as_of,cell,amount\nJan 31 2030  9:59PM,a,9\n31/01/2030,b,4\n", DAY, Decimal(13)),
+        ("as_of,cell,amount\n2030-01-31,a,9\nNULL,b,4\n", DAY, "cannot tell"),
+        ("as_of,cell,amount\n2030-01-31,a,9\ncell,amount,as_of\n", DAY, "second header"),
+        ("cell,side,amount\na,Long,-1\na,Short,-9\n", SHORT, "negative already"),
+        ("cell,side,amount\na,Long,1\na,Short,9\na,Flat,4\n", SHORT, "third value"),
+        ("cell,Buy/Sell,amount\na,N/A,1\na,Buy,9\na,Sell,9\n", {}, "gives sides"),
+        ("cell,side,amount\na,Long,9\na,Short,9\na,Long,-1\n", {}, "gives sides"),
+        ("cell,x,amount\na,2030-01-30,9\na,2030-01-31,9\n", {}, "several dates"),
+        ('"x","cell","amount"\n"y","a","9"\n\n"z";"b";"4"\n', {}, "only 1 of the header's"),
+        ('"cell","amount"\n"a","1,234', {}, "cut short"),
+        ('cell, amount,"Trade\nid"\r\na, 900, "7, 8"\r\n\x1a', {}, Decimal(900)),
+    ],
+)
+def test_each_way_in_reads_a_file_alike(
+    node: Client,
+    catalogue: Path,
+    tmp_path: Path,
+    text: str,
+    options: dict[str, Any],
+    outcome: Decimal | str,
+) -> None:
+    path = tmp_path / "book.csv"
+    path.write_bytes(text.encode())
+    flags = [f"--{name}={k}={v}" for name, pairs in options.items() for k, v in pairs.items()]
+    command = ["tidewater", "check", str(path), "--catalogue", str(catalogue), *flags]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    if isinstance(outcome, Decimal):
+        assert f"net {outcome:.2f}," in done.stdout
+        assert node.check("files", path, **options)[0].net == outcome
+    else:
+        assert (done.returncode, outcome in done.stderr) == (2, True)
+        with pytest.raises(InvalidError, match=outcome):
+            node.check("files", path, **options)
+
+
+def test_a_decimal_identifier_keeps_its_zeros(node: Client) -> None:
+    frame = pandas.DataFrame({"cell": [Decimal("1.1")], "amount": [Decimal("2.500")]})
+    assert node.check("files", frame)[0].net == Decimal("2.5")
+    with pytest.raises(InvalidError, match="unknown cell"):
+        node.check("files", frame.assign(cell=Decimal("1.10")))  # type: ignore[arg-type]
+
+
+def test_an_option_finds_the_value_that_the_frame_holds(node: Client) -> None:
+    days = pandas.to_datetime(["2030-01-30", "2030-01-31"])
+    frame = pandas.DataFrame({"cell": "a", "as_of": days, "sign": -1.0, "amount": [1.0, 700.5]})
+    (totals,) = node.check(
+        "files", frame, round="half_even", where={"as_of": days.max()}, negate={"sign": -1}
+    )
+    assert totals.net == Decimal("-700.50")
