@@ -250,7 +250,7 @@ const EVENTFUL: &[(&str, Forgery)] = &[
         ("Identity", true, |history| each(history, "reused", |line| line["answer"] = Value::Null)),
     ),
     (
-        "never learns",
+        "approved night 1 again",
         ("Identity", false, |history| {
             drop_all(history, "cancelled");
             history.push(json!({"ms": 0, "event": "reused", "night": 1, "answer": null}));

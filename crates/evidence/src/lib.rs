@@ -4,6 +4,7 @@
 //! or variant here is ever added, removed, reordered or renamed. To say something new, add a type
 //! with a new hash domain.
 
+mod bequest;
 mod filer;
 mod input;
 mod job;
@@ -11,6 +12,7 @@ mod outcome;
 mod proposal;
 mod statement;
 
+pub use bequest::{Bequest, NameTag, Usage, UsedNames};
 pub use filer::{Confirmation, Current, Filed, FilerReceipt, Opened, Seat};
 pub use input::{Label, Posting};
 pub use job::Job;
@@ -27,5 +29,6 @@ tidewater_golden::pin!(
     format::<FilerReceipt>("evidence-filed"),
     format::<Confirmation>("evidence-confirmation"),
     format::<Certificate>("evidence-certificate"),
-    format::<Succession>("evidence-succession")
+    format::<Succession>("evidence-succession"),
+    format::<Attested<Bequest>>("evidence-bequest")
 );

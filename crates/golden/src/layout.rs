@@ -10,7 +10,7 @@ use serde::de::{
 use std::{any::type_name, cell::RefCell, collections::BTreeSet};
 
 /// The lengths of the byte arrays that decoders insist on.
-const LENGTHS: [usize; 6] = [32, 64, 48, 96, 192, 0];
+const LENGTHS: [usize; 7] = [32, 64, 48, 96, 192, 8, 0];
 const MOST_TRIES: usize = 100_000;
 
 /// One part of a layout.

@@ -313,6 +313,8 @@ pub(crate) struct Verdict {
 pub(crate) struct Transfer {
     pub successor: String,
     pub last: String,
+    #[serde(default)]
+    pub names: Option<std::collections::BTreeMap<String, String>>,
 }
 
 pub(crate) fn history_path(records: &Path, bank: usize) -> PathBuf {

@@ -49,7 +49,10 @@ impl<'a> Arbitrary<'a> {
             None => match self.below(4) {
                 0 => Vote::Session(session::Vote::Approve(self.terms())),
                 1 => Vote::Session(session::Vote::Cancel(self.name())),
-                2 => Vote::Session(session::Vote::Recall(self.name(), session::Ending::Cancelled)),
+                2 => Vote::Session(session::Vote::Recall(
+                    tidewater_protocol::NameTag::of(&self.name()),
+                    tidewater_protocol::Usage::Cancelled,
+                )),
                 _ => Vote::Membership(membership::Vote {
                     serial: 0,
                     approval: Some(membership::Approval {

@@ -14,18 +14,18 @@ use std::{
 };
 use tidewater_base::{Digest, Disk, DiskError, Key, Party, Release, Table};
 use tidewater_protocol::{
-    Accusation, Delivery, Proposal, Receipt,
+    Accusation, Carried, Delivery, Receipt,
     archive::{self, LISTING, Listed, Place},
     name_digest,
 };
 use tidewater_store::{Owner, Store, StoreDisk, StoreError};
 
-pub(crate) const TERMS: Table<(), Vec<Term>> = Table::public("terms", 2);
-pub(crate) const APPROVED: Table<(), Term> = Table::public("approved", 2);
+pub(crate) const TERMS: Table<(), Vec<Term>> = Table::public("terms", 3);
+pub(crate) const APPROVED: Table<(), Term> = Table::public("approved", 3);
 /// This bank's place and link key in each earlier roster whose key has been erased.
 const LINK_KEYS: Table<Digest, (Party, [u8; 32])> = Table::secret("link-key", 1);
-/// The sessions that this bank had approved when a roster ended, until it has approved them again.
-pub(crate) const UNRUN: Table<(), Vec<Proposal>> = Table::public("unrun", 1);
+/// What this bank had said of unfinished sessions when a roster ended, for the next one to take over.
+const CARRIED: Table<(), Vec<Carried>> = Table::public("carried", 1);
 /// When each listed result became durable here, in milliseconds since the Unix epoch.
 pub(crate) const DELIVERED_AT: Table<u64, u64> = Table::public("delivered-at", 1);
 /// This bank's submissions under earlier releases, by the digest of the session's name and the
@@ -108,12 +108,12 @@ impl Archive {
         self.set(LINK_KEYS, roster, Some(&(me, key)))
     }
 
-    pub fn unrun(&self) -> Result<Vec<Proposal>> {
-        Ok(self.get(UNRUN, ())?.unwrap_or_default())
+    pub fn carried(&self) -> Result<Vec<Carried>> {
+        Ok(self.get(CARRIED, ())?.unwrap_or_default())
     }
 
-    pub fn set_unrun(&self, proposals: Vec<Proposal>) -> Result<()> {
-        self.set(UNRUN, (), Some(&proposals))
+    pub fn set_carried(&self, words: Vec<Carried>) -> Result<()> {
+        self.set(CARRIED, (), Some(&words))
     }
 
     /// Every result's summary, in order. One whose time was never noted gets `now_unix_ms`.
@@ -259,7 +259,7 @@ tidewater_golden::pin!(
     table(TERMS),
     table(APPROVED),
     table(LINK_KEYS),
-    table(UNRUN),
+    table(CARRIED),
     table(DELIVERED_AT),
     table(SUBMISSIONS),
     table(ACCUSATIONS)

@@ -112,12 +112,13 @@ fn describe(proposal: &Proposal, plan: &Plan) -> Preview {
     }
 }
 
-/// Approves a proposal, unless an earlier roster used its name: the engine knows only its own.
+/// Approves a proposal, unless an earlier roster used its name.
 pub(crate) async fn approve(hub: &Hub, proposal: Proposal) -> Result<(), Problem> {
     let view = hub.view();
     let service = view.service()?;
     let name = proposal.name.clone();
-    if view.result(&name).is_some_and(|result| result.roster != service.identity.roster.id()) {
+    let is_earlier = view.result(&name).is_some_and(|it| it.roster != service.identity.roster.id());
+    if is_earlier || view.ran_earlier(&name) {
         let message = format!("an earlier roster ran a session named {name:?}; pick a new name");
         return Err(Problem::new(Code::Conflict, message));
     }
@@ -131,13 +132,14 @@ pub(crate) async fn approve(hub: &Hub, proposal: Proposal) -> Result<(), Problem
     Ok(())
 }
 
-/// Whether a result of this name may be on its way from an earlier roster. Results that are long in
-/// coming hold up nothing, and neither is a session held up that another member has approved.
+/// Whether a result of this name may be on its way from a roster whose transfer lists no names. Results
+/// that are long in coming hold up nothing, and neither is a session held up that another member has approved.
 fn may_be_used(view: &View, name: &str) -> bool {
     let engine = &view.engine;
     let is_fetching = engine.lacks.iter().any(|lack| lack.what == Missing::Results);
     let is_proposed = engine.approvals.iter().any(|terms| terms.name == name);
-    is_fetching && !engine.awaited.is_empty() && !is_proposed && view.session(name).is_none()
+    let is_unlisted = engine.awaited.iter().any(|roster| view.unlisted.contains(roster));
+    is_fetching && is_unlisted && !is_proposed && view.session(name).is_none()
 }
 
 /// A proposal that is on this node's disk. A damaged one is dropped, and the scrub fetches it again.

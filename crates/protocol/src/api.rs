@@ -1,7 +1,7 @@
 //! What goes into the [`Engine`](crate::Engine) and what comes out.
 
 use crate::{
-    Ending, Means, Message, Proposal, Receipt, Vote,
+    Carried, Ending, Means, Message, Proposal, Receipt, UsedNames, Vote,
     archive::Place,
     filers::{Confirmation, FilerReceipt, Question, Upload},
     membership,
@@ -39,6 +39,11 @@ pub enum Input {
     /// The earlier rosters that this bank was a member of, oldest first. It fetches those of their
     /// results that it lacks, and serves them to their other members.
     Past(Vec<Term>),
+    /// The names that the transfers before this roster list. It comes before any event from the log.
+    UsedNames(UsedNames),
+    /// What the bank had said when the last roster ended, from [`Engine::to_carry`](crate::Engine::to_carry).
+    /// It comes before any event from the log, at every start, and is taken over once.
+    Carried(Vec<Carried>),
     /// A delivered result has lost a part, which is to be fetched again.
     Damaged(Place),
     /// A delivered result is no longer to be kept, but for its certificate.

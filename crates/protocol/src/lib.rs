@@ -73,6 +73,7 @@ pub use runtime::{
 pub use session::{
     Ending,
     archive::{self, Delivery},
+    desk::Carried,
     filing::name_digest,
     means::Means,
     results::pad_seed,
@@ -80,8 +81,8 @@ pub use session::{
 };
 pub use status::*;
 pub use tidewater_evidence::{
-    Acceptance, Attested, Certificate, Cutoff, Invalid, Label, Posting, Proposal, Receipt,
-    Statement, Succession, Transfer, Verdict,
+    Acceptance, Attested, Bequest, Certificate, Cutoff, Invalid, Label, NameTag, Posting, Proposal,
+    Receipt, Statement, Succession, Transfer, Usage, UsedNames, Verdict,
 };
 pub use vote::*;
 

@@ -27,6 +27,8 @@ pub(crate) const RATION: u8 = 4;
 pub(crate) const MAX_SECTIONS: usize = 4;
 /// The ids after an attempt's own that name its checkpoints' blobs before they are in the ledger.
 pub(crate) const CHECKPOINT_IDS: u64 = 1 << 20;
+/// The names that one roster may use up. Its transfer lists them, and a message must hold two transfers.
+pub const MAX_NAMES: usize = 40_000;
 /// An approval of a roster lapses after this many sealed sessions. Otherwise liars could complete
 /// the quorum of a plan that was dropped long ago.
 pub const LAPSE: u64 = 30;
@@ -258,7 +260,7 @@ impl Limits {
 
     /// All that parties must agree on, for the [`rulebook`](crate::rulebook).
     pub(crate) fn rules(&self) -> impl Serialize {
-        let lengths = (MAX_NAME, MAX_TERMS, MAX_SECTIONS, MAX_DOCUMENT);
+        let lengths = (MAX_NAME, MAX_NAMES, MAX_TERMS, MAX_SECTIONS, MAX_DOCUMENT);
         let caps = (MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION, CHECKPOINT_IDS, LAPSE);
         (self, lengths, caps, (MAX_KEYS, MAX_MARKS))
     }

@@ -1,8 +1,10 @@
 //! What a party can say about itself. None of it is secret.
 
-use crate::{Cutoff, Ending, Rejected, Succession, ledger::Session, membership::Handover};
+use crate::{
+    Cutoff, Ending, Rejected, Succession, UsedNames, ledger::Session, membership::Handover,
+};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Digest, Party, PartySet};
 use tidewater_program::Demand;
 
@@ -22,8 +24,10 @@ pub struct Status {
     pub delivered: Vec<String>,
     /// Every proposal that some member has approved, and that has not opened.
     pub approvals: Vec<Unopened>,
-    /// The sessions that ended before their seals, under any roster.
+    /// The sessions that it has seen end before their seals, under any roster.
     pub ended: BTreeMap<String, Ending>,
+    /// The names that earlier rosters used.
+    pub earlier_names: Arc<UsedNames>,
     /// The earlier rosters whose results this bank is still fetching.
     pub awaited: Vec<Digest>,
     /// The proof that the roster before an upgrade has ended, until the driver has taken it up.

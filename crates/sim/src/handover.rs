@@ -8,7 +8,7 @@ use crate::{Breach, Milestone, Promise, Report, Scenario, World, ms};
 use std::time::Duration;
 use tidewater_base::{Digest, Party, PartySet};
 use tidewater_protocol::{
-    Statement, Transfer,
+    Statement,
     membership::{Command, HandoverPhase},
 };
 
@@ -94,7 +94,7 @@ impl World {
         let last = last.map_or(roster.id(), |verdict| verdict.digest());
         let holds = matches!(self.stage(party), Some(HandoverPhase::Certified(signed))
             if signed.verify(&roster).is_ok()
-                && signed.statement == Transfer { successor: SUCCESSOR, last });
+                && (signed.statement.successor, signed.statement.last) == (SUCCESSOR, last));
         Promise::Order.require(holds, || format!("party {party} lacks the right succession"))
     }
 }

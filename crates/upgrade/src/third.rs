@@ -31,7 +31,7 @@ pub fn estate(engine: &mut dyn Disk, archive: &mut dyn Disk, roster: &Roster) ->
     match phase {
         None | Some(Phase::Content | Phase::Withdrawing(_)) => {}
         Some(Phase::Founding(own) | Phase::Voting(own)) => estate.approved = Some(own.successor),
-        Some(Phase::Certified(succession)) => estate.succession = Some(succession),
+        Some(Phase::Certified(succession)) => estate.succession = Some(succession.into()),
     }
     estate
 }

@@ -13,20 +13,8 @@ use std::collections::BTreeSet;
 pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
     let mut receipted = BTreeSet::new();
     let mut delivered = BTreeSet::new();
-    // The cancellations that the present disk has shown.
-    let mut witnessed = BTreeSet::new();
-    let mut reused = BTreeSet::new();
     for event in records.events(bank) {
         match event {
-            Event::Struck { .. } if records.loses_disk(event) => witnessed.clear(),
-            Event::Cancelled { night } => _ = witnessed.insert(night),
-            // A node that missed a cancellation learns of it from the new roster's log.
-            Event::Reused { night, answer: None }
-                if records.plan.calendar.cancelled.contains(night)
-                    && !witnessed.contains(night) =>
-            {
-                reused.insert(night);
-            }
             Event::Note(Note::Settled { disk, fate: Fate::Accepted(receipt), .. }) => {
                 receipted.insert((*disk, &receipt.statement.input));
             }
@@ -45,7 +33,6 @@ pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
                 });
             }
             Event::Reused { night, answer } => {
-                reused.remove(night);
                 let is_refused = matches!(answer.as_deref(), Some("closed" | "conflict"));
                 report.expect(Identity, is_refused, || {
                     format!("bank {bank} approved night {night} again, and got {answer:?}")
@@ -70,9 +57,6 @@ pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
             _ => {}
         }
     }
-    report.expect(Identity, reused.is_empty(), || {
-        format!("bank {bank} never learns that nights {reused:?} were cancelled")
-    });
 }
 
 /// A result's era, and its place in that roster's chain.

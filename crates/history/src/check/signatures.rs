@@ -15,6 +15,9 @@ use tidewater_oracle::Column;
 /// The words of `contributors.csv`, in the order of their codes.
 pub(super) const STATUSES: [&str; 3] = ["counted", "out-of-range", "absent"];
 
+/// What a succession says of a name, likewise.
+const USAGES: [&str; 4] = ["sealed", "cancelled", "lapsed", "given-up"];
+
 /// A digest in hex.
 fn digest(domain: &str, value: &impl Serialize) -> String {
     digest_in(1, domain, value)
@@ -48,7 +51,11 @@ pub(super) fn verdict_digest(said: &Verdict) -> String {
 }
 
 pub(super) fn transfer_digest(said: &Transfer) -> String {
-    digest("succession", &(bytes(&said.successor), bytes(&said.last)))
+    let Transfer { successor, last, names } = said;
+    let Some(names) = names else { return digest("succession", &(bytes(successor), bytes(last))) };
+    let code = |usage| USAGES.iter().position(|known| *known == usage).unwrap_or(USAGES.len());
+    let names = Vec::from_iter(names.iter().map(|(tag, usage)| (bytes(tag), code(usage))));
+    digest("bequest", &(bytes(successor), bytes(last), Some(names)))
 }
 
 /// An abandoned session's outcome has no banks and no outputs.

@@ -60,7 +60,7 @@ impl<'a> Client<'a> {
         self.reuse_names(line)
     }
 
-    /// Approves each night again that this release ended under an earlier roster, until that is refused.
+    /// Approves each night again that this release ended under an earlier roster, once.
     fn reuse_names(&self, line: &Line) -> Result<()> {
         let plan = self.run.plan;
         let calendar = &plan.calendar;
@@ -68,11 +68,7 @@ impl<'a> Client<'a> {
             let journal = self.bank.journal();
             let known = &journal.nights[night];
             let is_past = journal.era > Some(calendar.era(night));
-            // A new member holds no result from before its time.
-            let can_know =
-                self.bank.index < plan.members(night) || calendar.cancelled.contains(&night);
-            let has_paused = known.reused_ms.is_none_or(|ms| now_ms() > ms + 1000);
-            let is_due = is_past && can_know && known.over && !known.reuse_refused && has_paused;
+            let is_due = is_past && known.over && !known.is_reused;
             drop(journal);
             if !is_due {
                 continue;

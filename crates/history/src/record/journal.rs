@@ -57,10 +57,8 @@ pub(super) struct Known {
     /// The last cut-off that came before a quorum of books.
     pub overdue_unix_s: Option<u64>,
     pub parked: bool,
-    /// A later roster has refused to approve it again.
-    pub reuse_refused: bool,
-    /// When that was last accepted instead, if no refusal has followed.
-    pub reused_ms: Option<u64>,
+    /// The bank has tried to approve it again under a later roster.
+    pub is_reused: bool,
     /// For each filer, its books that have receipts.
     pub filers_receipted: BTreeMap<usize, usize>,
     /// The filers and books that were sent.
@@ -195,10 +193,7 @@ impl<'a> Journal<'a> {
             Event::Timed { night, unix_s } => self.nights[night].cutoff_unix_s = Some(unix_s),
             Event::Extended { night, unix_s } => self.nights[night].extended_unix_s = Some(unix_s),
             Event::Overdue { night, unix_s } => self.nights[night].overdue_unix_s = Some(unix_s),
-            Event::Reused { night, answer } => {
-                self.nights[night].reuse_refused = answer.is_some();
-                self.nights[night].reused_ms = answer.is_none().then_some(ms);
-            }
+            Event::Reused { night, .. } => self.nights[night].is_reused = true,
             Event::FilerSent { night, filer, book } => {
                 self.nights[night].filers_sent.insert((filer, book));
             }

@@ -208,7 +208,7 @@ impl Run<'_> {
                 let journal = bank.journal();
                 journal.fetched >= verdicts
                     && journal.due_repeats().is_empty()
-                    && journal.nights.iter().all(|night| night.over && night.reused_ms.is_none())
+                    && journal.nights.iter().all(|night| night.over)
             }
         })
     }

@@ -82,6 +82,9 @@ pub(crate) struct Transfer {
     successor: String,
     /// The digest of the old roster's last verdict, or its fingerprint if it has none.
     last: String,
+    /// By the tag of each name that the old roster used: `sealed`, `cancelled`, `lapsed` or
+    /// `given-up`. An upgrade has none, and neither has a change under a release before 0.3.0.
+    names: Option<std::collections::BTreeMap<String, String>>,
 }
 
 /// A result as scaled integers, which may not fit a float.

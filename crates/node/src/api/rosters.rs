@@ -3,7 +3,7 @@
 use super::RosterFile;
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Card, Digest, PartySet, Roster};
-use tidewater_protocol::Succession;
+use tidewater_protocol::{Attested, Bequest};
 use utoipa::ToSchema;
 
 /// A roster, with the proof that its predecessor handed over to it.
@@ -14,7 +14,7 @@ pub struct Term {
     pub roster: RosterFile,
     /// The predecessor's signatures. The first roster that a node knows of has none.
     #[schema(value_type = Option<super::SuccessionForm>)]
-    pub succession: Option<Succession>,
+    pub succession: Option<Attested<Bequest>>,
 }
 
 /// A change of roster that is under way.

@@ -68,12 +68,12 @@ impl EngineSeat {
         }
     }
 
-    /// Keeps the receipts and approvals of a roster that ends. Its results are in the archive already.
+    /// Keeps the receipts and the bank's words of a roster that ends. Its results are in the archive already.
     pub fn retire(mut self, hub: &Hub) -> Result<(), DiskError> {
         self.conduct.engine().retire(&mut self.disk);
-        let unrun = self.conduct.engine().unrun(&mut self.disk);
+        let words = self.conduct.engine().to_carry(&mut self.disk);
         self.disk.commit_new_entries()?;
-        hub.archive.set_unrun(unrun)
+        words.map_or(Ok(()), |words| hub.archive.set_carried(words))
     }
 
     fn clock(&self) -> Clock {

@@ -74,7 +74,11 @@ impl RunningRoster {
         // Before the log speaks, or the engine would take these packets for lost.
         uploads.into_iter().for_each(|upload| service.tell(Input::Upload(upload.into())));
         service.tell(Input::Past(past::terms(hub, &service.identity)?));
+        let successions = hub.archive.terms()?.into_iter().filter_map(|term| term.succession);
+        let names = successions.filter_map(|signed| signed.statement.names);
+        service.tell(Input::UsedNames(names.flat_map(Arc::unwrap_or_clone).collect()));
         service.tell(Input::Means(hub.means(&service.identity.roster)));
+        service.tell(Input::Carried(hub.archive.carried()?));
         hub.update(|view| view.service = Some(service.clone()));
 
         let filter = host.hooks.log_filter.as_mut().map(|make| make(&service.identity));

@@ -178,7 +178,11 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         let roster = Arc::new(term.roster.roster().ok()?);
         Some(Arc::new(Approved { roster, term }))
     });
+    let lists =
+        |next: &Term| next.succession.as_ref().is_some_and(|it| it.statement.names.is_some());
+    let unlisted = lineage.past().filter(|(_, next)| !lists(next)).map(|(roster, _)| roster.id());
     hub.update(|view| {
+        view.unlisted = Arc::new(unlisted.collect());
         view.successor = successor;
         view.awaits_transfer = lineage.awaits_transfer();
         view.rosters = Arc::new(lineage.rosters.iter().map(|roster| roster.id()).collect());

@@ -108,8 +108,9 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
     status.stage = match &handover.stage {
         HandoverPhase::Founding => {
             let candidate = view.candidate.as_ref();
-            let absent = candidate
-                .map(|next| names(&next.roster, next.waiting_for() | next.absent(service)));
+            let absent = candidate.map(|next| {
+                names(&next.roster, next.waiting_for() | next.absent(current, &service.network))
+            });
             status.waiting_for = absent.unwrap_or_default();
             HandoverStage::Founding
         }

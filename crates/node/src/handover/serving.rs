@@ -3,11 +3,10 @@
 use super::{lineage::Lineage, orders::proven, retired, state::NodeState};
 use crate::{
     Error,
-    api::{Code, Term, stayers},
+    api::{Term, stayers},
     driver::{CandidateRoster, RunningRoster},
-    hub::{Approved, Hub, View},
+    hub::{Approved, View},
     notice::{Notice, RosterNews},
-    proposals,
     service::Service,
 };
 use std::{
@@ -56,8 +55,6 @@ pub(super) struct ServingRoster {
     next: Option<Next>,
     /// Whether the keys of earlier rosters have been erased.
     is_tidy: bool,
-    /// Whether the sessions that the last roster never ran have been approved again.
-    has_renewed: bool,
 }
 
 /// A successor that the old quorum has signed for.
@@ -95,7 +92,6 @@ impl ServingRoster {
             telling: None,
             next: None,
             is_tidy: false,
-            has_renewed: false,
         })
     }
 
@@ -147,7 +143,7 @@ impl ServingRoster {
 
     /// The terms that lead to an upgrade, once this node's engine has certified it.
     fn inherited(&self, view: &View) -> Option<Vec<Term>> {
-        let succession = Some(view.engine.inherited.clone()?);
+        let succession = Some(view.engine.inherited.clone()?.into());
         self.lineage.amended(
             &Term { roster: (&**self.lineage.current()).into(), succession },
             &view.results,
@@ -184,11 +180,6 @@ impl ServingRoster {
             self.is_tidy = true;
             retired::erase_keys(&node.hub, &self.lineage, &self.service().identity)?;
         }
-        // Those results show which sessions ran, unless they are long in coming.
-        if !self.has_renewed && (self.is_tidy || view.engine.caught_up) {
-            self.has_renewed = true;
-            node.runtime.spawn(approve_again(node.hub.clone()));
-        }
         Ok(None)
     }
 
@@ -197,10 +188,10 @@ impl ServingRoster {
         let Some(own) = &view.engine.handover else { return };
         let is_founded = self.charter.as_ref().is_some_and(|(id, _)| *id == own.successor);
         // A bank that leaves has no link to the new roster.
-        let is_running = view
-            .candidate
-            .as_ref()
-            .is_none_or(|next| next.absent(self.service()).len() <= next.roster.committee().t());
+        let is_running = view.candidate.as_ref().is_none_or(|next| {
+            next.absent(self.lineage.current(), &self.service().network).len()
+                <= next.roster.committee().t()
+        });
         let command = match own.stage {
             HandoverPhase::Founding if is_founded && is_running => Command::Founded(own.successor),
             HandoverPhase::Proposed if !is_running => Command::Unready(own.successor),
@@ -350,21 +341,5 @@ impl ServingRoster {
             _ => {}
         }
         Ok(None)
-    }
-}
-
-/// Approves the sessions that this bank had approved, and that the last roster never ran.
-async fn approve_again(hub: Arc<Hub>) {
-    let Ok(unrun) = hub.with_archive(|hub| hub.archive.unrun()).await else { return };
-    for proposal in unrun.iter().cloned() {
-        let session = proposal.name.clone();
-        match proposals::approve(&hub, proposal).await {
-            Err(problem) if problem.code == Code::Unavailable => return,
-            Err(problem) => tracing::info!(session, problem.message, "not approved again"),
-            Ok(()) => {}
-        }
-    }
-    if !unrun.is_empty() {
-        drop(hub.with_archive(|hub| hub.archive.set_unrun(Vec::new())).await);
     }
 }

@@ -13,7 +13,7 @@ use std::{
 };
 use tidewater_base::{Digest, Roster};
 use tidewater_program::Plan;
-use tidewater_protocol::{Accusation, Ending, Refusal, SessionStatus, Status};
+use tidewater_protocol::{Accusation, Ending, NameTag, Refusal, SessionStatus, Status, Usage};
 
 /// The published state of the node. It holds only what is durable, and is cheap to clone.
 #[derive(Clone, Default)]
@@ -30,6 +30,8 @@ pub(crate) struct View {
     pub results: Arc<Vec<ResultSummary>>,
     /// The fingerprints of the rosters that this node knows of, oldest first.
     pub rosters: Arc<Vec<Digest>>,
+    /// The earlier ones whose transfers list no names.
+    pub unlisted: Arc<Vec<Digest>>,
     /// A result in brief, with its index.
     pub last_brief: Option<(u64, Arc<Brief>)>,
     pub orders: OrdersView,
@@ -94,7 +96,13 @@ impl View {
     /// How a session ended, if it did before its seal.
     pub fn ending(&self, name: &str) -> Option<Ending> {
         let is_here = self.session(name).is_some() || self.result(name).is_some();
-        self.engine.ended.get(name).copied().filter(|_| !is_here)
+        let earlier = || Ending::of(*self.engine.earlier_names.get(&NameTag::of(name))?);
+        self.engine.ended.get(name).copied().or_else(earlier).filter(|_| !is_here)
+    }
+
+    /// Whether a session of this name has its verdict under an earlier roster, which this node may lack.
+    pub fn ran_earlier(&self, name: &str) -> bool {
+        self.engine.earlier_names.get(&NameTag::of(name)) == Some(&Usage::Sealed)
     }
 
     /// The interrupted sessions that await this bank's word. None is sure to be so until every
@@ -135,6 +143,14 @@ impl View {
         }
         if !self.engine.active || (self.opened.contains(name) && self.session(name).is_none()) {
             return Refusal::CatchingUp.into();
+        }
+        if self.ran_earlier(name) {
+            if !self.engine.awaited.is_empty() {
+                return Refusal::CatchingUp.into();
+            }
+            let message =
+                format!("an earlier roster ran {name:?}, and this node has no result of it");
+            return Problem::new(Code::Closed, message);
         }
         let Some(when) = self.awaited_approval(name) else {
             return Refusal::Unknown(name.to_owned()).into();

@@ -125,7 +125,7 @@ fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
     let next = Some(order.upcoming(view, now_s)).filter(|night| is_due(view, night, now_s));
     let is_settled = |name: &str| {
         let is_joined = view.has_approved(name) && terms::opened(view, name).is_some();
-        is_joined || view.result(name).is_some()
+        is_joined || view.result(name).is_some() || view.ran_earlier(name)
     };
     past.chain(next).filter(|night| !is_settled(&night.name)).collect()
 }

@@ -99,9 +99,8 @@ impl DueSession {
             offers.push(OfferedTerms { digest, by, has_quorum, kind });
         }
 
-        // After a handover the node first approves again what it had approved.
         let is_new = self.began.elapsed() < PATIENCE;
-        let is_patient = is_new && (is_fetching || has_unrun(hub).await?);
+        let is_patient = is_new && is_fetching;
         let is_sure = scales.is_sure && view.engine.caught_up && !is_patient;
         let situation = Situation {
             committee,
@@ -318,8 +317,4 @@ impl DueSession {
             },
         }
     }
-}
-
-async fn has_unrun(hub: &Arc<Hub>) -> Result<bool, Problem> {
-    hub.with_archive(|hub| Ok(!hub.archive.unrun()?.is_empty())).await
 }

@@ -19,7 +19,8 @@ impl Standing {
     fn missing(&self, view: &View, next: &Scheduled, now_s: u64) -> Option<MissingNight> {
         let last = self.results_before(view, &next.name).map(|result| &*result.name).max();
         let since_s = (self.since_unix_ms / 1000).max(now_s.saturating_sub(LOOK_BACK_S));
-        let night = self.first(since_s, |name| Some(name) > last && view.ending(name).is_none());
+        let is_owed = |name: &str| view.ending(name).is_none() && !view.ran_earlier(name);
+        let night = self.first(since_s, |name| Some(name) > last && is_owed(name));
         let Scheduled { name, cutoff_unix_s, .. } = night;
         let extended_s = view.session(&name).and_then(|session| session.extended_to);
         let cutoff_unix_s = extended_s.unwrap_or(cutoff_unix_s);

@@ -103,6 +103,7 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
             || view.result(&name).is_some()
             || view.opened.contains(&name)
             || view.ending(&name).is_some()
+            || view.ran_earlier(&name)
             || view.engine.approvals.iter().any(|other| other.name == name);
         if let Some(cutoff) = cutoff_unix_s.filter(|_| !known) {
             // A node that is catching up may yet learn of a session whose cut-off has passed.

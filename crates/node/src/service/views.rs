@@ -1,6 +1,5 @@
 //! What the threads show of themselves.
 
-use super::Service;
 use std::{
     sync::{
         Arc, Mutex,
@@ -58,8 +57,8 @@ impl CandidateView {
     }
 
     /// Those that do not run. One that keeps its card follows by itself, so its present link counts too.
-    pub fn absent(&self, present: &Service) -> PartySet {
-        let old = present.identity.roster.cards().iter().zip(present.network.peers());
+    pub fn absent(&self, present: &Roster, links: &Network) -> PartySet {
+        let old = present.cards().iter().zip(links.peers());
         let running = Vec::from_iter(old.filter(|(_, link)| link.up).map(|(card, _)| card));
         let new = self.roster.cards().iter().zip(self.network.peers()).enumerate();
         let absent = new.filter(|(_, (card, link))| !link.up && !running.contains(card));

@@ -4,7 +4,7 @@ use super::{first, guard, interrupted, migrations};
 use crate::{
     Error, Folder,
     api::{Submission, Term, verify_lineage},
-    archive::{self, ACCUSATIONS, APPROVED, TERMS, UNRUN},
+    archive::{self, ACCUSATIONS, APPROVED, TERMS},
 };
 use tidewater_base::{Disk, DiskError, Roster, Upgrade};
 use tidewater_protocol::{
@@ -85,12 +85,11 @@ pub(super) fn migrate(folder: &Folder, from: u32, new: &mut dyn Disk) -> Result<
     let mut outcomes = OUTCOMES.keys(new).into_iter().filter(|place| place.roster == roster.id());
     estate.has_uncertified_outcome = outcomes.any(|place| !CERTIFICATES.contains(new, &place));
     // These were approved under the roster before, and were about to be approved again.
-    for proposal in UNRUN.get(new, &()).unwrap_or_default() {
+    for proposal in migrations::take_unrun(new) {
         if estate.unfinished.iter().all(|open| open.proposal.name != proposal.name) {
             estate.unfinished.push(Unfinished { proposal, figures: None });
         }
     }
-    UNRUN.remove(new, &());
     Ok(estate)
 }
 

@@ -4,11 +4,12 @@
 //! a disk that keeps nothing.
 
 use crate::{
-    api::Term,
+    api::{RosterFile, Term},
     archive::{APPROVED, TERMS},
 };
 use tidewater_base::{Disk, DiskError, Table};
 use tidewater_protocol::archive::{NEEDS_KEY, OUTCOMES, OWN_ROWS};
+use tidewater_protocol::{Proposal, Succession};
 
 /// Migrates the tables that release `from` wrote. The first release had none.
 pub(super) fn apply(from: u32, disk: &mut dyn Disk) {
@@ -16,6 +17,32 @@ pub(super) fn apply(from: u32, disk: &mut dyn Disk) {
         name_the_releases_of_upgrades(disk);
         crate::standing::store::migrate(disk);
     }
+    if from == 3 {
+        make_room_for_used_names(disk);
+    }
+}
+
+/// Removes the approvals that the second or third release was about to give again under a new roster.
+pub(super) fn take_unrun(disk: &mut dyn Disk) -> Vec<Proposal> {
+    const UNRUN: Table<(), Vec<Proposal>> = Table::public("unrun", 1);
+    let unrun = UNRUN.get(disk, &()).unwrap_or_default();
+    UNRUN.remove(disk, &());
+    unrun
+}
+
+fn make_room_for_used_names(disk: &mut dyn Disk) {
+    type OldTerm = (RosterFile, Option<Succession>);
+    const OLD_TERMS: Table<(), Vec<OldTerm>> = Table::public("terms", 2);
+    const OLD_APPROVED: Table<(), OldTerm> = Table::public("approved", 2);
+    let today = |(roster, signed): OldTerm| Term { roster, succession: signed.map(Into::into) };
+    if let Some(terms) = OLD_TERMS.get(disk, &()) {
+        TERMS.put(disk, &(), &terms.into_iter().map(today).collect());
+    }
+    if let Some(approved) = OLD_APPROVED.get(disk, &()) {
+        APPROVED.put(disk, &(), &today(approved));
+    }
+    OLD_TERMS.remove(disk, &());
+    OLD_APPROVED.remove(disk, &());
 }
 
 fn name_the_releases_of_upgrades(disk: &mut dyn Disk) {
@@ -35,7 +62,7 @@ pub(super) fn keep_rosters(
     approved: Option<tidewater_upgrade::Term>,
 ) {
     let today = |old: tidewater_upgrade::Term| {
-        Some(Term { roster: (&old.roster()?).into(), succession: old.succession })
+        Some(Term { roster: (&old.roster()?).into(), succession: old.succession.map(Into::into) })
     };
     match terms.into_iter().map(today).collect() {
         Some(terms) => TERMS.put(disk, &(), &terms),

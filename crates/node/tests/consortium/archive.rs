@@ -165,10 +165,8 @@ fn a_bank_that_still_fetches_an_earlier_rosters_results_approves_none_of_their_n
         })
     });
     let approve = |bank: &Bank, name| bank.client().approve(&clearing(name, CATALOGUE));
-    assert_eq!(code(approve(away, "missed")), Code::Unavailable);
-    consortium.banks[0].ready();
-    approve(&consortium.banks[0], "next").unwrap();
-    eventually("it joins another's approval", || approve(away, "next").is_ok());
+    assert_eq!(code(approve(away, "missed")), Code::Conflict);
+    approve(away, "next").unwrap();
     away.ready();
     assert_eq!(code(approve(away, "missed")), Code::Conflict);
 }

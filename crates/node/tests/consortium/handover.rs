@@ -35,7 +35,7 @@ fn keys(bank: &Bank) -> usize {
 
 impl Consortium {
     /// The next roster, in which these banks have new keys.
-    fn rotated(&self, banks: &[usize]) -> Vec<Card> {
+    pub fn rotated(&self, banks: &[usize]) -> Vec<Card> {
         let mut cards = self.roster.cards().to_vec();
         for &bank in banks {
             let Card { name, address, .. } = &cards[bank];
@@ -45,7 +45,7 @@ impl Consortium {
     }
 
     pub fn successor(&self, cards: Vec<Card>) -> Roster {
-        Roster::new("harbour", Some(self.roster.id()), cards).unwrap()
+        Roster::new(self.roster.name(), Some(self.roster.id()), cards).unwrap()
     }
 
     /// A successor with one more bank, which is not started.
@@ -81,6 +81,10 @@ impl Consortium {
     pub fn replace(&mut self, bank: usize, name: &str) {
         let mut cards = self.roster.cards().to_vec();
         let mut newcomer = Bank::create(&self.root, name);
+        let mut addresses = self.banks[bank].folder.config().unwrap().addresses;
+        addresses.retain(|member, _| cards.iter().any(|card| card.name == *member));
+        let config = tidewater_node::Config { addresses, ..newcomer.folder.config().unwrap() };
+        newcomer.folder.set_config(&config).unwrap();
         cards.remove(bank);
         cards.push(newcomer.folder.card().unwrap());
         let new = self.successor(cards);

@@ -4,6 +4,7 @@ mod access;
 mod archive;
 mod books;
 mod browser;
+mod carried;
 mod filers;
 mod filers_nights;
 mod folders;

@@ -1,7 +1,7 @@
 //! What a bank keeps of an engine's disk when a later release takes over from it.
 
 use crate::{
-    Accusation, Proposal, Submission, Succession, filers,
+    Accusation, Attested, Bequest, Proposal, Submission, filers,
     membership::Membership,
     runtime::reputation::Reputation,
     session::{
@@ -31,7 +31,7 @@ pub struct Estate {
     /// Whether the bank may have voted for a next roster, which the others may then have certified.
     pub has_voted: bool,
     /// A quorum's signatures on a next roster.
-    pub succession: Option<Succession>,
+    pub succession: Option<Attested<Bequest>>,
 }
 
 /// A session that the bank had approved, and had no result of.
@@ -60,7 +60,7 @@ impl Estate {
             with_filers: filers::unfinished::load(engine),
             accusations: Reputation::load(engine, roster.committee().n).accusations().to_vec(),
             approved: membership.approved(),
-            has_voted: membership.approved().is_some(),
+            has_voted: membership.may_have_voted(),
             succession: membership.succession().cloned(),
             ..Self::default()
         }

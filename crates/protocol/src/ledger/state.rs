@@ -1,7 +1,9 @@
 //! The ledger as a whole, and its snapshots.
 
 use super::{Record, Session};
-use crate::{Ending, SessionId, Terms, inheritance::Heritage, membership};
+use crate::{
+    Ending, NameTag, SessionId, Terms, Usage, UsedNames, inheritance::Heritage, membership,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,12 +17,14 @@ const FORMAT: u32 = 2;
 pub struct Ledger {
     /// Proposals that have not opened, oldest first, with their approvers.
     pub approvals: Vec<(Terms, PartySet)>,
-    /// The name of every session that has opened, and of those in `ended`.
+    /// The name of every session that has opened.
     pub names: BTreeSet<String>,
-    /// The sessions that ended before their seals, under this roster or an earlier one.
+    /// Those that ended before their seals.
     pub ended: BTreeMap<String, Ending>,
-    /// Who says that a session ended so under an earlier roster, until t+1 do.
-    pub recalls: BTreeMap<(String, Ending), PartySet>,
+    /// Who says that an earlier roster used a name so, until t+1 do.
+    pub recalls: BTreeMap<(NameTag, Usage), PartySet>,
+    /// The names of which t+1 have said that.
+    pub recalled: UsedNames,
     /// The sessions that a quorum has neither delivered nor cancelled.
     pub sessions: BTreeMap<SessionId, Session>,
     /// What outlives sessions.
@@ -41,6 +45,7 @@ impl Ledger {
             names: BTreeSet::new(),
             ended: BTreeMap::new(),
             recalls: BTreeMap::new(),
+            recalled: UsedNames::new(),
             sessions: BTreeMap::new(),
             record: Record { dealers: committee.n, ..Record::default() },
             handovers: Default::default(),

@@ -9,7 +9,7 @@
 //! **Departures.** The next machine is made ready before this one stops. The ledger does not check
 //! that: a member votes only once its node has seen the successor's charter, and one that stays only
 //! while it is linked to a quorum of the successor. A quorum of votes includes an honest one that
-//! stays. Nothing passes over but the digest of the last verdict.
+//! stays. The transfer holds only the digest of the last verdict, and the used names.
 
 mod rules;
 mod state;
@@ -22,7 +22,7 @@ pub use rules::Vote;
 pub use state::{Approval, Approvals};
 pub(crate) use task::Membership;
 
-use crate::Succession;
+use crate::{Attested, Bequest};
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, PartySet};
 
@@ -72,5 +72,5 @@ pub enum HandoverPhase {
     /// The ledger has chosen it for good. The sealed sessions finish first.
     Chosen,
     /// A quorum has signed the change, and every result before it is delivered here.
-    Certified(Succession),
+    Certified(Attested<Bequest>),
 }

@@ -2,7 +2,7 @@
 
 use super::{Approval, Command, Handover, HandoverPhase, LAPSE, Request, Vote};
 use crate::{
-    Ledger, Refusal, Succession, Transfer,
+    Attested, Bequest, Ledger, Refusal,
     runtime::context::Cx,
     session::results::{Results, Signatures},
 };
@@ -29,7 +29,7 @@ enum MembershipPhase {
     Voting(Approval),
     /// The approval of this roster is taken back, and the log has yet to order that.
     Withdrawing(Digest),
-    Certified(Succession),
+    Certified(Attested<Bequest>),
 }
 
 pub(crate) struct Membership {
@@ -52,7 +52,12 @@ impl Membership {
         }
     }
 
-    pub fn succession(&self) -> Option<&Succession> {
+    /// Whether a vote of this party's may stand. One that it takes back does until that is ordered.
+    pub fn may_have_voted(&self) -> bool {
+        !matches!(self.state.phase, MembershipPhase::Content | MembershipPhase::Certified(_))
+    }
+
+    pub fn succession(&self) -> Option<&Attested<Bequest>> {
         match &self.state.phase {
             MembershipPhase::Certified(succession) => Some(succession),
             MembershipPhase::Content
@@ -173,9 +178,10 @@ impl Membership {
     }
 
     /// What this party signs, once nothing is left to deliver under its roster.
-    pub fn transfer(ledger: &Ledger, results: &Results) -> Option<Transfer> {
+    pub fn transfer(ledger: &Ledger, results: &Results) -> Option<Bequest> {
         let successor = ledger.successor.filter(|_| results.count() == ledger.record.sealed)?;
-        Some(Transfer { successor, last: results.last_digest() })
+        let names = Some(ledger.used_names().into());
+        Some(Bequest { successor, last: results.last_digest(), names })
     }
 
     pub fn status(&self, ledger: &Ledger, committee: Committee) -> Option<Handover> {

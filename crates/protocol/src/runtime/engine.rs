@@ -8,8 +8,8 @@ use super::{
     view::View,
 };
 use crate::{
-    Clock, Command, Delivery, Effects, Input, Ledger, Limits, Links, Message, Refusal, Rejected,
-    Reply, Request, SessionId, Submission,
+    Carried, Clock, Command, Delivery, Effects, Input, Ledger, Limits, Links, Message, Refusal,
+    Rejected, Reply, Request, SessionId, Submission,
     filers::{Barred, Counter, Entry},
     inheritance::Heir,
     membership::Membership,
@@ -76,6 +76,8 @@ pub struct Engine {
     serving: Serving,
     review: Review,
     snapshots: Vec<(u64, Bytes)>,
+    /// The words from earlier rosters, until the ledger is current.
+    carried: Option<Vec<Carried>>,
     /// By author, the votes that the ledger has ignored since this party started.
     pub(crate) rejected: Vec<BTreeMap<Rejected, u64>>,
 }
@@ -152,6 +154,7 @@ impl Engine {
             serving: Serving::new(committee.n),
             review: Review::default(),
             snapshots: Vec::new(),
+            carried: None,
             rejected: vec![BTreeMap::new(); committee.n],
         }
     }
@@ -194,12 +197,10 @@ impl Engine {
         self.tasks.proposals.plan(self.tasks.desk.orders.approvals.get(session)?.proposal).cloned()
     }
 
-    /// The sessions that this bank still wants, and that a handover may have ended. A handover waits
-    /// for one that has a receipt, so that one was finished or cancelled, even if this party missed it.
-    pub fn unrun(&self, disk: &mut dyn Disk) -> Vec<crate::Proposal> {
-        let unrun = self.tasks.desk.without_receipt();
-        let unrun = unrun.filter(|it| !self.tasks.results.is_finished(self.ledger(), &it.name));
-        unrun.filter_map(|terms| crate::archive::PROPOSALS.salvage(disk, &terms.proposal)).collect()
+    /// The bank's words on the sessions that this roster may not have run. There are none if this
+    /// engine never took those of the roster before it over, which then still stand.
+    pub fn to_carry(&self, disk: &mut dyn Disk) -> Option<Vec<Carried>> {
+        self.tasks.desk.to_carry(disk, self.ledger())
     }
 
     /// This bank's submissions to a session, oldest first, with their versions.
@@ -355,6 +356,8 @@ impl Conduct for Engine {
             }
             Input::Means(means) => self.tasks.desk.set_means(means),
             Input::Past(terms) => self.tasks.results.set_past(disk, terms),
+            Input::UsedNames(names) => self.tasks.desk.endings.inherit(names),
+            Input::Carried(words) => self.carried = Some(words),
             Input::Damaged(place) => {
                 self.tasks.results.note_damage(disk, &mut self.tasks.proposals, place)
             }
@@ -373,6 +376,11 @@ impl Conduct for Engine {
                 self.shared.io.reachable.remove(peer);
                 self.serving.link_reset(peer);
             }
+        }
+        if let Some(words) = self.carried.take_if(|_| self.shared.active) {
+            let links = Links::default();
+            let cx = &mut self.shared.cx(clock, disk, &links);
+            self.tasks.desk.take_over(cx, &mut self.tasks.proposals, words);
         }
     }
 

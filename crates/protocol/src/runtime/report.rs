@@ -45,6 +45,7 @@ impl Engine {
                 .collect(),
             approvals: self.approvals(),
             ended: tasks.desk.endings.known.clone(),
+            earlier_names: tasks.desk.endings.earlier.clone(),
             awaited: tasks.results.awaited(),
             inherited: tasks.heir.as_ref().and_then(|heir| heir.succession.clone()),
             damaged: tasks.results.damaged().cloned().collect(),

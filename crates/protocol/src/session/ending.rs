@@ -1,5 +1,6 @@
 //! The ways in which a session ends with no verdict.
 
+use crate::Usage;
 use serde::{Deserialize, Serialize};
 
 /// How a session ended before its seal.
@@ -18,4 +19,26 @@ pub enum Ending {
         "it had too few books after its cut-off, and a quorum gave it up for a change of roster"
     )]
     GivenUp,
+}
+
+impl Ending {
+    /// How the session that used a name ended, unless it was sealed.
+    pub fn of(usage: Usage) -> Option<Self> {
+        match usage {
+            Usage::Sealed => None,
+            Usage::Cancelled => Some(Self::Cancelled),
+            Usage::Lapsed => Some(Self::Lapsed),
+            Usage::GivenUp => Some(Self::GivenUp),
+        }
+    }
+}
+
+impl From<Ending> for Usage {
+    fn from(ending: Ending) -> Self {
+        match ending {
+            Ending::Cancelled => Self::Cancelled,
+            Ending::Lapsed => Self::Lapsed,
+            Ending::GivenUp => Self::GivenUp,
+        }
+    }
 }

@@ -1,21 +1,41 @@
-//! The names of sessions that ended without a verdict, which no later roster uses again.
+//! The names that sessions have used up, under any roster.
 //!
-//! A verdict carries its name over a change of roster. A cancellation leaves nothing signed, and a
-//! member that missed it would approve the session again, or keep a receipt that a second session of
-//! that name ignores. So each member archives the endings that it has seen, and *recalls* them in the
-//! next roster's log. That ledger takes a name on the word of t+1, and so tells every member.
+//! A roster's transfer lists the names that it used. Every member of a later roster holds that before
+//! its first command or vote, and approves none of them.
+//!
+//! An upgrade reads no ledger, so its transfer lists none, and neither do those of earlier releases.
+//! Members *recall* such names in the log, from their results and from the endings that they have
+//! archived. The ledger takes a name on the word of t+1, and the next transfer lists it.
 
-use super::{Ending, Vote, archive::ENDED, filing::name_digest};
-use crate::{Ledger, Limits, MAX_NAME, Rejected, runtime::context::Cx};
-use std::collections::BTreeMap;
+use super::{Ending, Vote, archive::ENDED, filing::name_digest, results::Results};
+use crate::{Ledger, Limits, MAX_NAMES, NameTag, Rejected, Usage, UsedNames, runtime::context::Cx};
+use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Committee, Disk, Party};
 
 impl Ledger {
     /// Marks a name as used, and forgets the votes that waited on it.
     pub(super) fn take_name(&mut self, name: &str) {
         self.approvals.retain(|(terms, _)| terms.name != name);
-        self.recalls.retain(|(recalled, _), _| recalled != name);
         self.names.insert(name.to_owned());
+    }
+
+    /// The names for the transfer. They no longer change once a successor is chosen.
+    pub(crate) fn used_names(&self) -> UsedNames {
+        let usage = |name| self.ended.get(name).map_or(Usage::Sealed, |ending| (*ending).into());
+        let own = self.names.iter().map(|name| (NameTag::of(name), usage(name)));
+        self.recalled.clone().into_iter().chain(own).collect()
+    }
+
+    /// Whether the transfer has room for another name.
+    pub(super) fn has_room_for_a_name(&self) -> bool {
+        self.names.len() + self.recalled.len() < MAX_NAMES
+    }
+
+    /// Whether a recall would count. Recalls leave half of the transfer to this roster's own names.
+    fn takes_recalls(&self) -> bool {
+        self.successor.is_none()
+            && self.recalled.len() < MAX_NAMES / 2
+            && self.has_room_for_a_name()
     }
 
     /// How many more names a party may recall, while its others await their witnesses.
@@ -28,42 +48,59 @@ impl Ledger {
         committee: Committee,
         limits: &Limits,
         author: Party,
-        name: String,
-        ending: Ending,
+        name: NameTag,
+        usage: Usage,
     ) -> Result<(), Rejected> {
-        Rejected::Malformed.unless(name.len() <= MAX_NAME)?;
-        Rejected::NameTaken.unless(!self.names.contains(&name))?;
+        Rejected::WrongPhase.unless(self.takes_recalls())?;
+        Rejected::NameTaken.unless(!self.recalled.contains_key(&name))?;
         Rejected::Rationed.unless(self.room_for_recalls(author, limits.recalls_at_once) > 0)?;
-        let witnesses = self.recalls.entry((name.clone(), ending)).or_default();
+        let witnesses = self.recalls.entry((name, usage)).or_default();
         witnesses.insert(author);
         if witnesses.len() > committee.t() {
-            self.take_name(&name);
-            self.ended.insert(name, ending);
+            self.recalls.retain(|(other, _), _| *other != name);
+            self.approvals.retain(|(terms, _)| NameTag::of(&terms.name) != name);
+            self.recalled.insert(name, usage);
         }
         Ok(())
     }
 }
 
-/// The endings that this party knows of, under any roster.
+/// What this party knows of used names, beside the ledger's own.
 #[derive(Default)]
 pub(crate) struct Endings {
+    /// The endings that it has seen, under any roster.
     pub known: BTreeMap<String, Ending>,
-    /// Those whose names the ledger has yet to take.
-    unrecalled: Vec<(String, Ending)>,
-    /// How many the ledger had when they were last archived. It never drops one.
+    /// The names that the transfers list, and that the ledger has recalled.
+    pub earlier: Arc<UsedNames>,
+    /// The others that it knows of: those that ended, and those with results.
+    unrecalled: Option<[Vec<(NameTag, Usage)>; 2]>,
+    /// How many endings the ledger had when they were last archived. It never drops one.
     archived: usize,
+    /// The same for the recalled names, when they were last added to `earlier`.
+    recalled: usize,
 }
 
 impl Endings {
     pub fn load(disk: &mut dyn Disk) -> Self {
         let keys = ENDED.keys(disk);
-        let known: BTreeMap<_, _> =
-            keys.iter().filter_map(|key| ENDED.salvage(disk, key)).collect();
-        Self { unrecalled: known.clone().into_iter().collect(), known, archived: 0 }
+        let known = keys.iter().filter_map(|key| ENDED.salvage(disk, key)).collect();
+        Self { known, ..Self::default() }
     }
 
-    /// Archives the ledger's endings, and recalls those of earlier rosters.
-    pub fn advance(&mut self, cx: &mut Cx) {
+    /// Takes note of the names that the transfers before this roster list.
+    pub fn inherit(&mut self, names: UsedNames) {
+        Arc::make_mut(&mut self.earlier).extend(names);
+    }
+
+    /// What became of the session of this name, if it is over and this roster has not sealed it.
+    pub fn usage(&self, ledger: &Ledger, name: &str) -> Option<Usage> {
+        let tag = NameTag::of(name);
+        let seen = ledger.ended.get(name).or(self.known.get(name)).map(|ending| (*ending).into());
+        seen.or(self.earlier.get(&tag).or(ledger.recalled.get(&tag)).copied())
+    }
+
+    /// Archives the ledger's endings, and recalls the names that no transfer lists.
+    pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
         let ledger = cx.ledger;
         if self.archived != ledger.ended.len() {
             self.archived = ledger.ended.len();
@@ -74,16 +111,44 @@ impl Endings {
                 }
             }
         }
-        self.unrecalled.retain(|(name, _)| !ledger.names.contains(name));
-        if self.unrecalled.is_empty() {
-            return;
+        if self.recalled != ledger.recalled.len() {
+            self.recalled = ledger.recalled.len();
+            self.inherit(ledger.recalled.clone());
         }
-        // All go in the order of the names, so that their votes meet although each has room for few.
-        let me = cx.me;
-        let is_logged = |ended| ledger.recalls.get(ended).is_some_and(|by| by.contains(me));
-        let room = ledger.room_for_recalls(me, cx.limits.recalls_at_once);
-        for (name, ending) in self.unrecalled.iter().filter(|ended| !is_logged(*ended)).take(room) {
-            cx.vote(Vote::Recall(name.clone(), *ending));
+        if self.unrecalled.is_none() && results.awaited().is_empty() && results.is_current(ledger) {
+            self.unrecalled = Some(self.to_recall(cx, results));
+        }
+        if ledger.takes_recalls() {
+            self.recall(cx);
+        }
+    }
+
+    /// All members go in one order, so that their votes meet although each has room for few. The
+    /// newest results come first, as the oldest may have too few witnesses left, and then keep their room.
+    fn to_recall(&self, cx: &Cx, results: &Results) -> [Vec<(NameTag, Usage)>; 2] {
+        let ended = self.known.iter().filter(|(name, _)| !cx.ledger.names.contains(*name));
+        let listed = results.listing().iter().rev();
+        let sealed = listed.filter(|listed| listed.place.roster != cx.identity.roster.id());
+        [
+            ended.rev().map(|(name, ending)| (NameTag::of(name), (*ending).into())).collect(),
+            sealed.map(|listed| (NameTag::of(&listed.name), Usage::Sealed)).collect(),
+        ]
+    }
+
+    fn recall(&mut self, cx: &mut Cx) {
+        let (ledger, me) = (cx.ledger, cx.me);
+        let Some(lists) = self.unrecalled.as_mut().filter(|_| cx.changed) else { return };
+        lists.iter_mut().for_each(|list| list.retain(|(name, _)| !self.earlier.contains_key(name)));
+        let most = cx.limits.recalls_at_once;
+        let is_logged = |used| ledger.recalls.get(used).is_some_and(|by| by.contains(me));
+        let next = lists.iter().flat_map(|list| list.iter().take(most / 2));
+        for &(name, usage) in
+            next.filter(|used| !is_logged(*used)).take(ledger.room_for_recalls(me, most))
+        {
+            cx.vote(Vote::Recall(name, usage));
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

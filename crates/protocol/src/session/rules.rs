@@ -5,7 +5,7 @@ use super::{
     state::{Session, SessionPhase, Terms},
 };
 use crate::{
-    Cutoff, Limits, MAX_APPROVALS, MAX_NAME, Rejected,
+    Cutoff, Limits, MAX_APPROVALS, MAX_NAME, NameTag, Rejected, Usage,
     ledger::{Env, Ledger},
     limits::{MAX_SECTIONS, MAX_TERMS},
 };
@@ -28,8 +28,8 @@ pub enum Vote {
     Approve(Terms),
     /// Cancel the author's approval of this name. It does nothing to a session that has opened.
     Cancel(String),
-    /// A session of this name ended so under an earlier roster.
-    Recall(String, Ending),
+    /// An earlier roster used this name so, and no transfer lists it.
+    Recall(NameTag, Usage),
 }
 
 /// A vote on a session itself.
@@ -133,7 +133,7 @@ impl Ledger {
         match vote {
             Vote::Approve(terms) => self.approve(author, terms)?,
             Vote::Cancel(name) => self.withdraw(author, &name),
-            Vote::Recall(name, ending) => self.recall(committee, limits, author, name, ending)?,
+            Vote::Recall(name, usage) => self.recall(committee, limits, author, name, usage)?,
         }
         Ok(())
     }

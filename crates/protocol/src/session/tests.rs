@@ -200,19 +200,6 @@ fn a_late_copy_of_a_withdrawn_approval_or_of_a_cancellation_cancels_nothing() {
     assert_eq!(bench.session().cancels.voters(), set(3..7));
 }
 
-#[test]
-fn a_name_from_an_earlier_roster_is_taken_on_the_word_of_t_plus_one() {
-    let mut bench = Bench::open(0);
-    let recall = |author, name: &str| (author, Vote::Recall(name.into(), Ending::Cancelled).into());
-    let lies = bench.commit(["night", "a", "b", "c"].map(|name| recall(6, name)));
-    assert_eq!(lies, [Rejected::NameTaken, Rejected::Rationed]);
-    bench.commit([recall(5, "a"), recall(5, "b"), recall(0, "b")]);
-    open(&mut bench, "a", Cutoff::Manual);
-    open(&mut bench, "b", Cutoff::Manual);
-    assert!(bench.ledger.session_named("a").is_some() && bench.ledger.session_named("b").is_none());
-    assert!(bench.ledger.recalls.is_empty());
-}
-
 const SUCCESSOR: Digest = Digest([7; 32]);
 
 fn vote_for_successor(bench: &mut Bench) {

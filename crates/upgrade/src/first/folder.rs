@@ -118,7 +118,10 @@ impl Released {
             accusations: accusations.into_iter().map(Into::into).collect(),
             approved: self.orders().handover,
             has_voted: self.orders().handover.is_some(),
-            succession: self.engine().and_then(|engine| load(engine, "succession")),
+            succession: self
+                .engine()
+                .and_then(|engine| load::<tidewater_evidence::Succession>(engine, "succession"))
+                .map(Into::into),
         }
     }
 }

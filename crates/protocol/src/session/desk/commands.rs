@@ -2,7 +2,8 @@
 
 use super::{Desk, ORDERS};
 use crate::{
-    Command, Cutoff, MAX_APPROVALS, MAX_DOCUMENT, MAX_NAME, Means, Proposal, Refusal, Reply, Terms,
+    Command, Cutoff, MAX_APPROVALS, MAX_DOCUMENT, MAX_NAME, MAX_NAMES, Means, Proposal, Refusal,
+    Reply, Terms,
     filers::FilerTerms,
     runtime::context::Cx,
     session::{
@@ -48,6 +49,20 @@ impl Desk {
         proposals: &mut Proposals,
         proposal: &Proposal,
     ) -> Result<(), Refusal> {
+        let (terms, encoded) = self.check_approval(cx, proposal)?;
+        if cx.ledger.session_named(&terms.name).is_none() {
+            self.make_room(cx, &terms.name)?;
+        }
+        self.keep_approval(cx, proposals, terms, encoded);
+        Ok(())
+    }
+
+    /// The terms and the encoding of a proposal that the bank may approve.
+    pub(super) fn check_approval(
+        &self,
+        cx: &Cx,
+        proposal: &Proposal,
+    ) -> Result<(Terms, Vec<u8>), Refusal> {
         let name = &proposal.name;
         let (terms, encoded) = terms_of(cx, &self.means, proposal)?;
         match cx.ledger.session_named(name) {
@@ -64,13 +79,24 @@ impl Desk {
             }
             Some(_) => {}
             None if let Some(refusal) = self.closure(cx, name) => return Err(refusal),
-            None if cx.ledger.successor.is_some() => {
-                return Err(Refusal::Conflict(
-                    "the roster is being replaced; approve it once the new one serves".into(),
-                ));
+            None if cx.ledger.successor.is_none() && !cx.ledger.has_room_for_a_name() => {
+                return Err(Refusal::Invalid(format!(
+                    "a roster runs at most {MAX_NAMES} sessions; change it, such as by rotating a key"
+                )));
             }
-            None => self.make_room(cx, name)?,
+            None => {}
         }
+        Ok((terms, encoded))
+    }
+
+    pub(super) fn keep_approval(
+        &mut self,
+        cx: &mut Cx,
+        proposals: &mut Proposals,
+        terms: Terms,
+        encoded: Vec<u8>,
+    ) {
+        let name = &terms.name;
         proposals.put(cx.disk, terms.proposal, encoded.into());
         proposals.compile(cx.disk, cx.limits, terms.proposal, cx.committee.n);
         let filings =
@@ -78,15 +104,13 @@ impl Desk {
         let earlier = self.orders.approvals.insert(name.clone(), terms.clone());
         if earlier.is_some_and(|earlier| earlier != terms) {
             filings.withdraw(cx.disk);
-            self.orders.cutoffs.remove(name);
-            self.orders.extensions.remove(name);
         }
+        self.orders.timings.retain(|other, own| other != name || own.proposal == terms.proposal);
         self.turn_cancellation(cx, name, false);
-        Ok(())
     }
 
     /// Votes to cancel a session, or takes that back. The ledger may have a vote that this disk lacks.
-    fn turn_cancellation(&mut self, cx: &Cx, name: &str, cancels: bool) {
+    pub(super) fn turn_cancellation(&mut self, cx: &Cx, name: &str, cancels: bool) {
         let logged = cx.ledger.session_named(name).map(|session| session.cancels.of(cx.me));
         let own = self.orders.cancels.get(name).copied();
         let stance = own.max(logged).unwrap_or_default().turned(cancels);
@@ -118,10 +142,10 @@ impl Desk {
         Ok(())
     }
 
-    /// Drops the approval of a session that has not opened, with its figures.
-    fn forget(&mut self, disk: &mut dyn Disk, name: &str) {
+    /// Drops the approval of a session that has not opened, with its figures and the words on its cut-off.
+    pub(super) fn forget(&mut self, disk: &mut dyn Disk, name: &str) {
         self.orders.approvals.remove(name);
-        self.orders.extensions.remove(name);
+        self.orders.timings.remove(name);
         if let Some(mut filings) = self.filings.remove(name) {
             filings.withdraw(disk);
         }

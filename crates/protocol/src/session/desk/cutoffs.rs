@@ -2,7 +2,7 @@
 
 use super::{Desk, times::Times};
 use crate::{
-    Cutoff, Refusal,
+    Cutoff, Refusal, Terms,
     ledger::Session,
     runtime::{
         context::{Cx, Timer},
@@ -10,7 +10,9 @@ use crate::{
     },
     session::Motion,
 };
+use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
+use tidewater_base::Digest;
 
 /// The longest that a party waits before it reads the wall clock again for a cut-off.
 const CLOCK_POLL: Duration = Duration::from_secs(10);
@@ -23,12 +25,29 @@ pub(crate) fn has_reached_cutoff(cx: &mut Cx, session: &Session) -> bool {
     cx.has_cast(session, Motion::Seal(session.closing.cutoff))
 }
 
+/// The bank's words on a session's cut-off. They count for no other terms of that name.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Timing {
+    pub proposal: Digest,
+    /// The cut-off for which it has given its word.
+    cutoff: Option<Cutoff>,
+    /// The later cut-off that it has asked for.
+    extension: Option<u64>,
+}
+
 impl Desk {
-    /// The cut-off in force of a session that is open, or that the bank has approved.
-    fn cutoff_of(&self, cx: &Cx, name: &str) -> Result<Cutoff, Refusal> {
-        let open = cx.ledger.session_named(name).map(|session| session.closing.cutoff);
-        let approved = self.orders.approvals.get(name).map(|terms| terms.cutoff);
-        open.or(approved).ok_or_else(|| Refusal::Unknown(name.to_owned()))
+    fn timing(&self, terms: &Terms) -> Timing {
+        let proposal = terms.proposal;
+        let said = self.orders.timings.get(&terms.name).filter(|own| own.proposal == proposal);
+        said.copied().unwrap_or(Timing { proposal, cutoff: None, extension: None })
+    }
+
+    /// The cut-off in force of a session that is open, or that the bank has approved, with its words so far.
+    fn cutoff_of(&self, cx: &Cx, name: &str) -> Result<(Cutoff, Timing), Refusal> {
+        let open = cx.ledger.session_named(name).map(|open| (open.closing.cutoff, &open.terms));
+        let approved = self.orders.approvals.get(name).map(|terms| (terms.cutoff, terms));
+        let (cutoff, terms) = open.or(approved).ok_or_else(|| Refusal::Unknown(name.to_owned()))?;
+        Ok((cutoff, self.timing(terms)))
     }
 
     /// Takes the bank's word that a manual cut-off has come, or that a late session has waited enough.
@@ -36,12 +55,12 @@ impl Desk {
         if self.closure(cx, &name).is_some() {
             return Ok(());
         }
-        let cutoff = self.cutoff_of(cx, &name)?;
+        let (cutoff, timing) = self.cutoff_of(cx, &name)?;
         let is_late = cx.ledger.session_named(&name).is_some_and(|open| open.is_late(cx.committee));
         if cutoff != Cutoff::Manual && !is_late {
             return Err(Refusal::Conflict(format!("session {name:?} closes at its agreed time")));
         }
-        self.orders.cutoffs.insert(name, cutoff);
+        self.orders.timings.insert(name, Timing { cutoff: Some(cutoff), ..timing });
         Ok(())
     }
 
@@ -50,12 +69,13 @@ impl Desk {
         if let Some(refusal) = self.closure(cx, &name) {
             return Err(refusal);
         }
-        let why = match self.cutoff_of(cx, &name)? {
+        let (cutoff, timing) = self.cutoff_of(cx, &name)?;
+        let why = match cutoff {
             Cutoff::Manual => "has a manual cut-off, which comes only when a quorum says so",
             Cutoff::At(present) if until < present => "has a later cut-off already",
             Cutoff::At(_) => {
-                let asked = self.orders.extensions.entry(name).or_default();
-                *asked = until.max(*asked);
+                let extension = timing.extension.max(Some(until));
+                self.orders.timings.insert(name, Timing { extension, ..timing });
                 return Ok(());
             }
         };
@@ -71,7 +91,7 @@ impl Desk {
         }
         let approvals = self.orders.approvals.values();
         for terms in approvals.filter(|own| !ledger.names.contains(&own.name)) {
-            let has_come = self.has_come(cx, &terms.name, terms.cutoff);
+            let has_come = self.has_come(cx, terms, terms.cutoff);
             // A book that waits for its session to open is due as well.
             let is_due = has_come || self.filings[&terms.name].awaits_receipt();
             times.insert(terms.name.clone(), self.times(&terms.name).next(cx.now(), is_due));
@@ -82,14 +102,15 @@ impl Desk {
     fn follow_cutoff(&self, cx: &mut Cx, session: &Session) -> Times {
         let name = &session.terms.name;
         let closing = &session.closing;
-        if let Some(&until) = self.orders.extensions.get(name)
+        let timing = self.timing(&session.terms);
+        if let Some(until) = timing.extension
             && closing.takes_extension(cx.me, until)
         {
             cx.motion(session, Motion::Extend(until));
         }
 
         let has_voted = closing.seals.contains(cx.me);
-        let has_come = self.has_come(cx, name, closing.cutoff);
+        let has_come = self.has_come(cx, &session.terms, closing.cutoff);
         // A disk may have lost the bank's word, which stands all the same.
         let is_due = has_come || (has_voted && closing.cutoff == Cutoff::Manual);
         match (is_due, has_voted) {
@@ -106,7 +127,7 @@ impl Desk {
             times.latecomers = Timer::default();
             false
         };
-        let is_told = self.orders.cutoffs.get(name) == Some(&closing.cutoff);
+        let is_told = timing.cutoff == Some(closing.cutoff);
         if closing.is_late && (has_waited || is_told) && !closing.closes.contains(cx.me) {
             cx.motion(session, Motion::Close(closing.cutoff));
         }
@@ -114,9 +135,9 @@ impl Desk {
     }
 
     /// Whether a cut-off has come for this bank. There is another turn when a timed one does.
-    fn has_come(&self, cx: &mut Cx, name: &str, cutoff: Cutoff) -> bool {
+    fn has_come(&self, cx: &mut Cx, terms: &Terms, cutoff: Cutoff) -> bool {
         let Cutoff::At(time) = cutoff else {
-            return self.orders.cutoffs.get(name) == Some(&cutoff);
+            return self.timing(terms).cutoff == Some(cutoff);
         };
         let left = Duration::from_secs(time).saturating_sub(cx.clock.unix);
         if !left.is_zero() {

@@ -1,17 +1,20 @@
 //! The bank's own instructions: what it approved, submitted, cut off and cancelled.
 
 mod books;
+mod carried;
 mod commands;
 mod cutoffs;
 mod times;
 mod votes;
 
+pub use carried::Carried;
 pub(crate) use cutoffs::has_reached_cutoff;
 
 use super::{Stance, abandon::Recollection, filing::Filings, names::Endings, results::Results};
 use crate::{
-    Cutoff, Ledger, Means, Refusal, SessionId, Terms, ledger::Session, runtime::context::Cx,
+    Ending, Ledger, Means, Refusal, SessionId, Terms, ledger::Session, runtime::context::Cx,
 };
+use cutoffs::Timing;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Disk, Party, Table};
@@ -24,23 +27,18 @@ const ORDERS: Table<(), Orders> = Table::public("desk", 1);
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Orders {
     pub approvals: BTreeMap<String, Terms>,
-    /// The cut-off for which the bank has given its word.
-    cutoffs: BTreeMap<String, Cutoff>,
-    /// The later cut-off that it has asked for.
-    extensions: BTreeMap<String, u64>,
+    timings: BTreeMap<String, Timing>,
     cancels: BTreeMap<String, Stance>,
     abandons: BTreeMap<String, Stance>,
+    /// Whether they include what the bank said under earlier rosters.
+    has_taken_over: bool,
     recollection: Recollection,
 }
 
 impl Orders {
     /// The orders that name a session.
     fn count(&self) -> usize {
-        self.approvals.len()
-            + self.cutoffs.len()
-            + self.extensions.len()
-            + self.cancels.len()
-            + self.abandons.len()
+        self.approvals.len() + self.timings.len() + self.cancels.len() + self.abandons.len()
     }
 }
 
@@ -77,14 +75,6 @@ impl Desk {
         self.orders.approvals.get(&terms.name) == Some(terms)
     }
 
-    /// The approvals that the bank has neither voted to cancel nor got a receipt under.
-    pub fn without_receipt(&self) -> impl Iterator<Item = &Terms> {
-        self.orders
-            .approvals
-            .values()
-            .filter(|Terms { name, .. }| !self.cancels(name) && !self.filings[name].has_receipt())
-    }
-
     /// The bank's submissions to a session. A bank deals only to a session that it approved.
     pub fn filings(&mut self, session: &Session) -> Option<&mut Filings> {
         self.approves(&session.terms).then(|| self.filings.get_mut(&session.terms.name))?
@@ -106,13 +96,14 @@ impl Desk {
 
     /// The refusal for a session that takes no more books, if this is one.
     fn closure(&self, cx: &Cx, name: &str) -> Option<Refusal> {
-        let ending = cx.ledger.ended.get(name).or(self.endings.known.get(name));
-        match (cx.ledger.session_named(name), ending) {
-            (Some(session), _) => session.sequence().map(|_| Refusal::Closed(name.to_owned())),
-            (None, Some(ending)) => Some(Refusal::Ended(name.to_owned(), *ending)),
-            (None, None) => {
-                cx.ledger.names.contains(name).then(|| Refusal::Closed(name.to_owned()))
-            }
+        let closed = || Refusal::Closed(name.to_owned());
+        if let Some(session) = cx.ledger.session_named(name) {
+            return session.is_sealed().then(closed);
+        }
+        let usage = self.endings.usage(cx.ledger, name);
+        match usage.and_then(Ending::of) {
+            Some(ending) => Some(Refusal::Ended(name.to_owned(), ending)),
+            None => (usage.is_some() || cx.ledger.names.contains(name)).then(closed),
         }
     }
 
@@ -185,8 +176,7 @@ impl Desk {
             live(name) || filings.awaits_receipt()
         });
         self.orders.approvals.retain(|name, _| self.filings.contains_key(name));
-        self.orders.cutoffs.retain(|name, _| live(name));
-        self.orders.extensions.retain(|name, _| live(name));
+        self.orders.timings.retain(|name, _| live(name));
         self.orders.cancels.retain(|name, _| live(name));
         self.orders.abandons.retain(|name, _| live(name));
         if before != self.orders.count() {

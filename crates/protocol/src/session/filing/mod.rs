@@ -213,10 +213,6 @@ impl Filings {
         })
     }
 
-    pub fn has_receipt(&self) -> bool {
-        self.saved.entries.iter().any(|entry| matches!(entry.state, SubmissionState::Accepted(_)))
-    }
-
     pub fn awaits_receipt(&self) -> bool {
         self.saved.entries.last().is_some_and(|entry| entry.state == SubmissionState::Dealing)
     }

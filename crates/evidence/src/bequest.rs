@@ -1,0 +1,68 @@
+//! A change of roster, with the sessions' names that it uses up.
+
+use crate::{Attested, Statement, Succession, Transfer};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+use tidewater_base::{Digest, codec};
+
+/// A short digest of a session's name, so that all of a roster's fit one message.
+///
+/// Two names with one tag would only bar the second, and a name is used only on a quorum's word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NameTag(#[serde(with = "codec::hex_array")] [u8; 8]);
+
+impl NameTag {
+    /// The tag of a name.
+    pub fn of(name: &str) -> Self {
+        let digest = Digest::of_bytes("tidewater 1 name tag", name.as_bytes());
+        Self(std::array::from_fn(|at| digest.0[at]))
+    }
+}
+
+/// What became of the session that used a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Usage {
+    /// It has a verdict.
+    Sealed,
+    /// A quorum cancelled it.
+    Cancelled,
+    /// It lapsed with no book.
+    Lapsed,
+    /// A change of roster ended it, under a release before the fourth.
+    GivenUp,
+}
+
+/// Names that no later session may have.
+pub type UsedNames = BTreeMap<NameTag, Usage>;
+
+/// A [`Transfer`], and the names that were used up under the old roster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bequest {
+    /// The fingerprint of the new roster.
+    pub successor: Digest,
+    /// The digest of the old roster's last verdict, or its fingerprint if it has none.
+    pub last: Digest,
+    /// The names. Without them it is signed as a plain transfer, as upgrades are, and as the first
+    /// three releases signed every change.
+    #[serde(default)]
+    pub names: Option<Arc<UsedNames>>,
+}
+
+impl Statement for Bequest {
+    const DOMAIN: &'static str = "tidewater 1 bequest";
+
+    fn digest(&self) -> Digest {
+        match self.names {
+            Some(_) => Digest::of(Self::DOMAIN, self),
+            None => Transfer { successor: self.successor, last: self.last }.digest(),
+        }
+    }
+}
+
+impl From<Succession> for Attested<Bequest> {
+    fn from(Succession { format, roster, statement, signatures }: Succession) -> Self {
+        let Transfer { successor, last } = statement;
+        Self { format, roster, statement: Bequest { successor, last, names: None }, signatures }
+    }
+}

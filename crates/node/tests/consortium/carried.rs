@@ -1,0 +1,175 @@
+//! What crosses a change of roster: the used names, and each bank's words.
+
+use crate::{harness::*, upgrade};
+use tidewater_node::{Config, api::*};
+
+fn sessions(bank: &Bank) -> Vec<Session> {
+    bank.client().status().unwrap().sessions
+}
+
+fn timed(name: &str, in_s: u64) -> SessionRequest {
+    let cutoff_unix_s = Some(tidewater_clock::unix().as_secs() + in_s);
+    SessionRequest { cutoff_unix_s, ..clearing(name, CATALOGUE) }
+}
+
+fn open(consortium: &Consortium, request: &SessionRequest) {
+    consortium.approve(request);
+    consortium.running().for_each(|bank| drop(bank.reach(&request.name, Milestone::Open)));
+}
+
+fn assert_used(bank: &Bank, sealed: &str, cancelled: &str) {
+    let approve = |name| refusal(bank.client().approve(&clearing(name, CATALOGUE))).message;
+    assert!(approve(sealed).contains("an earlier roster ran"));
+    assert!(approve(cancelled).contains("a quorum cancelled it"));
+}
+
+#[test]
+fn a_name_stays_used_when_no_member_that_saw_it_is_left() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("year-end", CATALOGUE), "acme-fx,1\n");
+    open(&consortium, &clearing("dropped", CATALOGUE));
+    consortium.running().take(3).for_each(|bank| bank.client().cancel("dropped").unwrap());
+    for bank in consortium.running() {
+        eventually("the cancellation", || sessions(bank).is_empty());
+    }
+    for name in ["elm", "fir", "ginkgo", "hazel"] {
+        consortium.replace(0, name);
+        assert_used(&consortium.banks[3], "year-end", "dropped");
+    }
+    let mut terms = consortium.banks[0].client().rosters().unwrap();
+    verify_lineage(&terms).unwrap();
+    terms[1].succession.as_mut().unwrap().statement.names = None;
+    assert!(verify_lineage(&terms).is_err(), "a member could hide the names");
+}
+
+#[test]
+fn names_from_before_an_upgrade_stay_used_too() {
+    let mut consortium = upgrade::unpack("third-settled");
+    upgrade::upgrade_with_dogwood_last(&mut consortium);
+    consortium.roster = consortium.banks[0].folder.roster().unwrap();
+    consortium.replace(3, "elm");
+    for name in ["monday", "cancelled"] {
+        let client = consortium.banks[3].client();
+        eventually("the recall", || code(client.session(name)) == Code::Closed);
+    }
+    for name in ["fir", "ginkgo", "hazel"] {
+        consortium.replace(0, name);
+    }
+    assert_used(&consortium.banks[3], "monday", "cancelled");
+}
+
+#[test]
+fn an_approval_crosses_two_changes_that_its_bank_missed() {
+    let mut consortium = Consortium::found(4);
+    open(&consortium, &clearing("monday", CATALOGUE));
+    consortium.banks[3].stop();
+    consortium.rotate(0);
+    consortium.rotate(0);
+    consortium.banks[3].start();
+    consortium.await_switch(&consortium.roster.clone());
+    consortium.banks[3].file("monday", "acme-fx,1\n");
+}
+
+#[test]
+fn votes_to_extend_to_cut_off_and_to_cancel_cross_a_change() {
+    let mut consortium = Consortium::found(4);
+    let late = timed("extended", 3600);
+    let until = late.cutoff_unix_s.unwrap() + 60;
+    for request in [late, clearing("cut", CATALOGUE), clearing("doubted", CATALOGUE)] {
+        open(&consortium, &request);
+    }
+    for client in consortium.running().take(2).map(Bank::client) {
+        client.extend("extended", until).unwrap();
+        client.cut_off("cut").unwrap();
+        client.cancel("doubted").unwrap();
+    }
+    consortium.rotate(3);
+    let third = &consortium.banks[2];
+    // Two of four have not cancelled it.
+    third.reach("doubted", Milestone::Open);
+    third.client().cancel("doubted").unwrap();
+    third.client().extend("extended", until).unwrap();
+    consortium.running().for_each(|bank| drop(bank.file("cut", "acme-fx,1\n")));
+    third.client().cut_off("cut").unwrap();
+    eventually("three quorums", || {
+        Vec::from_iter(sessions(third).iter().map(|left| left.cutoff_unix_s)) == [Some(until)]
+    });
+}
+
+#[test]
+fn more_open_nights_cross_a_change_than_may_await_a_quorum() {
+    let mut consortium = Consortium::found(4);
+    let nights = tidewater_protocol::MAX_APPROVALS + 3;
+    (0..nights).for_each(|day| open(&consortium, &timed(&format!("day-{day}"), 3600 + day as u64)));
+    consortium.rotate(0);
+    for bank in consortium.running() {
+        let is_back = |session: &&Session| session.approved && session.phase == Phase::Open;
+        eventually("they open again", || sessions(bank).iter().filter(is_back).count() == nights);
+    }
+}
+
+/// Its peers' links are thin, so that it still fetches an old result when it changes its mind.
+#[test]
+fn what_a_bank_says_after_a_change_is_not_overridden_by_what_it_said_before() {
+    let mut consortium = Consortium::found(4);
+    consortium.banks[3].client().approve(&clearing("tuesday", CATALOGUE)).unwrap();
+    consortium.banks[3].stop();
+    let rows: String = (0..6000).map(|cell| format!("{cell:0>100},g,1\n")).collect();
+    consortium.night(&clearing("missed", &format!("cell,group,limit\n{rows}")), "");
+    consortium.rotate(0);
+    for bank in &mut consortium.banks[..3] {
+        bank.stop();
+        bank.folder.set_config(&Config { mbit_s: 1, ..bank.folder.config().unwrap() }).unwrap();
+    }
+    consortium.banks.iter_mut().for_each(Bank::start);
+    let corrected = clearing("tuesday", "cell,group,limit\nacme-fx,acme,20\n");
+    consortium.banks[0].ready();
+    let digest = consortium.banks[0].client().approve(&corrected).unwrap().proposal;
+    let away = &consortium.banks[3];
+    eventually("it approves under the new roster", || {
+        away.client().status().is_ok_and(|own| own.roster == consortium.roster.id())
+            && away.client().approve(&corrected).is_ok()
+    });
+    away.ready();
+    consortium.night(&clearing("meanwhile", CATALOGUE), "acme-fx,1\n");
+    assert_eq!(Vec::from_iter(sessions(away).iter().map(|own| own.proposal)), [digest]);
+}
+
+#[test]
+fn an_approval_that_is_given_while_the_successor_is_chosen_stands_under_it() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("stuck", CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.file("stuck", "acme-fx,1\n")));
+    for bank in &mut consortium.banks {
+        bank.stop();
+        let config = Config { hold: ["stuck".into()].into(), ..bank.folder.config().unwrap() };
+        bank.folder.set_config(&config).unwrap();
+    }
+    consortium.banks.iter_mut().for_each(Bank::start);
+    let new = consortium.successor(consortium.rotated(&[0]));
+    (0..4).for_each(|bank| consortium.approve_at(bank, &new));
+    consortium.running().for_each(|bank| bank.client().cut_off("stuck").unwrap());
+    for bank in consortium.running() {
+        let stage = || bank.client().status().unwrap().handover.unwrap().stage;
+        eventually("the choice", || stage() == HandoverStage::Chosen);
+    }
+    consortium.approve(&clearing("next", CATALOGUE));
+    consortium.running().take(3).for_each(|bank| bank.client().abandon("stuck", false).unwrap());
+    consortium.await_switch(&new);
+    consortium.running().for_each(|bank| drop(bank.file("next", "acme-fx,1\n")));
+}
+
+#[test]
+fn a_word_on_the_cut_off_ends_with_the_approval_that_it_was_given_for() {
+    let consortium = Consortium::found(4);
+    for (index, bank) in consortium.running().take(3).enumerate() {
+        let mistaken = format!("cell,group,limit\nacme-fx,acme,{index}\n");
+        bank.client().approve(&clearing("monday", &mistaken)).unwrap();
+        bank.client().cut_off("monday").unwrap();
+        bank.client().cancel("monday").unwrap();
+    }
+    open(&consortium, &clearing("monday", CATALOGUE));
+    consortium.running().take(3).for_each(|bank| drop(bank.file("monday", "acme-fx,1\n")));
+    consortium.night(&clearing("meanwhile", CATALOGUE), "acme-fx,1\n");
+    consortium.banks[3].file("monday", "acme-fx,1\n");
+}

@@ -1,0 +1,81 @@
+//! The bank's words on sessions that a roster did not run, which stand under the next.
+//!
+//! The desk takes them over once, before its first command or vote, so they override nothing that the
+//! bank says later. Figures are not carried.
+
+use super::{Desk, ORDERS, cutoffs::Timing};
+use crate::{
+    Ledger, Proposal,
+    runtime::context::Cx,
+    session::{Stance, archive::PROPOSALS, proposals::Proposals},
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use tidewater_base::Disk;
+
+/// All that a bank has said about one name.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Carried {
+    name: String,
+    approval: Option<Proposal>,
+    timing: Option<Timing>,
+    cancels: bool,
+}
+
+impl Desk {
+    /// The words for the next roster, unless those for this one were never taken over and so still stand.
+    pub fn to_carry(&self, disk: &mut dyn Disk, ledger: &Ledger) -> Option<Vec<Carried>> {
+        let orders = Some(&self.orders).filter(|orders| orders.has_taken_over)?;
+        let names =
+            orders.approvals.keys().chain(orders.timings.keys()).chain(orders.cancels.keys());
+        let is_free = |name: &&String| ledger.successor.is_none() || !ledger.names.contains(*name);
+        let words = |name: &String| Carried {
+            name: name.clone(),
+            approval: orders
+                .approvals
+                .get(name)
+                .and_then(|own| PROPOSALS.salvage(disk, &own.proposal)),
+            timing: orders.timings.get(name).copied(),
+            cancels: self.cancels(name),
+        };
+        Some(BTreeSet::from_iter(names.filter(is_free)).into_iter().map(words).collect())
+    }
+
+    /// Says again what the bank said under earlier rosters. The ledger must be current.
+    pub fn take_over(&mut self, cx: &mut Cx, proposals: &mut Proposals, all: Vec<Carried>) {
+        if self.orders.has_taken_over {
+            return;
+        }
+        for words in all {
+            if self.closure(cx, &words.name).is_some() || words.are_outdated(cx) {
+                continue;
+            }
+            let Carried { name, approval, timing, cancels } = words;
+            match approval.map(|proposal| self.check_approval(cx, &proposal)) {
+                // A handover ends any number of open sessions, so none makes room for another.
+                Some(Ok((terms, encoded))) => self.keep_approval(cx, proposals, terms, encoded),
+                Some(Err(cause)) => {
+                    tracing::warn!(session = name, %cause, "an approval does not stand under this roster");
+                }
+                None => {}
+            }
+            if cancels {
+                self.turn_cancellation(cx, &name, true);
+            }
+            self.orders.timings.extend(timing.map(|timing| (name, timing)));
+        }
+        self.orders.has_taken_over = true;
+        ORDERS.put(cx.disk, &(), &self.orders);
+    }
+}
+
+impl Carried {
+    /// Whether this roster's log has another word of the bank's. These then come from a backup.
+    fn are_outdated(&self, cx: &Cx) -> bool {
+        let approved = self.approval.as_ref().map(Proposal::digest);
+        let mut logged = cx.ledger.approvals.iter().filter(|(_, by)| by.contains(cx.me));
+        let open = cx.ledger.session_named(&self.name);
+        logged.any(|(terms, _)| terms.name == self.name && Some(terms.proposal) != approved)
+            || open.is_some_and(|open| open.cancels.of(cx.me) > Stance(self.cancels.into()))
+    }
+}

@@ -1,0 +1,64 @@
+//! On a [`Bench`] of seven parties: t is 2 and a quorum is 5.
+
+use super::{Endings, Results, Vote};
+use crate::{
+    NameTag, Rejected, Usage, UsedNames,
+    archive::{LISTING, Listed, Place},
+    bench::{Bench, Station},
+    membership::{self, Approval},
+    session::{Motion, Stance},
+};
+use tidewater_base::{Digest, Party};
+
+fn recall(author: Party, name: &str) -> (Party, crate::Vote) {
+    (author, Vote::Recall(NameTag::of(name), Usage::Sealed).into())
+}
+
+fn used(names: &[(&str, Usage)]) -> UsedNames {
+    names.iter().map(|(name, usage)| (NameTag::of(name), *usage)).collect()
+}
+
+#[test]
+fn a_transfer_lists_what_its_roster_used_and_what_t_plus_one_recalled_in_time() {
+    let mut bench = Bench::open(0);
+    let lies = bench.commit(["a", "b", "c"].map(|name| recall(6, name)));
+    assert_eq!(lies, [Rejected::Rationed]);
+    bench.commit([recall(5, "a"), recall(5, "b"), recall(0, "b")]);
+    bench.cast(0..5, Motion::Cancel(Stance(1)));
+    let approval = Some(Approval { successor: Digest([7; 32]), until: 1 });
+    bench.commit((0..5).map(|author| (author, membership::Vote { serial: 0, approval }.into())));
+    assert_eq!(bench.commit([recall(0, "a")]), [Rejected::WrongPhase]);
+    assert_eq!(
+        bench.ledger.used_names(),
+        used(&[("b", Usage::Sealed), ("night", Usage::Cancelled)])
+    );
+}
+
+/// The founder alone has the oldest results, which must not use its room up.
+#[test]
+fn members_recall_the_results_that_no_transfer_lists() {
+    let mut bench = Bench::open(0);
+    let mut members = [0, 3, 4].map(|first| {
+        let mut station = Station::new(&bench, first);
+        for (index, sequence) in (0..).zip(first as u64..8) {
+            let place = Place { roster: Digest([1; 32]), sequence };
+            let listed = Listed { name: format!("day-{sequence}"), place, abandoned: false };
+            LISTING.put(&mut station.disk, &index, &listed);
+        }
+        let results = Results::load(&mut station.disk, &bench.members[first]);
+        let mut endings = Endings::default();
+        endings.inherit(used(&[("day-7", Usage::Sealed)]));
+        (station, results, endings)
+    });
+    for _ in 0..10 {
+        for (station, results, endings) in &mut members {
+            station.turn(&bench, |cx, _| endings.advance(cx, results));
+            station.order(&mut bench);
+        }
+    }
+    assert_eq!(
+        bench.ledger.recalled,
+        used(&["day-4", "day-5", "day-6"].map(|it| (it, Usage::Sealed)))
+    );
+    assert_eq!(Endings::default().usage(&bench.ledger, "day-4"), Some(Usage::Sealed));
+}
