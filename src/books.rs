@@ -214,7 +214,8 @@ impl ShowReceipt {
         let name = &self.session;
         let (own, counted) = loop {
             let own = context.ask(|node| node.own_book(name))?;
-            let counted = own.counted.clone().ok_or_else(|| Kind::Refused.because(&own.note))?;
+            let counted = own.counted.clone().or(own.interrupted.clone());
+            let counted = counted.ok_or_else(|| Kind::Refused.because(&own.note))?;
             let Some(path) = &self.proof else { break (own, counted) };
             let proof = context.ask(|node| node.book_proof(name))?;
             // A correction may have been accepted between the two answers.
@@ -226,10 +227,12 @@ impl ShowReceipt {
         if let Some((path, receipt)) = self.out.zip(counted.receipt.as_ref()) {
             write_json(&path, receipt)?;
         }
-        let mut text = format!("Version {} of the book for {name} is accepted.", counted.version);
-        if own.later.is_some() {
-            text += &format!("\n{}.", own.note);
-        }
+        let accepted = format!("Version {} of the book for {name} is accepted.", counted.version);
+        let text = match (own.counts, own.later) {
+            (true, None) => accepted,
+            (true, Some(_)) => format!("{accepted}\n{}.", own.note),
+            (false, _) => format!("{}.", own.note),
+        };
         context.print(&counted, text)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Each verdict names the one before it, and each change of roster names the old roster's last.
 
-use crate::{context::Context, failure::Kind, results::EVIDENCE};
+use crate::{context::Context, failure::Kind, result_folder::EVIDENCE};
 use anyhow::Result;
 use serde_json::json;
 use std::{

@@ -21,6 +21,8 @@ use tidewater_tables::{Readers, Source, save};
 const CATCH_UP: Duration = Duration::from_secs(30);
 /// The longest single poll, and so how stale a progress line can be.
 const POLL: Duration = Duration::from_secs(1);
+/// How long after a timeout the answer to a poll is still awaited.
+const LAST_ANSWER: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// The options of every command.
@@ -90,6 +92,15 @@ impl Context {
         }
     }
 
+    /// Sends one request, again and again while the node is away.
+    pub fn insist<T>(
+        &self,
+        patience: &Patience,
+        request: impl Fn(&Client) -> Result<T, ClientError>,
+    ) -> Result<T> {
+        self.repeat(patience, "the node", |node, _| Ok(Some(request(&node)?)))
+    }
+
     /// Repeats a long poll until it gives a value, also across restarts of the node.
     pub fn wait<T>(
         &self,
@@ -97,12 +108,31 @@ impl Context {
         goal: &str,
         mut poll: impl FnMut(&Client, Duration) -> Result<Option<T>>,
     ) -> Result<T> {
+        self.repeat(patience, goal, |node, left| {
+            let limit = left.saturating_add(LAST_ANSWER);
+            let began = Instant::now();
+            let answer = poll(&node.within(limit), left.min(POLL));
+            if answer.is_err() && began.elapsed() >= limit {
+                let message = format!("still waiting for {goal}, and the node does not answer");
+                return Err(Kind::Timeout.because(message));
+            }
+            answer
+        })
+    }
+
+    /// `attempt` is given the time that is left.
+    fn repeat<T>(
+        &self,
+        patience: &Patience,
+        goal: &str,
+        mut attempt: impl FnMut(Client, Duration) -> Result<Option<T>>,
+    ) -> Result<T> {
         let timeout = patience.duration();
         let start = Instant::now();
         let mut warned = false;
         loop {
             let left = timeout.saturating_sub(start.elapsed());
-            match self.client().and_then(|client| poll(&client, left.min(POLL))) {
+            match self.client().and_then(|client| attempt(client, left)) {
                 Ok(Some(value)) => return Ok(value),
                 Ok(None) if left.is_zero() => {
                     let message = format!("still waiting for {goal}; `tidewater status` says why");

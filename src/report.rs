@@ -3,7 +3,7 @@
 use crate::{
     context::{Context, Patience, aligned, word_parser, write_file},
     failure::Kind,
-    results::wait_for,
+    results::ResultReader,
 };
 use anyhow::Result;
 use clap::Args;
@@ -48,7 +48,6 @@ pub struct ShowReport {
 impl ShowReport {
     /// Prints or saves the report.
     pub fn run(self, context: &Context) -> Result<()> {
-        let name = &self.session;
         let mut wanted = Selection {
             show: self.show,
             search: self.search,
@@ -56,17 +55,16 @@ impl ShowReport {
             offset: None,
             limit: self.limit,
         };
-        if self.wait {
-            wait_for(context, &self.patience, name)?;
-        }
+        let reader = ResultReader { context, patience: self.wait.then_some(&self.patience) };
+        let name = &reader.find(&self.session)?;
         let Some(path) = self.out else {
             wanted.limit = wanted.limit.or((!context.json).then_some(SHOWN_ROWS));
-            let report = context.ask(|node| node.report(name, &wanted))?;
+            let report = reader.ask(|node| node.report(name, &wanted))?;
             return context.print(&report, describe(&report));
         };
         let bytes = match path.extension().map(|kind| kind.to_ascii_lowercase()) {
-            Some(kind) if kind == "csv" => context.ask(|node| node.report_csv(name, &wanted))?,
-            Some(kind) if kind == "xlsx" => context.ask(|node| node.workbook(name, &wanted))?,
+            Some(kind) if kind == "csv" => reader.ask(|node| node.report_csv(name, &wanted))?,
+            Some(kind) if kind == "xlsx" => reader.ask(|node| node.workbook(name, &wanted))?,
             _ => return Err(Kind::Invalid.because("name a file that ends in .xlsx or .csv")),
         };
         write_file(&path, &bytes, Readers::Owner)?;

@@ -1,26 +1,20 @@
 //! Fetching results.
 
-use crate::context::{
-    Context, Patience, aligned, listed, pretty, utc, write_file, write_json, write_out,
+use crate::{
+    context::{Context, Patience, aligned, listed, pretty, utc, write_out},
+    result_folder::{self, CERTIFICATE, EVIDENCE, PRIVATE, Part},
 };
-use anyhow::Result;
+use anyhow::{Error, Result};
 use clap::Args;
-use serde_json::json;
 use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
-use tidewater_node::api::{
-    Alerts, Contribution, Milestone, Overview, Progress, ResultSummary, word,
+use tidewater_node::{
+    Client, ClientError,
+    api::{Alerts, Code, Contribution, Milestone, Overview, Progress, ResultSummary, word},
 };
 use tidewater_tables::Readers;
-
-/// The certificate's file in a result's folder.
-pub const CERTIFICATE: &str = "certificate.json";
-/// The file that holds the certificate with the proposal and outcome that it signs.
-pub const EVIDENCE: &str = "evidence.json";
-/// The file in which the bank's node vouches for the private tables.
-pub const PRIVATE: &str = "private.json";
 
 /// How many raised alerts of each kind the summary names.
 const NAMED_ALERTS: usize = 5;
@@ -46,74 +40,97 @@ pub struct Fetch {
 impl Fetch {
     /// Prints or saves the result. Plain `--json` prints all its tables.
     pub fn run(self, context: &Context) -> Result<()> {
-        let name = &self.session;
-        if self.wait {
-            wait_for(context, &self.patience, name)?;
-        }
+        let reader = ResultReader { context, patience: self.wait.then_some(&self.patience) };
+        let name = &match (reader.find(&self.session), &self.out) {
+            // It has ended without a verdict.
+            (Err(error), Some(folder)) if code_of(&error) == Some(Code::Closed) => {
+                return result_folder::replace(folder, &self.session, &[]).and(Err(error));
+            }
+            (found, _) => found?,
+        };
         if let Some(table) = &self.table {
-            return write_out(&context.ask(|node| node.table_csv(name, table))?);
+            return write_out(&reader.ask(|node| node.table_csv(name, table))?);
         }
         if context.json && self.out.is_none() {
-            write_out(&context.ask(|node| node.tables_json(name))?)?;
+            write_out(&reader.ask(|node| node.tables_json(name))?)?;
             return write_out(b"\n");
         }
-        if let Some(folder) = &self.out
-            && let Some(abandoned) = abandonment(context, name)
-        {
-            save_evidence(context, &abandoned.name, folder)?;
-            let text = format!(
-                "A quorum abandoned {}, so only its certificate and evidence are saved.",
-                abandoned.name
-            );
-            return context.print(&json!({ "summary": abandoned }), text);
-        }
-        let overview = context.ask(|node| node.overview(name))?;
-        if let Some(folder) = &self.out {
-            save(context, &overview, folder)?;
-        }
+        let overview = match &self.out {
+            Some(folder) => save(&reader, name, folder)?,
+            None => reader.ask(|node| node.overview(name))?,
+        };
         context.print(&overview, describe(&overview))
     }
 }
 
-/// Waits until a result is delivered.
-pub fn wait_for(context: &Context, patience: &Patience, name: &str) -> Result<()> {
-    context.wait(patience, "the result", |node, wait| {
-        let progress = node.wait_session(name, Milestone::Delivered, wait)?;
-        Ok(progress.has_reached(Milestone::Delivered).then_some(()))
-    })
+/// Asks the node about a result. With `patience` it waits for that, and outlasts the node's restarts.
+pub struct ResultReader<'a> {
+    pub context: &'a Context,
+    pub patience: Option<&'a Patience>,
 }
 
-fn save(context: &Context, overview: &Overview, folder: &Path) -> Result<()> {
-    let name = &overview.summary.name;
+impl ResultReader<'_> {
+    /// The session's own name. That of `latest` could change between two requests.
+    pub fn find(&self, name: &str) -> Result<String> {
+        let poll = |node: &Client, wait| {
+            node.wait_session(name, Milestone::Delivered, wait).map(|progress| match progress {
+                Progress::Delivered(summary) => Some(summary.name),
+                Progress::Running(_) => None,
+            })
+        };
+        if let Some(patience) = self.patience {
+            return self.context.wait(patience, "the result", |node, wait| Ok(poll(node, wait)?));
+        }
+        match self.context.ask(|node| poll(node, Duration::ZERO)) {
+            // The request for the result says better why there is none.
+            Err(error) if code_of(&error) == Some(Code::NotFound) => Ok(name.to_owned()),
+            found => Ok(found?.unwrap_or_else(|| name.to_owned())),
+        }
+    }
+
+    /// Sends one request.
+    pub fn ask<T>(&self, request: impl Fn(&Client) -> Result<T, ClientError>) -> Result<T> {
+        match self.patience {
+            Some(patience) => self.context.insist(patience, request),
+            None => self.context.ask(request),
+        }
+    }
+}
+
+fn code_of(error: &Error) -> Option<Code> {
+    error.downcast_ref().and_then(ClientError::code)
+}
+
+/// Fetches all of a result before it writes any. Without tables it saves what there is, and fails.
+fn save(reader: &ResultReader, name: &str, folder: &Path) -> Result<Overview> {
+    let is_gone = |error: &Error| matches!(code_of(error), Some(Code::Closed | Code::NotFound));
+    let mut parts = Vec::new();
+    let mut add =
+        |name: &str, bytes, readers| parts.push(Part { name: name.into(), bytes, readers });
+    let overview = match reader.ask(|node| node.overview(name)) {
+        Err(error) if !is_gone(&error) => return Err(error),
+        overview => overview,
+    };
+    let certificate = pretty(&reader.ask(|node| node.certificate(name))?)?;
     // First, so that a folder that is made for private tables is private too.
-    if !overview.private_tables.is_empty() {
-        let proof = context.ask(|node| node.private_proof(name))?;
-        write_file(&folder.join(PRIVATE), &pretty(&proof)?, Readers::Owner)?;
+    if overview.as_ref().is_ok_and(|overview| !overview.private_tables.is_empty()) {
+        add(PRIVATE, pretty(&reader.ask(|node| node.private_proof(name))?)?, Readers::Owner);
     }
-    for table in &overview.tables {
-        let csv = context.ask(|node| node.table_csv(name, table))?;
-        let private = overview.private_tables.contains(table);
-        let readers = if private { Readers::Owner } else { Readers::Usual };
-        write_file(&folder.join(format!("{table}.csv")), &csv, readers)?;
+    // It comes before the tables, as it tells the next run which files to replace.
+    match reader.ask(|node| node.evidence_json(name)) {
+        Err(error) if overview.is_err() && is_gone(&error) => {}
+        evidence => add(EVIDENCE, evidence?, Readers::Usual),
     }
-    save_evidence(context, name, folder)
-}
-
-/// The session's summary, if its verdict is that it was abandoned.
-fn abandonment(context: &Context, name: &str) -> Option<ResultSummary> {
-    let progress =
-        context.ask(|node| node.wait_session(name, Milestone::Delivered, Duration::ZERO));
-    // Whatever is wrong, the request for the result says it better.
-    match progress {
-        Ok(Progress::Delivered(summary)) if summary.abandoned => Some(summary),
-        Ok(_) | Err(_) => None,
+    if let Ok(Overview { tables, private_tables, .. }) = &overview {
+        for table in tables {
+            let readers =
+                if private_tables.contains(table) { Readers::Owner } else { Readers::Usual };
+            add(&format!("{table}.csv"), reader.ask(|node| node.table_csv(name, table))?, readers);
+        }
     }
-}
-
-fn save_evidence(context: &Context, name: &str, folder: &Path) -> Result<()> {
-    write_json(&folder.join(CERTIFICATE), &context.ask(|node| node.certificate(name))?)?;
-    let evidence = context.ask(|node| node.evidence_json(name))?;
-    write_file(&folder.join(EVIDENCE), &evidence, Readers::Usual)
+    add(CERTIFICATE, certificate, Readers::Usual);
+    result_folder::replace(folder, name, &parts)?;
+    overview.map_err(|error| error.context("the certificate is saved, but there are no tables"))
 }
 
 fn describe(overview: &Overview) -> String {

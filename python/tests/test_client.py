@@ -127,6 +127,9 @@ def test_groups_that_look_alike_give_a_warning_before_the_approval(node: Client)
     twins = CATALOGUE.assign(group=["g", "G", "h"])
     with warnings.catch_warnings(action="error"), pytest.raises(CatalogueWarning):
         node.approve("twins", twins)
+    with warnings.catch_warnings(action="error"), pytest.raises(CatalogueWarning):
+        node.set_schedule("twins", twins, cutoff="17:00 UTC")
+    assert node.schedule("twins") is None
     with pytest.raises(RefusedError, match="approved no session"):
         node.check("twins", book(1))
     with pytest.warns(CatalogueWarning, match='"g" and group "G" look alike'):

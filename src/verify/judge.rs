@@ -4,7 +4,7 @@ use crate::{
     chain::ChainLink,
     context::{listed, names, parse_json},
     failure::Kind,
-    results::{CERTIFICATE, EVIDENCE, PRIVATE},
+    result_folder::{CERTIFICATE, EVIDENCE, PRIVATE},
 };
 use anyhow::Result;
 use serde::{

@@ -71,7 +71,13 @@ fn an_abandoned_night_is_saved_and_keeps_the_chain_whole() {
     desk.vote("cutoff stuck");
     desk.each("watch stuck --until evaluating --timeout 60");
     desk.vote("abandon stuck");
-    desk.ok("-C a result stuck --wait --timeout 60 --out quarter/stuck");
+    desk.fails("-C a result stuck --wait --timeout 60 --out quarter/stuck", 4, "abandoned");
+    desk.fails("-C a receipt stuck", 4, "no book counts");
+    desk.fails("-C a submit stuck book.csv", 4, "no book counts");
+    desk.ok("-C a result before --out tonight");
+    desk.write("tonight/book.csv", "the user's own\n");
+    desk.fails("-C a result stuck --out tonight", 4, "the certificate is saved");
+    assert_eq!(desk.list("tonight"), ["book.csv", "certificate.json", "evidence.json"]);
     assert!(desk.ok("-C a verify quarter/stuck").contains("was abandoned"));
     night(&desk, "after");
     assert_eq!(desk.json("-C a verify --chain quarter")["abandoned"], json!(["stuck"]));

@@ -175,6 +175,14 @@ impl OwnBooks {
         if view.result(name).is_some_and(|result| result.abandoned) {
             return Err(abandoned(name));
         }
+        if let Some(Problem { code: Code::Closed, message, .. }) = view.interruption(name)
+            && let Some(own) = self.submissions.iter().rfind(|own| own.receipt.is_some())
+        {
+            let note =
+                format!("Version {} has a receipt that binds nobody: {message}", own.version);
+            let interrupted = Some(own.clone());
+            return Ok(OwnBook { counts: false, counted: None, later: None, interrupted, note });
+        }
         if !self.is_sure {
             let is_known = view.session(name).is_some() || !view.engine.caught_up;
             return Err(if is_known { Refusal::CatchingUp.into() } else { view.missing(name) });
@@ -205,6 +213,6 @@ impl OwnBooks {
             }
             Some(_) | None => {}
         }
-        Ok(OwnBook { counts: self.counted.is_some(), counted, later, note })
+        Ok(OwnBook { counts: self.counted.is_some(), counted, later, interrupted: None, note })
     }
 }

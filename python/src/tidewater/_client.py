@@ -17,7 +17,7 @@ from ._errors import CatalogueWarning, InvalidError, RefusedError
 from ._files import BookReading, Data, load
 from ._http import Line, persist, safe_address
 from ._jobs import Job, describe_job
-from ._saving import StrPath, save
+from ._saving import Part, StrPath, replace_result, save
 from ._values import Report, Result, Submission, Totals, read_report, read_table, read_totals
 
 Show: TypeAlias = Literal["breaches", "own", "changes", "groups", "all"]
@@ -143,10 +143,11 @@ class Client:
         has_job = follow is None or catalogue is not None or bool(job)
         program = describe_job(catalogue, job) if has_job else {"order": prefix}
         request = {"timetable": timetable, "program": program, "cold": cold}
-        answer = dict(self._line.ask("PUT", "/v1/schedule", request))
-        for warning in answer["next"]["warnings"]:
+        # The warnings come first, so that a filter can stop the order.
+        preview = self._line.ask("POST", "/v1/preview", _request(prefix, program, None, cold))
+        for warning in preview["warnings"]:
             warnings.warn(warning, CatalogueWarning, stacklevel=2)
-        return answer
+        return dict(self._line.ask("PUT", "/v1/schedule", request))
 
     def change_holidays(
         self,
@@ -236,9 +237,9 @@ class Client:
         """The receipt of the book that counts. `proof` is a file for what ties it to that book."""
         while True:
             own = self.own_book(session)
-            if own["counted"] is None:
+            if (book := own["counted"] or own.get("interrupted")) is None:
                 raise RefusedError("not-found", own["note"])
-            receipt = dict(own["counted"]["receipt"])
+            receipt = dict(book["receipt"])
             if proof is None:
                 return receipt
             content = self._line.fetch("GET", f"{_session(session)}/proof")
@@ -325,21 +326,38 @@ class Client:
     def save_result(self, session: str, folder: StrPath) -> None:
         """Saves a delivered result's tables with their evidence, which `verify` takes.
 
-        An abandoned session has only its certificate and its evidence.
+        They replace the files of any other session's result in the folder. Of a session that was
+        abandoned or discarded it saves what there is, and then raises `RefusedError`.
         """
-        result = self._line.ask("GET", _session(session)).get("delivered")
-        parts = []
-        if not (result and result["abandoned"]):
-            summary = self.summary(session)
-            result, private = summary["summary"], summary["private_tables"]
-            # The first file makes the folder, which is private if that file is.
-            parts = [("private.json", "private", True)] if private else []
-            for table in summary["tables"]:
-                parts.append((f"{table}.csv", f"tables/{quote(table)}", table in private))
-        parts += [(f"{name}.json", name, False) for name in ("certificate", "evidence")]
-        path = _result(result["name"])
-        for name, part, secret in parts:
-            save(Path(folder, name), self._line.fetch("GET", f"{path}/{part}"), private=secret)
+        try:
+            result = self._line.ask("GET", _session(session)).get("delivered")
+        except RefusedError as refusal:
+            if refusal.code == "closed":
+                replace_result(Path(folder), session, [])
+            raise
+        name = result["name"] if result else session
+
+        def part(file: str, path: str, *, private: bool = False) -> Part:
+            return Part(file, self._line.fetch("GET", f"{_result(name)}/{path}"), private)
+
+        certificate = part("certificate.json", "certificate")
+        try:
+            summary = self.summary(name)
+        except RefusedError as refusal:
+            if not result or refusal.code not in ("closed", "not-found"):
+                raise
+            evidence = [part("evidence.json", "evidence")] if result["abandoned"] else []
+            replace_result(Path(folder), name, [*evidence, certificate])
+            code = "abandoned" if result["abandoned"] else refusal.code
+            message = f"the certificate is saved, but there are no tables: {refusal}"
+            raise RefusedError(code, message) from None
+        private = summary["private_tables"]
+        # The first file makes the folder, which is private if that file is.
+        parts = [part("private.json", "private", private=True)] if private else []
+        parts.append(part("evidence.json", "evidence"))
+        for table in summary["tables"]:
+            parts.append(part(f"{table}.csv", f"tables/{quote(table)}", private=table in private))
+        replace_result(Path(folder), name, [*parts, certificate])
 
     def new_token(self, name: str, *rights: Literal["read", "file", "approve"]) -> str:
         """Makes a token, in place of any with that name."""

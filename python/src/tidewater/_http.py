@@ -11,7 +11,7 @@ import ssl
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from ipaddress import ip_address
 from pathlib import Path
 from typing import Any, TypeVar
@@ -21,6 +21,8 @@ from ._errors import InvalidError, RefusedError, TidewaterError, UnavailableErro
 
 _ANSWER_S = 120.0
 _POLL_S = 10.0
+# How long after a timeout the answer to a poll is still awaited.
+_LAST_ANSWER_S = 10.0
 _RETRY_S = 0.2
 # How long one request bears with a node that is catching up, or with a proxy that has lost it.
 _CATCH_UP_S = 30.0
@@ -36,8 +38,8 @@ class _NotYet(UnavailableError):
 
 
 class _UnixConnection(http.client.HTTPConnection):
-    def __init__(self, path: Path) -> None:
-        super().__init__("localhost")
+    def __init__(self, path: Path, timeout: float) -> None:
+        super().__init__("localhost", timeout=timeout)
         self._path = path
 
     def connect(self) -> None:
@@ -48,7 +50,7 @@ class _UnixConnection(http.client.HTTPConnection):
             self.sock.connect(str(self._path) if len(bytes(self._path)) <= _MAX_PATH else indirect)
         finally:
             os.close(folder)
-        self.sock.settimeout(_ANSWER_S)
+        self.sock.settimeout(self.timeout)
 
 
 def safe_address(url: str) -> SplitResult:
@@ -72,6 +74,7 @@ class Line:
     address: SplitResult | Path
     token: str = field(repr=False)
     trusted: ssl.SSLContext | None = None
+    answer_s: float = _ANSWER_S
 
     def ask(
         self, method: str, path: str, body: Body = None, headers: Mapping[str, str] | None = None
@@ -101,9 +104,15 @@ class Line:
         """Repeats a long poll. `path` ends where a query parameter may start."""
 
         def attempt(left: float) -> Any:
-            answer = json.loads(
-                self._send("GET", f"{path}wait_s={min(left, _POLL_S):.3f}", None, {})
-            )
+            line = replace(self, answer_s=min(left + _LAST_ANSWER_S, _ANSWER_S))
+            began = time.monotonic()
+            try:
+                content = line._send("GET", f"{path}wait_s={min(left, _POLL_S):.3f}", None, {})
+            except UnavailableError as error:
+                if time.monotonic() - began < left + _LAST_ANSWER_S:
+                    raise
+                raise TimeoutError(f"the node has not answered within {timeout} s") from error
+            answer = json.loads(content)
             return answer if done(answer) else None
 
         return persist(attempt, timeout)
@@ -139,12 +148,12 @@ class Line:
 
     def _connection(self) -> tuple[http.client.HTTPConnection, str, str]:
         if isinstance(self.address, Path):
-            return _UnixConnection(self.address), str(self.address), ""
+            return _UnixConnection(self.address, self.answer_s), str(self.address), ""
         host, connection = self.address.netloc, http.client.HTTPConnection
         return (
-            http.client.HTTPSConnection(host, timeout=_ANSWER_S, context=self.trusted)
+            http.client.HTTPSConnection(host, timeout=self.answer_s, context=self.trusted)
             if self.address.scheme == "https"
-            else connection(host, timeout=_ANSWER_S),
+            else connection(host, timeout=self.answer_s),
             self.address.geturl(),
             self.address.path.rstrip("/"),
         )

@@ -6,8 +6,10 @@ import json
 import os
 import subprocess
 import uuid
+from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 from ._errors import InvalidError, TidewaterError, UnsoundError
 
@@ -34,6 +36,53 @@ def save(path: StrPath, content: bytes, *, private: bool) -> None:
             os.fsync(folder)
         finally:
             os.close(folder)
+
+
+class Part(NamedTuple):
+    """A file of a result."""
+
+    name: str
+    content: bytes
+    private: bool
+
+
+def replace_result(folder: Path, session: str, parts: Sequence[Part]) -> None:
+    """Puts a session's files in a folder, in place of those of any other session.
+
+    The certificate must be the last, so that a folder which is left half written has none.
+    """
+    overwritten = {part.name for part in parts} - {"certificate.json"}
+    for name in _files_of_another(folder, session):
+        if name not in overwritten and "/" not in name:
+            (folder / name).unlink(missing_ok=True)
+    for part in parts:
+        save(folder / part.name, part.content, private=part.private)
+
+
+def _files_of_another(folder: Path, session: str) -> list[str]:
+    """The files of another session's result, as its evidence names them, and none of the user's."""
+    files = []
+    with suppress(OSError, ValueError, LookupError, TypeError):
+        certificate = json.loads((folder / "certificate.json").read_bytes())
+        files += ["certificate.json"] if certificate["statement"]["session"] != session else []
+    with suppress(OSError, ValueError, LookupError, TypeError):
+        evidence = json.loads((folder / "evidence.json").read_bytes())
+        if evidence["certificate"]["statement"]["session"] != session:
+            files += [f"{table}.csv" for table in _tables(evidence["outcome"]["outputs"])]
+            files += ["private.json", "evidence.json"]
+    return files
+
+
+def _tables(outputs: list[dict[str, Any]]) -> list[str]:
+    """The names that the node gives these outputs' tables."""
+    kinds = dict.fromkeys((it["name"].partition(".")[0], *it["axes"]) for it in outputs)
+    seats = ("filers' seats",)
+    tables = ["contributors", "filers"] if seats in kinds else ["contributors"]
+    for name, *_ in (kind for kind in kinds if kind != seats):
+        while name in tables:
+            name += "_"
+        tables.append(name)
+    return tables
 
 
 def verify(

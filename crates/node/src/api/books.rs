@@ -79,6 +79,9 @@ pub struct OwnBook {
     pub counted: Option<Submission>,
     /// The last submission, if it has no receipt: it is being dealt, was late, or was interrupted.
     pub later: Option<Submission>,
+    /// The last book with a receipt, if an upgrade interrupted the session. It binds nobody.
+    #[serde(default)]
+    pub interrupted: Option<Submission>,
     /// All this in one sentence.
     pub note: String,
 }

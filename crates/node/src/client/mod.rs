@@ -31,6 +31,7 @@ pub struct Client {
     url: String,
     token: String,
     age: Option<Duration>,
+    limit: Duration,
 }
 
 impl Client {
@@ -44,7 +45,13 @@ impl Client {
     /// them may be the node's own.
     pub fn remote(url: &str, token: &str, ca: Option<&[u8]>) -> Result<Self> {
         let agent = remote_agent(url, ca)?;
-        Ok(Self { agent, url: url.trim_end_matches('/').into(), token: token.into(), age: None })
+        Ok(Self {
+            agent,
+            url: url.trim_end_matches('/').into(),
+            token: token.into(),
+            age: None,
+            limit: Duration::MAX,
+        })
     }
 
     /// The same client with another token.
@@ -58,13 +65,18 @@ impl Client {
         Self { age: Some(age), ..self }
     }
 
+    /// The same client, which gives up on any request that takes this long.
+    pub fn within(self, limit: Duration) -> Self {
+        Self { limit, ..self }
+    }
+
     /// A client for the node of a folder on this host. It uses the folder's Unix socket, where no
     /// other user can pose as the node.
     pub fn for_folder(folder: &Folder) -> std::result::Result<Self, Error> {
         let dialler = Dialler(folder.socket_path());
         let url = format!("http://{}", folder.endpoint()?);
         let agent = ureq::Agent::with_parts(config(), dialler, DefaultResolver::default());
-        Ok(Self { agent, url, token: folder.token()?, age: None })
+        Ok(Self { agent, url, token: folder.token()?, age: None, limit: Duration::MAX })
     }
 
     /// The node's address, which is also that of its status page.
@@ -377,7 +389,7 @@ impl Client {
             let message = format!("the address, token or key cannot go in a request: {cause}");
             ClientError::Refused(Problem::new(Code::Invalid, message))
         })?;
-        exchange(&self.agent, &self.url, request, wait + PATIENCE, u64::MAX)
+        exchange(&self.agent, &self.url, request, self.limit.min(wait + PATIENCE), u64::MAX)
     }
 }
 

@@ -185,7 +185,7 @@ pub(super) async fn proof(
     Path(name): Path<String>,
 ) -> Result<Response, Problem> {
     let own = OwnBooks::of(&hub, &name).await?.describe(&hub.view(), &name)?;
-    let receipt = own.counted.and_then(|counted| counted.receipt);
+    let receipt = own.counted.or(own.interrupted).and_then(|counted| counted.receipt);
     let receipt = receipt.ok_or_else(|| Problem::new(Code::NotFound, own.note))?;
     blocking(move || {
         let none = format!("this node keeps no proof for {name:?}");

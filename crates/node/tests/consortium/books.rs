@@ -72,3 +72,11 @@ fn a_correction_that_came_too_late_is_named_beside_the_book_that_counted() {
     let note = client.own_book("night").unwrap().note;
     assert_eq!(note, "Version 1 of the book for night counts; version 2 came too late");
 }
+
+#[test]
+fn an_interrupted_night_keeps_its_receipt_which_binds_nobody() {
+    let consortium = crate::upgrade::upgrade_at_midnight("third-midnight");
+    let own = consortium.banks[0].client().own_book("open").unwrap();
+    assert!(!own.counts && own.counted.is_none() && own.note.contains("binds nobody"));
+    assert!(own.interrupted.unwrap().receipt.is_some());
+}

@@ -23,6 +23,7 @@ mod retries;
 mod revocation;
 mod rights;
 mod sessions;
+mod stops;
 mod terms;
 mod unusual;
 mod upgrade;

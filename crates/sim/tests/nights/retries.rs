@@ -58,6 +58,8 @@ fn a_retry_undoes_no_correction_on_an_old_or_empty_disk() -> Outcome {
         let last = file(&mut world, "final", 2)?;
         assert_eq!(file(&mut world, "once more", 2)?, last);
         come_back(&mut world, loss)?;
+        let keys = tidewater_base::Disk::keys(world.disk(BANK), "");
+        assert!(!keys.iter().any(|key| key.contains("figures")), "an old book is kept");
         assert_conflict(submit(&mut world, "draft", 1), "a later submission");
         assert_conflict(submit(&mut world, "final", 1), "other figures");
         // The last word's receipt is lost, so its job files again.

@@ -275,6 +275,19 @@ impl Filings {
         }
     }
 
+    /// A backup's figures must not pass for the bank's newest, as in a rerun after an upgrade.
+    fn erase_outdated_figures(&self, cx: &mut Cx) {
+        let Some(session) = cx.ledger.session_named(&self.name).filter(|_| !self.fresh) else {
+            return;
+        };
+        let accepted = session.accepted_of(cx.me).map(|input| input.digest);
+        let is_outdated = self.newest().is_none() || self.is_superseded(accepted);
+        let is_late = self.saved.entries.last().is_some_and(|it| it.state == SubmissionState::Late);
+        if cx.thorough && is_outdated && !is_late && FIGURES.contains(cx.disk, &self.key()) {
+            self.erase_figures(cx.disk);
+        }
+    }
+
     /// Makes a book the bank's last word.
     fn file(&mut self, cx: &mut Cx, offer: Offer) -> Result<u32, Refusal> {
         let Offer { key, figures: values, origin } = offer;
@@ -349,6 +362,7 @@ impl Filings {
     pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
         self.learn(cx);
         self.post_trail(cx);
+        self.erase_outdated_figures(cx);
         let Some(entry) =
             self.newest().filter(|entry| entry.state == SubmissionState::Dealing).cloned()
         else {

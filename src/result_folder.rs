@@ -1,0 +1,61 @@
+//! The folder that `result --out` fills. It holds one night's files, whatever it held before.
+
+use crate::context::{names, write_file};
+use anyhow::{Context as _, Result};
+use std::{fs, io::ErrorKind, path::Path};
+use tidewater_node::api::Evidence;
+use tidewater_protocol::Certificate;
+use tidewater_tables::{Readers, tabulate};
+
+/// The certificate's file in a result's folder.
+pub const CERTIFICATE: &str = "certificate.json";
+/// The file that holds the certificate with the proposal and outcome that it signs.
+pub const EVIDENCE: &str = "evidence.json";
+/// The file in which the bank's node vouches for the private tables.
+pub const PRIVATE: &str = "private.json";
+
+/// A file of a result.
+pub struct Part {
+    pub name: String,
+    pub bytes: Vec<u8>,
+    pub readers: Readers,
+}
+
+/// Puts a session's files in a folder, in place of those of any other session. The certificate must
+/// be the last of them, so that a folder which is left half written has none.
+pub fn replace(folder: &Path, session: &str, parts: &[Part]) -> Result<()> {
+    let is_new = |name: &String| parts.iter().any(|part| part.name == *name);
+    for name in files_of_another(folder, session) {
+        if name == CERTIFICATE || !is_new(&name) {
+            let path = folder.join(name);
+            let removed = fs::remove_file(&path);
+            removed
+                .or_else(
+                    |error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) },
+                )
+                .with_context(|| format!("cannot remove {}", path.display()))?;
+        }
+    }
+    parts.iter().try_for_each(|it| write_file(&folder.join(&it.name), &it.bytes, it.readers))
+}
+
+/// The files of another session's result, as its evidence names them. The user's own are not among them.
+fn files_of_another(folder: &Path, session: &str) -> Vec<String> {
+    let read = |name| fs::read(folder.join(name)).unwrap_or_default();
+    let mut files = Vec::new();
+    let certificate = serde_json::from_slice::<Certificate>(&read(CERTIFICATE));
+    if certificate.is_ok_and(|it| it.statement.session != session) {
+        files.push(CERTIFICATE.to_owned());
+    }
+    if let Ok(Evidence { roster, certificate, proposal, outcome, .. }) =
+        serde_json::from_slice(&read(EVIDENCE))
+        && certificate.statement.session != session
+    {
+        let banks = roster.roster().map(|roster| names(&roster)).unwrap_or_default();
+        let tables = tabulate(&proposal.job, &outcome, &banks).into_iter();
+        let tables = tables.map(|table| format!("{}.csv", table.name));
+        files.extend(tables.filter(|name| !name.contains('/')));
+        files.extend([PRIVATE, EVIDENCE].map(String::from));
+    }
+    files
+}
