@@ -73,7 +73,7 @@ pub use runtime::{
 pub use session::{
     Ending,
     archive::{self, Delivery},
-    desk::Carried,
+    carried::Carried,
     filing::name_digest,
     means::Means,
     results::pad_seed,

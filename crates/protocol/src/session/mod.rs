@@ -11,6 +11,7 @@
 
 mod abandon;
 pub mod archive;
+pub(crate) mod carried;
 mod closing;
 pub(crate) mod desk;
 mod ending;

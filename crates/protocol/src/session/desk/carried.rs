@@ -3,24 +3,14 @@
 //! The desk takes them over once, before its first command or vote, so they override nothing that the
 //! bank says later. Figures are not carried.
 
-use super::{Desk, ORDERS, cutoffs::Timing};
+use super::{Desk, ORDERS};
 use crate::{
-    Ledger, Proposal,
+    Carried, Ledger, Proposal,
     runtime::context::Cx,
     session::{Stance, archive::PROPOSALS, proposals::Proposals},
 };
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use tidewater_base::Disk;
-
-/// All that a bank has said about one name.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Carried {
-    name: String,
-    approval: Option<Proposal>,
-    timing: Option<Timing>,
-    cancels: bool,
-}
 
 impl Desk {
     /// The words for the next roster, unless those for this one were never taken over and so still stand.

@@ -8,11 +8,9 @@ use crate::{
         context::{Cx, Timer},
         waits::Wait,
     },
-    session::Motion,
+    session::{Motion, carried::Timing},
 };
-use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
-use tidewater_base::Digest;
 
 /// The longest that a party waits before it reads the wall clock again for a cut-off.
 const CLOCK_POLL: Duration = Duration::from_secs(10);
@@ -23,16 +21,6 @@ pub(crate) fn has_reached_cutoff(cx: &mut Cx, session: &Session) -> bool {
         return true;
     }
     cx.has_cast(session, Motion::Seal(session.closing.cutoff))
-}
-
-/// The bank's words on a session's cut-off. They count for no other terms of that name.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) struct Timing {
-    pub proposal: Digest,
-    /// The cut-off for which it has given its word.
-    cutoff: Option<Cutoff>,
-    /// The later cut-off that it has asked for.
-    extension: Option<u64>,
 }
 
 impl Desk {

@@ -7,14 +7,13 @@ mod cutoffs;
 mod times;
 mod votes;
 
-pub use carried::Carried;
 pub(crate) use cutoffs::has_reached_cutoff;
 
+use super::carried::Timing;
 use super::{Stance, abandon::Recollection, filing::Filings, names::Endings, results::Results};
 use crate::{
     Ending, Ledger, Means, Refusal, SessionId, Terms, ledger::Session, runtime::context::Cx,
 };
-use cutoffs::Timing;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Disk, Party, Table};
