@@ -3,7 +3,10 @@
 use std::{
     fs::{self, DirBuilder, File, Permissions},
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    os::{
+        fd::AsFd,
+        unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+    },
     path::Path,
 };
 
@@ -18,7 +21,12 @@ pub enum Readers {
 
 /// Replaces a file atomically and durably, and makes its folder if need be.
 pub fn save(path: &Path, bytes: &[u8], readers: Readers) -> io::Result<()> {
-    // A pipe or a terminal, such as `/dev/stdout`, cannot be replaced.
+    // Standard output may be a log that others append to, and has this program's earlier lines.
+    if let Some(mut stream) = own_stream(path) {
+        io::stdout().flush()?;
+        return stream.write_all(bytes);
+    }
+    // A pipe or a terminal cannot be replaced.
     if fs::metadata(path).is_ok_and(|found| !found.is_file()) {
         return fs::write(path, bytes);
     }
@@ -30,6 +38,15 @@ pub fn save(path: &Path, bytes: &[u8], readers: Readers) -> io::Result<()> {
     file.as_file().sync_all()?;
     file.persist(path)?;
     File::open(parent(path))?.sync_all()
+}
+
+/// The standard output or error, if the path leads to it, as `/dev/stdout` does.
+fn own_stream(path: &Path) -> Option<File> {
+    let identity = |found: fs::Metadata| (found.dev(), found.ino());
+    let target = identity(fs::metadata(path).ok()?);
+    let streams = [io::stdout().as_fd(), io::stderr().as_fd()].map(|fd| fd.try_clone_to_owned());
+    let mut streams = streams.into_iter().flatten().map(File::from);
+    streams.find(|stream| stream.metadata().is_ok_and(|found| identity(found) == target))
 }
 
 /// Makes a folder durably, with any missing parents.

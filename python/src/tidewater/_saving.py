@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import os
 import subprocess
+import sys
 import uuid
 from collections.abc import Sequence
 from contextlib import suppress
@@ -16,8 +17,28 @@ from ._errors import InvalidError, TidewaterError, UnsoundError
 StrPath: TypeAlias = "str | os.PathLike[str]"
 
 
+def _write_to_stream(path: Path, content: bytes) -> bool:
+    """A pipe or a device cannot be replaced, nor a log that standard output is appended to."""
+    for descriptor, stream in ((1, sys.stdout), (2, sys.stderr)):
+        try:
+            is_it = os.path.samestat(path.stat(), os.fstat(descriptor))
+        except OSError:
+            continue
+        if is_it:
+            stream.flush()
+            with open(descriptor, "wb", closefd=False) as file:
+                file.write(content)
+            return True
+    if path.exists() and not path.is_file():
+        path.write_bytes(content)
+        return True
+    return False
+
+
 def save(path: StrPath, content: bytes, *, private: bool) -> None:
     """Replaces a file atomically and durably, and makes its folder if need be."""
+    if _write_to_stream(Path(path), content):
+        return
     target = Path(path).resolve()
     lasting = next(parent for parent in target.parents if parent.exists())
     target.parent.mkdir(0o700 if private else 0o777, parents=True, exist_ok=True)
