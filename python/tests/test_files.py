@@ -1,5 +1,6 @@
 """A file gives the same figure or refusal through the command, the API and the client."""
 
+import os
 import subprocess
 from decimal import Decimal
 from pathlib import Path
@@ -45,6 +46,7 @@ def node(folders: list[Path], catalogue: Path) -> Client:
         ("cell,side,amount\na,Long,9\na,Short,9\na,Long,-1\n", {}, "gives sides"),
         ("cell,x,amount\na,2030-01-30,9\na,2030-01-31,9\n", {}, "several dates"),
         ('"x","cell","amount"\n"y","a","9"\n\n"z";"b";"4"\n', {}, "only 1 of the header's"),
+        ("cell,trade,amount\na,T1,4\na,T2,2\na,Subtotal,6\n", {}, "row of totals"),
         ('"cell","amount"\n"a","1,234', {}, "cut short"),
         ('cell, amount,"Trade\nid"\r\na, 900, "7, 8"\r\n\x1a', {}, Decimal(900)),
     ],
@@ -85,3 +87,34 @@ def test_an_option_finds_the_value_that_the_frame_holds(node: Client) -> None:
         "files", frame, round="half_even", where={"as_of": days.max()}, negate={"sign": -1}
     )
     assert totals.net == Decimal("-700.50")
+
+
+@pytest.mark.parametrize("dtype", ["float32", "Float32", "float[pyarrow]"])
+def test_a_narrow_float_is_rounded_as_it_is_shown(node: Client, dtype: str) -> None:
+    frame = pandas.DataFrame({"cell": ["a"], "amount": pandas.Series([0.1], dtype=dtype)})
+    assert node.check("files", frame, round="ceiling")[0].net == Decimal("0.10")
+
+
+def test_the_totals_count_titles_and_notices(node: Client, tmp_path: Path) -> None:
+    (tmp_path / "book.csv").write_text("Exposures\ncell,amount\na,1\n\nFor internal use\n")
+    assert node.check("files", tmp_path / "book.csv")[0].passed_over == 2
+
+
+def test_saving_to_standard_output_keeps_a_log(catalogue: Path, tmp_path: Path) -> None:
+    book, log = tmp_path / "book.csv", tmp_path / "job.log"
+    book.write_text("cell,amount\na,1\nnew,2\n")
+    log.write_text("earlier nights\n")
+    options = ["--catalogue", str(catalogue), "--unknown", "set-aside", "--rejects", "/dev/stdout"]
+    with log.open("a") as stream:
+        subprocess.run(["tidewater", "check", str(book), *options], stdout=stream, check=True)
+    assert all(text in log.read_text() for text in ("earlier nights", "new,2.00", "net 1.00"))
+
+
+def test_saving_to_a_pipe_writes_into_it(node: Client, tmp_path: Path) -> None:
+    pipe = tmp_path / "pipe"
+    os.mkfifo(pipe)
+    frame = pandas.DataFrame({"cell": ["a", "new"], "amount": [1, 2]})
+    with os.fdopen(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), "rb") as end:
+        node.check("files", frame, unknown="set-aside", rejects=pipe)
+        assert b"new,2.00" in end.read()
+    assert pipe.is_fifo()

@@ -1,5 +1,7 @@
 //! Adds up the rows of one input, from all the files that have it.
 
+mod subtotals;
+
 use crate::{
     Error, MAX_ERRORS, MAX_FILE_BYTES, Rejects, Rounding, SetAside, Totals, Unknown,
     format_decimal,
@@ -17,6 +19,7 @@ use crate::{
 use ethnum::I256;
 use foldhash::quality::RandomState;
 use std::hash::BuildHasher;
+use subtotals::Subtotals;
 use tidewater_program::InputDeclaration;
 
 /// Where a row is. The default is no row, since a header comes first.
@@ -109,6 +112,7 @@ impl<'a> Entries<'a> {
         let sets_aside = sets_aside(sheet);
         let mut mixture = Mixture::new(sheet);
         let mut sides = Sides::new(sheet);
+        let mut subtotals = Subtotals::new(sheet);
         let mut lines = LineCounter::new(&sheet.text.content);
         let mut rows = sheet.rows();
         let (mut count, mut digest) = (0, 0i128);
@@ -121,6 +125,9 @@ impl<'a> Entries<'a> {
             let amount = sides.signed(rows, numbers.read_unrounded(rows)?)?;
             mixture.note(rows)?;
             count += 1;
+            if let Some(position) = position {
+                subtotals.note(rows, position, amount.units, self.units[position]);
+            }
             if let Some(position) = position.filter(|_| self.sheets.len() > 1) {
                 let weight = i128::from(self.weights.hash_one(position) | 1);
                 let units = amount.round(Rounding::HalfEven).unwrap_or(amount.units);
@@ -133,6 +140,7 @@ impl<'a> Entries<'a> {
             }
         })?;
         self.left_out += rows.left_out;
+        subtotals.check()?;
         sides.check(&mut self.sides)?;
         let traits = mixture.check(&array.name)?;
         self.traits.join(traits).map_err(|cause| sheet.text.refusal(cause))?;

@@ -5,6 +5,7 @@ from __future__ import annotations
 import base64
 import csv
 import io
+import math
 import operator
 import os
 from collections.abc import Mapping, Sequence
@@ -24,6 +25,11 @@ Data: TypeAlias = "str | os.PathLike[str] | pandas.DataFrame"
 
 # The node's own limit. Checking it here spares reading and sending a file that it would refuse.
 MAX_FILE_BYTES = 256 << 20
+# NumPy's, pandas' and Arrow's names for the floats that are narrower than Python's.
+_NARROW_FLOATS = {
+    **dict.fromkeys(["float32", "Float32", "float[pyarrow]"], "float32"),
+    **dict.fromkeys(["float16", "halffloat[pyarrow]"], "float16"),
+}
 
 
 class Reading(TypedDict, total=False):
@@ -125,6 +131,11 @@ def _to_csv(frame: pandas.DataFrame, *, floats: bool) -> bytes:
         frame = frame.reset_index()
     columns = []
     for name, column in frame.items():
+        if floats and (narrow := _NARROW_FLOATS.get(str(column.dtype))):
+            # Widened, a narrow float's 0.1 would be 0.10000000149. This is its shortest spelling.
+            numbers = column.to_numpy(dtype=narrow, na_value=math.nan)
+            columns.append(["" if math.isnan(v) else str(v) for v in numbers])
+            continue
         values = column.astype(object).where(column.notna(), "").tolist()
         columns.append([v if type(v) is str else _spell(v, str(name), floats) for v in values])
     text = io.StringIO()

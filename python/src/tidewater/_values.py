@@ -52,6 +52,8 @@ class Totals:
     """The sheets that were read, of any workbooks."""
     unread_sheets: tuple[str, ...] = field(default=(), repr=False)
     """Their other sheets that have rows and are not hidden."""
+    passed_over: int = field(default=0, repr=False)
+    """The titles above a header and the notices below a table, in lines."""
 
 
 @dataclass(frozen=True)
@@ -106,6 +108,7 @@ def read_totals(check: dict[str, Any]) -> tuple[Totals, ...]:
             _read_set_aside(t["set_aside"]) if "set_aside" in t else None,
             tuple(t.get("sheets", ())),
             tuple(t.get("unread_sheets", ())),
+            t.get("passed_over", 0),
         )
         for t in check["totals"]
     )

@@ -211,3 +211,27 @@ fn a_copy_is_known_however_it_was_saved() {
     let nil = b"cell,amount\n";
     assert_eq!(read(&[text.as_bytes(), swapped, nil, nil], "").unwrap().figures[..2], [120_100; 2]);
 }
+
+#[test]
+fn a_subtotal_that_repeats_its_cell_is_not_added() {
+    for rows in [
+        "T1:400|T2:500|Subtotal:900",
+        "TOTAL:900|T1:400|T2:500",
+        ":400|:500|Total::900",
+        "T1:400|T2:500|acme/fx Total:900",
+        "T1:400|T2:500|:900",
+        "T1:900|NULL:900",
+    ] {
+        refused(book("trade", rows), "", &["row of totals", "--ignore 'trade'"]);
+        gives(book("trade", rows), "ignore trade", "1800.00");
+    }
+    for rows in [
+        "Total:400|Total:500",
+        "Total Return Swap:450|Total Return Swap:450",
+        ":225|x:225|:450",
+        "x:450|:450",
+    ] {
+        gives(book("kind", rows), "", "900.00");
+    }
+    gives(book("kind", "trade:400|trade:500|total:900"), "where kind=trade", "900.00");
+}
