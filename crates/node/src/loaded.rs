@@ -8,7 +8,7 @@ use std::{
 };
 use tidewater_program::Status;
 use tidewater_protocol::Delivery;
-use tidewater_tables::{Table, tabulate};
+use tidewater_tables::{Night, Table, tabulate};
 
 /// A result, from the archive.
 pub(crate) struct Loaded {
@@ -22,6 +22,11 @@ pub(crate) struct Loaded {
 impl Loaded {
     pub fn tables(&self) -> Vec<Table<'_>> {
         tabulate(&self.record.proposal.job, &self.record.outcome, &self.banks)
+    }
+
+    /// It as a clearing night, if it is one.
+    pub fn night(&self) -> Option<Night<'_>> {
+        Night::new(&self.record.proposal.job, &self.record.outcome, &self.banks)
     }
 }
 

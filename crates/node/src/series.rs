@@ -40,7 +40,8 @@ impl<'a> Series<'a> {
     pub fn of(name: &'a str) -> Self {
         let found = name.char_indices().find_map(|(at, _)| Some((at, start(&name[at..], DATE)?)));
         let Some((at, date)) = found else {
-            let prefix = name.trim_end_matches(|c: char| !c.is_alphabetic());
+            let prefix = name.trim_end_matches(|c: char| c.is_ascii_digit());
+            let prefix = prefix.trim_end_matches(|c: char| !c.is_alphanumeric());
             return Self { prefix, date: None, time: None };
         };
         let time = start(&name[at + date.len()..], TIME);
@@ -74,5 +75,12 @@ mod tests {
         assert!(series.is_sorted_by(|a, b| a.is_with(*b) && a.cutoff() < b.cutoff()));
         assert!(!series[0].is_with(Series::of("n3-2030-01-30")));
         assert!(Series::of("night-9").is_with(Series::of("night-10")));
+    }
+
+    #[test]
+    fn only_the_final_number_may_differ() {
+        let together = |one, other| Series::of(one).is_with(Series::of(other));
+        assert!(together("tier1-1", "tier1-2") && together("night", "night-2"));
+        assert!(!together("tier1-1", "tier2-1") && !together("ccp1-20300131", "ccp2-20300131"));
     }
 }

@@ -1,7 +1,7 @@
 //! What a clearing night means for one member. It uses only the result and the member's own book.
 
-use crate::{Book, Field, Grid};
-use foldhash::HashMap;
+use crate::{Book, Field, Grid, Register};
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use tidewater_program::{Declarations, Job, Outcome, Status, declarations};
@@ -30,9 +30,10 @@ pub enum Change {
     New,
     /// It was a breach then too.
     Continuing,
-    /// It has ended, and every bank that counted then counts now.
+    /// It has ended, and every bank and filer that counted then counts now.
     Cured,
-    /// It does not show, but a bank that counted then does not count now.
+    /// It does not show, but its alert is suppressed, or a bank or filer that counted then does not
+    /// count now.
     Unconfirmed,
     /// It does not show, but its limit is higher now.
     LimitRaised,
@@ -61,7 +62,7 @@ pub struct Line {
     pub breach: bool,
     /// For a group, whether its Herfindahl index is above a quarter.
     pub concentrated: Option<bool>,
-    /// Absent if there was no night before, or no breach on either.
+    /// Absent if there was no night before, no breach on either, or no alert to compare with.
     pub change: Option<Change>,
     /// The limit.
     pub limit: i128,
@@ -121,15 +122,43 @@ impl<'a> Night<'a> {
         before.counted().filter(|bank| !counts(bank)).cloned().collect()
     }
 
-    /// Every group, and the cells that are or were in breach. Breaches come first, and within each
-    /// level those in which this bank's position is largest.
+    /// The same for the filers, which are matched by name.
+    pub fn filers_missing_since(&self, before: &Night) -> Vec<String> {
+        let counted: HashSet<_> = self.counted_filers().into_iter().collect();
+        before.counted_filers().into_iter().filter(|filer| !counted.contains(filer)).collect()
+    }
+
+    /// The names of the filers whose books count, in the register's order.
+    pub fn counted_filers(&self) -> Vec<String> {
+        let seats = self.outcome.seats().unwrap_or_default();
+        let counts = |at: &u32| seats.get(at).is_some_and(|seat| seat.status == Status::Counted);
+        let filers = Register::of(self.job).0.into_iter().zip(0..);
+        filers.filter(|(_, at)| counts(at)).map(|(filer, _)| filer.name).collect()
+    }
+
+    /// How many filers the register has.
+    pub fn filers(&self) -> usize {
+        self.outcome.seats().map_or(0, |_| Register::of(self.job).0.len())
+    }
+
+    /// The cells or groups whose alerts the program suppresses.
+    pub fn suppressed(&self, level: Level) -> impl Iterator<Item = &'a str> {
+        self.with_alert(level, None).map(|(label, _)| label)
+    }
+
+    /// Every group, and the cells that are or were in breach, as [`sort_lines`] orders them.
     pub fn lines(&self, book: Option<&[i128]>, before: Option<&Night>) -> Vec<Line> {
         let book = book.filter(|book| book.len() == self.group_of.len());
         let positions = book.map(|book| by_group(self.group_limits.len(), self.group_of, book));
-        let is_partial = before.is_some_and(|before| !self.missing_since(before).is_empty());
+        let is_partial = before.is_some_and(|before| {
+            !self.missing_since(before).is_empty() || !self.filers_missing_since(before).is_empty()
+        });
         let mut lines = Vec::new();
         for (level, own) in [(Level::Group, positions.as_deref()), (Level::Cell, book)] {
-            let mut old = before.map(|night| night.breaches(level)).unwrap_or_default();
+            let mut old: HashMap<_, _> =
+                before.iter().flat_map(|night| night.with_alert(level, Some(1))).collect();
+            let unknown: HashSet<_> =
+                before.iter().flat_map(|night| night.suppressed(level)).collect();
             let alerts = self.output(level, "alert").unwrap_or(&[]);
             let limits = self.limits(level);
             let nets = self.output(level, "net");
@@ -141,6 +170,8 @@ impl<'a> Night<'a> {
                     continue;
                 }
                 let change = match (breach, was) {
+                    _ if alerts[at].is_none() => Some(Change::Unconfirmed),
+                    (true, None) if unknown.contains(&**label) => None,
                     (true, None) => before.map(|_| Change::New),
                     (true, Some(_)) => Some(Change::Continuing),
                     (false, None) => None,
@@ -165,11 +196,7 @@ impl<'a> Night<'a> {
             gone.sort_unstable();
             lines.extend(gone.into_iter().filter_map(|at| Some(before?.bare_line(level, at))));
         }
-        lines.sort_by_key(|line| {
-            let size = line.own.map(i128::unsigned_abs);
-            // `false` sorts first: breaches, and then what has just stopped being one.
-            (!line.breach, line.change.is_none(), line.level(), Reverse(size))
-        });
+        sort_lines(&mut lines);
         lines
     }
 
@@ -189,11 +216,15 @@ impl<'a> Night<'a> {
         }
     }
 
-    /// The position of each label that is in breach.
-    fn breaches(&self, level: Level) -> HashMap<&'a str, usize> {
-        let alerts = self.output(level, "alert").into_iter().flatten().enumerate();
-        let raised = alerts.filter(|(_, alert)| **alert == Some(1));
-        raised.map(|(at, _)| (&*self.labels(level)[at], at)).collect()
+    /// The labels that have this alert, with their positions.
+    fn with_alert(
+        &self,
+        level: Level,
+        wanted: Option<i128>,
+    ) -> impl Iterator<Item = (&'a str, usize)> {
+        let alerts = self.output(level, "alert").into_iter().flatten();
+        let all = self.labels(level).iter().zip(0..).zip(alerts);
+        all.filter(move |(_, alert)| **alert == wanted).map(|((label, at), _)| (&**label, at))
     }
 
     fn counted(&self) -> impl Iterator<Item = &'a String> {
@@ -217,6 +248,15 @@ impl<'a> Night<'a> {
             .find(|own| own.name == name && own.axes == [level.word()] && own.scale == scale);
         found.map(|output| &output.values[..])
     }
+}
+
+/// Puts breaches first, and within each level those in which this bank's position is largest.
+pub fn sort_lines(lines: &mut [Line]) {
+    lines.sort_by_key(|line| {
+        let size = line.own.map(i128::unsigned_abs);
+        // `false` sorts first: breaches, and then what has just stopped being one.
+        (!line.breach, line.change.is_none(), line.level(), Reverse(size))
+    });
 }
 
 impl Book {

@@ -36,7 +36,7 @@ mod totals;
 mod workbook;
 
 pub use book::{Book, read_book};
-pub use breaches::{Change, Hidden, Level, Line, Lines, Night, is_clearing};
+pub use breaches::{Change, Hidden, Level, Line, Lines, Night, is_clearing, sort_lines};
 pub use decimal::{DecimalMark, format_decimal};
 pub use folder::{InputFolder, bank_name, bank_names};
 pub use grid::{Field, Grid, to_csv, to_xlsx};

@@ -2,7 +2,12 @@
 
 use calamine::{Data, Reader, Xlsx};
 use std::io::Cursor;
-use tidewater_program::{Job, Outcome, compile, library::Disclosure};
+use tidewater_base::{Digest, PublicKey};
+use tidewater_evidence::Seat;
+use tidewater_program::{
+    Filer, Job, Outcome, Status, compile,
+    library::{Disclosure, with_filers},
+};
 use tidewater_tables::*;
 
 fn banks() -> [String; 4] {
@@ -101,4 +106,51 @@ fn a_workbook_keeps_text_as_text_and_loses_no_digit() {
     let text = |text: &str| Data::String(text.into());
     assert_eq!(rows[1], [text("=1+1"), Data::Float(1.), Data::Float(-1.5)]);
     assert_eq!(rows[2], [text("007"), Data::Float(1.), text("80000000000000.01")]);
+}
+
+/// The name and the change of each row.
+fn changes(tonight: &Run, before: Option<&Run>) -> Vec<String> {
+    let row = |row: &str| {
+        let fields: Vec<_> = row.split(',').collect();
+        format!("{}{} {}", fields[1], fields[2], fields[4])
+    };
+    report(tonight, None, before).lines().map(row).collect()
+}
+
+#[test]
+fn a_breach_is_not_cured_by_a_filer_that_does_not_count() {
+    // The filers, in the register's order, and those of them that count.
+    let with = |register: &[&str], counted: &[&str], book: i128| {
+        let catalogue = "cell,group,limit\nx,g,1\n";
+        let (job, mut outcome) = night(catalogue, Disclosure::Alerts, [Some(&[book]); 4]);
+        let filer =
+            |(key, name): (u8, &&str)| Filer { name: (*name).into(), key: PublicKey([key; 32]) };
+        let filers: Vec<_> = (1..).zip(register).map(filer).collect();
+        let seat = |(position, name): (u32, &&str)| {
+            let status = if counted.contains(name) { Status::Counted } else { Status::OutOfRange };
+            (position, Seat { book: Digest::default(), count: 1, status })
+        };
+        outcome.list_seats(&(0..).zip(register).map(seat).collect());
+        (with_filers(job, Disclosure::Alerts, &filers), outcome)
+    };
+    let monday = with(&["fund", "idle"], &["fund"], 500);
+    let after = |tonight: Run| changes(&tonight, Some(&monday));
+    assert_eq!(after(with(&["idle", "fund"], &["fund"], 0)), ["g cured", "gx cured"]);
+    let unconfirmed = ["g unconfirmed", "gx unconfirmed"];
+    assert_eq!(after(with(&["idle", "fund"], &["idle"], 0)), unconfirmed);
+    assert_eq!(after(with(&["idle"], &["idle"], 0)), unconfirmed);
+    assert_eq!(
+        after(night("cell,group,limit\nx,g,1\n", Disclosure::Alerts, [Some(&[0]); 4])),
+        unconfirmed
+    );
+}
+
+#[test]
+fn a_suppressed_alert_is_neither_cured_nor_new() {
+    let shown = || night("cell,group,limit\nx,g,1\n", Disclosure::Alerts, [Some(&[500]); 4]);
+    let mut hidden = shown();
+    hidden.1.outputs.iter_mut().for_each(|output| output.values.fill(None));
+    assert_eq!(changes(&hidden, Some(&shown())), ["g unconfirmed", "gx unconfirmed"]);
+    assert_eq!(changes(&hidden, None), ["g unconfirmed"]);
+    assert_eq!(changes(&shown(), Some(&hidden)), ["g ", "gx "]);
 }

@@ -56,7 +56,7 @@ pub struct Tally {
     pub new: u64,
     /// Breaches that have ended.
     pub cured: u64,
-    /// Breaches that do not show, while a bank is missing.
+    /// Rows whose alerts are suppressed, and breaches that do not show while a bank or filer is missing.
     pub unconfirmed: u64,
     /// Breaches that do not show, under a higher limit.
     #[serde(default)]
@@ -79,7 +79,7 @@ pub struct ReportRow {
     pub breach: bool,
     /// How the breach has changed since the night before.
     pub change: Option<Change>,
-    /// For a group, whether the Herfindahl index of the banks' positions is above a quarter.
+    /// For a group, whether the Herfindahl index of the positions is above a quarter.
     pub concentrated: Option<bool>,
     /// The limit.
     pub limit: String,

@@ -8,7 +8,7 @@ use crate::{
     series::Series,
 };
 use tidewater_program::Status;
-use tidewater_tables::{Field, Grid, Night, Table};
+use tidewater_tables::{Field, Grid, Table};
 
 /// By the result's index. A damaged one is made again.
 pub(super) const BRIEFS: tidewater_base::Table<u64, Brief> =
@@ -36,7 +36,7 @@ pub(crate) fn brief(hub: &Hub, summary: &ResultSummary) -> Result<Brief, Problem
             _ => Contribution::Absent,
         },
         alerts: tables.iter().flat_map(alerts).collect(),
-        is_clearing: Night::new(&loaded.record.proposal.job, outcome, &loaded.banks).is_some(),
+        is_clearing: loaded.night().is_some(),
     };
     hub.transact(|disk| BRIEFS.put(disk, &summary.index, &brief))?;
     Ok(brief)

@@ -5,7 +5,7 @@
 
 use super::{
     brief::BRIEFS,
-    member::{CONVERTED, REPORTS},
+    member::{CONVERTED, GAPS, REPORTS},
     read::is_discarded,
 };
 use crate::{
@@ -88,6 +88,7 @@ impl Sweeper {
                 BRIEFS.remove(disk, &summary.index);
                 REPORTS.remove(disk, &summary.index);
                 CONVERTED.remove(disk, &summary.index);
+                GAPS.remove(disk, &summary.index);
                 LATE_STARTS.remove(disk, &summary.index);
             })?;
             self.discarded += 1;

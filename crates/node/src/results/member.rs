@@ -14,11 +14,11 @@ use crate::{
     loaded::{Brief, Loaded},
 };
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 use tidewater_base::{Digest, Table};
 use tidewater_program::{Status, nets_plain_amounts};
 use tidewater_protocol::name_digest;
-use tidewater_tables::{Line, Night};
+use tidewater_tables::{Line, sort_lines};
 
 /// This bank's figures, by the digest of the session's name and a number for each submission.
 const BOOKS: Table<(Digest, u64), Vec<i128>> = Table::secret("report-book", 1);
@@ -26,6 +26,8 @@ const BOOKS: Table<(Digest, u64), Vec<i128>> = Table::secret("report-book", 1);
 pub(super) const REPORTS: Table<u64, Kept> = Table::secret("report", 1);
 /// By the result's index, whether its program changes the amounts before it nets them.
 pub(super) const CONVERTED: Table<u64, bool> = Table::public("report-converted", 1);
+/// By the result's index. A report without an entry here is from an earlier release.
+pub(super) const GAPS: Table<u64, Gaps> = Table::public("report-gaps", 1);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Kept {
@@ -35,12 +37,25 @@ pub(crate) struct Kept {
     pub lines: Vec<Line>,
 }
 
+/// What a night leaves out besides banks.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Gaps {
+    pub filers: u64,
+    pub counted_filers: u64,
+    /// The filers that counted on the night before and do not now, and the reverse.
+    pub missing: Vec<String>,
+    pub joined: Vec<String>,
+    pub suppressed_groups: u64,
+    pub suppressed_cells: u64,
+}
+
 /// A report, before a part of it is chosen.
 pub(crate) struct WholeReport {
     pub summary: ResultSummary,
     pub bank: String,
     pub brief: Brief,
     pub kept: Kept,
+    pub gaps: Gaps,
     /// The banks that count now, and did not on the night before.
     pub joined: Vec<String>,
     /// Whether positions are unknown because the program changes the amounts before it nets them.
@@ -92,14 +107,24 @@ pub(crate) fn report(hub: &Arc<Hub>, summary: ResultSummary) -> Result<WholeRepo
     let brief = brief(hub, &summary)?;
     let bank = hub.view().service()?.bank().to_owned();
     let _alone = hub.recent.reporting.lock().expect("the lock is not poisoned");
-    let mut kept = match hub.transact(|disk| REPORTS.salvage(disk, &summary.index))? {
-        Some(kept) => kept,
-        None if brief.is_clearing => {
-            let kept = work_out(hub, &summary)?;
-            hub.transact(|disk| REPORTS.put(disk, &summary.index, &kept))?;
-            kept
-        }
-        None => Kept::default(),
+    let index = &summary.index;
+    let saved = hub.transact(|disk| (REPORTS.salvage(disk, index), GAPS.salvage(disk, index)))?;
+    let save = |(kept, gaps): (Kept, Gaps)| {
+        hub.transact(|disk| {
+            REPORTS.put(disk, index, &kept);
+            GAPS.put(disk, index, &gaps);
+            (kept, gaps)
+        })
+    };
+    let (mut kept, gaps) = match saved {
+        (Some(kept), Some(gaps)) => (kept, gaps),
+        (Some(old), None) => match rework(hub, &summary, &old) {
+            Ok(made) => save(made)?,
+            // It stands as it was made while either night cannot be read.
+            Err(_) => (old, Gaps::default()),
+        },
+        (None, _) if brief.is_clearing => save(work_out(hub, &summary)?)?,
+        (None, _) => Default::default(),
     };
     let joined = joined_since(hub, &brief, kept.previous.as_deref())?;
     let is_converted = brief.is_clearing && is_converted(hub, &summary)?;
@@ -108,7 +133,7 @@ pub(crate) fn report(hub: &Arc<Hub>, summary: ResultSummary) -> Result<WholeRepo
         kept.has_positions = false;
         kept.lines.iter_mut().for_each(|line| line.own = None);
     }
-    Ok(WholeReport { summary, bank, brief, kept, joined, is_converted })
+    Ok(WholeReport { summary, bank, brief, kept, gaps, joined, is_converted })
 }
 
 /// This bank's position in each group, if a report that was made has them.
@@ -147,23 +172,53 @@ fn joined_since(
     Ok(joined)
 }
 
-fn work_out(hub: &Arc<Hub>, summary: &ResultSummary) -> Result<Kept, Problem> {
-    fn night(loaded: &Loaded) -> Option<Night<'_>> {
-        Night::new(&loaded.record.proposal.job, &loaded.record.outcome, &loaded.banks)
-    }
+fn work_out(hub: &Arc<Hub>, summary: &ResultSummary) -> Result<(Kept, Gaps), Problem> {
     let previous = previous_cutoff(hub, &summary.name, |it| it.is_clearing)?;
     let loaded = load(hub, summary)?;
     let is_converted = is_converted(hub, summary)?;
     let book = if is_converted { None } else { counted_book(hub, summary, &loaded)? };
+    compare(hub, &loaded, previous, book.as_deref())
+}
+
+/// Makes an earlier release's report again, with its positions and its night before. That release
+/// could call a breach cured that was only hidden, or show limits that were never applied.
+fn rework(hub: &Hub, summary: &ResultSummary, old: &Kept) -> Result<(Kept, Gaps), Problem> {
+    let previous = old.previous.as_ref().map(|name| hub.view().delivered(name)).transpose()?;
+    let (mut kept, gaps) = compare(hub, &*load(hub, summary)?, previous, None)?;
+    let place = |line: &Line| (line.level(), line.cell.as_ref().unwrap_or(&line.group).clone());
+    let positions: HashMap<_, _> = old.lines.iter().map(|line| (place(line), line.own)).collect();
+    kept.lines
+        .iter_mut()
+        .for_each(|line| line.own = positions.get(&place(line)).copied().flatten());
+    sort_lines(&mut kept.lines);
+    Ok((Kept { has_positions: old.has_positions, ..kept }, gaps))
+}
+
+fn compare(
+    hub: &Hub,
+    loaded: &Loaded,
+    previous: Option<ResultSummary>,
+    book: Option<&[i128]>,
+) -> Result<(Kept, Gaps), Problem> {
     let earlier = previous.as_ref().map(|previous| read(hub, previous)).transpose()?;
-    let Some(tonight) = night(&loaded) else { return Ok(Kept::default()) };
-    let before = earlier.as_ref().and_then(night);
-    Ok(Kept {
+    let Some(tonight) = loaded.night() else { return Ok(Default::default()) };
+    let before = earlier.as_ref().and_then(Loaded::night);
+    let before = before.as_ref();
+    let kept = Kept {
         previous: previous.map(|previous| previous.name),
-        missing: before.as_ref().map(|before| tonight.missing_since(before)).unwrap_or_default(),
+        missing: before.map(|before| tonight.missing_since(before)).unwrap_or_default(),
         has_positions: book.is_some(),
-        lines: tonight.lines(book.as_deref(), before.as_ref()),
-    })
+        lines: tonight.lines(book, before),
+    };
+    let gaps = Gaps {
+        filers: tonight.filers() as u64,
+        counted_filers: tonight.counted_filers().len() as u64,
+        missing: before.map(|before| tonight.filers_missing_since(before)).unwrap_or_default(),
+        joined: before.map(|before| before.filers_missing_since(&tonight)).unwrap_or_default(),
+        suppressed_groups: tonight.suppressed(Level::Group).count() as u64,
+        suppressed_cells: tonight.suppressed(Level::Cell).count() as u64,
+    };
+    Ok((kept, gaps))
 }
 
 /// The copy that opens the commitment of the input that the certificate counts.
@@ -186,4 +241,4 @@ fn counted_book(
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(BOOKS), table(REPORTS), table(CONVERTED));
+tidewater_golden::pin!(table(BOOKS), table(REPORTS), table(CONVERTED), table(GAPS));

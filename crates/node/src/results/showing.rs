@@ -72,10 +72,13 @@ impl WholeReport {
     fn elsewhere(&self, hub: &Hub, wanted: &Selection, shown: usize) -> Result<Elsewhere, Problem> {
         let search = Search::new(wanted);
         let found: Vec<_> = self.kept.lines.iter().filter(|line| search.finds_line(line)).collect();
-        let listed: HashSet<_> = found.iter().filter_map(|line| line.cell.as_ref()).collect();
+        let mut others: HashSet<_> = found.iter().filter_map(|line| line.cell.as_deref()).collect();
         let loaded = load(hub, &self.summary)?;
+        let night = loaded.night();
+        others.extend(night.iter().flat_map(|night| night.suppressed(Level::Cell)));
         let cells = loaded.record.proposal.job.axes.get("cell").into_iter().flatten();
-        let within_limit = cells.filter(|cell| search.finds(cell) && !listed.contains(cell));
+        let within_limit =
+            cells.filter(|cell| search.finds(cell) && !others.contains(cell.as_str()));
         Ok(Elsewhere {
             other_rows: (found.len() - shown) as u64,
             cells_within_limit: within_limit.count() as u64,
@@ -83,7 +86,7 @@ impl WholeReport {
     }
 
     pub fn notes(&self) -> Vec<String> {
-        let Self { summary, bank, brief, kept, .. } = self;
+        let Self { summary, bank, brief, kept, gaps, .. } = self;
         if summary.abandoned {
             return vec!["A quorum abandoned this session, so it has no result.".into()];
         }
@@ -107,19 +110,34 @@ impl WholeReport {
             notes.push("This is not the clearing job, so its tables are the whole result.".into());
             return notes;
         }
-        if let Some(previous) = kept.previous.as_ref().filter(|_| !kept.missing.is_empty()) {
+        if let absent @ 1.. = gaps.filers - gaps.counted_filers {
+            let all = gaps.filers;
             notes.push(format!(
-                "{} counted in {previous} and not here, so a breach that no longer shows is \
-                 unconfirmed, not cured.",
-                kept.missing.join(", ")
+                "{absent} of the {all} filers were not counted: see the table `filers`."
             ));
         }
-        if let Some(previous) = kept.previous.as_ref().filter(|_| !self.joined.is_empty()) {
-            notes.push(format!(
-                "{} counted here and not in {previous}, so a breach may be new or cured although \
-                 no book has changed.",
-                self.joined.join(", ")
-            ));
+        if let Some(previous) = &kept.previous {
+            notes.extend(subjects(&kept.missing, &gaps.missing).map(|who| {
+                format!(
+                    "{who} counted in {previous} and not here, so a breach that no longer shows is \
+                     unconfirmed, not cured."
+                )
+            }));
+            notes.extend(subjects(&self.joined, &gaps.joined).map(|who| {
+                format!(
+                    "{who} counted here and not in {previous}, so a breach may be new or cured \
+                     although no book has changed."
+                )
+            }));
+        }
+        for (count, what) in [(gaps.suppressed_groups, "groups"), (gaps.suppressed_cells, "cells")]
+        {
+            if count > 0 {
+                notes.push(format!(
+                    "The program suppresses the alerts of {count} of the {what}, so any of them may \
+                     be in breach. Those that have a row are unconfirmed."
+                ));
+            }
         }
         if self.is_converted {
             notes.push(
@@ -135,11 +153,11 @@ impl WholeReport {
             );
         }
         notes.extend(self.blank_nets());
-        notes.push(
-            "A group is concentrated if the Herfindahl index of the banks' positions in it is \
+        let holders = if gaps.filers == 0 { "banks'" } else { "banks' and filers'" };
+        notes.push(format!(
+            "A group is concentrated if the Herfindahl index of the {holders} positions in it is \
              above 1/4, as it always is with one to three holders."
-                .into(),
-        );
+        ));
         notes
     }
 
@@ -164,6 +182,20 @@ impl WholeReport {
         }
         notes
     }
+}
+
+/// Some banks and some filers, each as the subject of a sentence unless there are none.
+fn subjects(banks: &[String], filers: &[String]) -> impl Iterator<Item = String> {
+    const NAMED: usize = 10;
+    let filers = match filers {
+        [] => None,
+        [one] => Some(format!("The filer {one}")),
+        few if few.len() <= NAMED => Some(format!("The filers {}", few.join(", "))),
+        many => {
+            Some(format!("The filers {} and {} more", many[..NAMED].join(", "), many.len() - NAMED))
+        }
+    };
+    (!banks.is_empty()).then(|| banks.join(", ")).into_iter().chain(filers)
 }
 
 /// The text to look for, in lower case.

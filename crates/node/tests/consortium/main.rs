@@ -19,6 +19,7 @@ mod orders;
 mod page;
 mod releases;
 mod reports;
+mod reports_gaps;
 mod retries;
 mod revocation;
 mod rights;

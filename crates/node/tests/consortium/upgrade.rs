@@ -105,7 +105,11 @@ pub fn assert_reads_the_same(bank: &Bank) {
                 new.verify().is_ok()
                     && (new.certificate, new.outcome) == (old.certificate, old.outcome)
             }
-            "report" => covers(&value(&new), &without_false_counts(value(&old)), false),
+            "report" => {
+                // The third release's note left the filers out of the index, which counts them.
+                let new = new.replace("banks' and filers' positions", "banks' positions");
+                covers(&value(&new), &without_false_counts(value(&old)), false)
+            }
             "submissions" if old == "[]" => true,
             last => covers(&value(&new), &value(&old), ["results", "rosters"].contains(&last)),
         };
