@@ -104,3 +104,20 @@ fn a_table_over_the_members_outlasts_a_new_key_and_not_a_new_member() {
     let differences: Vec<_> = terms.differences.iter().map(|it| &*it.what).collect();
     assert_eq!(differences, ["bank added", "bank removed"]);
 }
+
+#[test]
+fn an_order_does_not_approve_a_table_that_was_given_for_other_members() {
+    let mut consortium = Consortium::found(4);
+    let rows = "bank-000,100\nbank-001,50000\nbank-002,200\nbank-003,9000\n";
+    let cutoff = tidewater_clock::unix().as_secs() + 590;
+    let client = consortium.banks[0].client();
+    let order = ScheduleRequest { program: limits(rows), ..order(cutoff, "", None) };
+    let night = client.set_schedule(&order).unwrap().next.name;
+    client.session(&night).unwrap();
+    replace_a_member(&mut consortium);
+    eventually("the order asks for a new table", || {
+        let status = client.status().unwrap();
+        assert!(status.sessions.iter().all(|session| !session.approved), "{status:#?}");
+        status.scheduled.unwrap().error.is_some_and(|it| it.contains("for other members"))
+    });
+}

@@ -204,10 +204,9 @@ fn terms_of(cx: &Cx, means: &Means, proposal: &Proposal) -> Result<(Terms, Vec<u
             MAX_DOCUMENT >> 20
         )));
     }
-    let plan = cx
-        .limits
-        .compile(proposal, cx.committee.n)
-        .map_err(|error| Refusal::Invalid(error.to_string()))?;
+    let members: Vec<_> = cx.identity.roster.cards().iter().map(|card| card.name.clone()).collect();
+    let plan =
+        cx.limits.admit(proposal, &members).map_err(|error| Refusal::Invalid(error.to_string()))?;
     if let Some(cause) = means.shortfall(&plan.footprint().when(proposal.cold)) {
         return Err(Refusal::Invalid(format!(
             "this node cannot run session {:?}: {cause}",
