@@ -80,3 +80,23 @@ fn a_wrong_clock_neither_discards_a_result_nor_approves_a_later_night() {
     is_unharmed(&desk);
     assert!(shown_s(&desk) > now + DAY_S, "a clock that is wrong from the start cannot be");
 }
+
+#[test]
+fn an_order_joins_an_open_night_however_long_that_has_waited() {
+    let mut desk = Desk::running();
+    let cutoff = jiff::Timestamp::UNIX_EPOCH + tidewater_clock::unix() + Duration::from_secs(3600);
+    let (time, night) = (cutoff.strftime("%H:%M"), format!("n-{}", cutoff.strftime("%F")));
+    let order = format!("schedule set n --cutoff-utc {time} --catalogue catalogue.csv --yes");
+    desk.vote(&order);
+    desk.eventually(&format!("-C a submit {night} book.csv --timeout 60"), |code, _| {
+        code == Some(0)
+    });
+    desk.nodes.iter_mut().for_each(|node| drop(node.kill().and_then(|()| node.wait())));
+    set_ahead(&desk, 8 * DAY_S);
+    desk.nodes = crate::desk::BANKS.map(|bank| start_shifted(&desk, bank)).into();
+    desk.each("status --wait --timeout 60");
+    desk.ok(&format!("-C d {order}"));
+    desk.eventually(&format!("-C d submit {night} book.csv --timeout 60"), |code, _| {
+        code == Some(0)
+    });
+}

@@ -22,7 +22,7 @@ use night::DueSession;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tidewater_protocol::Phase;
 
-/// How long after its cut-off a bank that was away still joins a night by itself.
+/// How long after its cut-off a bank that was away still joins by itself a night that has not opened.
 const LATEST_JOIN_S: u64 = 7 * 86_400;
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -119,9 +119,12 @@ fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
         unopened.map(|other| &other.name).chain(open.map(|session| &session.name)).collect();
     waiting.sort();
     waiting.dedup();
-    let recent = now_s.saturating_sub(LATEST_JOIN_S)..=now_s;
+    let is_awaited = |night: &Scheduled| {
+        let late_s = now_s.checked_sub(night.cutoff_unix_s);
+        late_s.is_some_and(|late_s| late_s <= LATEST_JOIN_S || view.opened.contains(&night.name))
+    };
     let past = waiting.into_iter().filter_map(|name| order.named(name));
-    let past = past.filter(|night| recent.contains(&night.cutoff_unix_s));
+    let past = past.filter(is_awaited);
     let next = Some(order.upcoming(view, now_s)).filter(|night| is_due(view, night, now_s));
     let is_settled = |name: &str| {
         let is_joined = view.has_approved(name) && terms::opened(view, name).is_some();
@@ -131,17 +134,20 @@ fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
 }
 
 /// A clock that is wrong from the start would fix a later day's terms. So a session is not due while
-/// most of the linked peers, and more than t, say that it is not.
+/// most of the linked peers, and more than t, say that it is not, nor until t of them agree.
 fn is_due(view: &View, night: &Scheduled, now_s: u64) -> bool {
     let Some(service) = view.service.as_ref().filter(|_| now_s >= night.approval_unix_s) else {
         return false;
     };
     let peers = service.network.peers();
     let skews: Vec<_> = peers.iter().filter_map(|peer| peer.clock_skew_ms).collect();
-    let is_before =
-        |skew_ms: &&i64| now_s.saturating_add_signed(**skew_ms / 1000) < night.approval_unix_s;
-    let doubters = skews.iter().filter(is_before).count();
-    doubters <= service.identity.committee().t().max(skews.len() / 2)
+    have_reached(night.approval_unix_s, now_s, &skews, service.identity.committee().t())
+}
+
+fn have_reached(unix_s: u64, now_s: u64, skews_ms: &[i64], t: usize) -> bool {
+    let is_before = |skew_ms: &&i64| now_s.saturating_add_signed(**skew_ms / 1000) < unix_s;
+    let doubters = skews_ms.iter().filter(is_before).count();
+    doubters <= t.max(skews_ms.len() / 2) && skews_ms.len() - doubters >= t
 }
 
 /// Shows the remarks on the orders of `seen`, and logs each new error.
@@ -160,5 +166,18 @@ fn publish(hub: &Hub, seen: &View, mut remarks: BTreeMap<String, Remark>) {
             view.orders.attended = old.all.clone();
             view.orders.remarks = Arc::new(remarks);
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::have_reached;
+
+    #[test]
+    fn a_node_that_is_cut_off_does_not_trust_its_own_clock() {
+        let is_due = |skews_ms: &[i64]| have_reached(100_000, 100_001, skews_ms, 1);
+        let behind = -86_400_000;
+        assert!(!is_due(&[]) && !is_due(&[behind]) && !is_due(&[behind, behind, 0]));
+        assert!(is_due(&[0]) && is_due(&[behind, 0]));
     }
 }
