@@ -102,7 +102,11 @@ impl Findings {
     }
 
     fn node(&mut self, status: &Status) {
+        let has_left = status.handover.as_ref().is_some_and(|it| it.stage == HandoverStage::Left);
         let (level, state) = match status.readiness {
+            _ if has_left => {
+                (Severity::Warning, "has left the roster; save its results, and stop it")
+            }
             Readiness::Founding => {
                 (Severity::Problem, "is not founded until a quorum of members has started")
             }

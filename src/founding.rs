@@ -104,7 +104,7 @@ impl Join {
             // Leaving a roster in service would abandon inputs that this node has vouched for.
             return Err(Kind::Refused.because(format!(
                 "this bank has joined another roster; change it with `tidewater roster approve`, \
-                 or delete {} if that consortium was never founded",
+                 or delete {} if that roster never came into service",
                 folder.roster_path().display()
             )));
         }

@@ -123,7 +123,7 @@ impl RosterCommand {
                 context.print(&json!({ "fingerprints": ids }), text)
             }
             Self::Follow { history } => {
-                let own = context.folder().roster()?.id();
+                let own = context.ask(|node| node.status())?.roster;
                 let terms = read_history(&history, own)?;
                 let next = terms.iter().find(|term| term.roster.predecessor == Some(own));
                 let current =
@@ -210,7 +210,7 @@ fn show(context: &Context, roster: &Roster) -> Result<()> {
 
 fn approve(context: &Context, roster: &Roster) -> Result<()> {
     let approved = hand_over(context, &Term { roster: roster.into(), succession: None });
-    // A quorum may have been quicker, and a node that is not in the new roster then stops.
+    // A quorum may have been quicker, and a node that is not in the new roster then takes no command.
     let folder = context.folder();
     let id = roster.id();
     if approved.is_err()
@@ -242,7 +242,8 @@ fn withdraw(context: &Context, patience: &Patience) -> Result<()> {
 
 fn hand_over(context: &Context, next: &Term) -> Result<()> {
     let change = context.ask(|node| node.hand_over(next))?;
-    let then = if change.stays { "switches to it" } else { "stops, as it holds no key in it," };
+    let then =
+        if change.stays { "switches to it" } else { "turns read-only, as it holds no key in it," };
     let (verb, outlook) = match next.succession {
         Some(_) => ("Following", format!("A quorum has signed for it, so this node {then} now.")),
         None => (
@@ -278,6 +279,9 @@ fn wait(context: &Context, roster: &Roster, patience: &Patience) -> Result<()> {
     let id = roster.id();
     let serving = context.wait(patience, "the handover", |node, wait| {
         let status = node.status()?;
+        if status.handover.is_some_and(|handover| handover.stage == HandoverStage::Left) {
+            return Err(Kind::Refused.because("this bank has left the roster"));
+        }
         let mut lineage = Vec::new();
         for term in node.rosters()? {
             lineage.push(term.roster.roster().map_err(|cause| Kind::Unsound.because(cause))?);

@@ -19,7 +19,8 @@ const HANDOVER = {
   "withdrawing": "This bank is withdrawing its approval.",
   "chosen": "A quorum has chosen it. The sealed sessions finish first.",
   "needs-roster": "A quorum has signed it. Approve that roster here, so that this node can follow.",
-  "certified": "A quorum has signed it. This node stops once enough of its members know.",
+  "certified": "A quorum has signed it. This node leaves the old roster once no member needs it there.",
+  "left": "This bank is not in that roster. Its node only serves the results that it has.",
   "incoming": "This node waits for the old roster to hand over.",
 };
 

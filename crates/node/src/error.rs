@@ -38,7 +38,7 @@ pub enum Error {
 pub enum Exit {
     /// It was asked to stop.
     Stopped,
-    /// The consortium handed over to a roster without this bank.
+    /// It was asked to stop, after the consortium had handed over to a roster without this bank.
     Removed,
 }
 

@@ -45,10 +45,12 @@ pub enum HandoverStage {
     Chosen,
     /// A quorum has signed it, and no peer has sent this node the new roster. Approve it here.
     NeedsRoster,
-    /// A quorum has signed it. A node that leaves stops once enough of those that stay know.
+    /// A quorum has signed it. Those that leave get its last results, and those that stay learn of it.
     Certified,
     /// This node has the new roster, and awaits the proof that the old one has handed over.
     Incoming,
+    /// This bank is not in the roster in service. Its node only serves what it has.
+    Left,
 }
 
 /// What a new roster changes.
@@ -63,7 +65,7 @@ pub struct RosterChange {
     pub removed: Vec<String>,
     /// Members with a new key or address.
     pub changed: Vec<String>,
-    /// Whether this bank holds a key of the new roster. If not, its node stops at the handover.
+    /// Whether this bank holds a key of the new roster. If not, its node is read-only from the handover on.
     pub stays: bool,
     /// The open sessions that must first be sealed or cancelled, as they hold receipts or were extended.
     pub sessions: Vec<String>,

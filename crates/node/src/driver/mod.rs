@@ -33,16 +33,23 @@ use std::{
 };
 use thread::spawn;
 use tidewater_base::{Disk, Identity};
-use tidewater_net::{Event, Lane};
+use tidewater_net::{Event, Lane, Network};
 use tidewater_protocol::Input;
 use tidewater_store::WriteBehind;
 use tokio::runtime::Handle;
+
+/// What a bank is to a roster.
+pub(crate) enum Part {
+    Member(RosterEar),
+    /// It has left, and has this retired network. No log runs, so the engine only reads.
+    Left(Network),
+}
 
 /// A service with its threads.
 pub(crate) struct RunningRoster {
     pub service: Arc<Service>,
     engine: JoinHandle<Option<EngineSeat>>,
-    log: JoinHandle<Option<()>>,
+    log: Option<JoinHandle<Option<()>>>,
 }
 
 impl RunningRoster {
@@ -51,7 +58,7 @@ impl RunningRoster {
         hub: &Arc<Hub>,
         host: &mut Host,
         identity: Identity,
-        ear: RosterEar,
+        part: Part,
     ) -> Result<Self, Error> {
         let roster = identity.roster.id();
         let store = host.store(&hub.folder, &identity)?;
@@ -70,7 +77,7 @@ impl RunningRoster {
         let (to_engine, engine_inbox) = mpsc::channel();
         let (to_log, log_inbox) = mpsc::channel();
         let (spool, uploads) = Spool::open(hub.folder.store_path(roster).join("spool"))?;
-        let service = Arc::new(connect(identity, host, ear, spool, to_engine, to_log)?);
+        let service = Arc::new(connect(identity, host, part, spool, to_engine, to_log)?);
         // Before the log speaks, or the engine would take these packets for lost.
         uploads.into_iter().for_each(|upload| service.tell(Input::Upload(upload.into())));
         service.tell(Input::Past(past::terms(hub, &service.identity)?));
@@ -85,9 +92,8 @@ impl RunningRoster {
         let shared = service.clone();
         let may_serve = !hub.view().awaits_transfer;
         let trial = host.trial.clone();
-        let log = spawn("log", hub, move || {
-            log::drive(&shared, log_disk, filter, may_serve, &trial, &log_inbox)
-        })?;
+        let body = move || log::drive(&shared, log_disk, filter, may_serve, &trial, &log_inbox);
+        let log = (!service.has_left).then(|| spawn("log", hub, body)).transpose()?;
         let shared = service.clone();
         let own_hub = hub.clone();
         // The loop runs on the pool itself, so that a pool of one thread costs no hand-offs.
@@ -103,7 +109,7 @@ impl RunningRoster {
         hub.update(|view| view.service = None);
         self.service.tell_log(LogWork::Stop);
         self.service.tell_engine(EngineWork::Stop);
-        drop(self.log.join());
+        drop(self.log.map(JoinHandle::join));
         let seat = self.engine.join();
         runtime.block_on(self.service.network.close());
         hub.update(|view| {
@@ -118,20 +124,23 @@ impl RunningRoster {
 fn connect(
     identity: Identity,
     host: &Host,
-    ear: RosterEar,
+    part: Part,
     spool: Arc<Spool>,
     engine: mpsc::Sender<EngineWork>,
     log: mpsc::Sender<LogWork>,
 ) -> Result<Service, Error> {
-    let own = identity.clone();
-    let to_engine = engine.clone();
-    let to_log = log.clone();
-    let sink = move |event| route(&own, &ear, &to_engine, &to_log, event);
     let roster = &identity.roster;
-
     let addresses = host.addresses(roster);
-    let network = host.join(roster, identity.me, identity.secrets.link_key(), sink)?;
-    Ok(Service::new(identity, addresses, network, spool, engine, log))
+    let has_left = matches!(part, Part::Left(_));
+    let network = match part {
+        Part::Member(ear) => {
+            let (own, to_engine, to_log) = (identity.clone(), engine.clone(), log.clone());
+            let sink = move |event| route(&own, &ear, &to_engine, &to_log, event);
+            host.join(roster, identity.me, identity.secrets.link_key(), sink)?
+        }
+        Part::Left(network) => network,
+    };
+    Ok(Service::new(identity, has_left, addresses, network, spool, engine, log))
 }
 
 /// Hands a network event to the thread that it concerns.

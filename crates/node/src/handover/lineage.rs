@@ -5,10 +5,11 @@
 
 use super::orders::proven;
 use crate::{
-    Error, RosterFile,
+    Error, Folder, RosterFile,
     api::{ResultSummary, Term, verify_lineage},
     archive::ACCUSATIONS,
     driver::EngineSeat,
+    files,
     hub::{Approved, Hub},
     upgrade::Trial,
 };
@@ -19,6 +20,8 @@ use tidewater_base::{Digest, DiskError, Identity, Roster, Upgrade};
 pub(super) struct Lineage {
     pub terms: Vec<Term>,
     pub rosters: Vec<Arc<Roster>>,
+    /// Whether the folder's history goes further, as it does when `data/` is from a backup.
+    pub is_behind: bool,
 }
 
 impl Lineage {
@@ -29,6 +32,12 @@ impl Lineage {
     /// Each earlier roster, with the term that followed it.
     pub fn past(&self) -> impl Iterator<Item = (&Arc<Roster>, &Term)> {
         self.rosters.iter().zip(&self.terms[1..])
+    }
+
+    /// This bank's place in the last roster that it holds a key of.
+    pub fn last_place(&self, folder: &Folder) -> Result<Option<Identity>, Error> {
+        let mut places = self.rosters.iter().rev().map(|roster| folder.identity_in(roster.clone()));
+        places.find_map(Result::transpose).transpose()
     }
 
     /// The first roster, if it has a predecessor. Peers are then asked for the terms before it.
@@ -138,16 +147,27 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
     let folder = &hub.folder;
     let written = hub.folder.roster()?;
     let mut terms = hub.archive.terms()?;
-    if terms.is_empty() {
+    if terms.is_empty() || is_dropped(hub, &terms, &written) {
         // A roster without this bank is a mistake, which must not claim the data folder.
         folder.identity()?;
-        terms.push(Term { roster: RosterFile::from(&written), succession: None });
+        terms = vec![Term { roster: RosterFile::from(&written), succession: None }];
         hub.archive.set_terms(&terms)?;
     }
+    let later = later_terms(folder, &terms);
     let rosters = terms.iter().map(|term| term.roster.roster().map(Arc::new));
-    let lineage = Lineage { rosters: rosters.collect::<Result<_, _>>().map_err(DiskError)?, terms };
+    let rosters = rosters.collect::<Result<_, _>>().map_err(DiskError)?;
+    let lineage = Lineage { rosters, terms, is_behind: !later.is_empty() };
+    let next =
+        later.into_iter().next().filter(|next| !lineage.inherits() && !next.roster.is_upgrade());
     let current = lineage.current();
     let identity = folder.identity_in(current.clone())?;
+    // On its way from a backup it passes the rosters that it was not in, or whose keys it has erased.
+    if let Some(next) = next.clone().filter(|_| identity.is_none())
+        && !files::exists(&folder.store_path(current.id()))?
+    {
+        hub.archive.set_terms(&[&lineage.terms[..], &[next]].concat())?;
+        return settle(hub, trial);
+    }
     // A backup from before a handover follows it again, if the key of its day is still here.
     let may_be_later =
         written.predecessor().is_some() && written.name() == current.name() && identity.is_some();
@@ -165,14 +185,14 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         erase_stores(hub, |store| lineage.past().any(|(roster, _)| roster.id() == store))?;
     }
     // The earlier release could not read them.
-    if !trial.is_on() {
+    if !trial.is_on() && !lineage.is_behind {
         if written.id() != current.id() {
             folder.set_roster(current)?;
         }
         folder.set_history(&lineage.terms)?;
     }
     let old_liars = hub.archive.transact(|disk| ACCUSATIONS.get(disk, &current.id()))?;
-    let approved = hub.archive.approved_term()?;
+    let approved = next.or(hub.archive.approved_term()?);
     let successor = approved.filter(|term| term.roster.predecessor == Some(current.id()));
     let successor = successor.and_then(|term| {
         let roster = Arc::new(term.roster.roster().ok()?);
@@ -189,6 +209,29 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         view.old_liars = old_liars.unwrap_or_default().into();
     });
     Ok((lineage, identity))
+}
+
+/// Whether the archive has only a roster that this bank joined, that was never handed over to as far as
+/// it knows, and that it has since left for another.
+fn is_dropped(hub: &Hub, terms: &[Term], written: &Roster) -> bool {
+    let is_written = |term: &Term| term.roster.roster().is_ok_and(|it| it.id() == written.id());
+    let first = &terms[0].roster;
+    first.predecessor.is_some()
+        && first.name == written.name()
+        && terms.iter().all(|term| term.succession.is_none() && !is_written(term))
+        && hub.view().results.is_empty()
+}
+
+/// The terms that the folder's history proves to follow the archive's.
+fn later_terms(folder: &Folder, terms: &[Term]) -> Vec<Term> {
+    let last = terms.last().expect("there is a term");
+    let id = last.roster.roster().ok().map(|roster| roster.id());
+    // A damaged history proves nothing, and is written anew.
+    let history = folder.history().unwrap_or_default().into_iter();
+    let later = history.skip_while(|term| term.roster.predecessor != id);
+    let later = Vec::from_iter(later.take_while(|term| term.succession.is_some()));
+    let is_proven = verify_lineage(&[std::slice::from_ref(last), &later].concat()).is_ok();
+    if is_proven { later } else { Vec::new() }
 }
 
 /// Keeps what outlives the stopped engine's roster, and commits to the next term.

@@ -97,6 +97,10 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
         waiting_for: Vec::new(),
         sessions: Vec::new(),
     };
+    if service.has_left {
+        let successor = *view.rosters.last()?;
+        return Some(HandoverStatus { successor, stage: HandoverStage::Left, ..status });
+    }
     if view.awaits_transfer {
         return Some(status);
     }

@@ -12,7 +12,7 @@ use tidewater_base::{Identity, Party};
 use tidewater_net::{Event, Network};
 
 pub(super) struct Retired {
-    network: Network,
+    pub network: Network,
     pub news: Vec<Term>,
 }
 

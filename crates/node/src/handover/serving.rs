@@ -4,7 +4,7 @@ use super::{lineage::Lineage, orders::proven, retired, state::NodeState};
 use crate::{
     Error,
     api::{Term, stayers},
-    driver::{CandidateRoster, RunningRoster},
+    driver::{CandidateRoster, Part, RunningRoster},
     hub::{Approved, View},
     notice::{Notice, RosterNews},
     service::Service,
@@ -24,6 +24,10 @@ use tokio::{sync::mpsc, task::JoinHandle};
 
 /// Checking the keys and signatures in a notice costs this many times its length.
 const CHECK_FACTOR: usize = 64;
+
+/// How long those that stay go on serving the old roster for a member that leaves, is linked and lacks
+/// its last results. Nobody gives it those later.
+const LEAVERS_PATIENCE: Duration = Duration::from_secs(30);
 
 /// What ends a term.
 pub(super) enum End {
@@ -60,8 +64,13 @@ pub(super) struct ServingRoster {
 /// A successor that the old quorum has signed for.
 struct Next {
     term: Term,
-    /// The members that are in it too. None are counted if this bank is.
+    /// The other members that are in it too.
     stayers: PartySet,
+    /// Whether this bank is.
+    stays: bool,
+    learnt: Instant,
+    /// Whether this node has told its peers, and so that it needs no more results of them.
+    is_told: bool,
     /// The peers that have shown that they know of it.
     informed: PartySet,
 }
@@ -81,7 +90,7 @@ impl ServingRoster {
         tracing::info!(bank, roster = %roster.id(), members, %udp, "serving");
         let throttle = Throttle::new(&identity, &Default::default());
         let ear = node.ear(roster.id());
-        let running = RunningRoster::start(&node.hub, &mut node.host, identity, ear)?;
+        let running = RunningRoster::start(&node.hub, &mut node.host, identity, Part::Member(ear))?;
         Ok(Self {
             lineage,
             running,
@@ -165,12 +174,8 @@ impl ServingRoster {
         if let Some(next) = certified.as_ref().or(brought) {
             self.learn(node, next)?;
         }
-        // A leaver may hold the only honest copy of the succession, so it waits for an honest heir.
-        let t = self.lineage.current().committee().t();
-        if let Some(Next { term, stayers, informed }) = &self.next
-            && (*stayers & *informed).len() >= stayers.len().min(t + 1)
-        {
-            return Ok(Some(term.clone()));
+        if let Some(next) = self.time_to_switch(view) {
+            return Ok(Some(next));
         }
         let standing = handover.filter(|own| own.stage != HandoverPhase::Withdrawing);
         self.approve(node, standing.map(|own| own.successor).and_then(|id| view.approved(id)))?;
@@ -181,6 +186,31 @@ impl ServingRoster {
             retired::erase_keys(&node.hub, &self.lineage, &self.service().identity)?;
         }
         Ok(None)
+    }
+
+    /// Passes a proven successor on, and returns it once no member needs this node under the old roster.
+    fn time_to_switch(&mut self, view: &View) -> Option<Term> {
+        let service = self.service().clone();
+        let next = self.next.as_mut()?;
+        let is_patient = view.engine.active && next.learnt.elapsed() < LEAVERS_PATIENCE;
+        let stage = view.engine.handover.as_ref().map(|own| &own.stage);
+        let has_results = matches!(stage, Some(HandoverPhase::Certified(_)));
+        if !next.stays && !has_results && is_patient {
+            return None;
+        }
+        let peers = others(&service.identity);
+        if !std::mem::replace(&mut next.is_told, true) {
+            Notice::Successor(next.term.clone()).send(&service.network, peers.iter());
+        }
+        let is_needed = if next.stays {
+            let links = service.network.peers();
+            is_patient && (peers - next.stayers - next.informed).iter().any(|peer| links[peer].up)
+        } else {
+            // It may hold the only honest copy of the succession, so it waits for an honest heir.
+            let heirs = next.stayers.len().min(service.identity.committee().t() + 1);
+            (next.stayers & next.informed).len() < heirs && !self.lineage.is_behind
+        };
+        (!is_needed).then(|| next.term.clone())
     }
 
     /// Tells the engine whether the successor could serve, for as long as it believes otherwise.
@@ -225,20 +255,21 @@ impl ServingRoster {
         Ok(())
     }
 
-    /// Takes note of a proven successor, and passes it on.
+    /// Takes note of a proven successor.
     fn learn(&mut self, node: &NodeState, term: &Term) -> Result<(), Error> {
         if self.next.is_some() {
             return Ok(());
         }
         let roster = Arc::new(term.roster.roster().map_err(Error::Start)?);
         tracing::info!(successor = %roster.id(), "handover certified");
-        let mut stayers =
-            stayers(self.lineage.current(), &roster) & others(&self.service().identity);
-        if node.hub.folder.identity_in(roster)?.is_some() {
-            stayers = PartySet::default();
-        }
-        self.tell_all(&Notice::Successor(term.clone()));
-        self.next = Some(Next { term: term.clone(), stayers, informed: PartySet::default() });
+        self.next = Some(Next {
+            term: term.clone(),
+            stayers: stayers(self.lineage.current(), &roster) & others(&self.service().identity),
+            stays: node.hub.folder.identity_in(roster)?.is_some(),
+            learnt: Instant::now(),
+            is_told: false,
+            informed: PartySet::default(),
+        });
         Ok(())
     }
 
@@ -293,7 +324,8 @@ impl ServingRoster {
             Notice::WantLineage(first).send(&self.service().network, [peer]);
         }
         let notice = match (&self.next, &self.approved) {
-            (Some(next), _) => Notice::Successor(next.term.clone()),
+            (Some(next), _) if next.is_told => Notice::Successor(next.term.clone()),
+            (Some(_), _) => return,
             (None, Some((successor, None))) => Notice::WantCharter(*successor),
             (None, _) => match self.lineage.terms.last() {
                 Some(own) if own.roster.is_upgrade() && own.succession.is_some() => {

@@ -1,7 +1,8 @@
 //! Serves one roster after another.
 
 use super::{
-    lineage,
+    left::LeftRoster,
+    lineage::{self, Lineage},
     serving::{End, ServingRoster},
     state::NodeState,
 };
@@ -9,14 +10,29 @@ use crate::{
     Config, Error, Exit, driver::Host, hooks::Hooks, hub::Hub, notice::RosterNews, upgrade::Trial,
 };
 use std::{collections::BTreeMap, sync::Arc};
-use tidewater_base::Digest;
+use tidewater_base::{Digest, Identity};
 use tokio::{runtime::Handle, sync::mpsc};
 
 /// All of a node that deals with rosters.
 pub(crate) struct Supervisor {
     node: NodeState,
-    term: ServingRoster,
+    role: Role,
     news: mpsc::UnboundedReceiver<(Digest, RosterNews)>,
+}
+
+enum Role {
+    Member(Box<ServingRoster>),
+    Left(LeftRoster),
+}
+
+impl Role {
+    /// Starts to serve the last roster of a lineage, or an earlier one's results if that is the bank's last.
+    fn start(node: &mut NodeState, lineage: Lineage, place: Identity) -> Result<Self, Error> {
+        Ok(match place.roster.id() == lineage.current().id() {
+            true => Self::Member(ServingRoster::start(node, lineage, place)?.into()),
+            false => Self::Left(LeftRoster::start(node, &lineage, place)?),
+        })
+    }
 }
 
 impl Supervisor {
@@ -29,17 +45,28 @@ impl Supervisor {
         runtime: &Handle,
     ) -> Result<Self, Error> {
         let (lineage, identity) = lineage::settle(hub, &trial)?;
-        let identity = identity.map_or_else(|| hub.folder.identity(), Ok)?;
+        let identity = match identity {
+            Some(identity) => identity,
+            None => {
+                // A bank that the roster still names has not left, but lacks its key.
+                let members = lineage.current().cards();
+                let has_left = |last: &Identity| {
+                    members.iter().all(|card| card.name != last.roster.cards()[last.me].name)
+                };
+                let last = lineage.last_place(&hub.folder)?.filter(has_left);
+                last.map_or_else(|| hub.folder.identity(), Ok)?
+            }
+        };
         let host = Host::open(config, hooks, trial, identity.committee().n)?;
         let (ears, news) = mpsc::unbounded_channel();
         let hub = hub.clone();
         let runtime = runtime.clone();
         let retired = BTreeMap::new();
         let mut node = NodeState { hub, runtime, host, retired, ears };
-        Ok(Self { term: ServingRoster::start(&mut node, lineage, identity)?, node, news })
+        Ok(Self { role: Role::start(&mut node, lineage, identity)?, node, news })
     }
 
-    /// Runs until the node is stopped, fails, or leaves the roster.
+    /// Runs until the node is stopped or fails.
     pub fn run(self) -> Result<Exit, Error> {
         let port = self.node.host.port.clone();
         let runtime = self.node.runtime.clone();
@@ -49,8 +76,12 @@ impl Supervisor {
     }
 
     fn serve_all(self) -> Result<Exit, Error> {
-        let Self { mut node, mut term, mut news } = self;
+        let Self { mut node, mut role, mut news } = self;
         loop {
+            let mut term = match role {
+                Role::Member(term) => *term,
+                Role::Left(left) => return left.run(&node, &mut news),
+            };
             let end = term.watch(&node, &mut news);
             let hub = node.hub.clone();
             let roster = term.lineage.current().id();
@@ -62,14 +93,14 @@ impl Supervisor {
                 (End::Switch(next), Some(seat)) => lineage::switch(&hub, roster, seat, *next)?,
                 (End::Proven(terms), Some(_)) => hub.archive.set_terms(&terms)?,
             }
-            let (lineage, Some(identity)) = lineage::settle(&hub, &node.host.trial)? else {
-                return Ok(Exit::Removed);
-            };
+            let (lineage, _) = lineage::settle(&hub, &node.host.trial)?;
+            let place =
+                lineage.last_place(&hub.folder)?.map_or_else(|| hub.folder.identity(), Ok)?;
             // It is about links that are closed, and holds permits of theirs.
             while let Ok((roster, stale)) = news.try_recv() {
                 node.hear(roster, &stale);
             }
-            term = ServingRoster::start(&mut node, lineage, identity)?;
+            role = Role::start(&mut node, lineage, place)?;
         }
     }
 }

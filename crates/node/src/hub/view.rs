@@ -138,8 +138,8 @@ impl View {
         if let Some(ending) = self.ending(name) {
             return Refusal::Ended(name.to_owned(), ending).into();
         }
-        if self.service.is_none() {
-            return Problem::interrupted();
+        if let Err(refusal) = self.service().and_then(|service| service.check_membership()) {
+            return refusal;
         }
         if !self.engine.active || (self.opened.contains(name) && self.session(name).is_none()) {
             return Refusal::CatchingUp.into();

@@ -42,6 +42,8 @@ pub(crate) enum LogWork {
 /// A handle on a running roster.
 pub(crate) struct Service {
     pub identity: Identity,
+    /// Whether this roster has handed over to one that the bank is not in.
+    pub has_left: bool,
     /// The address dialled for each member.
     pub addresses: Vec<String>,
     pub network: Network,
@@ -59,6 +61,7 @@ pub(crate) struct Service {
 impl Service {
     pub fn new(
         identity: Identity,
+        has_left: bool,
         addresses: Vec<String>,
         network: Network,
         spool: Arc<Spool>,
@@ -67,6 +70,7 @@ impl Service {
     ) -> Self {
         Self {
             identity,
+            has_left,
             addresses,
             network,
             spool,
@@ -89,6 +93,12 @@ impl Service {
         self.identity.roster.cards().iter().map(|card| card.name.clone()).collect()
     }
 
+    /// Refuses what only a member can do or know.
+    pub fn check_membership(&self) -> Result<(), Problem> {
+        let left = "this bank has left the roster, so its node only serves the results that it has";
+        if self.has_left { Err(Problem::new(Code::Conflict, left)) } else { Ok(()) }
+    }
+
     /// Tells the engine something that needs no answer.
     pub fn tell(&self, input: Input) {
         self.tell_engine(EngineWork::Input(input, None));
@@ -96,6 +106,7 @@ impl Service {
 
     /// Gives the engine a command. The answer comes once its effect is on disk.
     pub async fn command(&self, command: Command) -> Result<Reply, Problem> {
+        self.check_membership()?;
         mandate::exercise().await?;
         let (answer, answered) = oneshot::channel();
         self.tell_engine(EngineWork::Command(command, answer));

@@ -132,7 +132,7 @@ fn what_a_bank_says_after_a_change_is_not_overridden_by_what_it_said_before() {
     });
     away.ready();
     consortium.night(&clearing("meanwhile", CATALOGUE), "acme-fx,1\n");
-    assert_eq!(Vec::from_iter(sessions(away).iter().map(|own| own.proposal)), [digest]);
+    assert_eq!(sessions(away).iter().find(|own| own.name == "tuesday").unwrap().proposal, digest);
 }
 
 #[test]

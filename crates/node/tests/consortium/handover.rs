@@ -33,6 +33,13 @@ fn keys(bank: &Bank) -> usize {
     fs::read_dir(bank.folder.path().join("keys")).unwrap().count()
 }
 
+impl Bank {
+    fn stop_once_left(&mut self) -> Exit {
+        eventually("it has left", || stage(self) == Some(HandoverStage::Left));
+        self.node.take().unwrap().stop().unwrap()
+    }
+}
+
 impl Consortium {
     /// The next roster, in which these banks have new keys.
     pub fn rotated(&self, banks: &[usize]) -> Vec<Card> {
@@ -142,7 +149,7 @@ fn a_member_is_replaced_and_a_key_rotated_while_another_is_away() {
     consortium.banks[4].start();
     let mut leaver = consortium.banks.remove(3);
     consortium.await_switch(&new);
-    assert_eq!(leaver.node.take().unwrap().wait().unwrap(), Exit::Removed);
+    assert_eq!(leaver.stop_once_left(), Exit::Removed);
     let terms = client.rosters().unwrap();
     assert_eq!(verify_lineage(&terms).unwrap(), [old.id(), new.id()]);
     assert_eq!(verify_lineage(&consortium.banks[3].client().rosters().unwrap()).unwrap().len(), 2);
@@ -258,8 +265,77 @@ fn a_successor_that_is_founded_serves_nothing_until_it_is_handed_over_to() {
     // Those that stay carry the charter to the leaver, and the succession back.
     (1..4).for_each(|bank| consortium.approve_at(bank, &new));
     let mut leaver = consortium.banks.remove(3);
-    assert_eq!(leaver.node.take().unwrap().wait().unwrap(), Exit::Removed);
+    assert_eq!(leaver.stop_once_left(), Exit::Removed);
     consortium.await_switch(&new);
+}
+
+#[test]
+fn a_bank_that_leaves_still_reads_the_night_that_the_change_waited_for() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("last", CATALOGUE));
+    let receipts =
+        Vec::from_iter(consortium.running().map(|bank| bank.file("last", "bolt-fx,1\n")));
+    let new = consortium.admit(consortium.roster.cards()[..3].to_vec());
+    consortium.banks[4].start();
+    (0..4).for_each(|bank| consortium.approve_at(bank, &new));
+    eventually("a quorum votes", || {
+        handover(&consortium.banks[0]).is_some_and(|own| own.sessions == ["last"])
+    });
+    let mut leaver = consortium.banks.remove(3);
+    (0..3).for_each(|bank| consortium.banks[bank].client().cut_off("last").unwrap());
+    consortium.await_switch(&new);
+    for _ in 0..2 {
+        eventually("it has left", || stage(&leaver) == Some(HandoverStage::Left));
+        assert_eq!(leaver.table("last", "cells"), consortium.banks[0].table("last", "cells"));
+        assert_eq!(leaver.client().own_book("last").unwrap().counted.as_ref(), receipts.last());
+        assert_eq!(code(leaver.client().approve(&clearing("next", CATALOGUE))), Code::Conflict);
+        assert_eq!(leaver.stop_once_left(), Exit::Removed);
+        leaver.start();
+    }
+}
+
+#[test]
+fn a_newcomer_that_had_started_under_a_dropped_roster_serves_the_one_that_it_joins() {
+    let mut consortium = Consortium::found(4);
+    let dropped = consortium.admit(consortium.roster.cards().to_vec());
+    consortium.banks[4].start();
+    consortium.banks[4].stop();
+    let new = consortium.successor([&consortium.rotated(&[0]), &dropped.cards()[4..]].concat());
+    (0..4).for_each(|bank| consortium.approve_at(bank, &new));
+    consortium.banks[4].folder.set_roster(&new).unwrap();
+    consortium.banks[4].start();
+    consortium.await_switch(&new);
+}
+
+#[test]
+fn a_backup_follows_the_folders_history_when_no_member_of_its_roster_is_left() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("first", CATALOGUE), "acme-fx,1\n");
+    let backup = consortium.banks[0].back_up();
+    ["elm", "fir", "ginkgo"].into_iter().for_each(|name| consortium.replace(1, name));
+    consortium.banks[0].restore(&backup);
+    consortium.await_switch(&consortium.roster.clone());
+    assert_eq!(consortium.banks[0].folder.roster().unwrap().id(), consortium.roster.id());
+    assert_eq!(results(&consortium.banks[0]), ["first"]);
+}
+
+#[test]
+fn a_bank_that_has_rejoined_restores_a_backup_from_its_first_membership() {
+    let mut consortium = Consortium::found(5);
+    let backup = consortium.banks[4].back_up();
+    let cards = consortium.roster.cards().to_vec();
+    let without = consortium.successor(cards[..4].to_vec());
+    (0..4).for_each(|bank| consortium.approve_at(bank, &without));
+    consortium.banks[4].stop_once_left();
+    consortium.await_switch(&without);
+    let again = consortium.successor(cards);
+    fs::remove_dir_all(consortium.banks[4].folder.data_path()).unwrap();
+    consortium.banks[4].folder.set_roster(&again).unwrap();
+    consortium.banks[4].start();
+    (0..4).for_each(|bank| consortium.approve_at(bank, &again));
+    consortium.await_switch(&again);
+    consortium.banks[4].restore(&backup);
+    consortium.await_switch(&again);
 }
 
 #[test]
