@@ -34,6 +34,19 @@ const FORGERIES: &[Forgery] = &[
         again["version"] = json!(60);
         history.push(again);
     }),
+    ("Once", false, |history| {
+        let mut again = first(history, "saved").clone();
+        again["event"] = json!("retried");
+        again["how"] = json!("other-figures");
+        history.push(again);
+    }),
+    ("Identity", false, |history| {
+        let mut polled = receipt(history).clone();
+        polled["event"] = json!("polled");
+        polled["book"] = json!(3);
+        polled["input"] = polled["fate"]["accepted"]["statement"]["input"].clone();
+        history.push(polled);
+    }),
     ("Certificates", false, |history| signatures(history).truncate(2)),
     ("Certificates", false, |history| {
         let one = signatures(history)[0].clone();

@@ -114,6 +114,19 @@ pub(crate) enum Event {
         night: usize,
         answer: Option<String>,
     },
+    /// The bank has sent a draft's key again, after its final book's receipt. Without a version, it was refused.
+    Retried {
+        night: usize,
+        key: String,
+        how: Retry,
+        version: Option<u32>,
+    },
+    /// It has asked again for a draft's version, and got the receipt of this input, if any.
+    Polled {
+        night: usize,
+        book: usize,
+        input: Option<String>,
+    },
     /// A filer is about to send a book.
     FilerSent {
         night: usize,
@@ -198,6 +211,18 @@ pub(crate) enum Event {
     Note(Note),
 }
 
+/// What came with a key that was sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Retry {
+    /// The same draft.
+    Draft,
+    /// Another book.
+    OtherFigures,
+    /// The draft whose first request broke off.
+    HungUp,
+}
+
 impl Event {
     /// The night of a request, or of its answer.
     pub fn night(&self) -> Option<usize> {
@@ -215,6 +240,8 @@ impl Event {
             | Self::Overdue { night, .. }
             | Self::Vouched { night, .. }
             | Self::Reused { night, .. }
+            | Self::Retried { night, .. }
+            | Self::Polled { night, .. }
             | Self::FilerSent { night, .. }
             | Self::FilerReceipted { night, .. }
             | Self::FilerRepeated { night, .. }

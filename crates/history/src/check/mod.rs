@@ -11,6 +11,7 @@ mod nights;
 mod nodes;
 mod products;
 mod report;
+mod retries;
 mod rosters;
 mod signatures;
 
@@ -108,6 +109,7 @@ pub(crate) fn check(dir: &Path) -> Result<Report> {
     records.honest().for_each(|bank| rosters::check(&records, bank, &mut report));
     records.honest().for_each(|bank| nodes::check(&records, bank, &mut report));
     records.honest().for_each(|bank| identity::check(&records, bank, &mut report));
+    records.honest().for_each(|bank| retries::check(&records, bank, &mut report));
     filers::check_progress(&records, &mut report);
     nodes::check_stalls(&records, &mut report);
     records.honest().try_for_each(|bank| logs::check(&records, dir, bank, &mut report))?;

@@ -4,6 +4,7 @@ use super::{
     Bank, Run, TICK,
     api::{Session, Status},
     reader::{Reader, receipts},
+    retries::Retries,
     votes::Wait,
 };
 use crate::{
@@ -31,12 +32,14 @@ pub(super) struct Client<'a> {
     reader: Reader<'a>,
     /// When each night's waits began.
     pub waits: BTreeMap<(usize, Wait), Instant>,
+    pub retries: Retries,
 }
 
 impl<'a> Client<'a> {
     pub fn work(run: &'a Run<'a>, bank: &'a Bank<'a>, switchboard: &Switchboard) -> Result<()> {
         let reader = Reader::new(run, bank);
-        let mut client = Self { run, bank, reader, waits: BTreeMap::new() };
+        let mut client =
+            Self { run, bank, reader, waits: BTreeMap::new(), retries: Retries::default() };
         while !run.has_ended() {
             switchboard.call(|line| client.step(line))?;
             thread::sleep(TICK);
@@ -46,6 +49,7 @@ impl<'a> Client<'a> {
 
     fn step(&mut self, line: &Line) -> Result<()> {
         let Some(status) = self.reader.read(line)? else { return Ok(()) };
+        self.retry_drafts(line)?;
         let nights = self.bank.journal().open_nights();
         for night in nights {
             let Err(error) = self.advance(line, night, &status) else { continue };
@@ -125,6 +129,7 @@ impl<'a> Client<'a> {
         if session.is_some_and(|session| session.phase == Phase::Open) {
             self.open(line, night)?;
         }
+        self.hang_up(line, night)?;
         let is_held = if known.diary.closed { false } else { self.holds_back(night, session) };
         let filed = if is_held { false } else { self.file(line, night)? };
         let Some(session) = session else { return Ok(()) };

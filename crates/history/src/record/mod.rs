@@ -9,6 +9,7 @@ mod filer;
 mod journal;
 mod keeper;
 mod reader;
+mod retries;
 mod votes;
 
 use crate::{

@@ -63,6 +63,17 @@ pub struct Habits {
     pub retries_draft: bool,
 }
 
+/// A book that a node saved, and that the bank went on to correct.
+#[derive(Clone)]
+pub struct Draft {
+    /// The key that it was sent with.
+    pub key: String,
+    /// Its place among the night's books.
+    pub book: usize,
+    /// The version that it was given.
+    pub version: u32,
+}
+
 /// All that follows from a night's notes so far.
 #[derive(Clone, Default)]
 pub struct Diary {
@@ -85,6 +96,10 @@ pub struct Diary {
     /// The book and the version of each key that is saved and not settled.
     pub(crate) dealing: BTreeMap<String, (usize, u32)>,
     receipted: Option<usize>,
+    /// The drafts that each disk has saved.
+    drafts: BTreeMap<usize, Vec<Draft>>,
+    /// The disk that gave the final book's receipt.
+    filed_on: Option<usize>,
 }
 
 impl Diary {
@@ -96,6 +111,16 @@ impl Diary {
     /// Whether its final book has a receipt.
     pub fn is_filed(&self) -> bool {
         self.receipted == Some(self.habits.books - 1)
+    }
+
+    /// Whether it has sent nothing yet, and will send a draft first.
+    pub fn has_drafts_to_send(&self) -> bool {
+        self.sent.is_empty() && self.habits.books > 1
+    }
+
+    /// The drafts that the final book corrected on its own disk. Their keys are in the log with it.
+    pub fn drafts(&self) -> Vec<Draft> {
+        self.filed_on.and_then(|disk| self.drafts.get(&disk).cloned()).unwrap_or_default()
     }
 
     /// Whether this disk has yet to take the approval, and could.
@@ -111,7 +136,7 @@ impl Diary {
         }
     }
 
-    /// A lost disk has forgotten its keys, so each disk gets new ones.
+    /// Earlier releases forget their keys with a disk, so each disk gets new ones.
     pub(super) fn key(&self, book: usize, disk: usize) -> String {
         format!("book{book}-disk{disk}-try{}", self.overtaken)
     }
@@ -144,10 +169,17 @@ impl Diary {
                 if *key == self.key(*book, self.disk) && !self.saved.contains(key) {
                     self.saved.insert(key.clone());
                     self.dealing.insert(key.clone(), (*book, *version));
+                    if book + 1 < self.habits.books {
+                        let draft = Draft { key: key.clone(), book: *book, version: *version };
+                        self.drafts.entry(self.disk).or_default().push(draft);
+                    }
                 }
             }
             Note::Unheard { .. } => {}
-            Note::Settled { book, key, fate, .. } => {
+            Note::Settled { book, key, disk, fate, .. } => {
+                if matches!(fate, Fate::Accepted(_)) && book + 1 == self.habits.books {
+                    self.filed_on = Some(*disk);
+                }
                 self.dealing.remove(key);
                 match fate {
                     Fate::Accepted(_) => self.receipted = self.receipted.max(Some(*book)),

@@ -7,7 +7,8 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fmt,
-    net::SocketAddr,
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -66,6 +67,10 @@ impl fmt::Display for Refusal {
 
 impl std::error::Error for Refusal {}
 
+fn lost(cause: impl ToString) -> Refusal {
+    Refusal { code: "unavailable".into(), message: cause.to_string() }
+}
+
 /// The code of a refusal, or nothing for another error.
 pub fn code(error: &anyhow::Error) -> &str {
     error.downcast_ref().map_or("", |refusal: &Refusal| &refusal.code)
@@ -93,6 +98,21 @@ impl Line {
         self.exchange(method, path, &[("Content-Type", JSON)], body.as_bytes())
     }
 
+    /// Sends the head of a POST with this key, and hangs up once the node asks for the body.
+    pub fn hang_up(&self, path: &str, key: &str) -> Result<()> {
+        let head = format!(
+            "POST /v1/{path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {}\r\n\
+             Idempotency-Key: {key}\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n",
+            self.token
+        );
+        let sent = TcpStream::connect(self.address).and_then(|mut stream| {
+            stream.set_read_timeout(Some(PATIENCE))?;
+            stream.write_all(head.as_bytes())?;
+            stream.read_exact(&mut [0])
+        });
+        Ok(sent.map_err(lost)?)
+    }
+
     pub(super) fn exchange(
         &self,
         method: &str,
@@ -107,8 +127,6 @@ impl Line {
         for (name, value) in headers {
             request = request.header(*name, *value);
         }
-        let lost =
-            |cause: ureq::Error| Refusal { code: "unavailable".into(), message: cause.to_string() };
         let mut response = self.agent.run(request.body(body)?).map_err(lost)?;
         let answer = response.body_mut().with_config().read_to_vec().map_err(lost)?;
         if response.status().is_success() {

@@ -9,7 +9,7 @@
 mod diary;
 mod line;
 
-pub use diary::{Diary, Fate, Habits, Note};
+pub use diary::{Diary, Draft, Fate, Habits, Note};
 pub use line::{Line, Switchboard, code};
 
 use anyhow::{Context, Result};
@@ -32,6 +32,18 @@ pub struct Upload {
     pub body: Vec<u8>,
     /// What stands for the book in a record, if one is kept.
     pub hash: String,
+}
+
+impl Upload {
+    /// Submits it, and returns its version and its control totals in words.
+    pub fn send(&self, line: &Line, night: usize, key: &str) -> Result<(u32, String)> {
+        let path = format!("sessions/{}/submissions?{}", night_name(night), self.query);
+        let kind = if self.is_csv { "text/csv" } else { line::JSON };
+        let headers = [("Content-Type", kind), ("Idempotency-Key", key)];
+        let answer = line.exchange("POST", &path, &headers, &self.body)?;
+        let Submitted { version, book } = line::parse(&path, &answer)?;
+        Ok((version, book.totals.iter().map(Totals::in_words).collect()))
+    }
 }
 
 /// One bank's client.
@@ -62,18 +74,12 @@ pub trait Driver {
             return Ok(diary.closed || diary.is_filed());
         };
         let key = diary.key(book, line.disk);
-        let Upload { query, is_csv, body, hash } = self.upload(night, book)?;
-        self.note(line, Note::Sent { night, book, key: key.clone(), hash })?;
-
-        let path = format!("sessions/{}/submissions?{query}", night_name(night));
-        let kind = if is_csv { "text/csv" } else { line::JSON };
-        let headers = [("Content-Type", kind), ("Idempotency-Key", &key)];
-        let answer = line.exchange("POST", &path, &headers, &body)?;
-        let Submitted { version, book: read } = line::parse(&path, &answer)?;
+        let upload = self.upload(night, book)?;
+        self.note(line, Note::Sent { night, book, key: key.clone(), hash: upload.hash.clone() })?;
+        let (version, totals) = upload.send(line, night, &key)?;
         if diary.habits.loses_replies && !diary.sent.contains_key(&key) {
             self.note(line, Note::Unheard { night, key, version })?;
         } else {
-            let totals = read.totals.iter().map(Totals::in_words).collect();
             self.note(line, Note::Saved { night, book, key, version, totals })?;
         }
         Ok(false)

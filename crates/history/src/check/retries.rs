@@ -1,0 +1,41 @@
+//! No retry files a book, and no version is answered with another book's receipt.
+
+use super::{
+    Records,
+    report::{Promise::*, Report},
+};
+use crate::{
+    event::{Event, Fate, Note, Retry},
+    night_name,
+};
+use std::collections::BTreeMap;
+
+pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
+    let mut versions = BTreeMap::new();
+    let mut books = BTreeMap::new();
+    for event in records.events(bank) {
+        match event {
+            Event::Note(Note::Saved { night, key, version, .. }) => {
+                versions.insert((night, key), *version);
+            }
+            Event::Note(Note::Settled { book, fate: Fate::Accepted(receipt), .. }) => {
+                books.insert(&receipt.statement.input, book);
+            }
+            Event::Retried { night, key, how, version } => {
+                let earlier = versions.get(&(night, key)).filter(|_| *how == Retry::Draft);
+                report.expect(Once, version.is_none() || version.as_ref() == earlier, || {
+                    let name = night_name(*night);
+                    format!("{name}: bank {bank}'s retry of {key} ({how:?}) got {version:?}")
+                });
+            }
+            Event::Polled { night, book, input } => {
+                let receipted = input.as_ref().and_then(|input| books.get(input));
+                report.expect(Identity, receipted.is_none_or(|other| *other == book), || {
+                    let name = night_name(*night);
+                    format!("{name}: bank {bank} waits for book {book}, and gets another's receipt")
+                });
+            }
+            _ => {}
+        }
+    }
+}
