@@ -26,8 +26,10 @@ def book(folder: Path, amount: int) -> Path:
 
 
 @contextmanager
-def faulty_proxy(node: str, *, passes_on: bool, meanwhile: Callable[[], object]) -> Iterator[str]:
-    """It answers the first POST with 502, once `meanwhile` has run."""
+def faulty_proxy(
+    node: str, request: str, *, passes_on: bool, meanwhile: Callable[[], object]
+) -> Iterator[str]:
+    """It answers the first request that has this text with 502, once `meanwhile` has run."""
     has_failed = threading.Event()
 
     class Handler(http.server.BaseHTTPRequestHandler):
@@ -35,7 +37,7 @@ def faulty_proxy(node: str, *, passes_on: bool, meanwhile: Callable[[], object])
 
         def do_POST(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            fails = self.command == "POST" and not has_failed.is_set()
+            fails = request in self.requestline and not has_failed.is_set()
             if passes_on or not fails:
                 link = http.client.HTTPConnection(node, timeout=60)
                 headers = {k: v for k, v in self.headers.items() if k.lower() != "expect"}
@@ -83,7 +85,7 @@ def test_a_clients_own_retry_undoes_no_correction(
     node = (folders[0] / "endpoint").read_text().strip()
     draft = book(tmp_path, 100)
     with (
-        faulty_proxy(node, passes_on=passes_on, meanwhile=correct) as url,
+        faulty_proxy(node, "POST", passes_on=passes_on, meanwhile=correct) as url,
         suppress(RefusedError, subprocess.CalledProcessError),
     ):
         if by == "python":
@@ -109,6 +111,33 @@ def test_the_repeat_of_a_corrected_book_says_so_and_leaves_the_later_receipt(
     tidewater(folders[0], *submit, book(tmp_path, 200))
     assert "version 2 corrects it" in tidewater(folders[0], *submit, draft, "--key", "job")
     assert json.loads(saved.read_text())["statement"]["version"] == 2
+    unwaited = tidewater(folders[0], "submit", "corrected", draft, "--key", "job", "--no-wait")
+    assert "version 2 corrects it" in unwaited
     assert banks[0].submit("corrected", draft, key="job", timeout=60).later == 2
     for bank in banks[:3]:
         bank.cancel("corrected")
+
+
+@pytest.mark.parametrize("by", ["python", "command"])
+def test_a_receipt_and_its_proof_are_of_one_version(
+    folders: list[Path], tmp_path: Path, by: str
+) -> None:
+    banks = [Client.from_folder(folder) for folder in folders]
+    night = f"proven-{by}"
+    for bank in banks:
+        bank.approve(night, CATALOGUE)
+    banks[0].submit(night, book(tmp_path, 100), timeout=60)
+
+    def correct() -> None:
+        banks[0].submit(night, book(tmp_path, 200), timeout=60)
+
+    node, proof = (folders[0] / "endpoint").read_text().strip(), tmp_path / "proof.json"
+    with faulty_proxy(node, "/proof", passes_on=False, meanwhile=correct) as url:
+        if by == "python":
+            receipt = Client(url, (folders[0] / "token").read_text()).receipt(night, proof=proof)
+        else:
+            said = tidewater(folders[0], "--url", url, "--json", "receipt", night, "--proof", proof)
+            receipt = json.loads(said)["receipt"]
+    assert receipt == json.loads(proof.read_text())["receipt"]
+    for bank in banks[:3]:
+        bank.cancel(night)

@@ -29,6 +29,15 @@ pub(crate) async fn submit(
     match view.result(&session) {
         Some(result) if result.abandoned => return Err(abandoned(&session)),
         Some(result) if result.roster != roster => {
+            // The engine files nothing that was read under another roster, but it knows the keys.
+            let repeat =
+                Command::Submit { session: session.clone(), key, figures: figures.clone(), origin };
+            match service.command(repeat).await {
+                Err(problem) if matches!(problem.code, Code::Conflict | Code::Unavailable) => {
+                    return Err(problem);
+                }
+                Ok(_) | Err(_) => {}
+            }
             let books = OwnBooks::of(hub, &session).await?;
             let closed = books.explain(Refusal::Closed(session).into());
             return blocking(move || books.counted_with(&figures).ok_or(closed)).await;

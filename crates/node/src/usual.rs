@@ -78,7 +78,7 @@ fn gross_of(figures: impl Iterator<Item = i128>) -> u128 {
     figures.map(i128::unsigned_abs).fold(0, u128::saturating_add)
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Input {
     name: String,
     scale: u32,
@@ -192,6 +192,12 @@ pub(crate) async fn check(hub: &Arc<Hub>, new: &Sketch) -> Result<(), Problem> {
         }
     };
     let Some(Unlike { session, difference }) = unlike else { return Ok(()) };
+    // The measure may have moved on since a book was filed, and its repeat must not fail for that.
+    let is_repeated =
+        |old: &Filed| old.sketch.session == new.session && old.sketch.inputs == new.inputs;
+    if filed(hub).await?.iter().any(is_repeated) {
+        return Ok(());
+    }
     Err(Problem::invalid(format_args!(
         "the book is unlike the one that counted in {session}: {difference}. Nothing was shared. \
          If it is right, give --unusual"
@@ -265,7 +271,7 @@ pub(crate) async fn note(
                 };
                 filed.extract_if(..place, is_outdated).for_each(drop);
             }
-            // A repeated key may come with other figures, so the first note stands.
+            // A repeat has its note already.
             if !filed.iter().any(|own| own.is(&new)) {
                 filed.push(new);
             }
@@ -284,11 +290,14 @@ impl Filed {
     }
 }
 
+async fn filed(hub: &Arc<Hub>) -> Result<Vec<Filed>, Problem> {
+    let hub = hub.clone();
+    Ok(blocking(move || hub.transact(|disk| FILED.salvage(disk, &()))).await?.unwrap_or_default())
+}
+
 /// The last counted book of the same standing order, or else for the same catalogue.
 async fn last_counted(hub: &Arc<Hub>, new: &Sketch) -> Result<Option<Filed>, Problem> {
-    let own = hub.clone();
-    let filed = blocking(move || own.transact(|disk| FILED.salvage(disk, &()))).await?;
-    let filed = filed.unwrap_or_default();
+    let filed = filed(hub).await?;
     let view = hub.view();
     let results = view.in_seal_order();
     for is_alike in [Sketch::shares_order, Sketch::shares_catalogue] {

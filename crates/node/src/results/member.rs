@@ -62,7 +62,7 @@ pub(crate) struct WholeReport {
     pub is_converted: bool,
 }
 
-/// Keeps a submitted book. A repeated key may come with other figures, so the first copy stands.
+/// Keeps a submitted book. A repeat has its copy already.
 pub(crate) fn keep_book(
     hub: &Hub,
     session: &str,
@@ -70,7 +70,7 @@ pub(crate) fn keep_book(
     version: u32,
     figures: &Vec<i128>,
 ) -> Result<(), Problem> {
-    // Versions start again under each roster.
+    // Under earlier releases, versions started again with each roster.
     let Digest(submission) = Digest::of("tidewater 1 kept book", &(roster, version));
     let number = submission.first_chunk().expect("a digest is longer than a number");
     let key = (name_digest(session), u64::from_le_bytes(*number));

@@ -165,6 +165,11 @@ fn keys_and_versions_outlast_changes_of_roster_and_of_the_banks_own_key() {
     let waited = fate(bank, &draft);
     assert_eq!((waited.state, waited.receipt), (SubmissionState::Interrupted, None));
     assert_counted(&consortium, 200);
+    consortium.rotate(1);
+    let bank = &consortium.banks[0];
+    bank.ready();
+    assert_refused(submit(bank, "draft", 200), "other figures");
+    assert_eq!(submit(bank, "final", 200).unwrap().version, 3);
 }
 
 #[test]

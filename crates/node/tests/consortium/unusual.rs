@@ -113,3 +113,20 @@ fn the_first_book_after_an_upgrade_is_compared_with_the_last_reports_positions()
     check("by-hand", &same_cells, "acme/fx,9000\nacme/rates,-9000\n").unwrap();
     check("side-job", OLD_CATALOGUE, "acme/fx,123450\n").unwrap();
 }
+
+#[test]
+fn a_repeat_is_not_refused_for_a_night_that_has_ended_since() {
+    let consortium = Consortium::found(4);
+    let client = consortium.banks[0].client();
+    let export = dated("2030-01-01", "USD", "1000");
+    for session in ["base", "stress"] {
+        consortium.approve(&clearing(session, CATALOGUE));
+        let own = client.submit_csv(session, &export, Some("job")).unwrap();
+        client.wait_submitted(session, &own, WAIT).unwrap().receipt.unwrap();
+    }
+    consortium.banks[1..].iter().for_each(|bank| drop(bank.file("base", "")));
+    consortium.finish("base");
+    assert_eq!(client.submit_csv("stress", &export, Some("job")).unwrap().version, 1);
+    let other = dated("2030-01-01", "USD", "1001");
+    assert_eq!(code(client.submit_csv("stress", &other, None)), Code::Invalid);
+}

@@ -95,11 +95,11 @@ impl Filings {
             _ if matches!(closure, Refusal::Ended(..)) => None,
             Some(mark) => {
                 let entry = mark.filed.and_then(|(_, id)| self.entry(id));
-                let entry = entry.filter(|entry| !matches!(entry.state, Withdrawn | Interrupted));
-                if entry.is_some_and(|entry| !entry.is_book_of(offer)) {
+                let entry = entry.filter(|entry| entry.proposal == offer.origin.proposal);
+                if entry.is_some_and(|entry| !entry.has(&offer.figures)) {
                     return Err(other_figures());
                 }
-                entry
+                entry.filter(|entry| !matches!(entry.state, Withdrawn | Interrupted))
             }
             // After a late correction, the book that counts is an earlier one.
             None => (self.newest())
