@@ -13,7 +13,7 @@ use crate::{
     BlobId, DealingId, Halt,
     ledger::{Dealing, Session},
     runtime::{
-        context::{Cx, Timer},
+        context::{Cx, Timer, one},
         waits::Wait,
     },
 };
@@ -125,9 +125,9 @@ fn is_check_proven(cx: &Cx, session: &Session, dealing: &Dealing, holdings: &Hol
         Slot::Lot(lot) => session.preprocessing.lots[&lot].dealings.values().copied().collect(),
         Slot::Book(_) => Vec::new(),
     };
-    let passed = alike.into_iter().filter(|id| holdings.holds(*id));
+    let passed = alike.into_iter().filter(|id| holdings.has_checked(*id));
     let dealers: PartySet = passed.map(|id| session.avss.dealings[&id].dealer).collect();
-    (dealers & cx.others()).len() >= cx.committee.t()
+    ((dealers & cx.others()) - one(dealing.dealer)).len() >= cx.committee.t()
 }
 
 /// Stands in for a prover: each section is drawn from its challenge.

@@ -7,7 +7,7 @@ use crate::{
     runtime::{
         context::{Cx, one},
         serving::Serve,
-        storage::{SECRET, Shelf},
+        storage::{PUBLIC, SECRET, Shelf},
         view::View,
     },
 };
@@ -35,6 +35,8 @@ pub(crate) struct Holdings {
     deltas: Shelf<DealingId>,
     /// The Δ behind each of this party's complaints.
     pub(super) evidence: Shelf<DealingId>,
+    /// The dealings whose shares came without the dealer, and so have passed no check.
+    restored: Shelf<DealingId>,
     /// Dealings in which this party is seeded, and whose shares it has checked.
     seeded: BTreeSet<DealingId>,
 }
@@ -45,6 +47,7 @@ impl Holdings {
             headers: Headers::open(disk, session),
             deltas: Shelf::open(disk, SECRET, session, "delta"),
             evidence: Shelf::open(disk, SECRET, session, "evidence"),
+            restored: Shelf::open(disk, PUBLIC, session, "restored"),
             seeded: BTreeSet::new(),
         }
     }
@@ -55,10 +58,16 @@ impl Holdings {
         self.headers.retain(cx.disk, live);
         self.deltas.retain(cx.disk, live);
         self.evidence.retain(cx.disk, live);
+        self.restored.retain(cx.disk, live);
         self.seeded.retain(|id| live(*id));
     }
 
-    /// Whether this party has checked shares of a dealing. It then has the header too.
+    /// Whether this party holds the dealer's own shares of a dealing, which passed its check.
+    pub fn has_checked(&self, dealing: DealingId) -> bool {
+        self.holds(dealing) && !self.restored.has(dealing)
+    }
+
+    /// Whether this party has checked or restored shares of a dealing. It then has the header too.
     pub fn holds(&self, dealing: DealingId) -> bool {
         self.deltas.has(dealing) || self.seeded.contains(&dealing)
     }
@@ -154,6 +163,7 @@ impl Holdings {
         let shape = session.shape_of(dealing);
         let key = Key::own(cx.identity, &shape, &header);
         self.deltas.put(cx.disk, dealing.id, key.delta_for(cx.committee, &shape, shares));
+        self.restored.put(cx.disk, dealing.id, Bytes::new());
         cx.again();
     }
 
@@ -164,6 +174,7 @@ impl Holdings {
     /// Drops the shares of a dealing. Its header stays, for laggards.
     pub fn release(&mut self, cx: &mut Cx, dealing: DealingId) {
         self.deltas.remove(cx.disk, dealing);
+        self.restored.remove(cx.disk, dealing);
         self.seeded.remove(&dealing);
     }
 }

@@ -292,7 +292,10 @@ impl Inflow {
                 continue;
             };
             if holdings.holds(dealing.id) {
-                ack(cx, session, dealing);
+                // An ack says that the dealer's Δ is good, and rules out a complaint.
+                if holdings.has_checked(dealing.id) {
+                    ack(cx, session, dealing);
+                }
                 continue;
             }
             if holdings.has_lost(cx.me, dealing) {

@@ -5,7 +5,7 @@
 //! party that has used up its ration over all sessions waits for the seal: only then can a night need it.
 
 use crate::{
-    DealingId, Limits, LotId, RATION, Rejected,
+    DealingId, Limits, LotId, MAX_SESSIONS, RATION, Rejected,
     ledger::{Env, Lot, LotPhase, LotUse, Session},
 };
 use tidewater_algebra::ring::{self, Extent};
@@ -18,6 +18,10 @@ pub(crate) fn masks_for(committee: Committee, columns: impl Iterator<Item = Exte
     let extracted = committee.quorum() - committee.t();
     let part = |Extent { modulus, len }| Extent { modulus, len: len.div_ceil(extracted) };
     Dealt { randoms: columns.map(part).collect(), zeros: Vec::new() }
+}
+
+fn has_ration(env: &Env, party: Party, inputs: usize, most: u64) -> bool {
+    env.record.repairs.allows(party, env.record.sealed, inputs as u64, most)
 }
 
 impl Session {
@@ -67,16 +71,20 @@ impl Session {
     }
 
     /// Opens lots for the repairs that wait. Honest parties alone take a lot past its dealing, so no
-    /// liar can keep a place.
-    pub(crate) fn open_repairs(&mut self, env: &mut Env) {
+    /// liar can keep a place. The ledger has so many `sessions` with books.
+    pub(crate) fn open_repairs(&mut self, env: &mut Env, sessions: usize) {
+        // One lost disk may need every input of every session repaired, as banks that lost theirs
+        // before it have no figures left. This is a little over n for each session.
+        let each = u64::from(RATION) * (env.committee.t() as u64 + 1);
+        let most = each * sessions.min(MAX_SESSIONS) as u64;
         let being_dealt = |session: &Self| {
             session.repair_lots().filter(|lot| lot.phase() == LotPhase::Dealing).count()
         };
         while being_dealt(self) < env.limits.repairs_at_once
-            && let Some(party) = self.next_to_repair(env)
+            && let Some(party) = self.next_to_repair(env, most)
         {
             let inputs = self.avss.repairs.asked.remove(&party).expect("the next has asked");
-            if self.has_ration(env, party, inputs.len()) {
+            if has_ration(env, party, inputs.len(), most) {
                 env.record.repairs.spend(party, env.record.sealed, inputs.len() as u64);
             }
             let times = |Extent { modulus, len }| Extent { modulus, len: inputs.len() * len };
@@ -86,19 +94,13 @@ impl Session {
         }
     }
 
-    fn next_to_repair(&self, env: &Env) -> Option<Party> {
+    fn next_to_repair(&self, env: &Env, most: u64) -> Option<Party> {
         let asked = self.avss.repairs.asked.iter();
         let asked =
-            asked.map(|(party, inputs)| (!self.has_ration(env, *party, inputs.len()), *party));
+            asked.map(|(party, inputs)| (!has_ration(env, *party, inputs.len(), most), *party));
         let due = asked.filter(|(is_over, _)| !is_over || self.is_sealed());
         let first = due.min_by_key(|(is_over, party)| (*is_over, self.repaired(*party)));
         first.map(|(_, party)| party)
-    }
-
-    fn has_ration(&self, env: &Env, party: Party, inputs: usize) -> bool {
-        // One lost disk needs repairs of its own bank's input, and of at most t others.
-        let most = u64::from(RATION) * (env.committee.t() as u64 + 1);
-        env.record.repairs.allows(party, env.record.sealed, inputs as u64, most)
     }
 
     /// How many inputs have been repaired for a party.

@@ -23,8 +23,9 @@ impl Ledger {
         }
         self.end_sessions(committee);
         self.open_sessions(roster);
+        let with_books = self.sessions.values().filter(|session| session.has_receipts()).count();
         let mut env = Env { committee, limits, record: &mut self.record };
-        self.sessions.values_mut().for_each(|session| session.settle(&mut env));
+        self.sessions.values_mut().for_each(|session| session.settle(&mut env, with_books));
         self.settle_membership(committee);
         rejected
     }
@@ -71,8 +72,8 @@ impl Session {
         }
     }
 
-    /// Draws the consequences of the votes so far.
-    fn settle(&mut self, env: &mut Env) {
+    /// Draws the consequences of the votes so far. So many sessions have books.
+    fn settle(&mut self, env: &mut Env, with_books: usize) {
         self.drop_convicts(env);
         self.complete_dealings(env);
         self.settle_books(env);
@@ -84,7 +85,7 @@ impl Session {
         if self.is_running() {
             self.open_lots(env);
         }
-        self.open_repairs(env);
+        self.open_repairs(env, with_books);
         self.pass_decided_lots(env.record);
     }
 }

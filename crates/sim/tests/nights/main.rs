@@ -23,6 +23,7 @@ mod pace;
 mod patience;
 mod privacy;
 mod recovery;
+mod repairs;
 mod reruns;
 mod retries;
 mod seeds;

@@ -1,0 +1,63 @@
+//! Shares that come by a repair, and how many repairs a party gets.
+
+use crate::*;
+use tidewater_protocol::Offence;
+
+const CHEAT: Party = 3;
+const VICTIM: Party = 1;
+
+/// The victim holds its complaint until other books have passed its check, and is repaired first.
+#[test]
+fn a_cheat_that_files_long_before_the_others_is_convicted_and_halts_nobody() -> Outcome {
+    for how in [How::BadDispersal, How::PoisonedInput] {
+        for loses_disk in [false, true] {
+            let mut scenario = with_liars(long_night(7, SUMS, 400), set([CHEAT]), how);
+            scenario.victim = Some(VICTIM);
+            for bank in (everyone(7) - set([CHEAT])).iter() {
+                scenario.nights[0].banks[bank].books[0].0 = seconds(200);
+            }
+            let mut world = World::new(scenario);
+            world.run_until(|world| {
+                world.session(0).is_some_and(|it| it.repair_of(VICTIM).is_some())
+            })?;
+            world.run_for(seconds(20))?;
+            assert!(world.has_lied(CHEAT) && world.ledger().record.convicts.is_empty(), "{how}");
+            if loses_disk {
+                world.play(replace(VICTIM, Loss::Empty))?;
+            }
+            world.finish()?;
+            assert_eq!(world.halted(VICTIM), None, "{how}");
+            assert!(world.accused().contains(&(CHEAT, Offence::BadDealing)), "{how}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn banks_that_lose_their_disks_in_turn_catch_up_in_several_open_nights() -> Outcome {
+    let mut scenario = Scenario::calm(4, 1, &[SUMS; 4]);
+    for night in &mut scenario.nights {
+        night.follows = false;
+        night.cutoff = Cutoff::At(900);
+    }
+    let mut world = World::new(scenario);
+    let all = || (0..4).flat_map(|bank| (0..4).map(move |night| (bank, night)));
+    world.run_until(|world| all().all(|(bank, night)| world.receipted(bank, night).is_some()))?;
+    for bank in 0..4 {
+        world.play(replace(bank, Loss::Empty).into_iter().chain([Step::Wait(seconds(120))]))?;
+        assert!(world.status(bank).unwrap().caught_up, "bank {bank}");
+    }
+    world.finish().map(drop)
+}
+
+/// A known issue: nobody can tell a fifth loss in one night from a liar's needless request.
+#[test]
+#[should_panic(expected = "loss 5 is not made good")]
+fn a_bank_catches_up_however_often_it_loses_its_disk_in_one_night() {
+    let mut world = World::new(long_night(4, SUMS, 900));
+    await_receipts(&mut world, everyone(4)).unwrap();
+    for loss in 1..=5 {
+        world.play(replace(0, Loss::Empty).into_iter().chain([Step::Wait(seconds(120))])).unwrap();
+        assert!(world.status(0).unwrap().caught_up, "loss {loss} is not made good");
+    }
+}
