@@ -20,6 +20,8 @@ pub struct Conditions {
     pub delay: Duration,
     /// A random extra of up to this much, drawn for each burst, so that bursts overtake each other.
     pub jitter: Duration,
+    /// Another, drawn for each packet.
+    pub packet_jitter: Duration,
     /// The chance that a packet is lost, independently of all others.
     pub loss_percent: f64,
     /// A bottleneck that all the node's links share. It drops what its queue cannot hold.
@@ -165,9 +167,15 @@ impl Imitation {
         through
     }
 
+    /// Whether each packet has a delay of its own, and so is a burst by itself.
+    pub fn scatters(&self) -> bool {
+        !self.conditions.packet_jitter.is_zero()
+    }
+
     /// When the burst of packets that just passed arrives.
     pub fn arrival(&mut self) -> Instant {
-        let jitter = self.conditions.jitter.mul_f64(self.rng.random());
+        let jitter = self.conditions.jitter.mul_f64(self.rng.random())
+            + self.conditions.packet_jitter.mul_f64(self.rng.random());
         self.uplink.0.max(self.now) + self.conditions.delay + jitter
     }
 }

@@ -104,6 +104,9 @@ impl Socket {
             batch.bytes.extend_from_slice(head);
             batch.bytes.extend_from_slice(body);
         }
+        if self.imitation.as_ref().is_some_and(Imitation::scatters) {
+            self.flush();
+        }
     }
 
     pub fn flush(&mut self) {

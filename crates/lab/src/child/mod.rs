@@ -99,6 +99,7 @@ impl Traffic {
 pub(crate) struct LinkState {
     pub delay_ms: f64,
     pub jitter_ms: f64,
+    pub packet_jitter_ms: f64,
     pub loss_percent: f64,
     pub mbit_s: Option<u32>,
     pub down_mbit_s: Option<u32>,
@@ -106,9 +107,19 @@ pub(crate) struct LinkState {
 }
 
 impl From<Link> for LinkState {
-    fn from(Link { delay_ms, jitter_ms, loss_percent, mbit_s, down_mbit_s, .. }: Link) -> Self {
+    fn from(
+        Link { delay_ms, jitter_ms, packet_jitter_ms, loss_percent, mbit_s, down_mbit_s, .. }: Link,
+    ) -> Self {
         let [mbit_s, down_mbit_s] = [mbit_s, down_mbit_s].map(|rate| rate.map(whole));
-        Self { delay_ms, jitter_ms, loss_percent, mbit_s, down_mbit_s, cut_off: false }
+        Self {
+            delay_ms,
+            jitter_ms,
+            packet_jitter_ms,
+            loss_percent,
+            mbit_s,
+            down_mbit_s,
+            cut_off: false,
+        }
     }
 }
 
@@ -119,9 +130,27 @@ pub(crate) fn whole(mbit_s: f64) -> u32 {
 
 impl From<LinkState> for Conditions {
     fn from(path: LinkState) -> Self {
-        let LinkState { delay_ms, jitter_ms, loss_percent, mbit_s, down_mbit_s, cut_off } = path;
-        let [delay, jitter] = [delay_ms, jitter_ms].map(|ms| Duration::from_secs_f64(ms / 1e3));
-        Self { delay, jitter, loss_percent, mbit_s, down_mbit_s, cut_off, queue: None }
+        let LinkState {
+            delay_ms,
+            jitter_ms,
+            packet_jitter_ms,
+            loss_percent,
+            mbit_s,
+            down_mbit_s,
+            cut_off,
+        } = path;
+        let [delay, jitter, packet_jitter] =
+            [delay_ms, jitter_ms, packet_jitter_ms].map(|ms| Duration::from_secs_f64(ms / 1e3));
+        Self {
+            delay,
+            jitter,
+            packet_jitter,
+            loss_percent,
+            mbit_s,
+            down_mbit_s,
+            cut_off,
+            queue: None,
+        }
     }
 }
 

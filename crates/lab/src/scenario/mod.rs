@@ -47,6 +47,7 @@ pub(crate) struct Link {
     pub bank: Party,
     pub delay_ms: f64,
     pub jitter_ms: f64,
+    pub packet_jitter_ms: f64,
     pub loss_percent: f64,
     pub mbit_s: Option<f64>,
     /// The rate of what it receives.

@@ -19,6 +19,7 @@ impl Scenario {
         ensure!(self.mtu.is_none_or(|mtu| mtu >= 1280), "mtu must be at least 1280");
         for link in &self.banks {
             within("delay_ms", link.delay_ms, 0.0, LONGEST_S * 1e3)?;
+            within("packet_jitter_ms", link.packet_jitter_ms, 0.0, LONGEST_S * 1e3)?;
             within("jitter_ms", link.jitter_ms, 0.0, LONGEST_S * 1e3)?;
             within("loss_percent", link.loss_percent, 0.0, 100.0)?;
             rate(link.mbit_s)?;

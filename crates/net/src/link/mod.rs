@@ -145,9 +145,10 @@ impl Link {
         self.arrears.least_rtt.unwrap_or_else(|| self.connection.min_rtt())
     }
 
-    /// The least round trip of late.
+    /// The least round trip of late, and what jitter can add to it each way.
     fn rtt(&self) -> Duration {
-        self.arrears.recent_rtt.get().unwrap_or_else(|| self.connection.min_rtt())
+        let least = self.arrears.recent_rtt.get().unwrap_or_else(|| self.connection.min_rtt());
+        least + self.flow.gauge.disorder + self.repairs.progress().disorder
     }
 
     /// Takes a frame that came at `at`, and gives the packets that it brings or lets go on.

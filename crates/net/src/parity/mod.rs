@@ -9,6 +9,7 @@
 //! which only someone who sees the link's traffic knows, and can at worst lose packets.
 
 mod code;
+mod disorder;
 mod field;
 mod frame;
 mod packing;
@@ -18,6 +19,7 @@ mod sequencer;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use disorder::MAX_DISORDER;
 pub(crate) use frame::{FIELDS, Frame, MAX_FRAME};
 pub(crate) use packing::{MAX_PACKET, RECORD, whole_packets};
 pub(crate) use receiver::{Receiver, Reception};

@@ -2,7 +2,8 @@
 
 use super::{
     code::{MAX_PARITIES, MAX_SOURCES, Sums},
-    frame::{FIELDS, Frame, FrameKind},
+    disorder::{Disorder, Position},
+    frame::{FIELDS, Frame, FrameKind, MAX_FRAME},
     packing::{Joiner, whole_packets},
     sequencer::Sequencer,
 };
@@ -13,8 +14,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// The oldest block is forgotten beyond this many, which bounds the memory.
-const MAX_BLOCKS: usize = 8;
+/// The oldest blocks are forgotten beyond this many, or beyond the memory of eight of the largest.
+const MAX_BLOCKS: usize = 128;
+const MAX_BLOCK_BYTES: usize = 8 * MAX_PARITIES * MAX_FRAME;
+/// The most loose frames that wait for sources which they have overtaken.
+const MAX_LOOSE: usize = 64;
 
 struct ArrivingBlock {
     serial: u32,
@@ -33,8 +37,10 @@ pub(crate) struct Reception {
     /// The sources that were let go or given up, and those of them that came by themselves.
     pub passed: u32,
     pub arrived: u32,
-    /// The serial number of the last source that came, and when it did.
+    /// The serial number of the furthest source that came, and when it did.
     pub newest: Option<(u32, Instant)>,
+    /// How long frames overtake each other by.
+    pub disorder: Duration,
     /// The longest probe since this was last taken.
     pub longest_probe: usize,
 }
@@ -45,7 +51,9 @@ pub(crate) struct Receiver {
     sequencer: Sequencer,
     joiner: Joiner,
     newest: Option<(u32, Instant)>,
-    last_lone: Option<u32>,
+    disorder: Disorder,
+    /// Each with the serial number of the first source that was sent after it.
+    loose: Vec<(u32, Box<[u8]>)>,
     longest_probe: usize,
 }
 
@@ -65,23 +73,49 @@ impl Receiver {
         out: &mut Vec<BytesMut>,
     ) {
         self.sequencer.expect(now, frame.serial);
-        let serial = |index: usize| frame.serial.wrapping_add(index as u32);
+        self.measure(at, frame);
+        self.add(now, frame, shard, out);
+        self.release_loose(out);
+    }
 
+    fn measure(&mut self, at: Instant, frame: Frame) {
+        let source = |index: u8| frame.serial.wrapping_add(index.into());
+        let (position, source) = match frame.kind {
+            FrameKind::Loose | FrameKind::Probe => return,
+            FrameKind::Lone { copy: true } => (Position::after_source(source(0)), Some(source(0))),
+            FrameKind::Lone { copy: false } => (Position::of_source(source(0)), Some(source(0))),
+            FrameKind::Source { index, .. } => {
+                (Position::of_source(source(index)), Some(source(index)))
+            }
+            FrameKind::Parity { sources, .. } => {
+                (Position::after_source(source(sources - 1)), None)
+            }
+        };
+        // A frame that leads has met the least jitter, so its delay tells most of the queue.
+        if self.disorder.see(at, position)
+            && let Some(serial) = source
+            && self.newest.is_none_or(|(newest, _)| newest != serial)
+        {
+            self.newest = Some((serial, at));
+        }
+        self.sequencer.disorder = self.disorder.get();
+    }
+
+    fn add(&mut self, now: Instant, frame: Frame, shard: &[u8], out: &mut Vec<BytesMut>) {
+        let serial = |index: usize| frame.serial.wrapping_add(index as u32);
         let mut join = |serial, shard: &[u8]| self.joiner.take(serial, shard, out);
         let block = match frame.kind {
+            // If it went ahead of sources that are only late, QUIC would take those for lost.
+            FrameKind::Loose if !self.disorder.get().is_zero() && self.loose.len() < MAX_LOOSE => {
+                return self.loose.push((frame.serial, shard.into()));
+            }
             FrameKind::Loose => return out.extend(whole_packets(shard)),
             FrameKind::Probe => {
                 self.longest_probe = self.longest_probe.max(FIELDS + shard.len());
                 return;
             }
             FrameKind::Lone { copy } => {
-                // Copies follow their source at once, so only the last serial number is kept.
-                if self.last_lone != Some(frame.serial) {
-                    self.last_lone = Some(frame.serial);
-                    self.newest = Some((frame.serial, at));
-                    self.sequencer.take(frame.serial, shard, !copy, &mut join);
-                }
-                return;
+                return self.sequencer.take(now, frame.serial, shard, !copy, &mut join);
             }
             FrameKind::Source { rows, index } => {
                 let block = find_or_add(&mut self.blocks, frame.serial, rows);
@@ -89,8 +123,7 @@ impl Receiver {
                     return;
                 }
                 block.add_source(index.into(), shard);
-                self.newest = Some((serial(index.into()), at));
-                self.sequencer.take(serial(index.into()), shard, true, &mut join);
+                self.sequencer.take(now, serial(index.into()), shard, true, &mut join);
                 block
             }
             FrameKind::Parity { rows, row, sources } => {
@@ -103,7 +136,14 @@ impl Receiver {
                 block
             }
         };
-        block.repair(|index, shard| self.sequencer.take(serial(index), shard, false, &mut join));
+        block.repair(|index, shard| {
+            self.sequencer.take(now, serial(index), shard, false, &mut join)
+        });
+    }
+
+    fn release_loose(&mut self, out: &mut Vec<BytesMut>) {
+        let is_due = |(next, _): &mut (u32, _)| self.sequencer.is_past(next.wrapping_sub(1));
+        self.loose.extract_if(.., is_due).for_each(|(_, shard)| out.extend(whole_packets(&shard)));
     }
 
     /// When missing sources are due to be given up.
@@ -114,12 +154,19 @@ impl Receiver {
     /// Gives the packets that have waited long enough.
     pub fn expire(&mut self, now: Instant, out: &mut Vec<BytesMut>) {
         self.sequencer.expire(now, &mut |serial, shard| self.joiner.take(serial, shard, out));
+        self.release_loose(out);
     }
 
     pub fn progress(&self) -> Reception {
         let passed = self.sequencer.passed;
         let arrived = self.sequencer.arrived;
-        Reception { passed, arrived, newest: self.newest, longest_probe: self.longest_probe }
+        Reception {
+            passed,
+            arrived,
+            newest: self.newest,
+            disorder: self.disorder.get(),
+            longest_probe: self.longest_probe,
+        }
     }
 
     /// The progress for a report, after which probes count afresh.
@@ -130,7 +177,13 @@ impl Receiver {
 
 fn find_or_add(blocks: &mut VecDeque<ArrivingBlock>, serial: u32, rows: u8) -> &mut ArrivingBlock {
     let position = blocks.iter().position(|block| block.serial == serial).unwrap_or_else(|| {
-        blocks.truncate(MAX_BLOCKS - 1);
+        // The blocks that are kept may yet grow to their full size.
+        let mut bytes = 0;
+        let fits = |block: &&ArrivingBlock| {
+            bytes += block.sums.rows() * MAX_FRAME;
+            bytes <= MAX_BLOCK_BYTES
+        };
+        blocks.truncate(blocks.iter().take(MAX_BLOCKS - 1).take_while(fits).count());
         blocks.push_front(ArrivingBlock {
             serial,
             sums: Sums::new(rows.into()),

@@ -5,7 +5,7 @@ use super::{
     *,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 const PLAN: BurstPlan = BurstPlan {
     guard: Guard::Parity,
@@ -178,4 +178,41 @@ fn forged_frames_cause_no_panic_and_no_overlong_packet() {
     let packets = receive(&mut Receiver::default(), &(0..50_000).map(forge).collect::<Vec<_>>());
     assert!(packets[0].len() > 1000);
     assert!(packets.concat().iter().all(|packet| packet.len() <= MAX_PACKET));
+}
+
+/// Sends a packet of `len` bytes every 5 ms. Each frame takes up to `jitter` longer, or is lost.
+/// Returns the share of sources that were counted lost, having checked that all came out in order.
+fn counted_loss(len: usize, jitter: Duration, loss: f64) -> f64 {
+    let mut rng = StdRng::seed_from_u64(9);
+    let start = Instant::now();
+    let packets: Vec<_> = (0..2000).map(|_| random_bytes(&mut rng, len)).collect();
+    let mut sender = Sender::default();
+    let mut arrivals = Vec::new();
+    for (packet, sent) in packets.chunks(1).zip((0..).map(|at| Duration::from_millis(5 * at))) {
+        for frame in frames(&mut sender, packet, BurstPlan { guard: Guard::Urgent, ..PLAN }) {
+            let at = start + sent + jitter.mul_f64(rng.random());
+            arrivals.extend((!rng.random_bool(loss)).then_some((at, frame)));
+        }
+    }
+    arrivals.sort_by_key(|(at, _)| *at);
+    let mut receiver = Receiver::default();
+    let mut out = Vec::new();
+    for (at, frame) in &arrivals {
+        receiver.expire(*at, &mut out);
+        let (frame, shard) = Frame::parse(frame).unwrap();
+        receiver.take(*at, *at, frame, shard, &mut out);
+    }
+    assert!(out.into_iter().map(Vec::from).eq(packets), "packets are lost or out of order");
+    let Reception { passed, arrived, .. } = receiver.progress();
+    1.0 - f64::from(arrived) / f64::from(passed)
+}
+
+#[test]
+fn jitter_is_not_counted_as_loss_and_hides_none() {
+    for (len, jitter_ms) in [(100, 2), (100, 350), (6000, 50), (6000, 350)] {
+        let jitter = Duration::from_millis(jitter_ms);
+        assert_eq!(counted_loss(len, jitter, 0.0), 0.0, "{len} bytes, {jitter:?}");
+        let counted = counted_loss(len, jitter, 0.01);
+        assert!((0.005..0.015).contains(&counted), "{len} bytes, {jitter:?}: {counted}");
+    }
 }

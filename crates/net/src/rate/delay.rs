@@ -28,6 +28,11 @@ impl Delay {
         before.is_some_and(|before| before - least > SOME_QUEUE.as_micros() as i64 / 2)
     }
 
+    /// The least that a delay would be on a path without this much jitter.
+    pub fn without_jitter(&self, delay: i64, jitter: Duration) -> i64 {
+        (delay - jitter.as_micros() as i64).max(self.least.get().unwrap_or(delay))
+    }
+
     /// Takes a delay that the path alone caused.
     pub fn read(&mut self, now: Instant, delay: i64) {
         let least = self.least.add(now, delay);

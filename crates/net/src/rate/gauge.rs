@@ -6,7 +6,7 @@ use super::{
     serial::after,
     tally::{STANDING_QUEUE, Sample},
 };
-use crate::{lateness::Lateness, pacer::Spent};
+use crate::{lateness::Lateness, pacer::Spent, parity::MAX_DISORDER};
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
@@ -73,6 +73,8 @@ pub(crate) struct Gauge {
     may_excuse: bool,
     tried_at: Option<Instant>,
     delay: Delay,
+    /// How long our frames overtake each other by, as the peer says.
+    pub disorder: Duration,
     /// While no queue stood, and while one did.
     calm: Loss,
     queued: Loss,
@@ -88,6 +90,7 @@ impl Gauge {
             reached: 0,
             excused: 0,
             delay: Delay::default(),
+            disorder: Duration::ZERO,
             calm: Loss::default(),
             queued: Loss::default(),
             may_excuse: true,
@@ -155,6 +158,7 @@ impl Gauge {
         if frames > after(next, first) {
             return None;
         }
+        self.disorder = Duration::from_micros(report.disorder.into()).min(MAX_DISORDER);
         let was_late = self.overdue(now, round_trip) > OUTAGE;
         let newest =
             report.newest.filter(|&(serial, _)| serial.wrapping_sub(first) < after(next, first));
@@ -222,6 +226,7 @@ impl Gauge {
         if lateness.covers(sent) {
             return None;
         }
+        let delay = self.delay.without_jitter(delay, self.disorder);
         self.delay.read(now, delay);
         Some(delay)
     }

@@ -22,8 +22,10 @@ pub(crate) struct Report {
     /// The sources that were let go or given up, and those of them that came by themselves.
     pub passed: u32,
     pub arrived: u32,
-    /// The last source that came, and when, in microseconds on the receiver's clock.
+    /// The furthest source that came, and when, in microseconds on the receiver's clock.
     pub newest: Option<(u32, u64)>,
+    /// The microseconds by which frames have lately overtaken each other.
+    pub disorder: u32,
     pub longest_probe: u16,
     /// The bytes a second at which the reporter may send on this link.
     pub rate: u64,
@@ -99,6 +101,7 @@ impl Reporter {
             passed: progress.passed,
             arrived: progress.arrived,
             newest: progress.newest.map(|(serial, at)| (serial, micros(at))),
+            disorder: progress.disorder.as_micros() as u32,
             longest_probe: progress.longest_probe as u16,
             rate: rate as u64,
             intake: 0,

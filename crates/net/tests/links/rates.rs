@@ -1,11 +1,11 @@
 //! Nodes find narrow uplinks and downlinks by themselves, and keep urgent messages prompt on them.
 
-use crate::cluster::{Cluster, Node, eventually, pattern, wan};
+use crate::cluster::{Cluster, Node, eventually, pattern, start, wan};
 use std::{
     thread::sleep,
     time::{Duration, Instant},
 };
-use tidewater_net::{Conditions, Event, Lane};
+use tidewater_net::{Conditions, Config, Event, Lane};
 
 const N: usize = 7;
 
@@ -117,4 +117,40 @@ fn heavy_random_loss_is_not_taken_for_a_narrow_uplink() {
     saturate(&nodes, &flows, 4);
     let mbit_s = saturate(&nodes, &flows, 2);
     assert!(mbit_s > 50.0, "{mbit_s} Mbit/s");
+}
+
+/// Four nodes of 20 Mbit/s, on paths whose delay is drawn for each packet.
+fn jittery(delay_ms: u64, packet_jitter_ms: u64, loss_percent: f64) -> Vec<Node> {
+    let cluster = Cluster::new();
+    let packet_jitter = Duration::from_millis(packet_jitter_ms);
+    let conditions = Conditions { packet_jitter, ..wan(delay_ms, loss_percent) };
+    let config = |party| Config { mbit_s: 20, ..cluster.config(party) };
+    let nodes: Vec<_> =
+        (0..4).map(|party| start(cluster.member(party), config(party), conditions)).collect();
+    for node in &nodes {
+        eventually("its links", || node.network.peers().iter().filter(|it| it.up).count() == 3);
+    }
+    nodes
+}
+
+#[test]
+fn copies_that_overtake_small_messages_are_no_loss() {
+    let nodes = jittery(25, 2, 0.0);
+    for _ in 0..300 {
+        (1..4).for_each(|to| nodes[0].send(to, Lane::Log, pattern(100)));
+        sleep(Duration::from_millis(10));
+    }
+    let budget = nodes[0].network.uplink_mbit_s();
+    assert!(budget > 10.0, "{budget} Mbit/s");
+}
+
+#[test]
+fn jitter_of_each_packet_is_not_taken_for_a_narrow_uplink() {
+    let nodes = jittery(50, 350, 1.0);
+    let flows = [(0, 1), (0, 2), (0, 3)];
+    saturate(&nodes, &flows, 8);
+    let mbit_s = saturate(&nodes, &flows, 4);
+    let budget = nodes[0].network.uplink_mbit_s();
+    println!("{mbit_s:.1} Mbit/s arrive, of a budget of {budget:.1}");
+    assert!(mbit_s > 6.0, "{mbit_s} Mbit/s of {budget}");
 }
