@@ -83,11 +83,12 @@ impl Horizons {
         holders - self.silent
     }
 
-    /// Whether a result that has no holder is gone, and not just out of this party's reach: all these
-    /// peers have discarded it, or more than t and so an honest one.
+    /// Whether a result that has no holder is gone, and not just out of this party's reach: an honest
+    /// peer has discarded it, or all of these have but for some that may be dead.
     pub fn is_gone(&self, cx: &Cx, place: Place, peers: PartySet) -> bool {
-        let discarders = self.discarders(place);
-        peers.is_subset(discarders) || discarders.len() > cx.committee.t()
+        let (discarders, t) = (self.discarders(place), cx.committee.t());
+        let may_be_dead = if discarders.is_empty() { 0 } else { t };
+        discarders.len() > t || (peers - discarders).len() <= may_be_dead
     }
 
     /// A result has arrived, or has been passed over.

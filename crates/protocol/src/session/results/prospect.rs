@@ -1,7 +1,8 @@
 //! Whether newer results should wait for the next one of an earlier roster.
 //!
-//! Its members may have left, or have lost their disks, so the wait must end. But it must not end
-//! because a link is slow: results would then be delivered out of order.
+//! While 2t+1 of its members remain, one of them will serve it. After several changes of roster too
+//! many may have left, and then the wait must end. But it must not end because a link is slow:
+//! results would then be delivered out of order.
 
 use crate::{
     Verdict,

@@ -18,10 +18,12 @@ struct Absentee {
 }
 
 impl Absentee {
-    fn new() -> Self {
+    /// So many of the earlier roster's members remain, this party among them.
+    fn new(remaining: usize) -> Self {
         let bench = Bench::open(0);
         let mut station = Station::new(&bench, 0);
-        let cards = bench.members[0].roster.cards().to_vec();
+        let mut cards = bench.members[0].roster.cards().to_vec();
+        cards[remaining..].iter_mut().for_each(|card| card.name += "-gone");
         let roster = Arc::new(Roster::new("earlier", None, cards).unwrap());
         let first = Place { roster: roster.id(), sequence: 0 };
         let term = Term { roster, me: 0, secrets: None, last: Some(Digest([7; 32])), unpad: None };
@@ -47,18 +49,24 @@ impl Absentee {
 
 #[test]
 fn newer_results_wait_while_an_honest_member_may_have_an_older_one() {
-    let mut absentee = Absentee::new();
+    let mut absentee = Absentee::new(5);
     assert!(absentee.holds_back_at(0));
     absentee.hear_that_they_lack_it(1..4);
-    assert!(absentee.holds_back_at(1000));
-    absentee.hear_that_they_lack_it(4..5);
+    assert!(absentee.holds_back_at(1) && absentee.holds_back_at(1_000_000));
+}
+
+#[test]
+fn the_wait_for_an_older_result_ends_if_too_few_members_remain() {
+    let mut absentee = Absentee::new(4);
+    assert!(absentee.holds_back_at(0) && absentee.holds_back_at(1000));
+    absentee.hear_that_they_lack_it(1..2);
     assert!(!absentee.holds_back_at(1001), "the other two may be dead");
     assert_eq!(absentee.results.awaited(), [absentee.first.roster]);
 }
 
 #[test]
 fn a_roster_is_given_up_at_once_when_every_member_lacks_its_results() {
-    let mut absentee = Absentee::new();
+    let mut absentee = Absentee::new(7);
     assert!(absentee.holds_back_at(0));
     absentee.hear_that_they_lack_it(1..7);
     assert!(!absentee.holds_back_at(0) && absentee.results.awaited().is_empty());
