@@ -220,11 +220,9 @@ impl FileJudge<'_> {
         let proof: Option<PrivateProof> =
             if self.partial { None } else { read_if_there(folder, PRIVATE)? };
         if let Some(proof) = &proof {
-            // It names the roster that served when it was saved, and the bank's key may be the same.
-            let verdict = &evidence.certificate.statement;
-            let holds = proof.holds(roster, verdict)
-                || proof.roster != roster.id() && proof.holds(self.trusted(proof.roster)?, verdict);
-            if !holds {
+            let signers =
+                if proof.roster == roster.id() { roster } else { self.trusted(proof.roster)? };
+            if !proof.holds(signers, &evidence.certificate.statement) {
                 return Err(self.unsound(&format!("the signature in {PRIVATE} is wrong")));
             }
             files.checked.push(PRIVATE.into());

@@ -53,7 +53,8 @@ impl Verify {
         };
         let earlier = terms.iter().flat_map(|term| term.roster.roster());
         let rosters: Vec<_> = earlier.chain([trusted]).collect();
-        let successions = terms.iter().filter_map(|term| term.succession.as_ref());
+        // Nothing vouches for a succession into the first term.
+        let successions = terms.iter().skip(1).filter_map(|term| term.succession.as_ref());
         let ends: Vec<_> = successions.map(|signed| signed.statement.last).collect();
         let judge =
             |path| FileJudge { rosters: &rosters, ends: &ends, path, partial: self.certified_only };

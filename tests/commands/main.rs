@@ -184,8 +184,6 @@ fn private_tables_are_kept_private_and_are_verified() {
     let verify = "verify out --roster roster.json";
     assert!(desk.ok(verify).contains("own.csv matches a's own statement"));
     let mut proof: Value = serde_json::from_str(&desk.read("out/private.json")).unwrap();
-    // As if it was saved under a later roster, in which the bank has the same key.
-    proof["roster"] = "11".repeat(32).into();
     proof["pads"]["seed"] = "00".repeat(32).into();
     desk.write("out/private.json", &proof.to_string());
     assert_eq!(desk.json(verify)["vouched"], json!(["own.csv"]));

@@ -14,6 +14,7 @@ use axum::{
 };
 use serde::Deserialize;
 use std::sync::Arc;
+use tidewater_base::Identity;
 use tidewater_protocol::archive::OPENINGS;
 use tidewater_tables::{to_json, to_json_columns};
 use utoipa::IntoParams;
@@ -184,12 +185,12 @@ pub(super) async fn private(
         let input = loaded.me.and_then(|me| *verdict.inputs.get(me)?);
         let opening = hub.transact(|disk| OPENINGS.salvage(disk, &input?))?;
         let view = hub.view();
-        Ok(json(&PrivateProof::sign(
-            &view.service()?.identity,
-            verdict,
-            digests.collect(),
-            opening,
-        )))
+        let present = &view.service()?.identity;
+        // Under the result's own roster if the key is still that, so that it alone verifies both.
+        let roster = loaded.roster.roster().ok().map(Arc::new);
+        let then = roster.and_then(|roster| Identity::new(roster, present.secrets.clone()));
+        let signer = then.as_ref().unwrap_or(present);
+        Ok(json(&PrivateProof::sign(signer, verdict, digests.collect(), opening)))
     })
     .await
 }

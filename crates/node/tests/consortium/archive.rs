@@ -184,7 +184,13 @@ fn private_tables_are_refused_without_the_key_of_their_day_and_come_back_with_it
     let keys = consortium.banks[0].folder.path().join("keys");
     let backup = consortium.root.path().join("old-keys");
     copy_folder(&keys, &backup);
+    let first = consortium.roster.clone();
     consortium.rotate(0);
+    // Another bank's key is the same, so the night's own roster still verifies its proof.
+    let other = consortium.banks[1].client();
+    let verdict = other.evidence("monday").unwrap().certificate.statement;
+    assert!(other.private_proof("monday").unwrap().holds(&first, &verdict));
+
     let bank = &mut consortium.banks[0];
     eventually("the old key's erasure", || fs::read_dir(&keys).unwrap().count() == 1);
     bank.stop();
