@@ -3,7 +3,7 @@
 use super::{Folder, private_folder};
 use crate::{
     Error,
-    api::FORMAT,
+    api::{FORMAT, Term},
     files::{self, Versioned},
     secrets::{self, KEY_PREFIX, parse_key, read_secret},
 };
@@ -22,9 +22,9 @@ impl Folder {
     /// With a `key_command`, the new key is the last that it prints, and no key is written.
     pub fn new_key(&self, name: &str, address: &str) -> Result<Card, Error> {
         let secrets = match self.fetch_keys()?.pop() {
-            Some(last) if self.is_newest(&last) => {
-                let cause = "the last key that its key_command prints is already on the bank's \
-                             card. Have it print a new one after that";
+            Some(last) if self.is_newest(&last) || self.has_served(&last)? => {
+                let cause = "the last key that its key_command prints is on the bank's card, or \
+                             has served before. Have it print a new one after that";
                 return Err(Error::file(self.config_path(), cause));
             }
             Some(last) => last,
@@ -45,21 +45,23 @@ impl Folder {
 
     /// This bank's place in a roster, if one of its keys has one.
     pub fn identity_in(&self, roster: Arc<Roster>) -> Result<Option<Identity>, Error> {
-        let mut keys = self.keys()?.into_iter();
-        Ok(keys.find_map(|secrets| Identity::new(roster.clone(), secrets)))
-    }
-
-    /// The keys in `keys/`, and those that `key_command` prints.
-    fn keys(&self) -> Result<Vec<Secrets>, Error> {
         let mut keys: Vec<_> = self.key_files()?.into_iter().map(|(_, key)| key).collect();
-        // The command runs again only after a rotation, so a running node outlasts its secret store.
         let mut fetched = self.fetched.0.lock().expect("the lock is not poisoned");
-        let has_newest = keys.iter().chain(fetched.iter().flatten()).any(|key| self.is_newest(key));
-        if fetched.is_none() || !has_newest {
-            *fetched = Some(self.fetch_keys()?);
-        }
         keys.extend(fetched.iter().flatten().cloned());
-        Ok(keys)
+        let place = |keys: &[Secrets]| {
+            keys.iter().find_map(|secrets| Identity::new(roster.clone(), secrets.clone()))
+        };
+        // The command runs again only for a rotation's key, so a running node outlasts its store.
+        let may_need_newest = || {
+            let is_this = |term: &Term| term.roster.roster().is_ok_and(|it| it.id() == roster.id());
+            place(&keys).is_none()
+                && !keys.iter().any(|key| self.is_newest(key))
+                && !self.history().is_ok_and(|terms| terms.iter().any(is_this))
+        };
+        if fetched.is_none() || may_need_newest() {
+            keys.extend(fetched.insert(self.fetch_keys()?).iter().cloned());
+        }
+        Ok(place(&keys))
     }
 
     /// The keys in `keys/`, each with its file.
@@ -77,6 +79,13 @@ impl Folder {
             }
         }
         Ok(keys)
+    }
+
+    /// Whether this key is in a roster that the node has known.
+    fn has_served(&self, secrets: &Secrets) -> Result<bool, Error> {
+        let key = secrets.card("", "").signing_key;
+        let mut cards = self.history()?.into_iter().flat_map(|term| term.roster.members);
+        Ok(cards.any(|card| card.signing_key == key))
     }
 
     /// Whether this is the key of `card.json`.

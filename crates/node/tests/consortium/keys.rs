@@ -56,6 +56,17 @@ fn a_key_that_a_command_fetches_serves_rotates_and_is_never_in_the_folder() {
     eventually("the handover", || consortium.running().all(serves));
     consortium.running().for_each(Bank::ready);
     consortium.night(&clearing("tuesday", CATALOGUE), "acme-fx,1\n");
+
+    // The retired key is not made the next one.
+    fs::write(&store, [&*new, &old].concat()).unwrap();
+    let retired = operator.new_key(&card.name, &card.address).unwrap_err().to_string();
+    assert!(retired.contains("has served before"), "{retired}");
+    // Nor does a rotation that is still to come make the node need its store.
+    fs::write(&store, format!("{new}tidewater-secret-key-1-{}\n", "5b".repeat(32))).unwrap();
+    operator.new_key(&card.name, &card.address).unwrap();
+    fs::remove_file(&store).unwrap();
+    consortium.roster = next;
+    consortium.rotate(1);
     consortium.banks[0].stop();
     for path in paths_under(folder.path()) {
         let text = String::from_utf8_lossy(&fs::read(&path).unwrap_or_default()).into_owned();
