@@ -60,6 +60,7 @@ impl Cluster {
             let conditions = Conditions {
                 delay: Duration::from_secs_f64((settings["near"] + spread) / 1e3),
                 jitter: Duration::from_secs_f64(settings["jitter"] / 1e3),
+                packet_jitter: Duration::from_secs_f64(settings["packet_jitter"] / 1e3),
                 loss_percent: settings["loss"],
                 mbit_s: Some(settings["mbit"] as u32),
                 down_mbit_s: Some(settings["down"] as u32)

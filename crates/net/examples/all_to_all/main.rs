@@ -14,12 +14,13 @@ use std::{collections::BTreeMap, env, process::ExitCode};
 static ALLOCATOR: tidewater_memory::Allocator = tidewater_memory::Allocator;
 
 /// Each setting, its default and its meaning.
-const DEFAULTS: [(&str, f64, &str); 19] = [
+const DEFAULTS: [(&str, f64, &str); 20] = [
     ("n", 16.0, "members"),
     ("dead", 0.0, "members that never start"),
     ("near", 50.0, "the first sender's one-way delay in ms"),
     ("far", 400.0, "the last sender's one-way delay in ms"),
     ("jitter", 0.0, "ms"),
+    ("packet_jitter", 0.0, "ms, drawn for each packet"),
     ("loss", 1.0, "percent"),
     ("mbit", 1000.0, "each node's real rate"),
     ("down", 0.0, "the first node's downlink in Mbit/s, if it is limited"),
