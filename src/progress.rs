@@ -84,7 +84,10 @@ fn describe_status(status: &Status) -> String {
             "Scheduled",
             format!("{}, cut-off {}{remarks}", next.name, utc(next.cutoff_unix_s)),
         ));
-        facts.extend(next.missing.iter().map(|night| ("No result", describe_missing(night))));
+        let ended = next.ended.iter().map(|night| format!("{}, as {}", night.name, night.cause));
+        facts.extend(
+            ended.chain(next.missing.iter().map(describe_missing)).map(|own| ("No result", own)),
+        );
     }
     facts.extend(status.last_result.iter().map(|last| {
         let own = status.last_contribution.map(|own| format!("; this bank: {}", word(own)));

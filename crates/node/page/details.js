@@ -39,6 +39,11 @@ export function bookOf(name, isDelivered) {
   return detail(`${sessionPath(name)}/book`, isSettled, BOOK_MS);
 }
 
+export function whyUnknown(error) {
+  if (!error) return "asking the node";
+  return error.code === "forbidden" ? "this token may not ask which" : `the node cannot say which: ${error.message}`;
+}
+
 // The sessions that this tab saw open, and that are gone without a result.
 export function cancelled({ sessions }) {
   const running = sessions.filter(({ phase }) => phase !== "approving").map(({ name }) => name);

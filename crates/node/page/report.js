@@ -17,6 +17,8 @@ let known = 0;
 let newest = null;
 let offset = 0;
 let matching = 0;
+// The night and filters that those two are of.
+let drawnFor;
 // Answers to earlier asks are dropped.
 let newestAsk = 0;
 let typing;
@@ -58,14 +60,17 @@ function drawOnly(message) {
   byId("paging").hidden = true;
 }
 
-async function load(from) {
+async function load(wanted) {
   const mine = ++newestAsk;
+  // A place in other rows means nothing in these.
+  const selection = JSON.stringify([path(""), filters(), pageRows()]);
+  const from = selection === drawnFor ? wanted : 0;
   byId("findings").ariaBusy = "true";
   try {
     const query = new URLSearchParams({ ...filters(), offset: from, limit: pageRows() });
     const report = await ask(`${path("")}?${query}`);
     if (mine !== newestAsk) return;
-    offset = from;
+    [offset, drawnFor] = [from, selection];
     draw(report);
   } catch (error) {
     if (mine !== newestAsk) return;
@@ -141,7 +146,7 @@ export async function followResults(total) {
   const shown = byId("night").value;
   const wanted = offset > 0 ? shown : remembered().night;
   const night = results.some(({ name }) => name === wanted) ? wanted : found;
-  if (shown && found !== newest && night !== found) {
+  if (found !== newest && night !== found) {
     fill("newer-night", [`A newer night has a report: ${found}.`]);
     byId("newer").hidden = false;
   }

@@ -27,8 +27,10 @@ export function tile(label, figure, tone, note) {
   return make("div.card", make("p.faint", label), make(`p.figure.${tone}`, figure), make("p.faint", note));
 }
 
+// Rounded down, so that it never shows more time than there is.
 export function span(ms) {
   if (ms < 1000) return `${ms.toFixed(ms < 10 ? 1 : 0)} ms`;
-  if (ms < 120_000) return `${Math.round(ms / 1000)} s`;
-  return ms < 7_200_000 ? `${Math.round(ms / 60_000)} min` : `${Math.round(ms / 3_600_000)} h`;
+  if (ms < 120_000) return `${Math.floor(ms / 1000)} s`;
+  const minutes = Math.floor(ms / 60_000);
+  return minutes < 120 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
 }

@@ -1,6 +1,6 @@
 // Draws the node's status.
 
-import { bookOf, cancelled, overviewOf } from "./details.js";
+import { bookOf, cancelled, overviewOf, whyUnknown } from "./details.js";
 import { capital, count, fill, make, span, tile, utc } from "./shared.js";
 import { nights, tonightCard } from "./tonight.js";
 
@@ -52,6 +52,12 @@ function listed(names) {
 
 const down = ({ peers }) => peers.filter((peer) => !peer.up).map((peer) => peer.name);
 
+// The node knows those of its standing orders, and this tab any that it saw open.
+function endedNights(status) {
+  const known = status.orders.map(({ ended }) => ended).filter(Boolean);
+  return [...known, ...cancelled(status).filter(({ name }) => !known.some((night) => night.name === name))];
+}
+
 function notices(status) {
   const { stall, sessions, handover, margin, interrupted, damaged, liars, debtors, lacks } = status;
   const unsound = [...new Set([...down(status), ...liars.map((liar) => liar.bank)])];
@@ -67,7 +73,7 @@ function notices(status) {
       `Gave no true seed when spoilt stock was audited, perhaps for being down: ${listed(debtors)}.`),
     ...lacks.map(({ session, from, reason }) => make("p.notice.warn",
       `${session ? `For ${session}, this` : "This"} node lacks ${reason}.${from.length ? ` Dealt by ${listed(from)}.` : ""}`)),
-    ...cancelled(status).map(({ name, cause }) => make("p.notice.warn", `${name} has ended without a result: ${cause}.`)),
+    ...endedNights(status).map(({ name, cause }) => make("p.notice.warn", `${name} has ended without a result: ${cause}.`)),
     ...interrupted.map((name) => make("p.notice.warn",
       `The upgrade interrupted ${name}. Run it again with "tidewater approve NEW --from ${name}", or cancel it.`)),
     ...damaged.map((name) => make("p.notice.warn",
@@ -82,17 +88,20 @@ function notices(status) {
   ];
 }
 
-function lastNight({ last_result: last, last_contribution: own }) {
+function lastNight({ last_result: last, last_contribution: own, orders }) {
   const label = "This bank's last night";
+  const order = orders.find(({ prefix, ended }) => ended && (!last || last.name.startsWith(prefix)));
+  if (order) return tile(label, "No result", "bad", `${order.ended.name}: ${order.ended.cause}`);
   if (!last) return tile(label, "None yet", "plain");
   if (last.abandoned) return tile(label, "Abandoned", "bad", `${last.name} has no result`);
   if (!own) return tile(label, "Delivered", "plain", last.name);
   if (own !== "counted") return tile(label, "Not counted", "bad", last.name);
-  const { answer: book, isPending } = bookOf(last.name, true);
-  if (isPending) return tile(label, "Delivered", "plain", last.name);
-  if (book?.later) return tile(label, "Correction not counted", "bad", book.note);
-  const which = book?.counted ? `version ${book.counted.version}` : "a book";
-  return tile(label, "Counted", "good", `${which} in ${last.name}`);
+  const { answer: book, error } = bookOf(last.name, true);
+  // A correction may have come too late.
+  if (!book) return tile(label, "Some version counted", "plain", `in ${last.name}; ${whyUnknown(error)}`);
+  if (book.later?.state === "late" || (book.later && book.counted)) return tile(label, "Correction not counted", "bad", book.note);
+  if (!book.counted) return tile(label, "Some version counted", "warn", book.note);
+  return tile(label, "Counted", "good", `version ${book.counted.version} in ${last.name}`);
 }
 
 function tiles(status, isStale) {

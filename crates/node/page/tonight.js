@@ -1,6 +1,6 @@
 // This bank's part in each night that is coming or under way.
 
-import { bookOf } from "./details.js";
+import { bookOf, whyUnknown } from "./details.js";
 import { make, span, tile, utc } from "./shared.js";
 
 // With less time than this left, what this bank has yet to do is shown as a fault.
@@ -25,8 +25,9 @@ function urgency(night, { now_unix_ms }) {
   return isSealed(night) || isNear ? "bad" : "warn";
 }
 
-function approval(night, todo) {
+function approval(night, status, todo) {
   if (night.approved) return ["Approved", "good", night.phase === "approving" && "it awaits a quorum"];
+  if (night.filed.includes(status.bank)) return ["Not approved here", "warn", "so this node cannot correct the book"];
   if (night.phase !== "scheduled") return ["Not approved", todo, "so this bank cannot file"];
   if (night.error) return ["Not approved", "bad", "the standing order is held up"];
   return ["Scheduled", "plain", night.note ?? `from ${utc(night.approval_unix_s * 1000)}`];
@@ -34,20 +35,24 @@ function approval(night, todo) {
 
 // The tiles for the book and for its receipt.
 function filing(night, status, todo) {
-  const mayHaveBook = night.approved && night.phase !== "scheduled";
-  const book = mayHaveBook && bookOf(night.name, false).answer;
   const isAccepted = night.filed.includes(status.bank);
-  const { counted, later } = book || {};
-  const accepted = counted ? [`Version ${counted.version}`, "good", "a quorum has signed it"]
-    : book?.counts ? ["Not here", "warn", book.note] : ["Accepted", "good", "by a quorum"];
-  const receipt = isAccepted || counted ? accepted : ["None", todo, isSealed(night) && "this bank is not counted"];
+  const mayHaveBook = isAccepted || (night.approved && night.phase !== "scheduled");
+  const { answer: book, error } = mayHaveBook ? bookOf(night.name, false) : {};
+  // The status says only that some book is accepted. A correction may be pending, or have come too late.
+  if (isAccepted && !book) {
+    return [["Version unknown", "plain", whyUnknown(error)], ["For some version", "plain", "it may not be the latest"]];
+  }
+  const { counts, counted, later } = book || {};
+  const receipt = counted ? [`Version ${counted.version}`, "good", "a quorum has signed it"]
+    : counts ? ["Not here", "warn", book.note] : ["None", todo, isSealed(night) && "this bank is not counted"];
   if (later?.state === "dealing") {
     const awaited = counted ? [`Version ${counted.version} only`, todo, "the correction does not count yet"]
-      : ["Awaited", todo, "the book does not count yet"];
+      : ["Awaited", todo, counts ? "an earlier book counts meanwhile" : "the book does not count yet"];
     return [["Submitted", todo, `version ${later.version} is being dealt`], awaited];
   }
   if (later) return [["Too late", "bad", `version ${later.version} does not count`], receipt];
-  if (isAccepted || counted) return [["Filed", "good", !isSealed(night) && "it can still be corrected"], receipt];
+  if (counted) return [["Filed", "good", night.approved && !isSealed(night) && "it can still be corrected"], receipt];
+  if (counts) return [["An earlier one counts", "warn", "this node cannot show which"], receipt];
   // Without the right to ask, a book that is being dealt looks like none.
   return [[mayHaveBook && !book ? "None accepted" : "Not filed", todo], receipt];
 }
@@ -64,7 +69,7 @@ export function tonightCard(night, status) {
   const todo = urgency(night, status);
   const [book, receipt] = filing(night, status, todo);
   return make("article.night", make("h3", night.name), make("div.tiles",
-    tile("Terms", ...approval(night, todo)),
+    tile("Terms", ...approval(night, status, todo)),
     tile("This bank's book", ...book),
     tile("Receipt", ...receipt),
     tile("Cut-off", ...timeLeft(night, status))));

@@ -187,6 +187,18 @@ pub struct Scheduled {
     pub error: Option<String>,
     /// The order's first session since its last result, if that one's cut-off has passed.
     pub missing: Option<MissingNight>,
+    /// The order's latest session that was due and has ended without a result, unless a later one has one.
+    #[serde(default)]
+    pub ended: Option<EndedNight>,
+}
+
+/// A session of a standing order that will never have a result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EndedNight {
+    /// Its name.
+    pub name: String,
+    /// Why, such as that a quorum cancelled it.
+    pub cause: String,
 }
 
 /// A session of a standing order whose cut-off has passed, and that has no result yet.

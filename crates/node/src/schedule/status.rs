@@ -1,7 +1,7 @@
 //! What the status says of the standing orders.
 
 use crate::{
-    api::{MissingNight, Scheduled},
+    api::{EndedNight, MissingNight, Scheduled},
     hub::{View, unix_ms},
     standing::Standing,
 };
@@ -27,6 +27,18 @@ impl Standing {
         (cutoff_unix_s <= now_s).then_some(MissingNight { name, cutoff_unix_s })
     }
 
+    /// The latest night since this order's last result that was due, and has ended without one.
+    fn ended(&self, view: &View, next: &Scheduled, now_s: u64) -> Option<EndedNight> {
+        let last = self.results_before(view, &next.name).map(|result| &*result.name).max();
+        let is_due = |name: &str| self.named(name).is_some_and(|own| own.approval_unix_s <= now_s);
+        let names = view.engine.ended.keys().filter(|name| Some(name.as_str()) > last);
+        let (name, ending) = names
+            .filter(|name| is_due(name))
+            .filter_map(|name| Some((name, view.ending(name)?)))
+            .max_by_key(|(name, _)| *name)?;
+        Some(EndedNight { name: name.clone(), cause: ending.to_string() })
+    }
+
     fn absent_leader(&self, view: &View) -> Option<String> {
         let leader = self.timetable.follow.as_ref()?;
         let is_member = view.service.as_ref()?.banks().contains(leader);
@@ -49,6 +61,7 @@ impl View {
                 note: remark.note,
                 error: remark.error.or_else(|| order.absent_leader(self)),
                 missing: order.missing(self, &night, now_s),
+                ended: order.ended(self, &night, now_s),
                 ..night
             }
         };

@@ -91,6 +91,7 @@ impl<'a> Calendar<'a> {
                 note: None,
                 error: None,
                 missing: None,
+                ended: None,
             })
         });
         nights.filter(move |night| night.cutoff_unix_s > unix_s)

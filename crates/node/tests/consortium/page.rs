@@ -1,6 +1,6 @@
 //! The status page, in a real browser.
 
-use crate::{browser::Browser, filers::Market, harness::*};
+use crate::{browser::Browser, filers::Market, harness::*, orders::order};
 use serde_json::json;
 use std::{fs, time::Instant};
 use tidewater_lies::{Liar, Switch};
@@ -322,4 +322,168 @@ fn a_report_claims_nothing_unknown_and_fits_any_name_and_screen() {
 
     browser.visit(&consortium.banks[1], &consortium.banks[1].folder.token().unwrap());
     browser.shows("#summary", "positions in them are unknown");
+}
+
+fn token_with(bank: &Bank, rights: &[Right]) -> String {
+    let grant = Grant { name: "reader".into(), rights: rights.iter().copied().collect() };
+    bank.client().new_token(&grant).unwrap().token
+}
+
+/// Whether a part of the page has these words in green.
+fn is_green(browser: &Browser, part: &str, words: &str) -> bool {
+    let script = format!(
+        "return [...document.querySelectorAll('{part} .good')]
+            .some((own) => own.textContent.includes('{words}'))"
+    );
+    browser.script(&script) == true
+}
+
+/// The first bank has a receipt for `night`, and a correction that no quorum can accept.
+fn with_a_pending_correction() -> Consortium {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("night", CATALOGUE));
+    consortium.banks.iter().for_each(|bank| drop(bank.file("night", "bolt-fx,950\n")));
+    consortium.banks[1..].iter_mut().for_each(Bank::stop);
+    consortium.banks[0].client().submit_csv("night", &book("bolt-fx,1\n"), None).unwrap();
+    consortium
+}
+
+fn assert_tonight_is_unknown(browser: &Browser, why: &str) {
+    browser.shows("#tonight", why);
+    assert!(browser.text("#tonight").contains("Version unknown"));
+    assert!(!["Filed", "Accepted", "Version"].iter().any(|own| is_green(browser, "#tonight", own)));
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn a_correction_is_not_shown_as_accepted_by_a_node_that_cannot_tell() {
+    let mut consortium = with_a_pending_correction();
+    let bank = &mut consortium.banks[0];
+    bank.stop();
+    bank.start();
+    let browser = Browser::open();
+    browser.visit(bank, &bank.folder.token().unwrap());
+    assert_tonight_is_unknown(&browser, "the node cannot say which");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn a_token_without_rights_sees_no_correction_as_accepted_or_counted() {
+    let mut consortium = with_a_pending_correction();
+    let token = token_with(&consortium.banks[0], &[]);
+    let browser = Browser::open();
+    browser.visit(&consortium.banks[0], &token);
+    assert_tonight_is_unknown(&browser, "this token may not ask");
+
+    consortium.banks[0].stop();
+    consortium.banks[1..].iter_mut().for_each(Bank::start);
+    consortium.running().for_each(Bank::ready);
+    consortium.finish("night");
+    consortium.banks[0].start();
+    browser.visit(&consortium.banks[0], &token);
+    browser.shows("#tiles", "in night; this token may not ask");
+    assert!(!is_green(&browser, "#tiles", "ounted"));
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn a_reload_with_a_search_tells_of_a_newer_night() {
+    let consortium = Consortium::found(4);
+    consortium.night(&clearing("night-1", CATALOGUE), "bolt-fx,4321\n");
+    let browser = Browser::open();
+    browser.visit(&consortium.banks[0], &consortium.banks[0].folder.token().unwrap());
+    browser.shows("#findings", "4,321.00");
+    browser.act("#search", "value", "bolt");
+    consortium.night(&clearing("night-2", CATALOGUE), "bolt-fx,8765\n");
+    browser.post("refresh", json!({}));
+    browser.shows("#findings", "4,321.00");
+    assert_eq!(browser.script("return document.querySelector('#newer').hidden"), false);
+    browser.click("#show-newer");
+    browser.shows("#findings", "8,765.00");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn a_new_tab_tells_that_an_orders_last_night_was_cancelled() {
+    let consortium = Consortium::found(4);
+    consortium.night(&clearing("night-2020-01-01", CATALOGUE), "bolt-fx,3\n");
+    let request = order(tidewater_clock::unix().as_secs() + 590, CATALOGUE, None);
+    consortium.running().for_each(|bank| drop(bank.client().set_schedule(&request).unwrap()));
+    let bank = &consortium.banks[0];
+    let scheduled = || bank.client().status().unwrap().scheduled.unwrap();
+    let name = scheduled().name;
+    for bank in consortium.running() {
+        eventually("the night opens", || {
+            let session = bank.client().session(&name);
+            matches!(session, Ok(Progress::Running(own)) if own.approved && own.phase == Phase::Open)
+        });
+    }
+    bank.file(&name, "bolt-fx,3\n");
+    assert_eq!(scheduled().ended, None);
+    consortium.banks[1..].iter().for_each(|bank| bank.client().cancel(&name).unwrap());
+    eventually("the night ends", || scheduled().name != name);
+
+    let browser = Browser::open();
+    browser.visit(bank, &bank.folder.token().unwrap());
+    browser.shows("#notices", &format!("{name} has ended without a result: a quorum cancelled it"));
+    browser.shows("#tiles .bad", "No result");
+    assert!(!is_green(&browser, "#tiles", "Counted"));
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn the_time_left_is_never_rounded_up() {
+    let consortium = Consortium::found(4);
+    let cutoff_unix_s = Some(tidewater_clock::unix().as_secs() + 2 * 3600 + 40 * 60 - 1);
+    consortium.approve(&SessionRequest { cutoff_unix_s, ..clearing("timed", CATALOGUE) });
+    let browser = Browser::open();
+    browser.visit(&consortium.banks[0], &consortium.banks[0].folder.token().unwrap());
+    browser.shows("#tonight", "In 2 h 3");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn a_book_that_a_lost_disk_filed_is_shown_in_one_state() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("night", CATALOGUE));
+    let bank = &mut consortium.banks[0];
+    bank.file("night", "bolt-fx,950\n");
+    bank.stop();
+    fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    bank.start();
+    bank.ready();
+    let browser = Browser::open();
+    browser.visit(bank, &bank.folder.token().unwrap());
+    browser.shows("#tonight", "its receipt is lost");
+    let tonight = browser.text("#tonight");
+    assert!(tonight.contains("An earlier one counts") && !tonight.contains("cannot file"));
+    assert!(
+        !["Filed", "Accepted", "Version"].iter().any(|own| is_green(&browser, "#tonight", own))
+    );
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn next_stays_within_the_rows_of_a_search_just_typed() {
+    let rows = |row: fn(usize) -> String| (0..40).map(row).collect::<String>();
+    let catalogue = format!("cell,group,limit\n{}", rows(|at| format!("c{at},g{at},1\n")));
+    let consortium = Consortium::found(4);
+    consortium.night(&clearing("night", &catalogue), &rows(|at| format!("c{at},5\n")));
+    let browser = Browser::open();
+    browser.visit(&consortium.banks[0], &consortium.banks[0].folder.token().unwrap());
+    browser.shows("#rows", "1 to 15 of 80");
+    // Next is clicked while the search's own answer is on its way.
+    browser.script(
+        "const real = window.fetch;
+        window.fetch = (path, options) => {
+          if (path.includes('search=c39')) {
+            window.fetch = real;
+            queueMicrotask(() => document.querySelector('#later').click());
+          }
+          return real(path, options);
+        };",
+    );
+    browser.act("#search", "value", "c39");
+    eventually("the search", || !browser.text("#rows").contains("of 80"));
+    assert_eq!(browser.text("#rows"), "1 to 1 of 1");
 }
