@@ -1,5 +1,8 @@
 # Typed cells, sides and control totals
 
+> **Since then.** The rules on sides, further sheets, notices, formulas and copies below let wrong sums through, and were replaced.
+> The entries `files-*` in [bugs](bugs/) say how.
+
 ## Problem
 
 A model's trial with 16 small files, written as scripts and ledgers write them, found eleven that gave a wrong sum and no
