@@ -82,7 +82,11 @@ impl<'a> Filter<'a> {
                     Some(true) => Verdict::Keeps,
                 }
             }
-            Kind::Word(_) if field.contains(':') && is_same_day(field, self.value) => {
+            Kind::Word(_)
+                if field.contains(':')
+                    && self.value.contains(char::is_numeric)
+                    && is_same_day(field, self.value) =>
+            {
                 if without_time(self.value) == self.value {
                     Verdict::Keeps
                 } else {

@@ -51,6 +51,10 @@ fn side(field: &str) -> Option<&'static str> {
         "+1" => "1",
         other => other.strip_suffix('.').unwrap_or(other),
     };
+    // Every field of every unread column comes here, and few are only letters or so short.
+    if field.len() > 2 && !field.bytes().all(|byte| byte.is_ascii_alphabetic()) {
+        return None;
+    }
     PAIRS.as_flattened().iter().copied().find(|word| word.eq_ignore_ascii_case(field))
 }
 

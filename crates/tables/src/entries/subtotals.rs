@@ -39,7 +39,8 @@ pub(super) struct Subtotals<'a> {
 
 fn is_total(text: &str) -> bool {
     let text = text.trim_end_matches(':');
-    WORDS.iter().any(|word| word.eq_ignore_ascii_case(text))
+    text.starts_with(['t', 'T', 's', 'S', 'g', 'G'])
+        && WORDS.iter().any(|word| word.eq_ignore_ascii_case(text))
 }
 
 impl<'a> Subtotals<'a> {
@@ -67,8 +68,8 @@ impl<'a> Subtotals<'a> {
             if !is_sum || amount == 0 {
                 continue;
             }
-            // Two equal trades are common, and a blank comment is too.
-            if is_bare && (count > 1 || !field.is_empty()) {
+            // Two equal trades are common, and a blank comment is too. A database marks its sums with NULL.
+            if is_bare && (count > 1 || field.eq_ignore_ascii_case("null")) {
                 column.bare_sum.get_or_insert(rows.offset);
             } else if is_named {
                 column.named_sum.get_or_insert(rows.offset);

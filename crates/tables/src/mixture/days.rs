@@ -168,19 +168,19 @@ fn checked([year, month, day]: Date) -> Option<Date> {
 
 /// Whether two fields of a column of dates surely name one day. Either may be no date.
 pub(crate) fn is_same_day(a: &str, b: &str) -> bool {
-    a.eq_ignore_ascii_case(b)
-        || match (Moment::of(a), Moment::of(b)) {
-            (Some(a), Some(b)) => a.day.is(b.day) == Some(true),
-            _ => without_time(a).eq_ignore_ascii_case(without_time(b)),
-        }
+    let (day, other) = (without_time(a), without_time(b));
+    day.eq_ignore_ascii_case(other)
+        || Moment::of(a).zip(Moment::of(b)).is_some_and(|(a, b)| a.day.is(b.day) == Some(true))
 }
 
 /// The text before the time of a date that is not understood, as in `31 janv. 2030 17:00`.
 pub(crate) fn without_time(moment: &str) -> &str {
-    let Some((day, time)) = moment.rsplit_once(' ') else { return moment };
-    let is_time =
-        time.contains(':') && time.chars().all(|c| c.is_ascii_digit() || ":.".contains(c));
-    if is_time { day.trim_end() } else { moment }
+    let Some((before, after)) = moment.split_once(':') else { return moment };
+    let Some((day, hour)) = before.rsplit_once([' ', 'T']) else { return moment };
+    let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
+    // In `31OKT2030:00:00` the year is no hour, and in `17:00 2030` it is yet to come.
+    let has_year = after.split(' ').any(|word| word.len() == 4 && is_digits(word));
+    if hour.len() <= 2 && is_digits(hour) && !has_year { day.trim_end() } else { moment }
 }
 
 #[cfg(test)]

@@ -19,7 +19,8 @@ const OWN_DATES: &str = "trad deal exec order book entry enter input captur crea
     end effect incept issu origin fix reset coupon accru call put break roll next last prev first \
     final near far spot forward fwd open confirm clear review rating birth invoice purchas acqui \
     tenor bucket label valuta handel laufzeit fällig faellig échéance echeance vencim";
-const OWN_WORDS: [&str; 8] = ["id", "no", "nr", "number", "code", "ref", "mat", "exp"];
+const OWN_WORDS: [&str; 10] =
+    ["eff", "stl", "id", "no", "nr", "number", "code", "ref", "mat", "exp"];
 /// What exports write where a value is missing.
 const MISSING: [&str; 12] =
     ["", "-", "?", "null", "(null)", "<null>", "\\N", "nan", "nat", "n/a", "n.a.", "<na>"];
@@ -37,7 +38,9 @@ pub(crate) fn date_rank(name: &str) -> Option<usize> {
 pub(crate) fn is_own_date(name: &str) -> bool {
     let words = words(name);
     let is_own = |word: &String| {
-        OWN_WORDS.contains(&&**word) || OWN_DATES.split(' ').any(|own| word.starts_with(own))
+        let stem = DATE_ENDINGS.iter().find_map(|ending| word.strip_suffix(ending));
+        OWN_WORDS.contains(&stem.unwrap_or(word))
+            || OWN_DATES.split(' ').any(|own| word.starts_with(own))
     };
     // `period_end` and `trading_day` are the whole book's.
     let is_general = |word: &String| {
@@ -85,7 +88,7 @@ pub(crate) fn is_currency(text: &str) -> bool {
 /// Whether a field is blank, or says that its value is missing, as `NULL` and `#N/A` do.
 pub(crate) fn is_missing(field: &str) -> bool {
     let is_error = field.starts_with('#') && (field.ends_with(['!', '?', '#']) || field == "#N/A");
-    is_error || MISSING.iter().any(|word| word.eq_ignore_ascii_case(field))
+    is_error || (field.len() <= 6 && MISSING.iter().any(|word| word.eq_ignore_ascii_case(field)))
 }
 
 /// The words of `AmountUSD`, `amount (usd)` or `amount_usd`, in lower case.

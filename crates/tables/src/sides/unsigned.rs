@@ -18,6 +18,17 @@ const MAX_VALUES: usize = 16;
 const SCALES: [&str; 9] =
     ["tenor", "term", "maturity", "horizon", "duration", "bucket", "rating", "grade", "class"];
 
+/// What brokers write after `Buy` or `Sell`, or after `Short`.
+const ENDINGS: [&str; 7] = ["short", "long", "sale", "sell", "toopen", "toclose", "tocover"];
+
+/// The side that a phrase such as `Sell Short` or `BUY_TO_COVER` starts with.
+fn side_of_phrase(field: &str) -> Option<&'static str> {
+    ["buy", "sell", "short"].into_iter().find(|word| {
+        let Some((start, rest)) = field.split_at_checked(word.len()) else { return false };
+        start.eq_ignore_ascii_case(word) && ENDINGS.contains(&&*words(rest).concat())
+    })
+}
+
 /// The columns that an input's files have had so far, by their names.
 pub(crate) type Seen = BTreeMap<String, Column>;
 
@@ -56,13 +67,21 @@ pub(super) struct Suspect {
     place: usize,
     is_named: bool,
     is_scale: bool,
+    /// `position` may hold sizes or ids, but a side in it is one whatever else it holds.
+    is_position: bool,
     column: Column,
 }
 
 impl Suspect {
     pub fn new(place: usize, name: &str) -> Self {
         let is_scale = words(name).iter().any(|word| SCALES.contains(&&**word));
-        Self { place, is_named: names_sides(name), is_scale, column: Column::default() }
+        Self {
+            place,
+            is_named: names_sides(name),
+            is_scale,
+            is_position: fold(name) == "position",
+            column: Column::default(),
+        }
     }
 
     pub fn note(&mut self, rows: &Rows, sign: Ordering) -> Result<(), Error> {
@@ -70,10 +89,10 @@ impl Suspect {
             rows.check_calculated(self.place)?;
         }
         let field = rows.at(self.place);
-        let side = side(field);
+        let side = side(field).or_else(|| side_of_phrase(field));
         let Column { values, others } = &mut self.column;
         if side.is_none() && !self.is_named {
-            *others += u64::from(!is_missing(field));
+            *others += u64::from(!self.is_position && !is_missing(field));
             return Ok(());
         }
         let word = side.unwrap_or(field);
@@ -140,11 +159,13 @@ impl Column {
             self.rows(a) > 0 && self.rows(b) > 0 && is_clear
         };
         let mut pairs: Vec<_> = PAIRS.iter().filter(is_pair).copied().collect();
+        let has_positive = self.values.iter().any(|value| is_spelled_as(value.word(), 0));
+        let is_sure = is_named || has_positive || 2 * self.others <= all;
         let is_alone = |word: &str| {
             let is_sign = is_named && ["s", "-1"].contains(&word);
             let starts =
                 |own: &&str| word.get(..own.len()).is_some_and(|s| s.eq_ignore_ascii_case(own));
-            is_sign || (NEGATIVE.iter().any(starts) && (is_named || 2 * self.others <= all))
+            is_sign || (NEGATIVE.iter().any(starts) && is_sure)
         };
         // An `S` beside an `H` is a debit.
         let is_paired = |word: &str| !is_spelled(word) && pairs.iter().any(|p| p.contains(&word));

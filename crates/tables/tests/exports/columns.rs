@@ -27,6 +27,7 @@ fn a_filter_keeps_every_spelling_of_its_day() {
         ("2030-01-30-17.00.00.0", "2030-01-31-17.00.00.0", "2030-01-31-17.00.01.0", "2030-01-31"),
         ("2030-01-30", "31/01/2030", "20300131", "2030-01-31 00:00:00"),
         ("02/01/2030", "1/2/2030 9:00", "01/02/2030", "01/02/2030"),
+        ("30-Mai-2030 9:00", "31-Mai-2030  9:00PM", "31-Mai-2030T11:00", "31-Mai-2030"),
         ("30 janv. 2030 9:00", "31 janv. 2030 9:00", "31 janv. 2030 9:01", "31 janv. 2030"),
     ] {
         let same = format!("{first}:900|{second}:40");
@@ -57,6 +58,7 @@ fn a_filter_refuses_a_row_that_may_belong() {
         gives(text, &format!("where {name}={value}, ignore {name}"), "900.00");
     }
     gives(book("region", "EU:900|NA:40"), "where region=EU", "900.00");
+    gives(book("desk", "Book:900|Book 1:fx:40"), "where desk=Book", "900.00");
     gives(book("book", "7:900|7.0:40|8:1"), "where book=7", "940.00");
     gives(book("trade", "20300131:900|12345678:40"), "where trade=20300131", "900.00");
 }
@@ -100,6 +102,10 @@ fn no_other_word_hides_unsigned_sides() {
         ("x", "n/a:1|other:1|more:1|Buy:9|Sell:9"),
         ("x", "B:9|S:9|X:1"),
         ("x", "1:9|-1:9"),
+        ("type", "Buy:9|Sell Short:9"),
+        ("type", "BUY_TO_OPEN:9|SELL_TO_CLOSE:9"),
+        ("type", "Buy:9|Short:9|fee:1|fee:1|fee:1"),
+        ("position", "Short:9|fee:1|fee:1|fee:1"),
         ("side", "Buy:9|Sell Short:9"),
         ("side", "Sell Short:9"),
         ("side", "Buy:9|Sell:-9|Sell Short:9"),
@@ -148,7 +154,9 @@ fn dates_and_currencies_are_known_by_their_values() {
         refused(days, "", &["line 3", "several dates"]);
     }
     refused(book("reporting_period", "2030-01:900|2030-02:40"), "", &["several dates"]);
-    for name in ["Settlement Date", "expiry", "StartDate", "last_updated", "trade_id"] {
+    for name in
+        ["Settlement Date", "expiry", "StartDate", "MATDATE", "EffDt", "last_updated", "trade_id"]
+    {
         gives(book(name, "20300130:900|20300131:40"), "", "940.00");
     }
     for rows in ["USD:9|N/A:1|JPY:9", "USD:9|USD:9|KZT:1", "gold:1|gold:1|gold:1|USD:9|JPY:9"] {
@@ -230,6 +238,7 @@ fn a_subtotal_that_repeats_its_cell_is_not_added() {
         "Total Return Swap:450|Total Return Swap:450",
         ":225|x:225|:450",
         "x:450|:450",
+        "AA:450|N/A:450",
     ] {
         gives(book("kind", rows), "", "900.00");
     }
