@@ -89,6 +89,15 @@ impl Findings {
             let advice = format!("other users have access to shares; chmod 700 {}", data.display());
             self.add(Severity::Problem, "folder", advice);
         }
+        let entries = fs::read_dir(folder.path())?.flatten().map(|entry| entry.path());
+        for path in entries.chain([folder.path().to_owned()]) {
+            let is_public = |own: fs::Metadata| own.permissions().mode() & 0o002 != 0;
+            // The socket is for whoever can enter the folder, and asks for a token.
+            if path != folder.socket_path() && fs::metadata(&path).is_ok_and(is_public) {
+                let advice = format!("every user can change this; chmod o-w {}", path.display());
+                self.add(Severity::Problem, "folder", advice);
+            }
+        }
         let is_member = |name: &&String| identity.roster.cards().iter().any(|c| c.name == **name);
         for name in config.addresses.keys().filter(|name| !is_member(name)) {
             let advice = format!("[addresses] names {name:?}, which is no member, so it is unused");

@@ -39,6 +39,13 @@ fn every_gap_and_altered_table_in_a_quarter_is_found() {
     let whole = desk.json(&format!("{verify} quarter quarter/n2/certificate.json"));
     assert_eq!(whole["sessions"], json!(["n1", "n2", "n3", "n4", "n5", "n6"]));
     desk.ok("-C a verify --chain quarter/n4 quarter/n3");
+    // Nothing vouches for a succession into the first roster, so it makes no result late.
+    let mut forged: serde_json::Value = serde_json::from_str(&desk.read("history.json")).unwrap();
+    forged[0]["succession"] = forged[1]["succession"].clone();
+    forged[0]["succession"]["statement"]["last"] = forged[1]["roster"]["predecessor"].clone();
+    desk.write("forged.json", &forged.to_string());
+    let first = desk.json("verify quarter/n1 --roster roster.json --history forged.json");
+    assert_eq!(first["late"], false);
     for (nights, fault) in [
         (["n1", "n3"], "1 result is missing between n1"),
         (["n2", "n4"], "did not end with n2"),

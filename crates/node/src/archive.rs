@@ -18,7 +18,7 @@ use tidewater_protocol::{
     archive::{self, LISTING, Listed, Place},
     name_digest,
 };
-use tidewater_store::{Owner, Store, StoreDisk, StoreError};
+use tidewater_store::{Owner, Store, StoreDisk, StoreError, released};
 
 pub(crate) const TERMS: Table<(), Vec<Term>> = Table::public("terms", 3);
 pub(crate) const APPROVED: Table<(), Term> = Table::public("approved", 3);
@@ -67,7 +67,8 @@ type Result<T> = std::result::Result<T, DiskError>;
 impl Archive {
     /// Opens the archive, which also locks the data folder against a second process.
     pub fn open(path: &Path, release: Release) -> std::result::Result<Self, Error> {
-        if !exists(path)? && has_stores(path.parent().unwrap_or(path))? {
+        let is_there = released::has(path, &disk_name(release.number)).map_err(Error::start)?;
+        if !is_there && has_stores(path)? {
             return Err(Error::start(StoreError::Damaged(path.into())));
         }
         let store = patiently(|| Store::open(path, owner(release)))?;
@@ -248,10 +249,12 @@ pub(crate) fn summary(index: u64, listed: &Listed, delivered_unix_ms: u64) -> Re
     ResultSummary { name, index, roster, sequence, delivered_unix_ms, abandoned }
 }
 
-/// Whether the data folder holds a roster's store, which is never made before the archive.
-fn has_stores(data: &Path) -> std::result::Result<bool, Error> {
+/// Whether a roster's store lies beside this archive. None is ever made before the archive.
+fn has_stores(archive: &Path) -> std::result::Result<bool, Error> {
+    let data = archive.parent().unwrap_or(archive);
     let stores = if exists(data)? { folders_in(data)? } else { Vec::new() };
-    stores.iter().try_fold(false, |found, store| Ok(found || exists(&store.join("owner"))?))
+    let mut others = stores.iter().filter(|store| *store != archive);
+    others.try_fold(false, |found, store| Ok(found || exists(&store.join("owner"))?))
 }
 
 #[cfg(test)]

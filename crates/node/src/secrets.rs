@@ -68,6 +68,18 @@ pub(crate) fn parse_key(text: &str) -> Option<Secrets> {
     Some(Secrets::from_seed(*seed))
 }
 
+/// Refuses a file that grants rights, if every user may change it.
+pub(crate) fn check_not_public(path: &Path) -> Result<(), Error> {
+    let file = fs::metadata(path).map_err(|cause| Error::file(path, cause))?;
+    if file.mode() & OTHERS_WRITE != 0 {
+        return Err(Error::file(
+            path,
+            "every user can change it; check it, and run chmod 600 on it",
+        ));
+    }
+    Ok(())
+}
+
 /// Refuses to run a command from a file that another user could have written.
 pub(crate) fn check_author(settings: &Path) -> Result<(), Error> {
     withdraw(settings, GROUP_WRITE);

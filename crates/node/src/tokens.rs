@@ -84,6 +84,7 @@ impl Folder {
         if !files::exists(&self.named_path())? {
             return Ok(NamedTokens::default());
         }
+        crate::secrets::check_not_public(&self.named_path())?;
         Ok(files::read_json::<Versioned<NamedTokens>>(&self.named_path())?.body)
     }
 

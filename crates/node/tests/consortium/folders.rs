@@ -65,6 +65,10 @@ fn a_lost_archive_stops_the_node() {
         fs::rename(&lost, bank.folder.path().join("lost")).unwrap();
         assert!(why_not(&bank.folder).contains("is missing or damaged"), "{lost:?}");
     }
+    // As when its volume has not been mounted.
+    let bank = &consortium.banks[2];
+    fs::create_dir(bank.folder.data_path().join("archive")).unwrap();
+    assert!(why_not(&bank.folder).contains("is missing or damaged"));
 }
 
 #[test]
@@ -146,4 +150,16 @@ fn a_start_leaves_a_folder_that_the_operator_put_beside_the_archives_disk() {
     fs::create_dir(&copy).unwrap();
     bank.start();
     assert!(copy.exists());
+}
+
+#[test]
+fn tokens_that_every_user_could_have_written_open_nothing() {
+    let mut consortium = Consortium::create(4);
+    consortium.banks[0].start();
+    let bank = &consortium.banks[0];
+    let named = bank.client().with_token(&grant(bank, "accounts").unwrap().token);
+    named.status().unwrap();
+    let public = fs::Permissions::from_mode(0o666);
+    fs::set_permissions(bank.folder.path().join("tokens.json"), public).unwrap();
+    assert!(named.status().is_err());
 }
