@@ -1,0 +1,11 @@
+# With a read-only `keys/`, a rotation ended the node at every start
+
+**Found by** a model acting as a tester of 0.2.0, on real processes.
+
+**How it showed.** After the handover the node exited with "Read-only file system", and again at each start.
+
+**Cause.** A failure to erase the retired key was fatal.
+
+**Fix.** The node logs the file's name and goes on, as it does when `key_command` prints a retired key.
+
+**Test.** None in the repository, as it needs a read-only mount. The tester's script now holds.
