@@ -31,7 +31,7 @@ pub(crate) fn for_members(mut job: Arc<Job>, members: &[String]) -> Arc<Job> {
 }
 
 /// The members' names, if these rosters go back to the founding and all have the same.
-fn only_members(lineage: &[Term]) -> Option<Vec<String>> {
+pub(crate) fn only_members(lineage: &[Term]) -> Option<Vec<String>> {
     let first = lineage.first().filter(|first| first.roster.predecessor.is_none())?;
     let members = first.roster.names();
     lineage.iter().all(|term| term.roster.names() == members).then_some(members)

@@ -355,6 +355,17 @@ def third_voting(c: Consortium) -> None:
     c.stop(BANKS)
 
 
+def third_netting(c: Consortium) -> None:
+    """An open night of the example `netting`, in which alder owes cedar 700.00."""
+    c.found()
+    c.start(BANKS)
+    Path("netting.tw").write_text(c.run("alder", "program", "example", "netting"))
+    c.approve("open", "netting")
+    Path("book.csv").write_text("peer,owes\ncedar,700.00\n")
+    c.run("alder", "submit", "open", "book.csv")
+    c.stop(BANKS)
+
+
 CASES = {
     "first": {case.__name__: case for case in [settled, midnight, handover, founding]},
     "second": {
@@ -372,6 +383,7 @@ CASES = {
         "third-skipped": third_skipped,
         "third-restored": third_restored,
         "third-voting": third_voting,
+        "third-netting": third_netting,
     },
 }
 

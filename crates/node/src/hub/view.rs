@@ -109,13 +109,26 @@ impl View {
     /// result from before the upgrade is here.
     pub fn interrupted_sessions(&self) -> impl Iterator<Item = &String> {
         let is_sure = self.engine.active && self.engine.awaited.is_empty();
-        let waiting = self.fates.iter().filter(move |(_, fate)| is_sure && **fate == Fate::Waiting);
-        waiting.map(|(name, _)| name).filter(|name| self.result(name).is_none())
+        let waits = move |(name, fate): &(&String, &Fate)| {
+            let is_undecided = match fate {
+                Fate::Waiting => true,
+                Fate::Rerun(new) => self.ending(new).is_some(),
+                Fate::Settled => false,
+            };
+            is_sure && is_undecided && !self.has_run(name)
+        };
+        self.fates.iter().filter(waits).map(|(name, _)| name)
+    }
+
+    /// Whether a session of this name has a result, or has opened under the roster in service. Two
+    /// quorums share an honest member, so one that has opened since an upgrade had not before it.
+    pub fn has_run(&self, name: &str) -> bool {
+        self.result(name).is_some() || self.opened.contains(name)
     }
 
     /// The refusal for a name that an interrupted session has used up.
     pub fn interruption(&self, name: &str) -> Option<Problem> {
-        let advice = match self.fates.get(name).filter(|_| self.result(name).is_none())? {
+        let advice = match self.fates.get(name).filter(|_| !self.has_run(name))? {
             _ if !self.engine.active || !self.engine.awaited.is_empty() => {
                 return Some(Refusal::CatchingUp.into());
             }

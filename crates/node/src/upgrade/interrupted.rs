@@ -5,13 +5,15 @@
 
 use crate::{
     api::{Code, Problem},
+    archive::TERMS,
     fates::{FATES, Fate, Fates, fates},
     hub::{Hub, View},
     own_books,
-    stored_jobs::revived,
+    stored_jobs::{only_members, revived},
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Disk, DiskError, Table};
+use tidewater_program::{MEMBER_AXES, declarations};
 use tidewater_protocol::{Origin, Proposal, inheritance::Unfinished, name_digest};
 
 /// By the digest of the session's name, until its fate is settled.
@@ -20,8 +22,19 @@ const FIGURES: Table<Digest, Vec<i128>> = Table::secret("interrupted-figures", 1
 
 /// What approving a rerun means.
 pub(crate) const WARNING: &str = "This runs an interrupted session again, with the figures that this \
-    bank last gave it. Its old receipts bind nobody, so a bank that had one may be left out. Lying \
-    members may have seen the first run's result, and would learn how the two runs' books differ.";
+    bank last gave it if the node is sure of them. If not, it must submit its book anew. Its old \
+    receipts bind nobody, so a bank that had one may be left out. Lying members may have seen the \
+    first run's result, and would learn how the two runs' books differ.";
+
+/// The saved figures, unless they go by the positions of members that may have changed since.
+fn figures(disk: &mut dyn Disk, name: &str) -> Option<Vec<i128>> {
+    let name = name_digest(name);
+    let inputs = declarations(&PROPOSALS.get(disk, &name)?.job.source).ok()?.inputs;
+    let mut axes = inputs.iter().flat_map(|input| &input.array.axes);
+    let is_by_member = axes.any(|axis| MEMBER_AXES.contains(&axis.as_str()));
+    let has_moved = is_by_member && only_members(&TERMS.get(disk, &())?).is_none();
+    FIGURES.get(disk, &name).filter(|_| !has_moved)
+}
 
 pub(super) fn keep(disk: &mut dyn Disk, Unfinished { proposal, figures }: Unfinished) {
     let name = name_digest(&proposal.name);
@@ -40,6 +53,11 @@ pub(crate) fn terms(hub: &Hub, old: &str, new: &str) -> Result<Proposal, Problem
     let refusal = view.interruption(old).ok_or_else(|| {
         Problem::new(Code::NotFound, format_args!("this bank has no interrupted session {old:?}"))
     })?;
+    let is_taken = |(name, fate): (&String, &Fate)| name != old && *fate == Fate::Rerun(new.into());
+    if view.fates.iter().any(is_taken) {
+        let message = format!("{new:?} runs another interrupted session again; choose a new name");
+        return Err(Problem::new(Code::Conflict, message));
+    }
     // A third run would be one more to compare, so the second must have been given up.
     let is_free = match &view.fates[old] {
         Fate::Waiting => true,
@@ -59,11 +77,10 @@ pub(crate) async fn refile(
     new: String,
     origin: Origin,
 ) -> Result<(), Problem> {
-    let name = name_digest(&old);
     let session = new.clone();
     let figures = hub.with_archive(move |hub| {
         decide(hub, &old, Fate::Rerun(new))?;
-        hub.archive.transact(|disk| FIGURES.get(disk, &name))
+        hub.archive.transact(|disk| figures(disk, &old))
     });
     if let Some(figures) = figures.await? {
         // With a key, so that approving again cannot undo a correction.
@@ -85,11 +102,12 @@ pub(crate) async fn discard(hub: &Arc<Hub>, name: String) -> Result<bool, Proble
     }
 }
 
-/// Erases the figures of each interrupted session once it, or its rerun, has a result.
+/// Erases the figures of each interrupted session once it, or its rerun, has a result. A session of
+/// its name that a quorum has opened since ends it too.
 pub(crate) async fn tend(hub: Arc<Hub>) {
     let finished = |view: &View| {
         let has_result = |(name, fate): &(&String, &Fate)| match fate {
-            Fate::Waiting => view.result(name).is_some(),
+            Fate::Waiting => view.has_run(name),
             Fate::Rerun(new) => view.result(new).is_some(),
             Fate::Settled => false,
         };

@@ -329,3 +329,63 @@ fn a_rerun_does_not_file_the_draft_that_a_restore_brought_back() {
     let filed = |bank: &Bank| bank.client().submissions("again").unwrap().len();
     assert_eq!(consortium.running().map(filed).collect::<Vec<_>>(), [0, 1, 1, 1]);
 }
+
+/// Starts the banks that are running again, as the next release.
+fn upgrade_running(consortium: &mut Consortium, banks: &[usize]) {
+    banks.iter().for_each(|bank| consortium.banks[*bank].stop());
+    banks.iter().for_each(|bank| consortium.banks[*bank].start_with(next_release()));
+    eventually("the upgrade", || banks.iter().all(|bank| is_caught_up(&consortium.banks[*bank])));
+}
+
+#[test]
+fn a_bank_that_upgrades_late_joins_the_night_that_it_had_approved_alone() {
+    let mut consortium = Consortium::found(4);
+    upgrade_running(&mut consortium, &[0, 1, 2]);
+    let tonight = clearing("tonight", CATALOGUE);
+    consortium.approve(&tonight);
+    drop(consortium.banks[0].reach("tonight", Milestone::Open));
+    upgrade_running(&mut consortium, &[3]);
+    consortium.banks[0].stop();
+    consortium.night(&tonight, "acme-fx,1\n");
+    assert!(consortium.banks[3].client().status().unwrap().interrupted.is_empty());
+}
+
+#[test]
+fn an_interrupted_session_is_listed_again_once_its_rerun_is_cancelled() {
+    let consortium = upgrade_at_midnight("third-midnight");
+    let program = Program::Interrupted("open".into());
+    consortium.approve(&SessionRequest { program, ..clearing("again", "") });
+    let is_listed =
+        || consortium.banks[0].client().status().unwrap().interrupted.contains(&"open".into());
+    consortium.running().for_each(|bank| drop(bank.reach("again", Milestone::Open)));
+    assert!(!is_listed());
+    consortium.running().take(3).for_each(|bank| bank.client().cancel("again").unwrap());
+    eventually("its listing", is_listed);
+}
+
+#[test]
+fn a_rerun_files_no_figures_by_the_positions_of_members_that_have_changed() {
+    let mut consortium = unpack("third-netting");
+    start(&mut consortium, &[0, 1, 2, 3]);
+    consortium.roster = consortium.banks[0].folder.roster().unwrap();
+    consortium.replace(1, "elm");
+    let alder = &consortium.banks[0];
+    alder.ready();
+    let program = Program::Interrupted("open".into());
+    let preview = alder.client().approve(&SessionRequest { program, ..clearing("again", "") });
+    assert!(preview.unwrap().warnings.iter().any(|text| text.contains("submit its book anew")));
+    assert_eq!(alder.client().submissions("again").unwrap(), []);
+}
+
+#[test]
+fn a_rerun_under_the_name_of_another_is_refused_and_settles_nothing() {
+    let consortium = upgrade_at_midnight("third-midnight");
+    let alder = consortium.banks[0].client();
+    let rerun = |old: &str| SessionRequest {
+        program: Program::Interrupted(old.into()),
+        ..clearing("again", "")
+    };
+    alder.approve(&rerun("open")).unwrap();
+    assert_eq!(code(alder.approve(&rerun("lonely"))), Code::Conflict);
+    assert_eq!(alder.status().unwrap().interrupted, ["lonely", "sealed"]);
+}
