@@ -141,3 +141,23 @@ def test_a_receipt_and_its_proof_are_of_one_version(
     assert receipt == json.loads(proof.read_text())["receipt"]
     for bank in banks[:3]:
         bank.cancel(night)
+
+
+def test_a_job_that_does_not_wait_is_told_the_real_state(
+    folders: list[Path], tmp_path: Path
+) -> None:
+    bank = Client.from_folder(folders[0])
+
+    def submit(amount: int, key: str) -> tuple[int, str]:
+        job = ("--json", "submit", "unopened", book(tmp_path, amount), "--key", key, "--no-wait")
+        answer = json.loads(tidewater(folders[0], *job))
+        return answer["version"], answer["state"]
+
+    bank.approve("unopened", CATALOGUE, disclose="alerts")
+    assert submit(100, "job") == (1, "dealing")
+    bank.approve("unopened", CATALOGUE)
+    assert submit(100, "job") == (2, "dealing")
+    assert submit(200, "by hand") == (3, "dealing")
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 4"):
+        submit(100, "job")
+    bank.cancel("unopened")
