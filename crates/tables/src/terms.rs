@@ -133,6 +133,11 @@ pub fn differences(old: &Job, new: &Job, banks: &[String]) -> Vec<Difference> {
         let earlier = if was_listed { old.labels(axis) } else { Cow::default() };
         origins.insert(axis, found.axis(axis, &earlier, &new.labels(axis)));
     }
+    // Only a job of an earlier release has these.
+    let is_spare = |axis: &str| !MEMBER_AXES.contains(&axis) && !origins.contains_key(axis);
+    for (axis, labels) in new.job.axes.iter().filter(|(axis, _)| is_spare(axis)) {
+        found.axis(axis, old.job.axes.get(axis).map_or(&[], Vec::as_slice), labels);
+    }
     let earlier = old.arrays();
     for array in new.arrays() {
         let is_same = |other: &&Array| other.name == array.name && other.header == array.header;
