@@ -36,6 +36,19 @@ impl Standing {
         view.results.iter().filter(move |it| *it.name < *name && self.is_of_series(&it.name))
     }
 
+    /// Notes what this order is set against: last night's job, and that of the order that it replaces.
+    pub(crate) fn note_jobs_in_use(
+        &self,
+        hub: &Hub,
+        earlier: Option<&Self>,
+    ) -> Result<(), Problem> {
+        // After every date, so that a night which has opened ahead of its cut-off counts too.
+        let end = format!("{}-~", self.timetable.prefix);
+        let last = before(hub, self, &end).unwrap_or_default();
+        let jobs = last.iter().map(|last| &*last.job).chain(earlier.map(|order| &*order.job));
+        hub.transact(|disk| self.set_against(disk, jobs))
+    }
+
     /// The last of those that ran.
     pub(super) fn night_before<'a>(&self, view: &'a View, name: &str) -> Option<&'a ResultSummary> {
         let ran = self.results_before(view, name).filter(|result| !result.abandoned);

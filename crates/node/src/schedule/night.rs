@@ -102,13 +102,16 @@ impl DueSession {
         let is_new = self.began.elapsed() < PATIENCE;
         let is_patient = is_new && is_fetching;
         let is_sure = scales.is_sure && view.engine.caught_up && !is_patient;
+        // Earlier nights may yet show that the order is a backup's. They cannot hold it up for good.
+        let is_waiting = !scales.is_informed && (is_new || stage == ApprovalStage::Early);
+        let is_current = !is_waiting && scales.overtaken_by.is_none();
         let situation = Situation {
             committee,
             role: match self.followed() {
                 Some(_) => {
                     OrderRole::Follower(offers.iter().copied().find(|it| is_followed(it.by)))
                 }
-                None => OrderRole::Proposer(scales.own.digest),
+                None => OrderRole::Proposer(is_current.then_some(scales.own.digest)),
             },
             stage,
             offers: &offers,
@@ -211,7 +214,7 @@ impl DueSession {
         if let Some(made) = &self.scales
             && made.last == last
             && made.roster == roster
-            && made.scales.is_sure
+            && made.scales.is_informed
         {
             return Ok(made.scales.clone());
         }
@@ -256,7 +259,7 @@ impl DueSession {
         }
         let session = &self.night.name;
         let earlier = view.session(session).filter(|own| own.approved).map(|own| own.proposal);
-        proposals::approve(hub, terms.proposal.clone()).await?;
+        proposals::approve_for_order(hub, terms.proposal.clone()).await?;
         let mut detail = format!("{session} on the terms {}", terms.digest);
         if is_fallback {
             tracing::warn!(session, "the standing order fell back on last night's tables");
@@ -302,7 +305,14 @@ impl DueSession {
                 }
                 _ => Remark::default(),
             },
-            (None, OrderRole::Proposer(_)) => Remark::default(),
+            (None, OrderRole::Proposer(Some(_))) => Remark::default(),
+            (None, OrderRole::Proposer(None)) => match &scales.overtaken_by {
+                Some(night) => error(format!(
+                    "{night} ran on tables that are newer than this order, as after a restore; \
+                     set it again; otherwise, {or_else}"
+                )),
+                None => note("it waits for the results of earlier nights".into()),
+            },
             (None, OrderRole::Follower(None)) => {
                 let leader = self.followed().expect("a follower follows a member");
                 note(format!("it waits for {leader} to propose terms; {or_else}"))

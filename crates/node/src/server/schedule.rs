@@ -85,12 +85,17 @@ pub(super) async fn set_schedule(
     let order = Arc::new(parsing(move || read_order(&own, &body)).await?);
     let prefix = order.timetable.prefix.clone();
     let earlier = hub.view().orders.all.get(&prefix).cloned();
-    let new = order.clone();
+    let (own, new) = (hub.clone(), order.clone());
     change(&hub, prefix.clone(), move |view| {
         let others = view.orders.all.keys().filter(|other| **other != new.timetable.prefix);
         if others.count() >= MAX_ORDERS {
             let cause = format!("a bank has at most {MAX_ORDERS} standing orders; clear one");
             return Err(Problem::new(Code::Conflict, cause));
+        }
+        // An order that only gets another timetable says nothing of today's tables.
+        let earlier = view.orders.all.get(&new.timetable.prefix).map(Arc::as_ref);
+        if earlier.is_none_or(|earlier| earlier.set_unix_ms != new.set_unix_ms) {
+            new.note_jobs_in_use(&own, earlier)?;
         }
         Ok(Some(new))
     })
@@ -154,7 +159,7 @@ async fn replace_early_approvals(
     });
     for proposal in replacements.await? {
         // If the session has opened meanwhile, the answer names it as unchanged.
-        drop(proposals::approve(hub, proposal).await);
+        drop(proposals::approve_for_order(hub, proposal).await);
     }
     Ok(())
 }

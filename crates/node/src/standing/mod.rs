@@ -1,6 +1,7 @@
 //! A standing order, and the sessions that it stands for.
 
 mod calendar;
+pub(crate) mod heeded;
 pub(crate) mod store;
 
 use crate::{

@@ -1,0 +1,76 @@
+//! An order that comes back from a backup, and orders that only look like one.
+
+use crate::{harness::*, orders::order};
+use tidewater_node::api::*;
+
+fn limit(amount: u32) -> String {
+    format!("cell,group,limit\nc0,g0,{amount}.00\n")
+}
+
+fn now() -> u64 {
+    tidewater_clock::unix().as_secs()
+}
+
+/// The limit that the bank's node has approved for its order's next night, if any.
+fn approved(bank: &Bank) -> Option<String> {
+    let status = bank.client().status().unwrap();
+    let name = status.scheduled.unwrap().name;
+    let own = status.sessions.iter().find(|session| session.name == name && session.approved)?;
+    let request = TermsRequest { proposal: Some(own.proposal), files: true, ..Default::default() };
+    Some(bank.client().terms(&name, &request).unwrap().files["catalogue.csv"].clone())
+}
+
+/// Sets an order whose night is due in some seconds, and gives its cut-off.
+fn set_ahead(bank: &Bank, catalogue: &str) -> u64 {
+    let cutoff = now() + 600 + 15;
+    bank.client().set_schedule(&order(cutoff, catalogue, None)).unwrap();
+    cutoff
+}
+
+/// Starts the bank once that night is due.
+fn start_when_due(bank: &mut Bank, cutoff: u64) {
+    eventually("the night is due", || now() >= cutoff - 600);
+    bank.start();
+    bank.ready();
+}
+
+#[test]
+fn an_order_from_before_the_catalogue_changed_waits_to_be_set_again() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("night-2020-01-01", &limit(1000)), "");
+    let cutoff = set_ahead(&consortium.banks[0], &limit(1000));
+    // To its disk this is the same as a backup that is restored after that night.
+    consortium.banks[0].stop();
+    consortium.night(&clearing("night-2020-01-02", &limit(100)), "");
+    let leader = &mut consortium.banks[0];
+    start_when_due(leader, cutoff);
+    eventually("the order says why it waits", || {
+        assert_eq!(approved(leader), None);
+        let error = leader.client().status().unwrap().scheduled.unwrap().error;
+        error.is_some_and(|it| it.contains("night-2020-01-02") && it.contains("set it again"))
+    });
+    // Even the same file is then the bank's newest word.
+    leader.client().set_schedule(&order(cutoff, &limit(1000), None)).unwrap();
+    eventually("the approval", || approved(leader) == Some(limit(1000)));
+}
+
+#[test]
+fn a_new_catalogue_outlasts_a_night_that_fell_back_without_its_bank() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("night-2020-01-01", &limit(1000)), "");
+    let cutoff = set_ahead(&consortium.banks[0], &limit(100));
+    consortium.banks[0].stop();
+    consortium.night(&clearing("night-2020-01-02", &limit(1000)), "");
+    start_when_due(&mut consortium.banks[0], cutoff);
+    eventually("the approval", || approved(&consortium.banks[0]) == Some(limit(100)));
+}
+
+#[test]
+fn an_order_goes_on_after_a_night_that_the_bank_approved_by_hand() {
+    let mut consortium = Consortium::found(4);
+    let cutoff = set_ahead(&consortium.banks[0], &limit(1000));
+    consortium.night(&clearing("night-2020-01-02", &limit(100)), "");
+    consortium.banks[0].stop();
+    start_when_due(&mut consortium.banks[0], cutoff);
+    eventually("the approval", || approved(&consortium.banks[0]) == Some(limit(1000)));
+}
