@@ -57,8 +57,8 @@ impl Problem {
         Self::new(Code::Invalid, message)
     }
 
-    pub(crate) fn too_large() -> Self {
-        Self::new(Code::TooLarge, format_args!("a request may hold {} MiB at most", MAX_BODY >> 20))
+    pub(crate) fn too_large(most: usize) -> Self {
+        Self::new(Code::TooLarge, format_args!("this request may hold {} MiB at most", most >> 20))
     }
 }
 

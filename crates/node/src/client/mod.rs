@@ -379,7 +379,7 @@ impl Client {
 
     fn send(&self, mut request: Builder, body: &[u8], wait: Duration) -> Result<Vec<u8>> {
         if body.len() > MAX_BODY {
-            return Err(ClientError::Refused(Problem::too_large()));
+            return Err(ClientError::Refused(Problem::too_large(MAX_BODY)));
         }
         if !body.is_empty() {
             // A node refuses a token before it reads the body, and hangs up. Writing on would lose that answer.

@@ -1,5 +1,6 @@
 //! What the node's threads, its schedule and its API share.
 
+pub(crate) mod lanes;
 mod view;
 
 pub(crate) use tidewater_clock::unix_ms;
@@ -22,7 +23,7 @@ use std::{
 };
 use tidewater_base::{Disk, DiskError, Roster};
 use tidewater_protocol::Means;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 /// The part of a node that outlives rosters.
 pub(crate) struct Hub {
@@ -152,9 +153,7 @@ pub(crate) async fn blocking<T: Send + 'static>(
 pub(crate) async fn parsing<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
 ) -> Result<T, Problem> {
-    /// It is for the whole process, as its memory is.
-    static PARSERS: Semaphore = Semaphore::const_new(2);
-    let turn = PARSERS.acquire().await;
+    let turn = lanes::Lane::current().parsers.acquire().await;
     let in_turn = move || {
         // The turn lasts as long as the work, even if the request is dropped meanwhile.
         let _turn = turn;

@@ -4,7 +4,7 @@ use super::wire::parse;
 use crate::{
     accept::Caller,
     api::*,
-    hub::{Hub, blocking},
+    hub::{Hub, blocking, parsing},
     mandate::{self, Mandate},
     names::is_plain_name,
     tokens::{OWNER, RESERVED, TokenHolder},
@@ -219,5 +219,5 @@ pub(super) async fn audit(
     State(hub): State<Arc<Hub>>,
     Query(Last { last }): Query<Last>,
 ) -> Result<Json<Vec<AuditEntry>>, Problem> {
-    blocking(move || hub.audit.last(last.unwrap_or(100)).map(Json).map_err(unusable)).await
+    parsing(move || hub.audit.last(last.unwrap_or(100)).map(Json).map_err(unusable)).await
 }

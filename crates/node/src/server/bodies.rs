@@ -1,56 +1,86 @@
 //! Keeps the memory that request bodies take within bounds.
 //!
 //! A body grows when it is parsed: two bytes of JSON can become sixteen, and a small gzip file a
-//! large one. So large bodies come in one at a time, few are parsed at once, and JSON is measured
+//! large one. So each lane takes in one large body at a time, few are parsed at once, and JSON is measured
 //! before anything is built from it.
 
-use crate::api::{Code, MAX_BODY, Problem};
+use crate::{
+    api::{Code, MAX_BODY, Problem},
+    hub::lanes::{BOOKS, CHANGES, LOOKS, Lane},
+};
 use axum::{
     body::{Body, HttpBody},
-    extract::Request,
+    extract::{MatchedPath, Request},
+    http::Method,
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use std::{future::poll_fn, pin::Pin, time::Duration};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::{
+    sync::SemaphorePermit,
+    time::{Instant, timeout_at},
+};
 
 /// A larger body waits for its turn.
-const SMALL_BODY: u64 = 1 << 20;
+const SMALL_BODY: usize = 1 << 20;
 /// How long a client may pause within a body.
 const PAUSE: Duration = Duration::from_secs(30);
+/// The bytes a second that a body must keep up on the whole, after one such pause.
+const LEAST_RATE: usize = 16 << 10;
 /// The most objects, arrays and fields in a request. A roster of 256 members has a few thousand.
 const MAX_PARTS: usize = 1 << 15;
 
-/// It is for the whole process, as its memory is.
-static LARGE_BODIES: Semaphore = Semaphore::const_new(1);
+/// A request's lane, and the most that its body may have.
+fn sort(method: &Method, route: &str) -> (&'static Lane, usize) {
+    let sends = matches!(*method, Method::POST | Method::PUT);
+    match route.split('/').skip(2).collect::<Vec<_>>()[..] {
+        ["sessions", _, "submissions" | "check"] if sends => (&BOOKS, MAX_BODY),
+        ["sessions" | "schedule" | "rosters"] if sends => (&CHANGES, MAX_BODY),
+        ["preview"] | ["sessions", _, "terms"] if sends => (&LOOKS, MAX_BODY),
+        _ if sends => (&CHANGES, SMALL_BODY),
+        _ => (&LOOKS, SMALL_BODY),
+    }
+}
 
-/// Receives a request's body.
+/// Receives a request's body, and answers it in its lane.
 pub(super) async fn receive(request: Request, next: Next) -> Response {
-    let size = request.body().size_hint();
-    if size.upper() == Some(0) {
-        return next.run(request).await;
-    }
-    if size.lower() > MAX_BODY as u64 {
-        return Problem::too_large().into_response();
-    }
-    let is_large = size.upper().is_none_or(|bytes| bytes > SMALL_BODY);
-    let _turn = if is_large { LARGE_BODIES.acquire().await.ok() } else { None };
+    let route = request.extensions().get().map_or("", MatchedPath::as_str);
+    let (lane, most) = sort(request.method(), route);
     let (head, body) = request.into_parts();
-    match collect(body, size.lower() as usize).await {
-        Ok(bytes) => next.run(Request::from_parts(head, bytes.into())).await,
+    match collect(body, lane, most).await {
+        Ok((bytes, _turn)) => lane.run(next.run(Request::from_parts(head, bytes.into()))).await,
         Err(problem) => problem.into_response(),
     }
 }
 
-async fn collect(mut body: Body, expected: usize) -> Result<Vec<u8>, Problem> {
-    let mut bytes = Vec::with_capacity(expected);
-    let broken = || Problem::invalid("the body broke off; send the request again");
+/// The body, and the turn that it takes from the moment that it is known to be large.
+async fn collect(
+    mut body: Body,
+    lane: &Lane,
+    most: usize,
+) -> Result<(Vec<u8>, Option<SemaphorePermit<'_>>), Problem> {
+    let broken = || Problem::invalid("the body broke off or came too slowly; send it again");
+    let stated = body.size_hint().lower() as usize;
+    let mut bytes = Vec::new();
+    let mut turn = None;
+    let mut began = Instant::now();
     loop {
-        let frame = timeout(PAUSE, poll_fn(|cx| Pin::new(&mut body).poll_frame(cx))).await;
-        let Some(frame) = frame.map_err(|_| broken())? else { return Ok(bytes) };
+        let size = bytes.len().max(stated);
+        if size > most {
+            return Err(Problem::too_large(most));
+        }
+        if size > SMALL_BODY && turn.is_none() {
+            turn = lane.large_bodies.acquire().await.ok();
+            began = Instant::now();
+        }
+        bytes.reserve_exact(size - bytes.len());
+        let earned = Duration::from_secs((bytes.len() / LEAST_RATE) as u64);
+        let deadline = Instant::now().min(began + earned) + PAUSE;
+        let frame = timeout_at(deadline, poll_fn(|cx| Pin::new(&mut body).poll_frame(cx))).await;
+        let Some(frame) = frame.map_err(|_| broken())? else { return Ok((bytes, turn)) };
         let data = frame.map_err(|_| broken())?.into_data().unwrap_or_default();
-        if bytes.len() + data.len() > MAX_BODY {
-            return Err(Problem::too_large());
+        if bytes.len() + data.len() > most {
+            return Err(Problem::too_large(most));
         }
         bytes.extend_from_slice(&data);
     }
@@ -106,6 +136,28 @@ fn skip_string(bytes: &mut std::slice::Iter<u8>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A body that never ends, and has a byte every ten seconds.
+    struct Trickle(tokio::time::Interval);
+
+    impl HttpBody for Trickle {
+        type Data = bytes::Bytes;
+        type Error = std::io::Error;
+
+        fn poll_frame(
+            mut self: Pin<&mut Self>,
+            cx: &mut std::task::Context,
+        ) -> std::task::Poll<Option<std::io::Result<hyper::body::Frame<Self::Data>>>> {
+            self.0.poll_tick(cx).map(|_| Some(Ok(hyper::body::Frame::data("x".into()))))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_trickles_is_cut_off() {
+        let body = Body::new(Trickle(tokio::time::interval(Duration::from_secs(10))));
+        let ended = tokio::time::timeout(2 * PAUSE, collect(body, &LOOKS, MAX_BODY)).await;
+        assert!(ended.unwrap().unwrap_err().message.contains("too slowly"));
+    }
 
     #[test]
     fn only_values_outside_strings_count() {

@@ -87,23 +87,28 @@ impl ResultReaders {
     }
 }
 
-/// Makes the requests whose answers grow with a result take turns.
+/// Makes the requests whose answers grow with a result or the audit log take turns.
 pub(super) async fn ration(
     State(readers): State<Arc<ResultReaders>>,
     request: Request,
     next: Next,
 ) -> Response {
     let route = request.extensions().get().map_or("", MatchedPath::as_str);
-    let is_part = route.strip_prefix("/v1/results/{name}/").is_some_and(|it| it != "certificate");
-    if !is_part && route != "/v1/sessions/{name}/proof" {
-        return next.run(request).await;
-    }
-    // A correction changes a proof, so that is never shared.
-    let is_shared = is_part && request.method() == Method::GET;
+    let Some(may_share) = sharing(route) else { return next.run(request).await };
+    let is_shared = may_share && request.method() == Method::GET;
     let slot = if is_shared { readers.slot_for(&request) } else { Arc::default() };
     match slot.get_or_try_init(|| readers.render(request, next)).await {
         Ok(_) => send(slot),
         Err(response) => response,
+    }
+}
+
+/// For a route whose answers may be large, whether its readers can share one.
+fn sharing(route: &str) -> Option<bool> {
+    match route.strip_prefix("/v1/results/{name}/") {
+        Some(part) => (part != "certificate").then_some(true),
+        // These change at any time.
+        None => ["/v1/sessions/{name}/proof", "/v1/audit"].contains(&route).then_some(false),
     }
 }
 
@@ -166,6 +171,12 @@ impl HttpBody for Pieces {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_audit_log_is_rationed_like_a_result_and_never_shared() {
+        let routes = ["/v1/audit", "/v1/results/{name}/evidence", "/v1/status"];
+        assert_eq!(routes.map(sharing), [Some(false), Some(true), None]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn an_answer_waits_for_room_which_a_stopped_reader_gives_up() {

@@ -25,7 +25,7 @@ pub(super) async fn finish(mut response: Response) -> Response {
     if response.status().is_client_error() && kind.is_none_or(|kind| kind != "application/json") {
         let (mut head, body) = response.into_parts();
         let problem = match head.status {
-            StatusCode::PAYLOAD_TOO_LARGE => Problem::too_large(),
+            StatusCode::PAYLOAD_TOO_LARGE => Problem::too_large(crate::api::MAX_BODY),
             StatusCode::NOT_FOUND | StatusCode::METHOD_NOT_ALLOWED => {
                 Problem::new(Code::NotFound, "there is no such endpoint; see /v1/openapi.json")
             }
