@@ -205,7 +205,10 @@ impl Depot {
                     !is_prompt || chances + 1 >= CHANCES || overtaken > Some(*label)
                 }
             };
-            pending().filter(|label| self.may_pledge(label)).filter(is_due).min().copied()
+            // Rounds are made until each has had one pledge, so repeats must not take every turn.
+            let can_wait = |label: &Label| author != favoured && self.held[label].pledged.is_some();
+            let due = pending().filter(|label| self.may_pledge(label)).filter(is_due);
+            due.min_by_key(|label| (can_wait(label), **label)).copied()
         };
         let mut due: Vec<_> = self.senders.iter().filter_map(first_due).collect();
         due.sort_by_key(|label| (label.author != favoured, self.served[label.author]));
