@@ -1,5 +1,7 @@
 # Sessions that do not finish
 
+> Who may vote to abandon, and who signs, [has since changed](bugs/record-2-result-and-abandonment.md).
+
 ## Nights without books
 
 Eight holidays filled all eight places, and the ninth night never opened. Sixteen nights that missed their

@@ -66,24 +66,13 @@ pub struct Abandon {
     /// Withdraw this bank's vote, and go on with the session
     #[arg(long)]
     withdraw: bool,
-    /// Vote although this node may have signed the result on a disk that it has lost
-    #[arg(long, conflicts_with = "withdraw")]
-    force: bool,
 }
 
 impl Abandon {
     /// Gives or withdraws this bank's vote to abandon.
     pub fn run(self, context: &Context) -> Result<()> {
         let session = &self.named.session;
-        if self.force {
-            context.ask(|node| node.force_abandon(session))?;
-            eprintln!(
-                "warning: if this node's disk was restored after the seal, this bank counts among \
-                 the faulty members until the session has its verdict"
-            );
-        } else {
-            context.ask(|node| node.abandon(session, self.withdraw))?;
-        }
+        context.ask(|node| node.abandon(session, self.withdraw))?;
         if !self.withdraw {
             return self.named.print(context, "abandon");
         }

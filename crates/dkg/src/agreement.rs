@@ -141,7 +141,7 @@ impl Agreement {
 
     fn read(&mut self, event: Event) -> Option<Input> {
         match event {
-            Event::Rations(_) | Event::DiskWasBehind => {}
+            Event::Rations(_) => {}
             Event::CaughtUp => self.caught_up = true,
             Event::Restore { state, .. } => {
                 self.tally = codec::decode(&state).expect("an honest member made the snapshot");

@@ -65,6 +65,14 @@ impl FoundedLog {
         log
     }
 
+    /// As [`Log::skip_wait`], if the roster is founded already.
+    #[cfg(feature = "hooks")]
+    pub fn skip_wait(&mut self) {
+        if let LogPhase::Running(log) = &mut self.phase {
+            log.skip_wait();
+        }
+    }
+
     /// As [`Log::handle`].
     pub fn handle(&mut self, now: Duration, disk: &mut dyn Disk, input: Input) {
         let is_foundings = matches!(&input, Input::Message { bytes, .. } if wire::is_ours(bytes));

@@ -47,8 +47,9 @@ impl<'a> Arbitrary<'a> {
         match in_session.and_then(|session| Some((session.id, self.motion(session)?))) {
             Some((session, motion)) => Vote::In(session, motion),
             None => match self.below(4) {
-                0 => Vote::Session(session::Vote::Approve(self.terms())),
-                1 => Vote::Session(session::Vote::Cancel(self.name())),
+                0 => Vote::Session(session::Vote::Approve(self.terms(), self.number())),
+                1 if self.flip() => Vote::Session(session::Vote::Shed(self.name())),
+                1 => Vote::Session(session::Vote::Cancel(self.name(), self.number())),
                 2 => Vote::Session(session::Vote::Recall(
                     tidewater_protocol::NameTag::of(&self.name()),
                     tidewater_protocol::Usage::Cancelled,
@@ -210,7 +211,7 @@ impl<'a> Arbitrary<'a> {
             }
             19 => Motion::Avss(avss::Motion::Repaired(lot)),
             20 => Motion::Preprocessing(preprocessing::Motion::Blame(self.party())),
-            _ if self.flip() => Motion::Session(session::Motion::Signed),
+            _ if self.flip() => Motion::Session(session::Motion::Computed(self.digest())),
             _ => Motion::Session(session::Motion::Done),
         })
     }

@@ -168,10 +168,8 @@ pub enum Event {
     },
     /// The rations have changed. Parties learn this at different commits, so it is only a hint.
     Rations(Rations),
-    /// This party may have said things that its disk does not remember: it was old or empty, or
-    /// the party was away for so long that nobody can tell. It comes just before `CaughtUp`.
-    DiskWasBehind,
-    /// This party is no longer behind what it had seen before it started. It comes once.
+    /// All that this party said before it started, even on a disk that it has lost, is in the commits
+    /// so far or will never be ordered. It comes once, about 20 rounds after every start.
     CaughtUp,
 }
 

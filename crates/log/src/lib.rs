@@ -135,6 +135,12 @@ impl Log {
         Self { replica, peers, throttle, ungreeted: peers, out }
     }
 
+    /// Spares this start its wait, for a test that knows the disk not to be old. No real party does.
+    #[cfg(any(test, feature = "hooks"))]
+    pub fn skip_wait(&mut self) {
+        self.replica.skips_wait = true;
+    }
+
     /// Takes one input. Its effects come with the next turn.
     ///
     /// # Panics

@@ -12,9 +12,12 @@ use tidewater_base::{Committee, Digest, Party};
 /// The quota of votes in one parcel, as counted by [`weight`].
 pub const MAX_WEIGHT: usize = MAX_VOTE + (16 << 10);
 
-/// What a vote counts against quotas. Even an empty one costs something.
+/// Even an empty vote, or a parcel without votes, costs this much.
+const LEAST_WEIGHT: usize = 32;
+
+/// What a vote counts against quotas.
 pub fn weight(vote: &Bytes) -> usize {
-    vote.len() + 32
+    vote.len() + LEAST_WEIGHT
 }
 
 /// With this many pledges in the DAG, a parcel is fetched before it is ordered. Over t/2 of them are
@@ -30,7 +33,7 @@ pub struct Parcel {
     pub author: Party,
     /// A parcel is ordered only if this exceeds its author's last, so nobody can replay one.
     pub sequence: u64,
-    /// The votes.
+    /// The votes. A parcel without any only voids those with lower numbers.
     pub votes: Vec<Bytes>,
 }
 
@@ -51,14 +54,14 @@ impl Parcel {
     /// Its name.
     pub fn label(&self) -> Label {
         let Self { author, sequence, ref votes } = *self;
-        let weight = votes.iter().map(weight).sum();
+        let weight = votes.iter().map(weight).sum::<usize>().max(LEAST_WEIGHT);
         let digest = Digest::of("tidewater 1 parcel", self);
         Label { author, sequence, weight, digest }
     }
 
     pub(crate) fn is_well_formed(&self) -> bool {
         self.votes.iter().all(|vote| vote.len() <= MAX_VOTE)
-            && (1..=MAX_WEIGHT).contains(&self.votes.iter().map(weight).sum())
+            && self.votes.iter().map(weight).sum::<usize>() <= MAX_WEIGHT
     }
 }
 

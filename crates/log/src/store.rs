@@ -14,8 +14,6 @@ pub const CHUNKS: Table<(Digest, Digest), Raw> = Table::public("log/chunk", 1);
 pub const STUMPS: Table<Digest, Stumps> = Table::public("log/stumps", 1);
 /// The parcels that this party has pledged or delivered, by their digests.
 pub const PARCELS: Table<(Digest, Digest), Parcel> = Table::public("log/parcel", 1);
-/// Present from when a party finds its disk behind until it has caught up.
-pub const BEHIND: Table<Digest, ()> = Table::public("log/behind", 1);
 const SEGMENTS: Table<(Digest, u64), Vec<Hinted>> = Table::public("log/blocks", 1);
 
 pub fn erase_chunks(disk: &mut dyn Disk, log: Digest) {
@@ -28,7 +26,6 @@ pub fn erase_chunks(disk: &mut dyn Disk, log: Digest) {
 pub fn erase(disk: &mut dyn Disk, log: Digest) {
     SNAPSHOT.remove(disk, &log);
     STUMPS.remove(disk, &log);
-    BEHIND.remove(disk, &log);
     erase_chunks(disk, log);
     for parcel in PARCELS.keys_under(disk, &log) {
         PARCELS.remove(disk, &(log, parcel));
@@ -87,6 +84,5 @@ tidewater_golden::pin!(
     raw(CHUNKS),
     table(STUMPS),
     table(PARCELS),
-    table(BEHIND),
     table(SEGMENTS)
 );

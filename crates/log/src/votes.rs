@@ -52,10 +52,12 @@ impl OwnVotes {
     }
 
     /// The votes for a new block, which must then be passed to [`Self::sent`]. Those that do not
-    /// fit are sent as a parcel, for the block to name.
+    /// fit are sent as a parcel, for the block to name. If no parcel has reached the number `fence`
+    /// yet, this one does, even without votes.
     pub fn take(
         &mut self,
         cursor: &Cursor,
+        fence: Option<u64>,
         depot: &mut Depot,
         out: &mut Outbox,
     ) -> (Vec<Bytes>, Option<Label>) {
@@ -63,7 +65,10 @@ impl OwnVotes {
         let room = if self.has_room(cursor) { MAX_WEIGHT } else { 0 };
         let rest = take_oldest(&mut self.fresh, room);
         self.fresh_weight -= inline.iter().chain(&rest).map(weight).sum::<usize>();
-        (inline, self.post(rest, cursor, depot, out))
+        let next = self.next_sequence(cursor, depot);
+        let fence = fence.filter(|fence| room > 0 && next <= *fence);
+        let is_needed = fence.is_some() || !rest.is_empty();
+        (inline, is_needed.then(|| self.post(fence.unwrap_or(next), rest, cursor, depot, out)))
     }
 
     pub fn sent(&mut self, round: u64, block: Digest, votes: &[Bytes]) {
@@ -104,7 +109,7 @@ impl OwnVotes {
         }
         while !self.overdue.is_empty() && self.has_room(cursor) {
             let votes = take_oldest(&mut self.overdue, MAX_WEIGHT);
-            self.post(votes, cursor, depot, out);
+            self.post(self.next_sequence(cursor, depot), votes, cursor, depot, out);
         }
     }
 
@@ -131,24 +136,25 @@ impl OwnVotes {
             && self.spent(cursor) < self.config.ration_bytes
     }
 
+    fn next_sequence(&self, cursor: &Cursor, depot: &Depot) -> u64 {
+        let me = self.identity.me;
+        cursor.last_sequence(me).max(depot.last_sequence(me)).saturating_add(1)
+    }
+
     fn post(
         &mut self,
+        sequence: u64,
         votes: Vec<Bytes>,
         cursor: &Cursor,
         depot: &mut Depot,
         out: &mut Outbox,
-    ) -> Option<Label> {
-        if votes.is_empty() {
-            return None;
-        }
-        let author = self.identity.me;
-        let sequence = cursor.last_sequence(author).max(depot.last_sequence(author));
-        let parcel = Parcel { author, sequence: sequence.saturating_add(1), votes };
+    ) -> Label {
+        let parcel = Parcel { author: self.identity.me, sequence, votes };
         let label = parcel.label();
         out.multicast(others(&self.identity), &Message::Parcel(parcel.clone()));
         depot.receive(label, parcel.clone(), self.config.parcels_in_flight);
         self.in_parcels.insert(label, (parcel, cursor.round));
-        Some(label)
+        label
     }
 
     pub fn greet(&self, to: PartySet, out: &mut Outbox) {

@@ -18,7 +18,7 @@ use tidewater_base::{Digest, PartySet, codec};
 pub(crate) use tidewater_base::Outbox;
 
 /// The first byte of every message.
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
 
 /// A message between two logs. Each is safe to repeat and to reorder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

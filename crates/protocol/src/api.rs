@@ -184,8 +184,6 @@ pub enum Command {
         session: String,
         /// Whether the vote is withdrawn.
         withdraw: bool,
-        /// Whether to vote although this party's disk may have lost its signature on the outcome.
-        force: bool,
     },
 }
 

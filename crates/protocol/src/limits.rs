@@ -11,6 +11,8 @@ pub const MAX_NAME: usize = 128;
 pub(crate) const MAX_TERMS: usize = 4 << 10;
 /// The sessions that one bank may have approved and that have not opened.
 pub const MAX_APPROVALS: usize = 16;
+/// The words of one party that the ledger keeps on names that have not opened, besides its approvals.
+pub(crate) const MAX_IDLE_WORDS: usize = 32;
 /// The sessions that may have stock at once. Others are parked, or wait to open.
 pub const MAX_SESSIONS: usize = 8;
 /// The inputs that one bank may deal to one session, corrections included.
@@ -262,7 +264,7 @@ impl Limits {
     pub(crate) fn rules(&self) -> impl Serialize {
         let lengths = (MAX_NAME, MAX_NAMES, MAX_TERMS, MAX_SECTIONS, MAX_DOCUMENT);
         let caps = (MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION, CHECKPOINT_IDS, LAPSE);
-        (self, lengths, caps, (MAX_KEYS, MAX_MARKS))
+        (self, lengths, caps, (MAX_KEYS, MAX_MARKS, MAX_IDLE_WORDS))
     }
 
     /// Sizes at which a few hundred multiplications need several lots, steps and checkpoints, and

@@ -69,7 +69,7 @@ pub enum Missing {
     Log,
     /// Results that a quorum has delivered.
     Results,
-    /// The result of a session whose outcome it may have signed before it lost its disk.
+    /// An outcome that it may have reported or signed before it started.
     Verdict,
     /// Its shares of inputs.
     InputShares,

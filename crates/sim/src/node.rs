@@ -70,6 +70,8 @@ pub(crate) struct Node {
     pub armed: Option<(Machine, Moment)>,
     /// It has lost a disk, and has not reported that it is caught up since.
     pub recovering: bool,
+    /// It has lost one at any time.
+    pub has_lost_disk: bool,
     /// Why its engine last stopped itself.
     pub halted: Option<Halt>,
     /// Its engine has the wrong secrets.
@@ -98,6 +100,7 @@ impl Node {
             outages: 1,
             armed: None,
             recovering: false,
+            has_lost_disk: false,
             uplink: None,
             halted: None,
             faulty: false,
@@ -167,6 +170,7 @@ impl Node {
             Loss::Torn(old) => self.disks[old as usize] = self.backup[old as usize].clone(),
         }
         self.recovering = true;
+        self.has_lost_disk = true;
     }
 
     /// Each process has a clock of its own, which starts with it.

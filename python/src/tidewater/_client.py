@@ -264,13 +264,9 @@ class Client:
         """Votes to cancel a session that is not sealed."""
         self._line.ask("POST", f"{_session(session)}/cancel")
 
-    def abandon(self, session: str, *, withdraw: bool = False, force: bool = False) -> None:
-        """Votes to abandon a sealed session that cannot finish, or withdraws that vote.
-
-        A restored node votes only with `force`, and then counts among the faulty members.
-        """
-        path = f"{_session(session)}/abandon" + ("?force=true" if force else "")
-        self._line.ask("DELETE" if withdraw else "POST", path)
+    def abandon(self, session: str, *, withdraw: bool = False) -> None:
+        """Votes to abandon a sealed session that cannot finish, or withdraws that vote."""
+        self._line.ask("DELETE" if withdraw else "POST", f"{_session(session)}/abandon")
 
     def wait(
         self,

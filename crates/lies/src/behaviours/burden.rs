@@ -108,9 +108,9 @@ impl Lie for JunkVotes {
         }
         let count = (limits.votes_per_party * scene.identity.committee().n).min(MOST_VOTES);
         let salt = scene.clock.now.as_millis();
-        effects
-            .votes
-            .extend((0..count).map(|at| session::Vote::Cancel(format!("{salt}.{at}")).into()));
+        effects.votes.extend(
+            (0..count).map(|at| session::Vote::Cancel(format!("{salt}.{at}"), salt as u64).into()),
+        );
     }
 }
 
@@ -137,7 +137,7 @@ impl Lie for Chatter {
         }
         if scene.clock.now >= self.next {
             self.next = scene.clock.now + Self::PAUSE;
-            effects.votes.push(session::Vote::Cancel("-".repeat(self.length)).into());
+            effects.votes.push(session::Vote::Shed("-".repeat(self.length)).into());
         }
         effects.wake_at(self.next);
     }

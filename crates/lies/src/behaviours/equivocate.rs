@@ -20,7 +20,10 @@ impl Lie for Equivocate {
 pub(crate) fn contradiction(committee: Committee, vote: &Vote) -> Option<Vote> {
     let mut vote = vote.clone();
     match &mut vote {
-        Vote::Session(session::Vote::Approve(terms)) => terms.proposal = Digest::default(),
+        // With as high a number, the liar's own engine would give way to it, and file no book.
+        Vote::Session(session::Vote::Approve(terms, serial)) => {
+            (terms.proposal, *serial) = (Digest::default(), serial.saturating_sub(1))
+        }
         Vote::Membership(membership::Vote { approval: Some(own), .. }) => {
             own.successor = Digest::default()
         }

@@ -8,7 +8,10 @@ use bytes::Bytes;
 use rand_chacha::ChaCha8Rng;
 use std::{ops::Range, time::Duration};
 use tidewater_base::Identity;
-use tidewater_protocol::{Effects, Message};
+use tidewater_protocol::{
+    Effects, Message, Vote,
+    session::Vote::{Approve, Cancel},
+};
 
 /// Far above the engine's own tickets.
 const FIRST_TICKET: u64 = 1 << 48;
@@ -80,7 +83,7 @@ impl Noise {
             effects.sends.extend(asks.iter().chain([&part]).map(|message| (peer, message.clone())));
         }
         let mut vote = || if self.burst.reckless { any.vote() } else { any.idle_vote() };
-        effects.votes.extend((0..self.burst.votes).map(|_| vote()));
+        effects.votes.extend((0..self.burst.votes).map(|_| below_own_words(vote())));
         self.bursts += 1;
         scene.lie(());
     }
@@ -97,4 +100,12 @@ impl Lie for Noise {
         }
         effects.wake = effects.wake.into_iter().chain([self.due]).min();
     }
+}
+
+/// A word with a higher number would make the liar's own engine drop its approval, and its book.
+fn below_own_words(mut vote: Vote) -> Vote {
+    if let Vote::Session(Approve(_, serial) | Cancel(_, serial)) = &mut vote {
+        *serial = 0;
+    }
+    vote
 }

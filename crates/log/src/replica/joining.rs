@@ -1,7 +1,15 @@
-//! At every start a party asks a quorum what it has missed, since its disk may be old or empty.
+//! A party cannot tell a restart from a restore, so it treats every start as a restore.
+//!
+//! It asks a quorum for their newest blocks. Call the newest round that it then has its *floor*. Had
+//! it signed a block two rounds above that, a quorum would have signed the round between, and an
+//! honest one of them would have reported it. So it signs nothing below its floor, and can sign twice
+//! only there and in the next round. It stays a [`Newcomer`] until all that it may have said is
+//! ordered or void. By then a quorum is far past those two rounds, and so is every later floor.
+//!
+//! Clean reports end nothing early, not even in an empty log: a slow peer may have the lost block.
 
 use crate::dag::Dag;
-use crate::order::Cursor;
+use crate::order::{Cursor, WINDOW};
 use std::collections::BTreeMap;
 use tidewater_base::{Digest, Party, PartySet};
 
@@ -12,20 +20,37 @@ pub struct JoinReport {
     pub blocks: Vec<(u64, Digest)>,
 }
 
+/// Far more parcel numbers than one party can use up while a round is ordered.
+const SEQUENCES_PER_ROUND: u64 = 1 << 16;
+
 /// A party that has joined, and has yet to tell its application so.
 pub struct Newcomer {
+    floor: u64,
     /// The commit that the application must have first.
     pub index: Option<u64>,
-    /// The round up to which it waits for the votes of its earlier incarnation.
-    pub patience: u64,
-    /// If its disk was behind: the round by which the blocks and pledges that it has lost no longer
-    /// count. Until then a parcel could be ordered on its word, which it cannot keep.
-    pub lapse: Option<u64>,
 }
 
 impl Newcomer {
-    pub fn awaits_lapse(&self, cursor: &Cursor) -> bool {
-        self.lapse.is_some_and(|lapse| cursor.round < lapse)
+    pub fn new(floor: u64) -> Self {
+        Self { floor, index: None }
+    }
+
+    /// A parcel number above all that earlier incarnations have used. A parcel never lapses, so the
+    /// party voids theirs by having one with this number ordered.
+    ///
+    /// None of them had ordered the floor. So none has used this number, as long as each waits until
+    /// it has ordered its own floor.
+    pub fn fence(&self, cursor: &Cursor) -> Option<u64> {
+        (cursor.round > self.floor).then(|| (self.floor + 1).saturating_mul(SEQUENCES_PER_ROUND))
+    }
+
+    /// Whether a block, pledge or parcel of an earlier incarnation could still be ordered, or this
+    /// one could still sign a round again.
+    pub fn must_wait(&self, dag: &Dag, cursor: &Cursor, me: Party) -> bool {
+        let last_signed = self.floor + 1;
+        cursor.round < last_signed + WINDOW
+            || dag.newest_round(me) < last_signed
+            || self.fence(cursor).is_none_or(|fence| cursor.last_sequence(me) < fence)
     }
 }
 
@@ -35,19 +60,16 @@ pub struct Joining {
     own_round: u64,
     /// Our horizon, likewise.
     horizon: u64,
-    /// The disk was found to be behind, at this start or at one that never caught up.
-    pub was_behind: bool,
     reports: BTreeMap<Party, JoinReport>,
 }
 
 impl Joining {
     /// `dag` is what the disk held.
-    pub fn new(entropy: Digest, dag: &Dag, me: Party, was_behind: bool) -> Self {
+    pub fn new(entropy: Digest, dag: &Dag, me: Party) -> Self {
         Self {
             nonce: Digest::of("tidewater 1 hello", &entropy),
             own_round: dag.newest_round(me),
             horizon: dag.horizon(),
-            was_behind,
             reports: BTreeMap::new(),
         }
     }
@@ -69,7 +91,7 @@ impl Joining {
         reached.map(|(party, _)| *party).chain([me]).collect()
     }
 
-    /// Whether we may have signed blocks that the disk did not have.
+    /// Whether the reports show that the disk is old. An old disk need not show.
     pub fn finds_disk_behind(&self, dag: &Dag, me: Party) -> bool {
         let has_skipped = dag.horizon() > self.horizon.max(self.own_round);
         dag.newest_round(me) > self.own_round || has_skipped

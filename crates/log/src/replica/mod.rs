@@ -19,7 +19,7 @@ use crate::quota::Alarm;
 use crate::rule::{Question, REACH, Rule};
 use crate::snapshot::{Snapshot, Snapshots};
 use crate::sprint::Sprint;
-use crate::store::{BEHIND, STUMPS, Segments};
+use crate::store::{STUMPS, Segments};
 use crate::votes::OwnVotes;
 use crate::wire::{Hinted, Message, Outbox, others};
 use crate::{Config, Event, Rations, Status};
@@ -57,6 +57,8 @@ pub struct Replica {
     /// As the application last heard of them.
     rations: Rations,
     events: Vec<Event>,
+    #[cfg(any(test, feature = "hooks"))]
+    pub skips_wait: bool,
 }
 
 impl Replica {
@@ -101,12 +103,13 @@ impl Replica {
             leaders,
             cursor,
             events,
+            #[cfg(any(test, feature = "hooks"))]
+            skips_wait: false,
         };
         replica.segments = Segments::open(disk, log, |hinted| replica.reload(hinted));
         replica.depot.load(disk, replica.dag.top());
         let me = replica.identity.me;
-        let was_behind = BEHIND.get(disk, &log).is_some();
-        replica.joining = Some(Joining::new(entropy, &replica.dag, me, was_behind));
+        replica.joining = Some(Joining::new(entropy, &replica.dag, me));
         replica.pace.announced = replica.dag.newest_round(me);
         replica
     }
@@ -197,7 +200,7 @@ impl Replica {
         if has_rebased {
             return true;
         }
-        let has_joined = self.finish_joining(alarm.now, disk);
+        let has_joined = self.finish_joining(alarm.now);
         if has_joined {
             return true;
         }
@@ -217,7 +220,7 @@ impl Replica {
                 self.segments.flush(disk, &self.dag);
                 self.events.push(commit);
             }
-            self.report_caught_up(disk);
+            self.report_caught_up();
             if self.delivery.is_full(&self.config) {
                 return;
             }
@@ -259,32 +262,29 @@ impl Replica {
 
     /// The application should first see what an earlier incarnation has voted, or it could report
     /// itself whole just before the order credits it with shares that it has lost.
-    fn report_caught_up(&mut self, disk: &mut dyn Disk) {
+    fn report_caught_up(&mut self) {
         let is_waiting = self.awaits_earlier_incarnation();
         let Some(newcomer) = &mut self.newcomer else { return };
         if is_waiting {
-            newcomer.index = None;
             return;
         }
         let index = *newcomer.index.get_or_insert(self.cursor.index);
         if !self.delivery.has_given(index) {
             return;
         }
-        if newcomer.lapse.is_some() {
-            BEHIND.remove(disk, &self.leaders.log());
-            self.events.push(Event::DiskWasBehind);
-        }
         self.events.push(Event::CaughtUp);
         self.newcomer = None;
     }
 
-    /// Whether a newcomer waits for its earlier votes to be ordered, or for its lost pledges to
-    /// lapse. It makes rounds meanwhile, as nobody else need.
+    /// Whether a newcomer waits for what it may have said to be ordered or void. It makes rounds
+    /// meanwhile, as nobody else need.
     fn awaits_earlier_incarnation(&self) -> bool {
-        let Some(newcomer) = &self.newcomer else { return false };
-        let is_voting = self.unordered.includes(self.identity.me) && self.unordered.exists();
-        let awaits_votes = is_voting && self.cursor.round < newcomer.patience;
-        awaits_votes || newcomer.awaits_lapse(&self.cursor)
+        #[cfg(any(test, feature = "hooks"))]
+        if self.skips_wait {
+            return false;
+        }
+        let must_wait = |it: &Newcomer| it.must_wait(&self.dag, &self.cursor, self.identity.me);
+        self.newcomer.as_ref().is_some_and(must_wait)
     }
 
     fn report_rations(&mut self) {

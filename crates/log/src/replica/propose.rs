@@ -1,9 +1,7 @@
 //! When a party makes a block, and what goes in it.
 
 use super::{Newcomer, Replica};
-use crate::order::WINDOW;
 use crate::quota::Alarm;
-use crate::store::BEHIND;
 use crate::votes::OVERDUE;
 use crate::wire::{Body, Hinted, Message, Outbox, others};
 use std::ops::RangeInclusive;
@@ -18,8 +16,8 @@ const SLOWEST_PACE: Duration = Duration::from_millis(250);
 /// quorum took, and at most this long. One that it leaves out holds the order up for a whole round.
 const LINGER_PART: u32 = 6;
 const LONGEST_LINGER: Duration = Duration::from_millis(60);
-/// How long a party whose disk was behind keeps out of the rounds that it may have signed. It
-/// cannot wait for ever, because the others may need it.
+/// How long a party whose disk was behind keeps out of the rounds that it may have signed, since a
+/// fork gets it ignored. It cannot wait for ever, because the others may need it.
 const CAUTION: Duration = Duration::from_secs(2);
 
 /// About what a block takes of the uplink for each peer, with the transport's parity and headers.
@@ -45,6 +43,8 @@ pub struct BlockPace {
     last_block: Option<Duration>,
     /// Since when its next has been possible.
     possible: Option<Duration>,
+    /// It signs no round below this one.
+    floor: u64,
     /// The rounds up to this one are avoided for a while.
     avoided: u64,
     avoided_until: Duration,
@@ -158,29 +158,19 @@ impl Replica {
     }
 
     /// Says whether this party has just found that it lacks nothing that a quorum reported.
-    pub(super) fn finish_joining(&mut self, now: Duration, disk: &mut dyn Disk) -> bool {
-        let Some(joining) = &mut self.joining else { return false };
+    pub(super) fn finish_joining(&mut self, now: Duration) -> bool {
+        let Some(joining) = &self.joining else { return false };
         let me = self.identity.me;
-        // This is saved with the blocks that show it, which the next start takes for its own.
-        if !joining.was_behind && joining.finds_disk_behind(&self.dag, me) {
-            joining.was_behind = true;
-            BEHIND.put(disk, &self.leaders.log(), &());
-        }
         let is_confirmed = joining.confirmed(&self.dag, me).len() >= self.dag.committee().quorum();
         if !is_confirmed || self.delivery.is_full(&self.config) {
             return false;
         }
-        // An earlier incarnation may have signed a block in the round after the newest.
-        let last_signed = self.dag.top() + 1;
-        if joining.was_behind {
-            self.pace.avoided = last_signed;
+        self.pace.floor = self.dag.top();
+        if joining.finds_disk_behind(&self.dag, me) {
+            self.pace.avoided = self.pace.floor + 1;
             self.pace.avoided_until = now + CAUTION;
         }
-        self.newcomer = Some(Newcomer {
-            index: None,
-            patience: self.dag.top() + OVERDUE,
-            lapse: joining.was_behind.then_some(last_signed + WINDOW),
-        });
+        self.newcomer = Some(Newcomer::new(self.pace.floor));
         self.joining = None;
         true
     }
@@ -210,7 +200,7 @@ impl Replica {
 
     fn wanted_rounds(&self) -> RangeInclusive<u64> {
         let next = (self.dag.newest_round(self.identity.me) + 1).max(self.dag.horizon());
-        next..=self.dag.top() + u64::from(self.is_busy())
+        next.max(self.pace.floor)..=self.dag.top() + u64::from(self.is_busy())
     }
 
     fn next_round(&self, trusted: PartySet) -> Option<u64> {
@@ -235,7 +225,9 @@ impl Replica {
     /// Until when a party that no round waits for spares its narrow uplink.
     fn rests_until(&self) -> Option<Duration> {
         let is_quick = self.cursor.quick().contains(self.identity.me);
-        let is_resting = self.pace.rest > self.shortest_round() && !is_quick;
+        // In an idle log, a newcomer's blocks are what starts each round.
+        let is_awaited = is_quick || self.newcomer.is_some();
+        let is_resting = self.pace.rest > self.shortest_round() && !is_awaited;
         self.pace.last_block.filter(|_| is_resting).map(|last| last + self.pace.rest)
     }
 
@@ -263,7 +255,8 @@ impl Replica {
         out: &mut Outbox,
     ) {
         let (lags, parents) = self.dag.references(round, authors);
-        let (votes, parcel) = self.own.take(&self.cursor, &mut self.depot, out);
+        let fence = self.newcomer.as_ref().and_then(|newcomer| newcomer.fence(&self.cursor));
+        let (votes, parcel) = self.own.take(&self.cursor, fence, &mut self.depot, out);
         let mut body = Body {
             log: self.leaders.log().into(),
             author: self.identity.me,

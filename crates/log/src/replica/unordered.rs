@@ -78,16 +78,6 @@ impl Unordered {
         self.pledged.retain(|label| self.parcels.get(label).is_some_and(has_enough));
     }
 
-    /// Whether votes of this party may yet be ordered.
-    pub fn includes(&self, party: Party) -> bool {
-        self.blocks.iter().any(|(_, author)| *author == party)
-            || self.parcels.keys().any(|label| label.author == party)
-    }
-
-    pub fn exists(&self) -> bool {
-        !self.blocks.is_empty() || !self.pledged.is_empty()
-    }
-
     /// Whether any of them could be ordered with a round that has begun.
     ///
     /// No rounds are made just to refill a ration: an author that lives makes those itself. But the

@@ -47,7 +47,7 @@ fn past_the_ration(seed: u64) -> Cluster {
     cluster.settle();
     for node in 1..4 {
         cluster.crash(node);
-        cluster.start(node);
+        cluster.start_without_wait(node);
     }
     send(&mut cluster, 4..10, 1..4);
     cluster
@@ -72,6 +72,17 @@ fn no_rounds_are_made_to_refill_the_ration_of_thinly_pledged_parcels() {
 #[test]
 fn no_rounds_are_made_to_refill_a_dead_authors_ration() {
     assert_left_until_there_are_rounds(past_the_ration(2), 9);
+}
+
+#[test]
+fn parcels_that_only_one_party_has_do_not_keep_the_log_running() {
+    let mut cluster = without_author(6, Config::default());
+    for sequence in 1..=Config::default().parcels_in_flight as u64 {
+        let parcel = Parcel { author: 0, sequence, votes: vec!["a".into()] };
+        cluster.inject(0, 1, &Message::Parcel(parcel));
+    }
+    cluster.finish();
+    assert!((1..2 * WINDOW).contains(&top(&cluster)), "{} rounds", top(&cluster));
 }
 
 #[test]

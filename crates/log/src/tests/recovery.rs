@@ -204,23 +204,3 @@ fn a_party_that_stalls_for_forty_rounds_needs_only_what_was_sent_to_it() {
     waiting.into_iter().for_each(|packet| cluster.deliver(packet));
     assert!(cluster.nodes[6].app.index >= cluster.nodes[0].app.index);
 }
-
-#[test]
-fn a_wiped_party_is_told_so_although_it_is_killed_while_it_catches_up() {
-    let mut cluster = Cluster::started(4, 12, Config::default());
-    cluster.vote(0, 8);
-    cluster.settle();
-    cluster.crash(0);
-    cluster.nodes[0].disk = MemoryDisk::default();
-    cluster.start(0);
-    while cluster.nodes[0].app.index == 0 {
-        assert!(cluster.step(ms(10_000)));
-    }
-    assert!(!cluster.nodes[0].caught_up);
-    for is_told in [true, false] {
-        cluster.crash(0);
-        cluster.start(0);
-        cluster.finish();
-        assert_eq!(cluster.nodes[0].was_behind, is_told);
-    }
-}

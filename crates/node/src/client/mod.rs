@@ -197,11 +197,6 @@ impl Client {
         self.act(if withdraw { Method::DELETE } else { Method::POST }, &session(name, "/abandon"))
     }
 
-    /// Votes to abandon a session although this node may have signed its result on a lost disk.
-    pub fn force_abandon(&self, name: &str) -> Result<()> {
-        self.act(Method::POST, &session(name, "/abandon?force=true"))
-    }
-
     /// The standing orders, by their prefixes.
     pub fn schedules(&self) -> Result<Vec<Schedule>> {
         self.get("/v1/schedules")

@@ -267,27 +267,17 @@ pub(super) async fn cancel(
     Ok(StatusCode::NO_CONTENT)
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct Force {
-    /// Vote although this node may have signed the result on a disk that it has lost. If its disk
-    /// was restored, this member then counts among the faulty ones.
-    force: Option<bool>,
-}
-
 /// Vote to abandon a sealed session that cannot finish. Work on it ends once a quorum has voted.
-#[utoipa::path(post, path = "/v1/sessions/{name}/abandon", params(("name" = String, Path), Force),
+#[utoipa::path(post, path = "/v1/sessions/{name}/abandon", params(("name" = String, Path)),
     responses((status = NO_CONTENT, description = "The vote is on disk.")))]
 pub(super) async fn abandon(
     State(hub): State<Arc<Hub>>,
     Path(session): Path<String>,
-    Query(Force { force }): Query<Force>,
-) -> Result<(Extension<Detail>, StatusCode), Problem> {
-    let force = force.unwrap_or(false);
+) -> Result<StatusCode, Problem> {
     let view = hub.view();
     unfinished(&view, &session)?;
-    view.service()?.command(Command::Abandon { session, withdraw: false, force }).await?;
-    Ok((detail(if force { "forced" } else { "not forced" }), StatusCode::NO_CONTENT))
+    view.service()?.command(Command::Abandon { session, withdraw: false }).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Withdraw this bank's vote to abandon a session, unless a quorum has abandoned it.
@@ -299,6 +289,6 @@ pub(super) async fn resume(
 ) -> Result<StatusCode, Problem> {
     let view = hub.view();
     unfinished(&view, &session)?;
-    view.service()?.command(Command::Abandon { session, withdraw: true, force: false }).await?;
+    view.service()?.command(Command::Abandon { session, withdraw: true }).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -17,6 +17,10 @@ impl Ledger {
     pub fn check(&self, committee: Committee, limits: &Limits) -> Result<(), &'static str> {
         ensure!(self.ended.keys().all(|name| self.names.contains(name)));
         ensure!(self.recalls.len() <= committee.n * limits.recalls_at_once);
+        for (terms, by) in &self.approvals {
+            let approved = |bank| self.word_of(bank, &terms.name)?.proposal;
+            ensure!(by.iter().all(|bank| approved(bank) == Some(terms.proposal)));
+        }
         // Lots are sized from this, by its distance to either end.
         ensure!((committee.quorum()..=committee.n).contains(&self.record.dealers));
         // Each place in the delivery order is given once.
@@ -32,6 +36,8 @@ impl Ledger {
             ensure!(!self.ended.contains_key(&session.terms.name));
             ensure!(!session.is_parked() || session.accepted().count() < committee.quorum());
             ensure!(session.is_sealed() || session.abandoners().is_empty());
+            ensure!(session.is_sealed() || session.computed.is_empty());
+            ensure!(session.outcome.is_none() || session.abandoners().is_empty());
             ensure!(session.is_abandoned() == (session.abandoners().len() >= committee.quorum()));
             session.check_inputs(committee)?;
             session.avss.dealings.values().try_for_each(|d| session.check_dealing(committee, d))?;

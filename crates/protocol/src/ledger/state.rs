@@ -3,6 +3,7 @@
 use super::{Record, Session};
 use crate::{
     Ending, NameTag, SessionId, Terms, Usage, UsedNames, inheritance::Heritage, membership,
+    session::Words,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,8 @@ const FORMAT: u32 = 2;
 pub struct Ledger {
     /// Proposals that have not opened, oldest first, with their approvers.
     pub approvals: Vec<(Terms, PartySet)>,
+    /// By bank: its last approval or withdrawal of each name.
+    pub words: Vec<Words>,
     /// The name of every session that has opened.
     pub names: BTreeSet<String>,
     /// Those that ended before their seals.
@@ -42,6 +45,7 @@ impl Ledger {
     pub fn new(committee: Committee) -> Self {
         Self {
             approvals: Vec::new(),
+            words: vec![Words::default(); committee.n],
             names: BTreeSet::new(),
             ended: BTreeMap::new(),
             recalls: BTreeMap::new(),

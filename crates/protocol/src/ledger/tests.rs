@@ -38,7 +38,7 @@ impl Bench {
     fn open(triples: u64) -> Self {
         let member = Identity::for_tests(7, 1).remove(0);
         let mut bench = Self { ledger: Ledger::new(member.committee()), member };
-        bench.vote(0..5, &Vote::Session(session::Vote::Approve(terms("night", triples))));
+        bench.vote(0..5, &Vote::Session(session::Vote::Approve(terms("night", triples), 0)));
         bench
     }
 
@@ -167,7 +167,7 @@ fn a_dealer_that_never_completes_holds_up_only_one_lot() {
 fn one_party_cannot_fill_the_ledger_with_approvals() {
     let mut bench = Bench::open(0);
     (0..100).for_each(|name| {
-        bench.vote(6..7, &Vote::Session(session::Vote::Approve(terms(&name.to_string(), 0))))
+        bench.vote(6..7, &Vote::Session(session::Vote::Approve(terms(&name.to_string(), 0), 0)))
     });
     assert_eq!(bench.ledger.approvals.len(), MAX_APPROVALS);
 }
@@ -199,7 +199,7 @@ fn an_ignored_vote_has_a_named_reason() {
     let id = bench.session().id;
     let votes = [
         vec![0xff].into(),
-        Vote::from(session::Vote::Approve(terms("night", 1))).encode(),
+        Vote::from(session::Vote::Cancel("night".into(), 0)).encode(),
         Vote::In(SessionId(id.0 + 1), session::Motion::Seal(Cutoff::Manual).into()).encode(),
         Vote::In(id, session::Motion::Seal(Cutoff::Manual).into()).encode(),
         Vote::In(id, avss::Motion::Ack(DealingId(id.0)).into()).encode(),
@@ -207,7 +207,7 @@ fn an_ignored_vote_has_a_named_reason() {
     let votes: Vec<_> = votes.into_iter().enumerate().collect();
     let expected = [
         (0, Rejected::Undecodable),
-        (1, Rejected::NameTaken),
+        (1, Rejected::Repeated),
         (2, Rejected::NoSession),
         (4, Rejected::NoDealing),
     ];

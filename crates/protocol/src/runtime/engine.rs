@@ -308,10 +308,10 @@ impl Engine {
                 io.ration_used = rations.own_percent;
                 rations.rationed.iter().for_each(|party| io.reputation.note_rationed(disk, party));
             }
-            Event::DiskWasBehind => self.tasks.desk.start(disk, ledger, true),
             Event::CaughtUp => {
                 *active = true;
-                self.tasks.desk.start(disk, ledger, false);
+                self.tasks.desk.heed_log(disk, ledger, identity.me);
+                self.tasks.results.start(ledger, identity.me);
             }
         }
     }

@@ -15,7 +15,7 @@ impl Engine {
         if !tasks.results.is_current(self.ledger()) {
             lacks.push(Lack::general(Missing::Results));
         }
-        if tasks.desk.may_have_forgotten(&tasks.results) {
+        if tasks.results.owes_outcome(self.ledger()) {
             lacks.push(Lack::general(Missing::Verdict));
         }
         lacks

@@ -28,7 +28,7 @@ pub(crate) struct Tasks {
 
 impl Tasks {
     pub(super) fn advance(&mut self, cx: &mut Cx) {
-        self.desk.advance(cx, &mut self.results);
+        self.desk.advance(cx, &self.results);
         for session in cx.ledger.sessions.values() {
             if self.may_work_on(session) {
                 self.weigh(cx, session);

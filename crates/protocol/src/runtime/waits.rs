@@ -131,11 +131,8 @@ waits! {
     /// has probably held up the rest.
     Latecomers = 300.0;
     /// For this party's own evaluation, which is usually about to finish, before it fetches an outcome
-    /// that t+1 have signed. A certified one it fetches at once.
+    /// that the ledger has fixed. A certified one it fetches at once.
     OwnOutcome = 0.5;
-    /// For the certificate of an outcome that this party offers to sign, before it says so in the log.
-    /// The vote that follows a certificate leaves the same trace, so a calm night needs no other.
-    Certificate = 1.0;
     /// With no more of an earlier roster's next result, before newer ones are shown ahead of it, if
     /// at most t members may have it. They may all be dead.
     PastResult = 60.0;

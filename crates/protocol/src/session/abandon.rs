@@ -1,107 +1,42 @@
-//! Abandoning a sealed session that cannot finish, so that later ones can.
+//! How a sealed session ends: with its outcome, or abandoned, so that later ones can run.
 //!
-//! One place in the delivery order must never get two verdicts. So a member that has the outcome,
-//! and may have signed it, never votes to abandon. One that has voted signs no outcome until its
-//! withdrawal is ordered. And the verdict of abandonment is signed only once the ledger has decided
-//! on it. Any quorum of signers then shares an honest member with any quorum of voters.
+//! One place in the delivery order must never get two verdicts. So the ledger chooses, once, and a
+//! member signs only what it has chosen. It *fixes* an outcome that t+1 members have computed, and
+//! abandons a session that a quorum votes against, whichever comes first. No member has to remember
+//! what it signed, so a restore changes nothing.
 //!
-//! Only its own disk tells a member what it has signed. So one whose disk may be old does not vote
-//! either, and does not report that it has caught up, until those sessions have their verdicts. An
-//! old disk shows by the blocks of the log that it lacks, so a signer makes one: see [`Motion::Signed`].
+//! Either choice can be carried out without the liars. An honest member has a fixed outcome, and all
+//! others can fetch and sign it, even those that do no work for the session. And until one is fixed,
+//! every honest member may vote to abandon.
 
-use super::{Motion, Stance};
+use super::{Motion, Stance, Stances};
 use crate::{
-    Ledger, Refusal,
+    Refusal, Rejected,
     ledger::{Env, Session, SessionPhase},
     runtime::context::Cx,
 };
-use serde::{Deserialize, Serialize};
-use tidewater_base::{Party, PartySet};
-
-/// What a member knows of its own signature on a session's outcome.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Signed {
-    No,
-    /// It has the outcome.
-    Perhaps,
-    /// A disk that it has lost may have had the outcome.
-    Unknown,
-}
-
-/// How far a member can trust its disk to know what it has signed.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Recollection {
-    /// The seals that this disk has seen.
-    seals: u64,
-    /// An earlier disk may have signed the outcomes below this place in the delivery order.
-    doubted_below: u64,
-}
-
-impl Recollection {
-    /// What holds once the party has read the log up to now. A disk that has missed a seal cannot
-    /// tell a pause from a restore.
-    pub fn at_start(self, ledger: &Ledger, is_restored: bool) -> Self {
-        let seals = ledger.record.sealed;
-        let is_doubtful = is_restored || self.seals < seals;
-        Self { seals, doubted_below: if is_doubtful { seals } else { self.doubted_below } }
-    }
-
-    pub fn running(self, ledger: &Ledger) -> Self {
-        Self { seals: ledger.record.sealed, ..self }
-    }
-
-    pub fn doubts(self, sequence: u64) -> bool {
-        sequence < self.doubted_below
-    }
-}
+use tidewater_base::{Committee, Digest, Party, PartySet};
 
 impl Stance {
     /// The stance after the bank's own client has asked for `abandon`, or for its withdrawal.
-    pub(super) fn told(
-        self,
-        session: &Session,
-        me: Party,
-        signed: Signed,
-        abandon: bool,
-    ) -> Result<Self, Refusal> {
-        let now = self.max(session.abandons.of(me));
-        let is_new_vote = abandon && !now.is_for();
-        let why = match signed {
-            _ if !session.is_sealed() => "is not sealed; cancel it instead",
-            _ if session.is_abandoned() && !abandon => "has been abandoned by a quorum already",
-            Signed::Perhaps if is_new_vote => {
-                "has its result on this node, which may have signed it"
-            }
-            Signed::Unknown if is_new_vote => {
-                "may have a result that this node has signed and forgotten: its disk was restored, \
-                 or it was down at the seal. Force the vote if the disk was not restored. If it \
-                 was, a forced vote counts this member among the faulty ones"
-            }
-            Signed::No | Signed::Perhaps | Signed::Unknown => return Ok(now.turned(abandon)),
+    pub(super) fn told(self, session: &Session, me: Party, abandon: bool) -> Result<Self, Refusal> {
+        let why = if !session.is_sealed() {
+            "is not sealed; cancel it instead"
+        } else if session.is_abandoned() && !abandon {
+            "has been abandoned by a quorum already"
+        } else if session.outcome.is_some() && abandon {
+            "has been computed, and its result is being signed"
+        } else {
+            return Ok(self.max(session.abandons.of(me)).turned(abandon));
         };
         Err(Refusal::Conflict(format!("session {:?} {why}", session.terms.name)))
     }
 
-    /// Votes until the ledger has this stance, and returns the one to keep. A member that has
-    /// computed or fetched the outcome withdraws, as the session can finish after all.
-    pub(super) fn follow(self, cx: &mut Cx, session: &Session, has_outcome: bool) -> Self {
-        let logged = session.abandons.of(cx.me);
-        let mut now = self.max(logged);
-        if session.is_abandoned() {
-            return now;
+    /// Votes until the ledger has this stance, or has chosen.
+    pub(super) fn follow(self, cx: &mut Cx, session: &Session) {
+        if session.is_undecided() && self > session.abandons.of(cx.me) {
+            cx.motion(session, Motion::Abandon(self));
         }
-        if has_outcome {
-            now = now.turned(false);
-        }
-        if now != logged {
-            cx.motion(session, Motion::Abandon(now));
-        }
-        now
-    }
-
-    /// Whether a member with this stance may sign the session's outcome.
-    pub(super) fn may_sign(self, session: &Session, me: Party) -> bool {
-        !session.is_abandoned() && !self.is_for() && self == session.abandons.of(me)
     }
 }
 
@@ -109,6 +44,33 @@ impl Session {
     /// The members whose votes to abandon it stand.
     pub fn abandoners(&self) -> PartySet {
         self.abandons.voters()
+    }
+
+    /// The members that say that they have computed this outcome.
+    pub(crate) fn holders_of(&self, outcome: Digest) -> PartySet {
+        self.computed.iter().filter(|(_, own)| **own == outcome).map(|(party, _)| *party).collect()
+    }
+
+    /// Whether it is sealed, and may still end in either way.
+    pub(super) fn is_undecided(&self) -> bool {
+        matches!(self.phase(), SessionPhase::Sealed(_)) && self.outcome.is_none()
+    }
+
+    /// Takes a member's word on the outcome. One of t+1 is honest, so theirs is the true one.
+    pub(super) fn note_computed(
+        &mut self,
+        committee: Committee,
+        author: Party,
+        outcome: Digest,
+    ) -> Result<(), Rejected> {
+        Rejected::WrongPhase.unless(matches!(self.phase(), SessionPhase::Sealed(_)))?;
+        Rejected::Repeated.unless(!self.computed.contains_key(&author))?;
+        self.computed.insert(author, outcome);
+        if self.outcome.is_none() && self.holders_of(outcome).len() > committee.t() {
+            self.outcome = Some(outcome);
+            self.abandons = Stances::default();
+        }
+        Ok(())
     }
 
     pub(crate) fn settle_abandonment(&mut self, env: &mut Env) {

@@ -10,6 +10,7 @@
 //! **Departures.** It is read off the log, and needs no binary agreements of its own.
 
 mod abandon;
+mod approvals;
 pub mod archive;
 pub(crate) mod carried;
 mod closing;
@@ -29,12 +30,14 @@ mod stance;
 pub(crate) mod state;
 #[cfg(test)]
 mod tests;
+mod words;
 
 pub use closing::Closing;
 pub(crate) use desk::has_reached_cutoff;
 pub use ending::Ending;
 pub use rules::{Motion, Vote};
 pub use stance::{Stance, Stances};
+pub use words::{Word, Words};
 
 use archive::Place;
 use serde::{Deserialize, Serialize};

@@ -1,16 +1,16 @@
 //! The rules of a session: its approval, its inputs and its seal.
 
 use super::{
-    Ending, Stance,
+    Ending, Stance, Word,
     state::{Session, SessionPhase, Terms},
 };
 use crate::{
-    Cutoff, Limits, MAX_APPROVALS, MAX_NAME, NameTag, Rejected, Usage,
+    Cutoff, Limits, MAX_NAME, NameTag, Rejected, Usage,
     ledger::{Env, Ledger},
     limits::{MAX_SECTIONS, MAX_TERMS},
 };
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Committee, Party, PartySet, codec};
+use tidewater_base::{Committee, Digest, Party, PartySet, codec};
 
 impl Terms {
     /// Whether the ledger would keep them.
@@ -24,12 +24,14 @@ impl Terms {
 /// A vote on which sessions there are.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Vote {
-    /// Open a session on these terms.
-    Approve(Terms),
-    /// Cancel the author's approval of this name. It does nothing to a session that has opened.
-    Cancel(String),
+    /// Open a session on these terms. It is the author's [`Word`] with this serial number.
+    Approve(Terms, u64),
+    /// Cancel the author's approval of this name, likewise. It does not end a session that has opened.
+    Cancel(String, u64),
     /// An earlier roster used this name so, and no transfer lists it.
     Recall(NameTag, Usage),
+    /// Drop the author's approval of this name to make room. That is no word of the bank's.
+    Shed(String),
 }
 
 /// A vote on a session itself.
@@ -49,9 +51,8 @@ pub enum Motion {
     Close(Cutoff),
     /// Move the cut-off to this many seconds since the Unix epoch, or to any earlier time.
     Extend(u64),
-    /// The author may have signed the outcome. No rule reads this: the block that carries it is what a
-    /// backup from before the signature lacks.
-    Signed,
+    /// The author has saved the outcome with this digest, and would sign it.
+    Computed(Digest),
 }
 
 impl Session {
@@ -79,16 +80,14 @@ impl Session {
                 self.closing.extend(env.committee, author, time)?;
             }
             Motion::Abandon(stance) => {
-                Rejected::WrongPhase.unless(matches!(self.phase(), SessionPhase::Sealed(_)))?;
+                Rejected::WrongPhase.unless(self.is_undecided())?;
                 self.abandons.take(author, stance)?;
             }
             Motion::Cancel(stance) => {
                 Rejected::WrongPhase.unless(!self.is_sealed())?;
                 self.cancels.take(author, stance)?;
             }
-            Motion::Signed => {
-                self.signers.insert(author);
-            }
+            Motion::Computed(outcome) => self.note_computed(env.committee, author, outcome)?,
             Motion::Done => {
                 self.done.insert(author);
             }
@@ -131,10 +130,22 @@ impl Ledger {
         vote: Vote,
     ) -> Result<(), Rejected> {
         match vote {
-            Vote::Approve(terms) => self.approve(author, terms)?,
-            Vote::Cancel(name) => self.withdraw(author, &name),
+            Vote::Approve(terms, serial) => {
+                Rejected::Malformed.unless(terms.fit())?;
+                let word = Word { serial, proposal: Some(terms.proposal) };
+                self.take_word(author, &terms.name, word)?;
+                if !self.names.contains(&terms.name) {
+                    self.approve(author, terms);
+                }
+            }
+            Vote::Cancel(name, serial) => {
+                self.take_word(author, &name, Word { serial, proposal: None })?;
+                self.withdraw(author, &name);
+            }
+            Vote::Shed(name) => self.withdraw(author, &name),
             Vote::Recall(name, usage) => self.recall(committee, limits, author, name, usage)?,
         }
+        self.trim_words(author);
         Ok(())
     }
 
@@ -145,32 +156,5 @@ impl Ledger {
                 self.ended.insert(session.terms.name, Ending::Cancelled);
             }
         }
-    }
-
-    fn approve(&mut self, author: Party, terms: Terms) -> Result<(), Rejected> {
-        Rejected::Malformed.unless(terms.fit())?;
-        Rejected::NameTaken.unless(!self.names.contains(&terms.name))?;
-        self.withdraw(author, &terms.name);
-        let own: Vec<_> = self.approvals.iter().filter(|(_, by)| by.contains(author)).collect();
-        if own.len() >= MAX_APPROVALS {
-            let oldest = own[0].0.name.clone();
-            self.withdraw(author, &oldest);
-        }
-        match self.approvals.iter_mut().find(|(known, _)| *known == terms) {
-            Some((_, by)) => {
-                by.insert(author);
-            }
-            None => self.approvals.push((terms, [author].into_iter().collect())),
-        }
-        Ok(())
-    }
-
-    fn withdraw(&mut self, author: Party, name: &str) {
-        self.approvals.retain_mut(|(terms, by)| {
-            if terms.name == name {
-                by.remove(author);
-            }
-            !by.is_empty()
-        });
     }
 }

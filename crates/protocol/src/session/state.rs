@@ -67,12 +67,14 @@ pub struct Session {
     pub filers: Filers,
     /// Where the members stand on cancelling it, which they can until it is sealed.
     pub cancels: Stances,
-    /// Who has waited for a certificate of the outcome that it signs.
-    pub signers: PartySet,
+    /// The digest of the outcome that each member says it has computed.
+    pub computed: BTreeMap<Party, Digest>,
+    /// The one that t+1 have named. Members sign only this, and it can no longer be abandoned.
+    pub outcome: Option<Digest>,
     /// Who has delivered its result.
     pub done: PartySet,
     parked: bool,
-    /// Where they stand on abandoning it, which they can once it is sealed.
+    /// Where they stand on abandoning it, which they can from its seal until it has an outcome.
     pub abandons: Stances,
     abandoned: bool,
 }
@@ -120,7 +122,8 @@ impl Session {
             online: Online::new(record),
             filers: Filers::default(),
             cancels: Stances::default(),
-            signers: PartySet::default(),
+            computed: BTreeMap::new(),
+            outcome: None,
             done: PartySet::default(),
             parked: false,
             abandons: Stances::default(),

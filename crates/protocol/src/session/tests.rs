@@ -1,17 +1,20 @@
 //! The rules and the desk, on a [`Bench`] of seven parties: t is 2 and a quorum is 5.
 
-use super::{Ending, Motion, Stance, Vote, desk::Desk, proposals::Proposals, results::Results};
+use super::{
+    Ending, Motion, Request, Stance, Vote, desk::Desk, proposals::Proposals, results::Results,
+};
 use crate::{
-    Command, Cutoff, MAX_APPROVALS, MAX_SESSIONS, Purpose, Refusal, Rejected, Terms, avss,
+    Command, Cutoff, MAX_APPROVALS, MAX_SESSIONS, Purpose, Refusal, Rejected, Terms, Verdict, avss,
     bench::{Bench, Station, set},
     membership::{self, Approval, Membership},
+    runtime::{context::Cx, serving::Serve},
 };
 use std::ops::Range;
 use tidewater_base::{Digest, Disk, Party};
 
 fn open(bench: &mut Bench, name: &str, cutoff: Cutoff) {
     let terms = Terms { name: name.into(), cutoff, ..bench.session().terms.clone() };
-    bench.commit((0..5).map(|author| (author, Vote::Approve(terms.clone()).into())));
+    bench.commit((0..5).map(|author| (author, Vote::Approve(terms.clone(), 0).into())));
 }
 
 fn cast_in(bench: &mut Bench, name: &str, authors: Range<Party>, motion: impl Into<crate::Motion>) {
@@ -194,7 +197,7 @@ fn abandoning_takes_a_quorum_of_standing_votes_and_is_final() {
 #[test]
 fn a_late_copy_of_a_withdrawn_approval_or_of_a_cancellation_cancels_nothing() {
     let mut bench = Bench::open(0);
-    bench.commit((0..7).map(|author| (author, Vote::Cancel("night".into()).into())));
+    bench.commit((0..7).map(|author| (author, Vote::Cancel("night".into(), 1).into())));
     bench.cast(0..3, Motion::Cancel(Stance(2)));
     assert_eq!(bench.cast(0..7, Motion::Cancel(Stance(1))), Some(Rejected::Repeated));
     assert_eq!(bench.session().cancels.voters(), set(3..7));
@@ -302,35 +305,62 @@ impl Clerk {
         station: &mut Station,
         withdraw: bool,
     ) -> Result<(), Refusal> {
-        let command = Command::Abandon { session: "night".into(), withdraw, force: false };
+        let command = Command::Abandon { session: "night".into(), withdraw };
         station.turn(bench, |cx, _| self.0.command(cx, &mut self.2, &self.1, command)).map(drop)
     }
 
-    fn may_sign(&mut self, bench: &Bench, station: &mut Station) -> bool {
-        station.turn(bench, |cx, _| self.0.advance(cx, &mut self.1));
-        self.1.withheld.is_empty()
+    /// Whether it gives a peer its signature on the first place.
+    fn signs(&self, bench: &Bench, station: &mut Station) -> bool {
+        let serve = |cx: &mut Cx| self.1.serve(&mut cx.view(), &Request::Signature(0), 1);
+        matches!(station.turn(bench, |cx, _| serve(cx)), Serve::Now(_))
     }
 }
 
+const OUTCOME: &str = "an outcome";
+
+fn computed() -> Motion {
+    Motion::Computed(Digest::of_bytes(Verdict::OUTCOME_DOMAIN, OUTCOME.as_bytes()))
+}
+
 #[test]
-fn a_voter_signs_again_only_once_its_withdrawal_is_ordered_and_a_signer_never_votes() {
+fn a_member_signs_only_the_outcome_that_t_plus_one_have_logged_and_then_nobody_abandons() {
+    assert_eq!(Bench::open(0).cast([0], computed()), Some(Rejected::WrongPhase));
     let mut bench = sealed();
     let station = &mut Station::new(&bench, 0);
     let mut clerk = Clerk::start(&bench, station);
-    assert!(clerk.may_sign(&bench, station));
-    clerk.abandon(&bench, station, false).unwrap();
-    assert!(!clerk.may_sign(&bench, station));
+    clerk.1.save_outcome(&mut station.disk, 0, OUTCOME.into());
+    station.turn(&bench, |cx, _| clerk.1.advance(cx, &mut clerk.2));
+    assert_eq!(station.order(&mut bench).len(), 1);
+    bench.cast([1], computed());
+    bench.cast(5..7, Motion::Computed(Digest::default()));
+    assert_eq!(bench.cast([5], computed()), Some(Rejected::Repeated));
+    bench.cast(3..7, Motion::Abandon(Stance(1)));
+    assert!(!clerk.signs(&bench, station));
 
-    // The vote is still on its way, and the ledger shows no trace of it.
-    clerk = Clerk::start(&bench, station);
-    clerk.abandon(&bench, station, true).unwrap();
-    assert!(!clerk.may_sign(&bench, station));
-    assert_eq!(station.order(&mut bench).len(), 2);
-    assert!(clerk.may_sign(&bench, station));
-
-    clerk.1.save_outcome(&mut station.disk, 0, "an outcome".into());
-    clerk = Clerk::start(&bench, station);
+    bench.cast([2], computed());
+    assert!(clerk.signs(&bench, station));
     assert!(matches!(clerk.abandon(&bench, station, false), Err(Refusal::Conflict(_))));
+    assert_eq!(bench.cast(0..7, Motion::Abandon(Stance(3))), Some(Rejected::WrongPhase));
+    assert!(!bench.session().is_abandoned() && bench.session().abandoners().is_empty());
+
+    clerk.1.save_outcome(&mut station.disk, 0, "a faulty machine's outcome".into());
+    assert!(!clerk.signs(&bench, station));
+}
+
+#[test]
+fn a_member_with_the_outcome_may_abandon_until_that_is_fixed_and_then_never_signs_it() {
+    let mut bench = sealed();
+    let station = &mut Station::new(&bench, 0);
+    let mut clerk = Clerk::start(&bench, station);
+    clerk.1.save_outcome(&mut station.disk, 0, OUTCOME.into());
+    bench.cast(0..2, computed());
+    clerk.abandon(&bench, station, false).unwrap();
+    clerk = Clerk::start(&bench, station);
+    station.turn(&bench, |cx, _| clerk.0.advance(cx, &clerk.1));
+    station.order(&mut bench);
+    bench.cast(1..5, Motion::Abandon(Stance(1)));
+    assert_eq!(bench.cast(5..7, computed()), Some(Rejected::WrongPhase));
+    assert!(bench.session().is_abandoned() && !clerk.signs(&bench, station));
 }
 
 /// Others' approvals keep two of its own at the head of the list, where the ledger drops first.
@@ -339,19 +369,40 @@ fn an_approval_that_the_desk_has_dropped_makes_way_for_those_that_it_holds() {
     let mut bench = Bench::open(0);
     let night = bench.session().terms.clone();
     let terms = |day: usize| Terms { name: format!("day-{day}"), ..night.clone() };
-    let approval = |author, day| (author, Vote::Approve(terms(day)).into());
+    let approval = |author, day| (author, Vote::Approve(terms(day), 0).into());
     bench.commit([approval(1, 0), approval(1, 1)]);
     (0..MAX_APPROVALS).for_each(|day| drop(bench.commit([approval(0, day)])));
     let station = &mut Station::new(&bench, 0);
     let mut clerk = Clerk::start(&bench, station);
     let held: Vec<_> = (0..=MAX_APPROVALS).filter(|day| *day != 2).map(terms).collect();
-    clerk.0.orders.approvals = held.iter().map(|own| (own.name.clone(), own.clone())).collect();
+    station.turn(&bench, |cx, _| {
+        clerk.0.heed_log(cx.disk, cx.ledger, 0);
+        clerk.0.orders.approvals = held.iter().map(|own| (own.name.clone(), own.clone())).collect();
+        clerk.0.say(cx, &terms(MAX_APPROVALS).name, Some(night.proposal));
+    });
     for _ in 0..4 {
-        station.turn(&bench, |cx, _| clerk.0.follow_approvals(cx));
+        station.turn(&bench, |cx, _| clerk.0.follow_words(cx));
         station.order(&mut bench);
     }
     let logged = bench.ledger.approvals.iter().filter(|(_, by)| by.contains(0));
     assert_eq!(Vec::from_iter(logged.map(|(terms, _)| terms.clone())), held);
+}
+
+#[test]
+fn a_banks_highest_word_counts_in_any_order_and_the_ledger_keeps_few() {
+    let mut bench = sealed();
+    let night = bench.session().terms.clone();
+    let approve = |name: &str, serial| {
+        (0, Vote::Approve(Terms { name: name.into(), ..night.clone() }, serial).into())
+    };
+    let cancel = |name: &str, serial| (0, Vote::Cancel(name.into(), serial).into());
+    assert_eq!(bench.commit([approve("night", 1)]), [Rejected::NameTaken]);
+    assert_eq!(bench.commit([approve("kept", 1), cancel("gone", 3)]), []);
+    assert_eq!(bench.commit([approve("gone", 2)]), [Rejected::Repeated]);
+    (4..100).for_each(|serial| drop(bench.commit([cancel(&format!("{serial}"), serial)])));
+    assert_eq!(bench.ledger.words[0].last.len(), 1 + crate::limits::MAX_IDLE_WORDS);
+    assert_eq!(bench.commit([approve("gone", 2), approve("kept", 1)]), [Rejected::Repeated]);
+    assert_eq!(Vec::from_iter(bench.ledger.approvals.iter().map(|it| &it.0.name)), ["kept"]);
 }
 
 /// Every snapshot carries each party's approvals.
@@ -360,7 +411,7 @@ fn terms_as_long_as_a_vote_are_not_kept() {
     let mut bench = Bench::open(0);
     let sections = vec![vec![crate::bench::INPUT; 10_000]];
     let terms = Terms { name: "long".into(), sections, ..bench.session().terms.clone() };
-    assert_eq!(bench.commit([(6, Vote::Approve(terms).into())]), [Rejected::Malformed]);
+    assert_eq!(bench.commit([(6, Vote::Approve(terms, 0).into())]), [Rejected::Malformed]);
 }
 
 #[test]

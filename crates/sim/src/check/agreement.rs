@@ -47,7 +47,7 @@ impl Agreement {
                 tally.count("snapshots restored");
                 return self.check(party, *index, state).map(|()| false);
             }
-            Event::Rations(_) | Event::DiskWasBehind | Event::CaughtUp => return Ok(false),
+            Event::Rations(_) | Event::CaughtUp => return Ok(false),
         };
         let digest = Digest::of("tidewater 1 simulated commit", &(votes, snapshot));
         let is_new = index as usize == self.commits.len() + 1;

@@ -132,6 +132,9 @@ impl World {
             scenario,
         };
         (0..n).for_each(|party| world.restart(party));
+        // A scenario's times count from when its consortium is ready, unless it has to be founded.
+        let processes = world.nodes.iter_mut().filter_map(|node| node.process.as_mut());
+        processes.for_each(|process| process.log.skip_wait());
         world.advance_plots();
         world.schedule(POLL, Event::Poll);
         world

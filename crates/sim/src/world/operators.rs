@@ -50,9 +50,10 @@ impl World {
     /// Has a party vote to abandon a night, or withdraw that, unless its node refuses.
     pub(crate) fn abandon(&mut self, night: usize, party: Party, withdraw: bool) {
         let session = Scenario::name(night);
-        let reply = self.command(party, Command::Abandon { session, withdraw, force: false });
+        let reply = self.command(party, Command::Abandon { session, withdraw });
         let is_sealed = self.session_at(party, night).is_some_and(|it| it.is_sealed());
-        if is_sealed && self.nodes[party].recovering && matches!(reply, Err(Refusal::Conflict(_))) {
+        let is_restored = self.nodes[party].has_lost_disk;
+        if is_sealed && is_restored && matches!(reply, Err(Refusal::Conflict(_))) {
             self.checkers.tally.count("restored parties that would not abandon");
         }
     }

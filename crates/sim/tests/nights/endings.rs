@@ -7,9 +7,9 @@ use tidewater_protocol::{
 };
 use tidewater_sim::{Machine, Milestone, Traffic};
 
-fn abandon(world: &mut World, party: Party, force: bool) -> Result<(), Refusal> {
+fn abandon(world: &mut World, party: Party) -> Result<(), Refusal> {
     let session = Scenario::name(0);
-    world.command(party, Command::Abandon { session, withdraw: false, force }).map(drop)
+    world.command(party, Command::Abandon { session, withdraw: false }).map(drop)
 }
 
 /// Parties 0, 1 and 2 sign the outcome, and only 0 gets the signatures. From then on its log runs,
@@ -39,11 +39,14 @@ fn restored_signers_do_not_give_one_place_two_verdicts() -> Outcome {
         world.run_for(seconds(60))?;
         let status = world.status(party).unwrap();
         assert!(status.active && !status.caught_up, "party {party} says that it has caught up");
-        assert!(matches!(abandon(&mut world, party, false), Err(Refusal::Conflict(_))));
+        assert!(matches!(abandon(&mut world, party), Err(Refusal::Conflict(_))));
     }
-    abandon(&mut world, 3, false).unwrap();
+    // The ledger takes no vote from a node that would cast one, either.
+    let session = world.session(0).unwrap().id;
+    (1..4)
+        .for_each(|party| world.cast(party, &Vote::In(session, Motion::Abandon(Stance(1)).into())));
     world.run_for(seconds(20))?;
-    assert_eq!(world.session(0).unwrap().abandoners(), set([3]));
+    assert!(world.session(0).unwrap().abandoners().is_empty());
     world.set_snare(|_| false);
     world.play([Step::Feed(set([3]))])?;
     world.finish()?;
@@ -75,23 +78,62 @@ fn a_backup_from_just_before_a_signature_does_not_pass_for_a_restart() -> Outcom
     world.run_for(seconds(60))?;
     let status = world.status(1).unwrap();
     assert!(status.active && !status.caught_up, "it says that it has caught up");
-    assert!(matches!(abandon(&mut world, 1, false), Err(Refusal::Conflict(_))));
+    assert!(matches!(abandon(&mut world, 1), Err(Refusal::Conflict(_))));
     world.set_snare(|_| false);
     world.finish().map(drop)
 }
 
 #[test]
-fn a_restored_party_can_be_forced_to_abandon_a_session_that_cannot_finish() -> Outcome {
+fn a_restored_party_can_abandon_a_session_that_cannot_finish() -> Outcome {
     let mut world = World::new(Scenario::calm(4, 1, &[PRODUCTS]));
     world.set_snare(|packet| Traffic::Steps.includes(packet));
     world.reach(0, Milestone::Sealed)?;
     world.play(replace(2, Loss::Empty))?;
     world.run_for(seconds(60))?;
-    assert!(abandon(&mut world, 2, false).is_err());
-    for (party, force) in [(0, false), (1, false), (2, true)] {
-        abandon(&mut world, party, force).unwrap();
-    }
+    (0..3).for_each(|party| abandon(&mut world, party).unwrap());
     assert_eq!(world.finish()?.tally.of("nights abandoned"), 1);
+    Ok(())
+}
+
+/// Only these parties compute the outcome, and no signature arrives. Then parties 1 and 2 stop work
+/// on the session, and party 3 is heard no more. Party 0 has a backup from before its outcome.
+fn computed_by(parties: PartySet) -> Result<World, Breach> {
+    let mut world = World::new(Scenario::calm(4, 1, &[SUMS]));
+    world.set_snare(|packet| Traffic::Steps.includes(packet));
+    world.reach(0, Milestone::Sealed)?;
+    world.play([Step::Wait(seconds(5)), Step::Backup(0)])?;
+    world.set_snare(move |packet| {
+        let is_step = Traffic::Steps.includes(packet) && !parties.contains(packet.to);
+        is_step || Traffic::Documents.includes(packet)
+    });
+    world.run_for(seconds(20))?;
+    assert_eq!(set(world.session(0).unwrap().computed.keys().copied()), parties);
+    (1..3).for_each(|party| hold(&mut world, party, true));
+    world.play([Step::Crash(set([3])), Step::Wait(seconds(5))])?;
+    world.set_snare(|packet| Traffic::Steps.includes(packet));
+    Ok(world)
+}
+
+#[test]
+fn parties_that_hold_a_session_sign_an_outcome_that_only_one_living_party_has() -> Outcome {
+    let mut world = computed_by(set([0, 3]))?;
+    assert!(matches!(abandon(&mut world, 1), Err(Refusal::Conflict(_))));
+    assert_eq!(world.finish()?.tally.of("nights abandoned"), 0);
+    assert_eq!(tags(&mut world, 0), [1; 4]);
+    Ok(())
+}
+
+#[test]
+fn the_only_party_with_the_outcome_can_join_in_abandoning_it_also_after_a_restore() -> Outcome {
+    for is_restored in [false, true] {
+        let mut world = computed_by(set([0]))?;
+        if is_restored {
+            world.play(replace(0, Loss::Old).into_iter().chain([Step::Joined(0)]))?;
+            assert!(!world.status(0).unwrap().caught_up);
+        }
+        (0..3).for_each(|party| abandon(&mut world, party).unwrap());
+        assert_eq!(world.finish()?.tally.of("nights abandoned"), 1);
+    }
     Ok(())
 }
 

@@ -31,6 +31,7 @@ mod sessions;
 mod spoiling;
 mod stranded;
 mod traps;
+mod words;
 
 use std::time::Duration;
 use tidewater_base::{Party, PartySet};

@@ -23,9 +23,10 @@ fn vote_after_patient_forks(span: u64) -> Result<Duration, Breach> {
         world.status(party).unwrap().rejected_votes[3].values().sum()
     };
     let before: Vec<_> = (0..5).map(|party| refused(&world, party)).collect();
-    // The name is taken, so each party counts this vote as refused once it is ordered.
-    let terms = world.session(0).unwrap().terms.clone();
-    world.cast(3, &Vote::from(session::Vote::Approve(terms)));
+    // Its number is taken, so each party counts this vote as refused once it is ordered.
+    let mut terms = world.session(0).unwrap().terms.clone();
+    terms.proposal = Default::default();
+    world.cast(3, &Vote::from(session::Vote::Approve(terms, 0)));
     world.run_until(|world| (0..5).all(|party| refused(world, party) > before[party]))?;
     let took = world.now() - began;
     println!("after {span} s of forks, a vote takes {took:.2?}");

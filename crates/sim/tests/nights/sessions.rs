@@ -30,9 +30,7 @@ fn reason(world: &World, party: Party, night: usize) -> Option<(String, Vec<Part
 }
 
 fn abandon(world: &mut World, party: Party, withdraw: bool) -> Result<(), Refusal> {
-    world
-        .command(party, Command::Abandon { session: Scenario::name(0), withdraw, force: false })
-        .map(drop)
+    world.command(party, Command::Abandon { session: Scenario::name(0), withdraw }).map(drop)
 }
 
 fn is_abandoned(world: &mut World, party: Party) -> bool {
@@ -163,12 +161,11 @@ fn votes_to_abandon_that_race_the_result_never_give_two_verdicts() -> Outcome {
 }
 
 #[test]
-fn a_member_that_voted_to_abandon_signs_nothing_until_its_withdrawal_is_ordered() -> Outcome {
+fn a_member_that_voted_to_abandon_signs_once_the_ledger_has_fixed_the_outcome() -> Outcome {
     let mut world = World::new(Scenario::calm(4, 1, &[PRODUCTS]));
     world.run_until(|w| session(w, 0, 0).is_some_and(|s| s.phase == Phase::Evaluating))?;
     abandon(&mut world, 0, false).unwrap();
     world.run_until(|w| session(w, 1, 0).is_some_and(|s| s.phase == Phase::Certifying))?;
-    assert!(matches!(abandon(&mut world, 1, false), Err(Refusal::Conflict(_))));
     // The result now needs the voter's signature.
     world.set_snare(|packet| packet.from == 3);
     world.play([Step::Crash(set([3]))])?;

@@ -50,7 +50,7 @@ impl Script<'_> {
             method: Digest::default(),
             filers: None,
         };
-        self.agree(vec![session::Vote::Approve(terms).into()]);
+        self.agree(vec![session::Vote::Approve(terms, 0).into()]);
     }
 
     /// Takes the session's first lot as far as its cut.

@@ -47,6 +47,8 @@ impl Desk {
                 Some(Err(cause)) => {
                     tracing::warn!(session = name, %cause, "an approval does not stand under this roster");
                 }
+                // A backup from before the withdrawal would carry the approval.
+                None if cancels => self.say(cx, &name, None),
                 None => {}
             }
             if cancels {
@@ -63,9 +65,8 @@ impl Carried {
     /// Whether this roster's log has another word of the bank's. These then come from a backup.
     fn are_outdated(&self, cx: &Cx) -> bool {
         let approved = self.approval.as_ref().map(Proposal::digest);
-        let mut logged = cx.ledger.approvals.iter().filter(|(_, by)| by.contains(cx.me));
         let open = cx.ledger.session_named(&self.name);
-        logged.any(|(terms, _)| terms.name == self.name && Some(terms.proposal) != approved)
+        cx.ledger.word_of(cx.me, &self.name).is_some_and(|word| word.proposal != approved)
             || open.is_some_and(|open| open.cancels.of(cx.me) > Stance(self.cancels.into()))
     }
 }

@@ -8,7 +8,6 @@ use crate::{
     runtime::context::Cx,
     session::{
         Stance,
-        abandon::Signed,
         filing::{Filings, Offer},
         proposals::Proposals,
         results::Results,
@@ -33,8 +32,8 @@ impl Desk {
             Command::Approve(proposal) => self.approve(cx, proposals, &proposal)?,
             Command::CutOff(name) => self.cut_off(cx, name)?,
             Command::Extend { session, until } => self.extend(cx, session, until)?,
-            Command::Abandon { session, withdraw, force } => {
-                self.abandon(cx, results, session, !withdraw, force)?
+            Command::Abandon { session, withdraw } => {
+                self.abandon(cx, results, session, !withdraw)?
             }
             Command::Cancel(name) => self.cancel(cx, name)?,
             Command::Membership(_) => unreachable!("the engine gives it to another task"),
@@ -106,6 +105,7 @@ impl Desk {
             filings.withdraw(cx.disk);
         }
         self.orders.timings.retain(|other, own| other != name || own.proposal == terms.proposal);
+        self.say(cx, name, Some(terms.proposal));
         self.turn_cancellation(cx, name, false);
     }
 
@@ -155,7 +155,10 @@ impl Desk {
         match cx.ledger.session_named(&name) {
             Some(session) if !session.is_sealed() => {}
             _ if let Some(refusal) = self.closure(cx, &name) => return Err(refusal),
-            _ if self.orders.approvals.contains_key(&name) => self.forget(cx.disk, &name),
+            _ if self.orders.words.contains_key(&name) => {
+                self.forget(cx.disk, &name);
+                self.say(cx, &name, None);
+            }
             _ if self.cancels(&name) => {}
             _ => return Err(Refusal::Unknown(name)),
         }
@@ -169,18 +172,10 @@ impl Desk {
         results: &Results,
         name: String,
         abandon: bool,
-        force: bool,
     ) -> Result<(), Refusal> {
         match cx.ledger.session_named(&name).filter(|session| !results.has_delivered(session)) {
             Some(session) => {
-                let recollection = self.orders.recollection;
-                let is_doubted = session.sequence().is_some_and(|place| recollection.doubts(place));
-                let signed = match results.has_outcome(session) {
-                    true => Signed::Perhaps,
-                    false if is_doubted && !force => Signed::Unknown,
-                    false => Signed::No,
-                };
-                let stance = self.stance(&name).told(session, cx.me, signed, abandon)?;
+                let stance = self.stance(&name).told(session, cx.me, abandon)?;
                 self.orders.abandons.insert(name, stance);
                 Ok(())
             }

@@ -6,17 +6,16 @@ mod commands;
 mod cutoffs;
 mod times;
 mod votes;
+mod words;
 
 pub(crate) use cutoffs::has_reached_cutoff;
 
 use super::carried::Timing;
-use super::{Stance, abandon::Recollection, filing::Filings, names::Endings, results::Results};
-use crate::{
-    Ending, Ledger, Means, Refusal, SessionId, Terms, ledger::Session, runtime::context::Cx,
-};
+use super::{Stance, Word, filing::Filings, names::Endings, results::Results};
+use crate::{Ending, Means, Refusal, SessionId, Terms, ledger::Session, runtime::context::Cx};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tidewater_base::{Disk, Party, Table};
+use tidewater_base::{Disk, Table};
 use tidewater_program::Plan;
 use times::Times;
 
@@ -26,18 +25,23 @@ const ORDERS: Table<(), Orders> = Table::public("desk", 1);
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Orders {
     pub approvals: BTreeMap<String, Terms>,
+    /// The bank's last approval or withdrawal of each name.
+    words: BTreeMap<String, Word>,
     timings: BTreeMap<String, Timing>,
     cancels: BTreeMap<String, Stance>,
     abandons: BTreeMap<String, Stance>,
     /// Whether they include what the bank said under earlier rosters.
     has_taken_over: bool,
-    recollection: Recollection,
 }
 
 impl Orders {
     /// The orders that name a session.
     fn count(&self) -> usize {
-        self.approvals.len() + self.timings.len() + self.cancels.len() + self.abandons.len()
+        self.approvals.len()
+            + self.words.len()
+            + self.timings.len()
+            + self.cancels.len()
+            + self.abandons.len()
     }
 }
 
@@ -84,11 +88,6 @@ impl Desk {
         self.times.get(name).copied().unwrap_or_default()
     }
 
-    /// Whether this party may sign a session's outcome.
-    fn may_sign(&self, session: &Session, me: Party) -> bool {
-        self.stance(&session.terms.name).may_sign(session, me)
-    }
-
     fn stance(&self, name: &str) -> Stance {
         self.orders.abandons.get(name).copied().unwrap_or_default()
     }
@@ -109,23 +108,6 @@ impl Desk {
     /// Whether the bank's last word on a session was to cancel it.
     pub fn cancels(&self, name: &str) -> bool {
         self.orders.cancels.get(name).is_some_and(|stance| stance.is_for())
-    }
-
-    /// Takes note that the party has read the log up to now, on a disk that may have been restored.
-    pub fn start(&mut self, disk: &mut dyn Disk, ledger: &Ledger, is_restored: bool) {
-        self.recollect(disk, self.orders.recollection.at_start(ledger, is_restored));
-    }
-
-    fn recollect(&mut self, disk: &mut dyn Disk, recollection: Recollection) {
-        if recollection != self.orders.recollection {
-            self.orders.recollection = recollection;
-            ORDERS.put(disk, &(), &self.orders);
-        }
-    }
-
-    /// Whether this party may have forgotten that it signed an outcome which still has no verdict.
-    pub fn may_have_forgotten(&self, results: &Results) -> bool {
-        self.orders.recollection.doubts(results.count())
     }
 
     pub fn set_means(&mut self, means: Means) {
@@ -176,6 +158,7 @@ impl Desk {
         });
         self.orders.approvals.retain(|name, _| self.filings.contains_key(name));
         self.orders.timings.retain(|name, _| live(name));
+        self.orders.words.retain(|name, _| live(name));
         self.orders.cancels.retain(|name, _| live(name));
         self.orders.abandons.retain(|name, _| live(name));
         if before != self.orders.count() {

@@ -6,7 +6,7 @@ use super::{
     signatures::{SIGNATURE_BYTES, Signing},
 };
 use crate::{
-    Attested, Certificate, Offence, Statement, Verdict,
+    Attested, Certificate, Ledger, Offence, Statement, Verdict,
     ledger::Session,
     require,
     runtime::{context::Cx, waits::Wait},
@@ -26,8 +26,9 @@ impl Results {
         if self.signing.sequence != sequence {
             self.signing = Signing { sequence, ..Signing::default() };
         }
-        self.leave_trace(cx, session);
-        let vouched = self.gather_signatures(cx, session);
+        self.report_outcomes(cx);
+        let signers = self.gather_signatures(cx, session);
+        let fixed = session.outcome.map(|outcome| (outcome, signers | session.holders_of(outcome)));
         if session.is_abandoned() && self.chain.next.is_none() {
             let verdict = self.verdict(cx.committee, session, Verdict::abandoned());
             let request = Request::Abandonment(sequence).into();
@@ -42,7 +43,7 @@ impl Results {
             |next: &Certificate| next.signatures.iter().map(|(party, _)| *party).collect();
         let certified =
             self.chain.next.as_ref().map(|next| (next.statement.outcome, signers(next)));
-        let (outcome, holders) = certified.or(vouched.filter(|_| !session.is_abandoned()))?;
+        let (outcome, holders) = certified.or(fixed)?;
         // Peers stop answering once they have the certificate, so the own evaluation may never end.
         let is_due = certified.is_some() || self.chain.outcomes.get(&sequence) == Some(&outcome);
         require(is_due || cx.after(&mut self.signing.patience, cx.wait(Wait::OwnOutcome)))?;
@@ -59,21 +60,30 @@ impl Results {
         Some(())
     }
 
-    /// A signature goes only to those who ask, and liars may keep it to themselves. If the log then stayed
-    /// idle, a backup from before it would lack no block, and its node would vote to abandon.
-    fn leave_trace(&mut self, cx: &mut Cx, session: &Session) {
-        let is_offered = self.has_outcome(session) && !self.withheld.contains(&self.count());
-        if !is_offered || session.signers.contains(cx.me) {
-            return;
-        }
-        if cx.after(&mut self.signing.offered, cx.wait(Wait::Certificate)) {
-            cx.motion(session, Motion::Signed);
+    /// Tells the log of each outcome that this party has, until the ledger has chosen.
+    fn report_outcomes(&self, cx: &mut Cx) {
+        for session in cx.ledger.sessions.values().filter(|session| session.is_undecided()) {
+            let own = session.sequence().and_then(|sequence| self.chain.outcomes.get(&sequence));
+            if let Some(outcome) = own.filter(|_| !session.computed.contains_key(&cx.me)) {
+                cx.motion(session, Motion::Computed(*outcome));
+            }
         }
     }
 
-    /// Makes a certificate from a quorum of signatures. Returns the outcome that t+1 parties have
-    /// signed, and so an honest one, with its signers.
-    fn gather_signatures(&mut self, cx: &mut Cx, session: &Session) -> Option<(Digest, PartySet)> {
+    /// Takes note that the party has read all that it may have said before it started.
+    pub fn start(&mut self, ledger: &Ledger, me: Party) {
+        let may_have_had = |it: &&Session| it.outcome.is_some() || it.computed.contains_key(&me);
+        self.owed = ledger.sessions.values().filter(may_have_had).map(|it| it.id).collect();
+    }
+
+    /// Whether others may count on this party for an outcome that it has lost.
+    pub fn owes_outcome(&self, ledger: &Ledger) -> bool {
+        let mut owed = self.owed.iter().filter_map(|id| ledger.sessions.get(id));
+        owed.any(|session| !self.has_outcome(session) && !self.has_delivered(session))
+    }
+
+    /// Makes a certificate from a quorum of signatures on the fixed outcome. Returns its signers so far.
+    fn gather_signatures(&mut self, cx: &mut Cx, session: &Session) -> PartySet {
         let roster = &cx.identity.roster;
         let answers =
             cx.gather(Request::Signature(self.count()), cx.committee.all(), SIGNATURE_BYTES);
@@ -90,17 +100,10 @@ impl Results {
                 cx.accuse(signer, Offence::WrongOutput, evidence);
             }
         }
+        let Some(outcome) = session.outcome else { return PartySet::default() };
         let signed = &self.signing.signed;
-        let signers = |outcome: Digest| {
-            let same = signed.iter().filter(|(_, (of, _))| *of == outcome);
-            same.map(|(signer, _)| *signer).collect::<PartySet>()
-        };
-        // Any t+1 signers include an honest one, so the true outcome is among theirs.
-        let (outcome, by) = signed
-            .values()
-            .take(cx.committee.t() + 1)
-            .map(|(of, _)| (*of, signers(*of)))
-            .find(|(_, by)| by.len() > cx.committee.t())?;
+        let same = signed.iter().filter(|(_, (of, _))| *of == outcome);
+        let by: PartySet = same.map(|(signer, _)| *signer).collect();
         if by.len() >= cx.committee.quorum() && self.chain.next.is_none() {
             let signatures = by.iter().map(|signer| (signer, signed[&signer].1)).collect();
             self.chain.next = Some(Attested::new(
@@ -109,7 +112,7 @@ impl Results {
                 signatures,
             ));
         }
-        Some((outcome, by))
+        by
     }
 
     pub(super) fn watch_late_signers(&self, cx: &mut Cx, verdict: &Verdict) {

@@ -1,7 +1,7 @@
 //! Certification and delivery: results are signed, certified and delivered in session order.
 //!
-//! A party that computed an outcome signs the verdict on it, and a quorum of signatures is the
-//! certificate. A party that was away fetches certified results, of this roster and of earlier ones.
+//! A party signs the verdict on an outcome that the ledger has fixed, and a quorum of signatures is
+//! the certificate. A party that was away fetches certified results, of this roster and of earlier ones.
 
 mod certify;
 mod chain;
@@ -21,7 +21,7 @@ pub use pads::pad_seed;
 pub(crate) use signatures::Signatures;
 
 use crate::{
-    Delivery, Ledger, Term, Verdict,
+    Delivery, Ledger, SessionId, Term, Verdict,
     ledger::Session,
     runtime::{context::Cx, view::View},
     session::{
@@ -49,8 +49,8 @@ pub(crate) struct Results {
     /// Those of them that lack a result which no member has.
     lost: BTreeSet<Digest>,
     listing: Listing,
-    /// The places whose outcomes this party must not sign, as it has voted to abandon them.
-    pub withheld: BTreeSet<u64>,
+    /// The sessions whose outcomes this party may have reported or signed before it started.
+    owed: BTreeSet<SessionId>,
 }
 
 impl Results {
@@ -68,7 +68,7 @@ impl Results {
             earlier,
             lost: BTreeSet::new(),
             listing: Listing::new(archive::listing(disk)),
-            withheld: BTreeSet::new(),
+            owed: BTreeSet::new(),
         }
     }
 

@@ -94,9 +94,10 @@ impl Results {
         let (outcome, digest) = match self.delivered().get(usize::try_from(sequence).ok()?) {
             Some(verdict) => (verdict.outcome, self.chain.digests[sequence as usize]),
             None => {
-                require(sequence == self.count() && !self.withheld.contains(&sequence))?;
-                let outcome = *self.chain.outcomes.get(&sequence)?;
-                let session = self.next_session(view.ledger)?;
+                let session =
+                    self.next_session(view.ledger).filter(|_| sequence == self.count())?;
+                let outcome = session.outcome?;
+                require(self.chain.outcomes.get(&sequence) == Some(&outcome))?;
                 (outcome, self.verdict(view.committee, session, outcome).digest())
             }
         };

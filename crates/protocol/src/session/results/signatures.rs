@@ -49,7 +49,5 @@ pub(super) struct Signing {
     /// Each signer's outcome and signature.
     pub signed: BTreeMap<Party, (Digest, Signature)>,
     pub patience: Timer,
-    /// Runs since this party began to offer its own signature.
-    pub offered: Timer,
     pub abandonment: Signatures,
 }

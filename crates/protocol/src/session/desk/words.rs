@@ -1,0 +1,101 @@
+//! The bank's approvals and withdrawals, on their way into the log and back from it.
+
+use super::{Desk, ORDERS};
+use crate::{
+    Cutoff, Ledger, MAX_APPROVALS,
+    limits::MAX_IDLE_WORDS,
+    runtime::context::Cx,
+    session::{Vote, Word},
+};
+use std::cmp::Reverse;
+use tidewater_base::{Digest, Disk, Party};
+
+impl Desk {
+    /// Numbers the bank's approval of a proposal, or its withdrawal, unless that is its last word.
+    pub(in crate::session) fn say(&mut self, cx: &Cx, name: &str, proposal: Option<Digest>) {
+        if self.orders.words.get(name).is_some_and(|last| last.proposal == proposal) {
+            return;
+        }
+        let logged = &cx.ledger.words[cx.me];
+        let all = self.orders.words.values().chain(logged.last.values());
+        let serial =
+            all.map(|word| word.serial.saturating_add(1)).fold(logged.floor.max(1), u64::max);
+        self.orders.words.insert(name.to_owned(), Word { serial, proposal });
+    }
+
+    /// Gives way to the words that the log has and this disk has lost. An approval that they outdate
+    /// goes, with its figures: even if the bank has approved the same again, it withdrew those.
+    pub fn heed_log(&mut self, disk: &mut dyn Disk, ledger: &Ledger, me: Party) {
+        let logged = &ledger.words[me];
+        let is_outdated = |name: &&String| {
+            let own = self.orders.words.get(*name);
+            own.is_none_or(|own| !logged.admits(name, *own)) && ledger.takes_words_on(name)
+        };
+        let names = self.orders.words.keys().chain(logged.last.keys());
+        let outdated: Vec<_> = names.filter(is_outdated).cloned().collect();
+        for name in &outdated {
+            if self.orders.approvals.contains_key(name) {
+                tracing::warn!(
+                    session = name,
+                    "dropped an approval that the bank has since changed"
+                );
+                self.forget(disk, name);
+            }
+            self.orders.words.remove(name);
+            if let Some(word) = logged.last.get(name) {
+                self.orders.words.insert(name.clone(), *word);
+                let own = self.orders.cancels.get(name).copied().unwrap_or_default();
+                let stance = own.turned(word.proposal.is_none());
+                self.orders.cancels.extend((stance != own).then(|| (name.clone(), stance)));
+            }
+        }
+        if !outdated.is_empty() {
+            ORDERS.put(disk, &(), &self.orders);
+        }
+    }
+
+    /// Casts the words that the ledger lacks.
+    pub(in crate::session) fn follow_words(&self, cx: &mut Cx) {
+        let ledger = cx.ledger;
+        let logged = ledger.approvals.iter().filter(|(_, by)| by.contains(cx.me));
+        let logged: Vec<_> = logged.map(|(terms, _)| terms).collect();
+        // After a handover the bank may hold more than the ledger takes at once. The latest go first,
+        // as the earliest may be stale ones that never open.
+        let approvals = self.orders.approvals.values();
+        let mut wanted = Vec::from_iter(approvals.filter(|own| !ledger.names.contains(&own.name)));
+        wanted.sort_by_key(|own| {
+            Reverse(if let Cutoff::At(time) = own.cutoff { time } else { u64::MAX })
+        });
+        wanted.truncate(MAX_APPROVALS);
+        // A full ledger makes room by itself, but may drop an approval that the bank still holds.
+        let dropped = logged.iter().find(|terms| wanted.iter().all(|own| own.name != terms.name));
+        let in_the_way = dropped.filter(|_| logged.len() >= MAX_APPROVALS);
+        let mut due = Vec::new();
+        for (name, word) in self.orders.words.iter().filter(|(name, _)| ledger.takes_words_on(name))
+        {
+            let is_logged = ledger.word_of(cx.me, name) == Some(*word);
+            let vote = match self.orders.approvals.get(name) {
+                Some(terms) if wanted.contains(&terms) && !logged.contains(&terms) => {
+                    match in_the_way {
+                        Some(dropped) => Vote::Shed(dropped.name.clone()),
+                        None => Vote::Approve(terms.clone(), word.serial),
+                    }
+                }
+                Some(terms)
+                    if !is_logged && (ledger.names.contains(name) || logged.contains(&terms)) =>
+                {
+                    Vote::Approve(terms.clone(), word.serial)
+                }
+                None if !is_logged && word.proposal.is_none() => {
+                    Vote::Cancel(name.clone(), word.serial)
+                }
+                _ => continue,
+            };
+            due.push((word.serial, vote));
+        }
+        // Votes may overtake each other. Too many could lift the ledger's floor above the oldest.
+        let oldest = due.iter().map(|(serial, _)| *serial).min().unwrap_or_default();
+        due.retain(|(serial, _)| serial - oldest < MAX_IDLE_WORDS as u64);
+        due.into_iter().for_each(|(_, vote)| cx.vote(vote));
+    }
+}

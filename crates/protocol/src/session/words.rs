@@ -1,0 +1,36 @@
+//! Each bank's last word on a name: that it approves a proposal, or withdraws its approval.
+//!
+//! A bank numbers its words, and the highest counts. The ledger keeps that one, so a node whose disk
+//! is older learns that its own word no longer stands, and does not say it again.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tidewater_base::Digest;
+
+/// An approval or a withdrawal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Word {
+    /// From 1, and higher than that of all the bank's earlier words, on any name.
+    pub serial: u64,
+    /// The digest of the proposal that it approves, or none for a withdrawal.
+    pub proposal: Option<Digest>,
+}
+
+/// What one bank has said.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Words {
+    /// By name.
+    pub last: BTreeMap<String, Word>,
+    /// A word below this that is not in `last` has been dropped for room, or overtaken by one that was.
+    pub floor: u64,
+}
+
+impl Words {
+    /// Whether a word on this name stands, or would if it were ordered.
+    pub(super) fn admits(&self, name: &str, word: Word) -> bool {
+        match self.last.get(name) {
+            Some(last) => word.serial > last.serial || word == *last,
+            None => word.serial >= self.floor,
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Approvals and withdrawals that meet a restored disk.
+
+use crate::*;
+use tidewater_protocol::{Command, Proposal, Refusal};
+
+/// The banks' clients do nothing. Party 0 has approved the night and filed for it, and has a backup.
+fn approved_by_one() -> Result<(World, Proposal), Breach> {
+    let mut scenario = long_night(4, SUMS, 3000);
+    scenario.nights[0].banks.iter_mut().for_each(|bank| bank.approves = None);
+    let proposal = scenario.proposal(0);
+    let figures = scenario.nights[0].banks[0].books[0].1.clone();
+    let mut world = World::new(scenario);
+    world.play([Step::Joined(0)])?;
+    world.command(0, Command::Approve(proposal.clone())).unwrap();
+    world.submit(0, 0, None, figures).unwrap();
+    world.play([Step::Wait(seconds(5)), Step::Backup(0)])?;
+    assert_eq!(approvers(&world, &proposal), set([0]));
+    Ok((world, proposal))
+}
+
+fn approvers(world: &World, proposal: &Proposal) -> PartySet {
+    let mut approvals = world.ledger().approvals.iter();
+    let same = approvals.find(|(terms, _)| terms.proposal == proposal.digest());
+    same.map(|(_, by)| *by).unwrap_or_default()
+}
+
+fn tell(world: &mut World, parties: PartySet, command: impl Fn() -> Command) -> Outcome {
+    parties.iter().for_each(|party| _ = world.command(party, command()).unwrap());
+    world.run_for(seconds(10))
+}
+
+fn restore(world: &mut World, loss: Loss) -> Outcome {
+    world.play(replace(0, loss).into_iter().chain([Step::CaughtUp(0), Step::Wait(seconds(30))]))
+}
+
+fn cancel() -> Command {
+    Command::Cancel(Scenario::name(0))
+}
+
+#[test]
+fn a_backup_does_not_approve_again_what_the_bank_has_withdrawn() -> Outcome {
+    let (mut world, proposal) = approved_by_one()?;
+    tell(&mut world, set([0]), cancel)?;
+    tell(&mut world, set(1..3), || Command::Approve(proposal.clone()))?;
+    restore(&mut world, Loss::Old)?;
+    assert_eq!(approvers(&world, &proposal), set(1..3));
+    assert!(world.status(0).unwrap().approvals[0].declined, "a standing order would approve it");
+
+    // The bank can still change its mind, and the book that it withdrew stays out.
+    tell(&mut world, set([0]), || Command::Approve(proposal.clone()))?;
+    assert!(world.session(0).expect("it has opened").filings.is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_backup_does_not_deal_a_withdrawn_book_to_a_night_that_the_others_have_opened() -> Outcome {
+    for approves_again in [false, true] {
+        let (mut world, proposal) = approved_by_one()?;
+        tell(&mut world, set([0]), cancel)?;
+        tell(&mut world, set(usize::from(!approves_again)..4), || {
+            Command::Approve(proposal.clone())
+        })?;
+        restore(&mut world, Loss::Old)?;
+        let session = world.session(0).expect("it has opened");
+        assert!(session.filings.is_empty());
+        assert_eq!(session.cancels.voters().contains(0), !approves_again);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backup_does_not_go_back_to_terms_that_the_bank_has_replaced() -> Outcome {
+    let (mut world, first) = approved_by_one()?;
+    let second = Proposal { cutoff: Cutoff::Manual, ..first.clone() };
+    tell(&mut world, set([0]), || Command::Approve(second.clone()))?;
+    restore(&mut world, Loss::Old)?;
+    assert_eq!([&first, &second].map(|it| approvers(&world, it)), [set([]), set([0])]);
+    Ok(())
+}
+
+#[test]
+fn a_withdrawal_stands_although_the_ledger_has_dropped_it_for_room() -> Outcome {
+    let (mut world, proposal) = approved_by_one()?;
+    tell(&mut world, set([0]), cancel)?;
+    for other in 0..40 {
+        let name = format!("other-{other}");
+        world
+            .command(0, Command::Approve(Proposal { name: name.clone(), ..proposal.clone() }))
+            .unwrap();
+        world.command(0, Command::Cancel(name)).unwrap();
+    }
+    world.run_for(seconds(30))?;
+    assert_eq!(world.ledger().word_of(0, &proposal.name), None);
+    assert!(world.ledger().word_of(0, "other-39").is_some());
+    restore(&mut world, Loss::Old)?;
+    assert!(world.ledger().approvals.is_empty());
+    assert!(world.status(0).unwrap().sessions.is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_backup_keeps_an_approval_that_stands_and_an_empty_disk_can_withdraw_it() -> Outcome {
+    let (mut world, proposal) = approved_by_one()?;
+    restore(&mut world, Loss::Old)?;
+    assert!(world.status(0).unwrap().sessions[0].approved);
+    restore(&mut world, Loss::Empty)?;
+    assert_eq!(approvers(&world, &proposal), set([0]));
+    tell(&mut world, set([0]), cancel)?;
+    assert_eq!(approvers(&world, &proposal), set([]));
+    assert!(matches!(world.command(0, Command::Cancel("other".into())), Err(Refusal::Unknown(_))));
+    Ok(())
+}
