@@ -12,6 +12,7 @@ mod hardships;
 mod means;
 mod orders;
 mod paths;
+mod rosters;
 mod upgrade;
 
 use desk::Desk;

@@ -100,9 +100,15 @@ fn votes_to_extend_to_cut_off_and_to_cancel_cross_a_change() {
 fn more_open_nights_cross_a_change_than_may_await_a_quorum() {
     let mut consortium = Consortium::found(4);
     let nights = tidewater_protocol::MAX_APPROVALS + 3;
+    consortium.banks[3].stop();
     (0..nights).for_each(|day| open(&consortium, &timed(&format!("day-{day}"), 3600 + day as u64)));
+    // One of their three approvers is away, so none can open and make room meanwhile.
+    consortium.banks[2].stop();
+    consortium.banks[3].start();
     consortium.rotate(0);
-    for bank in consortium.running() {
+    consortium.banks[2].start();
+    consortium.await_switch(&consortium.roster.clone());
+    for bank in &consortium.banks[..3] {
         let is_back = |session: &&Session| session.approved && session.phase == Phase::Open;
         eventually("they open again", || sessions(bank).iter().filter(is_back).count() == nights);
     }

@@ -141,6 +141,23 @@ fn one_member_cannot_undo_a_regrouping_while_its_first_session_is_running() {
     assert_waits_for_backing(&consortium);
 }
 
+/// A known issue: a cancelled night is not last night, so its regrouping must be approved again.
+#[test]
+#[should_panic(expected = "it approved on one member's word")]
+fn one_member_cannot_undo_a_regrouping_whose_first_session_was_cancelled() {
+    let consortium = Consortium::found(4);
+    consortium.night(&clearing("night-2020-01-01-1000", &catalogue()), "");
+    let cancelled = "night-2020-01-01-1400";
+    consortium.approve(&clearing(cancelled, &regrouped()));
+    consortium.running().for_each(|bank| drop(bank.reach(cancelled, Milestone::Open)));
+    consortium.running().take(3).for_each(|bank| bank.client().cancel(cancelled).unwrap());
+    eventually("its end", || consortium.banks[1].client().session(cancelled).is_err());
+    let cutoff = halfway_in(290);
+    set(&consortium.banks[0], cutoff, &catalogue(), None);
+    set(&consortium.banks[1], cutoff, &regrouped(), LEADER);
+    assert_waits_for_backing(&consortium);
+}
+
 #[test]
 fn a_follower_that_gives_no_job_takes_last_nights_and_vouches_for_none() {
     let consortium = Consortium::found(4);

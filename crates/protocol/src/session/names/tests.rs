@@ -34,9 +34,8 @@ fn a_transfer_lists_what_its_roster_used_and_what_t_plus_one_recalled_in_time() 
     );
 }
 
-/// The founder alone has the oldest results, which must not use its room up.
-#[test]
-fn members_recall_the_results_that_no_transfer_lists() {
+/// Three members joined at days 0, 3 and 4, and a transfer lists day 7.
+fn after_recalls() -> Bench {
     let mut bench = Bench::open(0);
     let mut members = [0, 3, 4].map(|first| {
         let mut station = Station::new(&bench, first);
@@ -56,9 +55,26 @@ fn members_recall_the_results_that_no_transfer_lists() {
             station.order(&mut bench);
         }
     }
+    bench
+}
+
+/// The founder alone has the oldest results, which must not use its room up.
+#[test]
+fn members_recall_the_results_that_no_transfer_lists() {
+    let bench = after_recalls();
     assert_eq!(
         bench.ledger.recalled,
         used(&["day-4", "day-5", "day-6"].map(|it| (it, Usage::Sealed)))
     );
     assert_eq!(Endings::default().usage(&bench.ledger, "day-4"), Some(Usage::Sealed));
+}
+
+/// A known issue. Only its verdict could prove the name, and that is not for later members to see.
+#[test]
+#[should_panic(expected = "the name is free")]
+fn a_name_from_before_an_upgrade_is_barred_although_only_t_members_have_its_result() {
+    assert!(
+        Endings::default().usage(&after_recalls().ledger, "day-3").is_some(),
+        "the name is free"
+    );
 }
