@@ -70,6 +70,7 @@ pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book
                     unread_sheets.extend(other.sheet.clone());
                 }
             }
+            unread_sheets.extend_from_slice(&sheet.text.hidden);
             let read = entries.add(part, &mut book.rejects)?;
             if read.rows == 0 {
                 check_nil_return(sheet, &keys, read.notices)?;

@@ -5,6 +5,7 @@ pub(crate) mod names;
 
 use crate::{
     Error,
+    lookalikes::look,
     rows::Rows,
     sheet::{Sheet, fold},
 };
@@ -124,7 +125,8 @@ impl Watched {
     /// Takes in a value that differs from the row above's.
     fn meet(&mut self, value: &str, offset: usize) {
         let (first, _) = self.first.get_or_insert_with(|| (value.to_owned(), offset));
-        if self.other.is_none() && !is_same_day(first, value) {
+        let looks_alike = || self.named == Some(Role::Currency) && look(first) == look(value);
+        if self.other.is_none() && !is_same_day(first, value) && !looks_alike() {
             self.other = Some(offset);
         }
         value.clone_into(&mut self.latest.0);

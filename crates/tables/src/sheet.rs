@@ -11,7 +11,7 @@ use crate::{
     source::{line_at, line_ends},
     workbook::{self, SheetText},
 };
-use std::{borrow::Cow, ops::Range};
+use std::{borrow::Cow, ops::Range, sync::Arc};
 
 /// How far down the header may be.
 const MAX_HEADER_LINE: usize = 50;
@@ -29,6 +29,8 @@ pub(crate) struct Text<'a> {
     pub sheet: Option<String>,
     pub content: Cow<'a, str>,
     pub kinds: FieldKinds,
+    /// Its workbook's hidden sheets, which are not read.
+    pub hidden: Arc<[String]>,
 }
 
 /// A line that may be a header, split at one separator.
@@ -51,19 +53,22 @@ pub(crate) fn decode<'a>(files: &'a [Source], columns: &[&str]) -> Result<Vec<Te
             return Err(source.error(format!("--column names {name:?}, which is not in `{known}`")));
         }
         if workbook::is_workbook(&source.bytes) {
+            let sheets = workbook::sheets(source)?;
+            let hidden: Arc<[_]> = sheets.hidden.into();
             let text = |SheetText { name, text, kinds }| Text {
                 source,
                 sheet: Some(name),
                 content: text.into(),
                 kinds,
+                hidden: hidden.clone(),
             };
-            let (sheets, len) = workbook::sheets(source)?;
-            unpacked += len;
-            texts.extend(sheets.into_iter().map(text));
+            unpacked += sheets.unpacked_len;
+            texts.extend(sheets.texts.into_iter().map(text));
         } else {
             let content = with_plain_ends(source.text()?);
             unpacked += content.len();
-            texts.push(Text { source, sheet: None, content, kinds: FieldKinds::default() });
+            let (kinds, hidden) = Default::default();
+            texts.push(Text { source, sheet: None, content, kinds, hidden });
         }
         // All are held at once, and a small request can bring any number of packed files.
         if unpacked > MAX_FILE_BYTES && files.len() > 1 {

@@ -34,7 +34,7 @@ pub struct Totals {
     /// The sheets that were read, of any workbooks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sheets: Vec<String>,
-    /// Their other sheets that have rows and are not hidden.
+    /// Their other sheets that have rows or are hidden.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unread_sheets: Vec<String>,
 }

@@ -41,8 +41,16 @@ pub(crate) fn is_workbook(bytes: &[u8]) -> bool {
     bytes.starts_with(b"PK\x03\x04")
 }
 
-/// The sheet that the options name, or else those that are not hidden, and their size unpacked.
-pub(crate) fn sheets(source: &Source) -> Result<(Vec<SheetText>, usize), Error> {
+/// What is read of a workbook.
+pub(crate) struct Sheets {
+    /// The sheet that the options name, or else those that are not hidden.
+    pub texts: Vec<SheetText>,
+    /// The names of the hidden ones, unless the options name a sheet.
+    pub hidden: Vec<String>,
+    pub unpacked_len: usize,
+}
+
+pub(crate) fn sheets(source: &Source) -> Result<Sheets, Error> {
     let survey = Survey::of(&source.bytes).map_err(|_| damaged(source))?;
     source.check_size(survey.unpacked_len)?;
     let mut workbook = open(source).map_err(|_| damaged(source))?;
@@ -77,7 +85,10 @@ pub(crate) fn sheets(source: &Source) -> Result<(Vec<SheetText>, usize), Error> 
         let (text, kinds) = cells.into_csv();
         sheets.push(SheetText { name, text, kinds });
     }
-    Ok((sheets, used.csv_len.max(survey.unpacked_len)))
+    let all = workbook.sheets_metadata().iter().filter(|_| source.reading.sheet.is_none());
+    let hidden = all.filter(|own| own.visible != SheetVisible::Visible).map(|own| own.name.clone());
+    let unpacked_len = used.csv_len.max(survey.unpacked_len);
+    Ok(Sheets { texts: sheets, hidden: hidden.collect(), unpacked_len })
 }
 
 /// What the sheets have taken so far of the one limit that they share.

@@ -51,7 +51,7 @@ class Totals:
     sheets: tuple[str, ...] = field(default=(), repr=False)
     """The sheets that were read, of any workbooks."""
     unread_sheets: tuple[str, ...] = field(default=(), repr=False)
-    """Their other sheets that have rows and are not hidden."""
+    """Their other sheets that have rows or are hidden."""
     passed_over: int = field(default=0, repr=False)
     """The titles above a header and the notices below a table, in lines."""
 

@@ -175,9 +175,17 @@ pub(crate) fn is_same_day(a: &str, b: &str) -> bool {
 
 /// The text before the time of a date that is not understood, as in `31 janv. 2030 17:00`.
 pub(crate) fn without_time(moment: &str) -> &str {
+    let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
+    // A workbook's date without its format counts days.
+    if let Some((days, part)) = moment.split_once('.')
+        && days.len() == 5
+        && is_digits(days)
+        && is_digits(part)
+    {
+        return days;
+    }
     let Some((before, after)) = moment.split_once(':') else { return moment };
     let Some((day, hour)) = before.rsplit_once([' ', 'T']) else { return moment };
-    let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
     // In `31OKT2030:00:00` the year is no hour, and in `17:00 2030` it is yet to come.
     let has_year = after.split(' ').any(|word| word.len() == 4 && is_digits(word));
     if hour.len() <= 2 && is_digits(hour) && !has_year { day.trim_end() } else { moment }

@@ -162,6 +162,8 @@ fn dates_and_currencies_are_known_by_their_values() {
     for rows in ["USD:9|N/A:1|JPY:9", "USD:9|USD:9|KZT:1", "gold:1|gold:1|gold:1|USD:9|JPY:9"] {
         refused(book("unit", rows), "", &["several currencies"]);
     }
+    gives(book("as_of", "47514.7:900|47514.71:40"), "", "940.00");
+    gives(book("currency", "Z\u{142}ot\u{f3}w:900|Z\u{142}oto\u{301}w:40"), "", "940.00");
     gives(book("trader", "Ron:900|Bob:40"), "", "940.00");
     gives(book("ticker", "IBM:900|PEN:40|SAP:1"), "", "941.00");
 }

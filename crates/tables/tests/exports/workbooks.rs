@@ -132,6 +132,8 @@ fn hidden_sheets_are_skipped_and_unread_ones_are_named() {
     refused(&*workbook, "", &["found `cell,Amount EUR`"]);
     gives(&*workbook, "column amount=Amount EUR", "950.00");
     gives(&*workbook, "sheet Sheet2", "1.00");
+    let read = totals(&catalogue(CATALOGUE).unwrap(), &*workbook, "column amount=Amount EUR");
+    assert_eq!(read.unwrap().unread_sheets, ["Sheet2"]);
 
     let mut more = Worksheet::new();
     more.write(0, 0, "zenith/fx").unwrap().write(0, 1, 900).unwrap();
