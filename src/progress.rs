@@ -68,6 +68,9 @@ fn describe_status(status: &Status) -> String {
     facts.extend(
         status.damaged.iter().map(|name| ("Damaged", format!("{name}: being fetched again"))),
     );
+    facts.extend(status.needs_key.iter().map(|name| {
+        ("Padded", format!("{name}: its private tables need the bank's key of that day in keys/"))
+    }));
     facts.extend(
         status.awaited_rosters.iter().map(|id| ("Awaited", format!("results of roster {id}"))),
     );
