@@ -78,6 +78,8 @@ pub enum Step {
     Joined(Party),
     /// Waits, however long it takes, until this party reports that it has caught up.
     CaughtUp(Party),
+    /// Waits for that too, but for a minute at most.
+    Recovery(Party),
     /// These messages to and from these parties are held back. Links stay up.
     Starve(PartySet, Traffic),
     /// Only those to them are.
@@ -150,6 +152,7 @@ impl Step {
             }
             Self::Joined(party) => return world.status(party).is_some_and(|status| status.active),
             Self::CaughtUp(party) => return !world.nodes[party].recovering,
+            Self::Recovery(party) => return waited >= PATIENCE || !world.nodes[party].recovering,
             Self::CrashInWrite(party, machine, moment) => {
                 let node = &mut world.nodes[party];
                 if node.process.is_some() && waited < PATIENCE {

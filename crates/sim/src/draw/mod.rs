@@ -6,6 +6,7 @@
 mod endings;
 mod filers;
 mod plots;
+mod restores;
 
 use crate::{
     Dice, Fate, Habits, Night, Program, Scenario, Step, Weather, ms, network::up_to,
@@ -32,6 +33,8 @@ pub enum Mix {
     All,
     /// Any of those, with filers, of whom some cheat.
     Filers,
+    /// Restores in turn whose lost blocks only one slow party has, beside fewer than t liars.
+    Restores,
 }
 
 /// A coincidence that independent draws would seldom arrange.
@@ -48,6 +51,8 @@ enum Theme {
     Remorse,
     /// Parties that have signed an outcome are restored in turn, and then asked to abandon it.
     Amnesia,
+    /// Parties meet a slow one in turn, and are then restored to before that.
+    Meetings,
 }
 
 struct Draw {
@@ -74,6 +79,7 @@ impl Scenario {
             Mix::Honest => &[Theme::Remorse],
             Mix::Liars => &[Theme::Ambush, Theme::Remorse],
             Mix::Crashes => &[Theme::Backups, Theme::Attrition, Theme::Remorse, Theme::Amnesia],
+            Mix::Restores => &[Theme::Meetings; 8],
             Mix::All | Mix::Filers => {
                 &[Theme::Ambush, Theme::Backups, Theme::Attrition, Theme::Remorse, Theme::Amnesia]
             }
@@ -116,6 +122,8 @@ impl Draw {
             Mix::Liars => t,
             Mix::All if self.theme == Theme::Ambush => self.dice.random_range(1..=t),
             Mix::All if self.theme != Theme::None => self.dice.random_range(0..t),
+            Mix::Restores if self.one_in(4) => 0,
+            Mix::Restores => t - 1,
             Mix::All | Mix::Filers => self.dice.random_range(0..=t),
         };
         let corrupt = self.some_of(all, liars);
@@ -130,6 +138,8 @@ impl Draw {
         plots.extend(dead.iter().map(|party| self.death(party)));
         if self.theme == Theme::Amnesia {
             plots.extend(self.forgotten_signatures(living));
+        } else if self.theme == Theme::Meetings {
+            plots.push(self.forgotten_blocks(living));
         } else if crashes {
             plots.extend(self.crashes(living, spare));
             plots.extend(corrupt.iter().take(1).map(|liar| self.relapse(liar)));
@@ -207,6 +217,7 @@ impl Draw {
         let is_long = self.one_in(3);
         let window = match self.theme {
             Theme::Backups => ms(120_000),
+            Theme::Meetings => ms(self.pick(&[60_000, 400_000, 400_000])),
             Theme::Remorse | Theme::Amnesia => ms(40_000),
             Theme::None | Theme::Attrition if is_long => up_to(&mut self.dice, ms(90_000)),
             _ => Duration::ZERO,

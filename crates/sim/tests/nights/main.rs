@@ -25,6 +25,7 @@ mod privacy;
 mod recovery;
 mod repairs;
 mod reruns;
+mod restores;
 mod retries;
 mod seeds;
 mod sessions;

@@ -47,6 +47,15 @@ fn all_faults_at_once_break_no_promise_at_any_size() {
 }
 
 #[test]
+fn restores_in_turn_break_no_promise_among_four_or_beside_a_liar_among_seven() {
+    let among = |n, seeds| {
+        all_pass(seeds, |seed| World::new(Scenario::draw(seed, Mix::Restores, n..=n)).finish())
+    };
+    assert_seen(&among(4, 0..16), &["old disks", "empty disks"]);
+    assert_seen(&among(7, 0..8), &["old disks", "liars caught"]);
+}
+
+#[test]
 fn a_sample_of_crashes_at_every_write_breaks_no_promise() -> crate::Outcome {
     let cases = campaign::crash_at_write(0)?.writes * campaign::CRASHES_PER_WRITE;
     // The stride is odd, so that it meets every way to crash.
