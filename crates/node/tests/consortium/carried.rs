@@ -179,3 +179,22 @@ fn a_word_on_the_cut_off_ends_with_the_approval_that_it_was_given_for() {
     consortium.night(&clearing("meanwhile", CATALOGUE), "acme-fx,1\n");
     consortium.banks[3].file("monday", "acme-fx,1\n");
 }
+
+/// The backup is from the first roster, the withdrawal from the second, and the third serves.
+#[test]
+fn a_backup_carries_no_approval_over_that_the_bank_has_since_withdrawn() {
+    let mut consortium = Consortium::found(4);
+    let client = consortium.banks[3].client();
+    for name in ["kept", "withdrawn"] {
+        client.approve(&clearing(name, CATALOGUE)).unwrap();
+    }
+    let backup = consortium.banks[3].back_up();
+    consortium.rotate(0);
+    consortium.banks[3].client().cancel("withdrawn").unwrap();
+    consortium.rotate(0);
+    consortium.night(&clearing("meanwhile", CATALOGUE), "acme-fx,1\n");
+    consortium.banks[3].restore(&backup);
+    consortium.await_switch(&consortium.roster.clone());
+    let left = sessions(&consortium.banks[3]).into_iter().filter(|own| own.name != "meanwhile");
+    assert_eq!(Vec::from_iter(left.map(|own| own.name)), ["kept"]);
+}

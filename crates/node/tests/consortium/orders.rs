@@ -134,7 +134,9 @@ fn one_member_cannot_undo_a_regrouping_while_its_first_session_is_running() {
     let consortium = Consortium::found(4);
     consortium.night(&clearing("night-2020-01-01-1000", &catalogue()), "");
     consortium.approve(&clearing("night-2020-01-01-1400", &regrouped()));
-    consortium.banks[1].reach("night-2020-01-01-1400", Milestone::Open);
+    consortium
+        .running()
+        .for_each(|bank| drop(bank.reach("night-2020-01-01-1400", Milestone::Open)));
     let cutoff = halfway_in(290);
     set(&consortium.banks[0], cutoff, &catalogue(), None);
     set(&consortium.banks[1], cutoff, &regrouped(), LEADER);
@@ -151,7 +153,9 @@ fn one_member_cannot_undo_a_regrouping_whose_first_session_was_cancelled() {
     consortium.approve(&clearing(cancelled, &regrouped()));
     consortium.running().for_each(|bank| drop(bank.reach(cancelled, Milestone::Open)));
     consortium.running().take(3).for_each(|bank| bank.client().cancel(cancelled).unwrap());
-    eventually("its end", || consortium.banks[1].client().session(cancelled).is_err());
+    eventually("its end", || {
+        consortium.running().all(|it| it.client().session(cancelled).is_err())
+    });
     let cutoff = halfway_in(290);
     set(&consortium.banks[0], cutoff, &catalogue(), None);
     set(&consortium.banks[1], cutoff, &regrouped(), LEADER);
