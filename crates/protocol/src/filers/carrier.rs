@@ -147,7 +147,7 @@ impl Carrier {
     /// newest packet.
     fn post(&self, cx: &mut Cx, session: &Session) {
         let places = session.places_of(cx.limits, cx.me);
-        if self.loads.is_empty() || places == 0 || !cx.has_ration_for_books() {
+        if self.loads.is_empty() || places == 0 {
             return;
         }
         let mut newest = BTreeMap::<u32, &Load>::new();
@@ -162,7 +162,7 @@ impl Carrier {
         let me = cx.me;
         let free = queue.into_iter().filter(|(seat, _)| session.is_seat_free(me, *seat));
         for (_, load) in free.take(places) {
-            cx.motion(session, Motion::Carry(load.book.into(), load.undo.map(Box::new)));
+            cx.motion_on_book(session, Motion::Carry(load.book.into(), load.undo.map(Box::new)));
         }
     }
 

@@ -13,6 +13,10 @@ use std::{
 };
 use tidewater_base::{Committee, Digest, Disk, Entropy, Identity, Party, PartySet, Seed};
 
+/// The votes on books that may be on their way while the ration is short. With what the log charges for
+/// each vote, that is less than the rounds of their trip give back.
+pub(crate) const TRICKLE_BYTES: usize = 1 << 10;
+
 /// A party's outputs in the making, and its knowledge of its peers.
 pub(crate) struct Io {
     pub asking: Asking,
@@ -25,6 +29,8 @@ pub(crate) struct Io {
     pub log_delay: Duration,
     /// How much of its ration of the log this party has used, in percent.
     pub ration_used: u8,
+    /// The votes on books that it has cast while that was half or more.
+    trickle: Vec<Bytes>,
     /// The peer that last served a document.
     pub source: Option<Party>,
     pub votes: Vec<Vote>,
@@ -74,6 +80,7 @@ impl Io {
             unordered: BTreeMap::new(),
             log_delay: limits.tuning.grace,
             ration_used: 0,
+            trickle: Vec::new(),
             source: None,
             votes: Vec::new(),
             wake: None,
@@ -138,16 +145,30 @@ impl Cx<'_> {
         self.vote(Vote::In(session.id, motion.into()));
     }
 
-    /// [`Cx::motion`] about a dealing. Any number of filers can cause votes on books, so those leave
-    /// half of this party's ration of the log to the stock and the seal.
+    /// [`Cx::motion`] about a dealing, which may be a filer's book.
     pub fn motion_on(&mut self, session: &Session, dealing: &Dealing, motion: impl Into<Motion>) {
-        if !dealing.is_book() || self.has_ration_for_books() {
+        if dealing.is_book() {
+            self.motion_on_book(session, motion);
+        } else {
             self.motion(session, motion);
         }
     }
 
-    pub fn has_ration_for_books(&self) -> bool {
-        self.io.ration_used < 50
+    /// Any number of filers can cause votes on books, so those leave half of this party's ration of
+    /// the log to the stock and the seal. Past that they go a few at a time. They must not stop: only
+    /// rounds refill the ration, and only votes make rounds.
+    pub fn motion_on_book(&mut self, session: &Session, motion: impl Into<Motion>) {
+        let vote = Vote::In(session.id, motion.into());
+        if self.io.ration_used >= 50 {
+            let Io { trickle, unordered, .. } = &mut *self.io;
+            trickle.retain(|cast| unordered.contains_key(cast));
+            if trickle.iter().map(Bytes::len).sum::<usize>() >= TRICKLE_BYTES {
+                return;
+            }
+            let encoded = vote.encode();
+            trickle.extend((!unordered.contains_key(&encoded)).then_some(encoded));
+        }
+        self.vote(vote);
     }
 
     /// Whether this vote left on an earlier turn, and is still on its way. If it is only about to

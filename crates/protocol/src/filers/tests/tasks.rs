@@ -8,7 +8,7 @@ use crate::{
     bench::Station,
     dispersal::{self, blobs::Blobs},
     filers::{Deltas, Upload, carrier::Carrier, debts::Debts},
-    runtime::serving::Serve,
+    runtime::{context::TRICKLE_BYTES, serving::Serve},
 };
 use std::{
     sync::atomic::{AtomicBool, Ordering},
@@ -133,17 +133,40 @@ fn seeded_and_unseeded_members_ack_a_book_that_passes() {
 }
 
 #[test]
-fn votes_on_books_wait_while_half_of_the_logs_ration_is_used() {
-    let mut rig = Rig::new();
-    let book = rig.book(0, 1);
-    let mut member = Member::new(&rig, 2);
-    let id = rig.carry(5, &book, []);
-    member.station.io.ration_used = 50;
-    upload(&mut member, &rig.book(1, 1));
-    assert!(member.receives(&mut rig, id, &book).is_empty());
-    member.station.io.ration_used = 40;
-    assert_eq!(member.run(&mut rig).len(), 2);
-    assert!(Topic::Delta(Slot::Book(id)).urgency() > Topic::Delta(Slot::Lot(LotId(0))).urgency());
+fn a_book_is_carried_and_acked_however_much_of_the_logs_ration_is_used() {
+    for percent in [40, 50, 100] {
+        let mut rig = Rig::new();
+        let book = rig.book(0, 1);
+        let mut member = Member::new(&rig, 2);
+        let id = rig.carry(5, &book, []);
+        member.station.io.ration_used = percent;
+        upload(&mut member, &rig.book(1, 1));
+        assert!(is_ack(&member.receives(&mut rig, id, &book)));
+        assert_eq!(rig.bench.session().filers.carried_by(2).count(), 1);
+        let urgency = |slot| Topic::Delta(slot).urgency();
+        assert!(urgency(Slot::Book(id)) > urgency(Slot::Lot(LotId(0))));
+    }
+}
+
+#[test]
+fn a_crowds_votes_go_a_few_at_a_time_while_half_of_the_logs_ration_is_used() {
+    const CROWD: u64 = 5000;
+    let rig = Rig::new();
+    let mut station = Station::new(&rig.bench, 2);
+    let cast = |station: &mut Station| {
+        station.turn(&rig.bench, |cx, session| {
+            (0..CROWD).for_each(|id| cx.motion_on_book(session, avss::Motion::Ack(DealingId(id))))
+        });
+        Vec::from_iter(station.io.unordered.keys().map(Bytes::len))
+    };
+    station.io.ration_used = 50;
+    let first = cast(&mut station);
+    assert!((TRICKLE_BYTES..TRICKLE_BYTES + 16).contains(&first.iter().sum()));
+    assert_eq!(cast(&mut station), first, "none is ordered yet");
+    station.io.unordered.clear();
+    assert_eq!(cast(&mut station), first, "they have made room");
+    station.io.ration_used = 40;
+    assert_eq!(cast(&mut station).len() as u64, CROWD);
 }
 
 /// It stays in the tranche as an upheld dealing, and its filer is honest.
