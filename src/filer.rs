@@ -9,12 +9,13 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use std::{
+    cell::LazyCell,
     io::{IsTerminal, stderr},
     path::PathBuf,
     time::Instant,
 };
 use tidewater_base::Digest;
-use tidewater_node::filer::{Carrier, Filer, FilingError, Night, Pins, Stage, Wishes};
+use tidewater_node::filer::{Carrier, Filer, FilingError, Night, Pins, Stage, Unnamed, Wishes};
 use tidewater_program::{
     Status,
     library::{Disclosure, clearing_source_with_filers},
@@ -129,13 +130,21 @@ impl Submit {
         let start = Instant::now();
         let ca = context.authorities()?;
         let via = self.via.iter().map(|url| Carrier::new(url, ca.as_deref()));
-        let via = via.collect::<Result<Vec<_>, _>>()?;
-        let night = filer.find(&via, self.session.as_deref()).map_err(classify)?;
-        let book = read(&night, &self.format, &self.files)?;
+        let timeout = self.patience.duration();
+        let patient = |it: Carrier| it.with_terms_patience(Carrier::TERMS_PATIENCE, timeout);
+        let via = via.map(|it| it.map(patient)).collect::<Result<Vec<_>, _>>()?;
+        // They are opened only for a night that a quorum has signed, and only once, as one may be a pipe.
+        let mut files = LazyCell::new(|| self.format.open_all(&self.files));
+        let figures = |night: &Night| Some(read(night, files.as_ref().ok()?).ok()?.figures);
+        let night = match &self.session {
+            Some(name) => filer.find(&via, name),
+            None => filer.find_due(&via, Unnamed { replace: self.replace, read: &figures }),
+        };
+        let night = night.map_err(classify)?;
+        let book = read(&night, &std::mem::replace(&mut *files, Ok(Vec::new()))?)?;
         if !context.json {
             eprintln!("Filing for {}.", night.name());
         }
-        let timeout = self.patience.duration();
         let is_watched = !context.json && stderr().is_terminal();
         let wishes = Wishes {
             replace: self.replace,
@@ -160,12 +169,12 @@ impl Verify {
     fn run(self, context: &Context) -> Result<()> {
         let filer = Filer::open(context.folder().path())?;
         let night = filer.kept_night(&self.session).map_err(classify)?;
-        let Some(receipt) = filer.kept_receipt(&night) else {
+        let Some(receipt) = filer.kept_receipt(&night)? else {
             return Err(Kind::Unsound.because("this folder has no valid receipt for that night"));
         };
         let mut text = describe(&receipt)?;
         if !self.files.is_empty() {
-            let figures = read(&night, &self.format, &self.files)?.figures;
+            let figures = read(&night, &self.format.open_all(&self.files)?)?.figures;
             if !filer.is_for(&night, &receipt, &figures).map_err(classify)? {
                 return Err(Kind::Unsound.because("the receipt is for other figures than these"));
             }
@@ -176,8 +185,8 @@ impl Verify {
     }
 }
 
-fn read(night: &Night, format: &BookFormat, files: &[PathBuf]) -> Result<Book> {
-    Ok(read_book(night.plan(), &names(night.form().roster()), &format.open_all(files)?)?)
+fn read(night: &Night, files: &[Source]) -> Result<Book> {
+    Ok(read_book(night.plan(), &names(night.form().roster()), files)?)
 }
 
 fn progress(stage: Stage) -> String {
@@ -205,9 +214,12 @@ fn classify(error: FilingError) -> anyhow::Error {
     match error {
         FilingError::Folder(cause) => cause.into(),
         FilingError::Carrier(cause) => cause.into(),
-        FilingError::Untrusted(_) => Kind::Unsound.because(error),
-        FilingError::NoNight(_) | FilingError::HandedOver => Kind::Unavailable.because(error),
+        FilingError::Untrusted(_) | FilingError::Foreign(_) => Kind::Unsound.because(error),
+        FilingError::Ambiguous(_) => Kind::Invalid.because(error),
+        FilingError::NoNight(_) | FilingError::HandedOver | FilingError::Unknown { .. } => {
+            Kind::Unavailable.because(error)
+        }
         FilingError::Unfit(_) | FilingError::Refused(_) => Kind::Refused.because(error),
-        FilingError::Timeout(_) => Kind::Timeout.because(error),
+        FilingError::Timeout { .. } => Kind::Timeout.because(error),
     }
 }

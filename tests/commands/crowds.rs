@@ -74,7 +74,7 @@ impl Siege {
         for listener in listeners {
             let via = [Carrier::new(&format!("http://{listener}"), None).unwrap()];
             drop(fs::remove_file(filer.receipt_path("night").with_file_name("opened.json")));
-            wait_until("the listener has the night", || filer.find(&via, Some("night")).is_ok());
+            wait_until("the listener has the night", || filer.find(&via, "night").is_ok());
         }
         Self { night: filer.kept_night("night").unwrap(), desk, listeners }
     }

@@ -3,7 +3,7 @@
 use crate::{Attested, Cutoff, Outcome, Output, Statement, Status};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tidewater_base::Digest;
+use tidewater_base::{Digest, PublicKey};
 
 /// A session with a register has opened. A filer deals for nothing else.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,32 @@ pub struct Current {
     pub seat: Option<Seat>,
     /// The cut-off with any extension, unless the session is sealed.
     pub open_until: Option<Cutoff>,
+}
+
+/// Every session that takes a filer's books, in answer to its challenge. So no member can hide one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Agenda {
+    /// The filer's key.
+    pub filer: PublicKey,
+    /// What the filer chose at random, just before it asked.
+    pub challenge: Digest,
+    /// The unsealed sessions with filers, but for those whose registers are known to lack the key.
+    pub sessions: Vec<Unsealed>,
+}
+
+/// A session in an [`Agenda`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsealed {
+    /// Its name.
+    pub session: String,
+    /// The cut-off in its terms.
+    pub cutoff: Cutoff,
+    /// The same with any extension.
+    pub open_until: Cutoff,
+}
+
+impl Statement for Agenda {
+    const DOMAIN: &'static str = "tidewater 1 filer's agenda";
 }
 
 impl Statement for Current {

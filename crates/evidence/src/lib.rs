@@ -13,7 +13,7 @@ mod proposal;
 mod statement;
 
 pub use bequest::{Bequest, NameTag, Usage, UsedNames};
-pub use filer::{Confirmation, Current, Filed, FilerReceipt, Opened, Seat};
+pub use filer::{Agenda, Confirmation, Current, Filed, FilerReceipt, Opened, Seat, Unsealed};
 pub use input::{Label, Posting};
 pub use job::Job;
 pub use outcome::{Outcome, Output, OwnRows, Status};
@@ -28,6 +28,7 @@ tidewater_golden::pin!(
     format::<Attested<Opened>>("evidence-opened"),
     format::<FilerReceipt>("evidence-filed"),
     format::<Confirmation>("evidence-confirmation"),
+    format::<Attested<Agenda>>("evidence-agenda"),
     format::<Certificate>("evidence-certificate"),
     format::<Succession>("evidence-succession"),
     format::<Attested<Bequest>>("evidence-bequest")

@@ -159,7 +159,7 @@ impl Filings<'_> {
         };
         while !is_fresh(&known) {
             ensure!(!self.run.board.has_ended(), "the run has ended");
-            let found = filer.find(&self.via, Some(&self.name)).ok();
+            let found = filer.find(&self.via, &self.name).ok();
             let night = found.or_else(|| known.take().map(|(night, _)| night));
             *known = night.map(|night| (night, now()));
             if known.is_none() {

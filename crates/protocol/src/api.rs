@@ -3,7 +3,7 @@
 use crate::{
     Carried, Ending, Means, Message, Proposal, Receipt, UsedNames, Vote,
     archive::Place,
-    filers::{Confirmation, FilerReceipt, Question, Upload},
+    filers::{Agenda, Confirmation, FilerReceipt, Inquiry, Question, Upload},
     membership,
 };
 use bytes::Bytes;
@@ -64,6 +64,8 @@ pub enum Input {
     },
     /// A filer asks where it stands now. If its session does stand, the answer comes likewise.
     Confirm(Question),
+    /// A filer asks which sessions take its books. The answer comes likewise.
+    Inquire(Inquiry),
 }
 
 /// Takes a bank's pads, which have this seed, off its private outputs.
@@ -112,6 +114,8 @@ pub struct Effects {
     pub receipts: Vec<FilerReceipt>,
     /// The answers to filers' questions.
     pub confirmations: Vec<Confirmation>,
+    /// The answers to filers' inquiries.
+    pub agendas: Vec<crate::Attested<Agenda>>,
     /// When to take another turn, if no input comes first. It may be now.
     pub wake: Option<Duration>,
     /// The engine has stopped for good. The other effects are then empty, and nothing may be committed.

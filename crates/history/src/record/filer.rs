@@ -79,7 +79,7 @@ impl Filer<'_> {
         (is_open && !is_early && may_file && book <= self.index % 2).then_some(book)
     }
 
-    /// Whether the night is late, and no other could be taken for the one that is due.
+    /// Whether the night is late, and no other could be taken for the one that its first book is for.
     fn needs_no_name(&self, night: usize) -> bool {
         let plan = self.run.plan;
         let journal = self.patron.journal();
@@ -87,7 +87,12 @@ impl Filer<'_> {
             let has_filers = !plan.filers(*other).is_empty();
             plan.calendar.is_timed(*other) && has_filers && !journal.nights[*other].over
         };
+        let was_missed = |other: &usize| {
+            let has_receipt = journal.nights[*other].filers_receipted.contains_key(&self.index);
+            *other < night && plan.filers(*other).contains(&self.index) && !has_receipt
+        };
         plan.calendar.late.contains(&night)
+            && !plan.calendar.late.iter().any(was_missed)
             && (0..plan.load.nights).filter(could_be_due).eq([night])
     }
 
@@ -98,7 +103,7 @@ impl Filer<'_> {
         // Each attempt begins at another carrier, so the same packet comes by several.
         let carriers = banks.iter().cycle().skip(self.attempts).take(CARRIERS.min(banks.len()));
         let mut command = self.command(night, book, carriers.map(|bank| bank.index))?;
-        if !self.needs_no_name(night) {
+        if book > 0 || !self.needs_no_name(night) {
             command.args(["--session", &night_name(night)]);
         }
         if !self.patron.journal().nights[night].filers_sent.contains(&(filer, book)) {

@@ -8,7 +8,10 @@ use crate::{
 };
 use std::{io::Read, time::Duration};
 use tidewater_base::{Digest, Secrets};
-use tidewater_protocol::{MAX_DOCUMENT, filers::Confirmation};
+use tidewater_protocol::{
+    Attested, MAX_DOCUMENT,
+    filers::{Agenda, Confirmation},
+};
 use ureq::{
     SendBody,
     http::{Method, Request, Uri, request::Builder},
@@ -22,8 +25,6 @@ struct Bounds {
 }
 
 const SMALL: Bounds = Bounds { bytes: 16 << 20, patience: Duration::from_secs(15) };
-const PROPOSAL: Bounds =
-    Bounds { bytes: MAX_DOCUMENT as u64 + 1, patience: Duration::from_secs(120) };
 /// Its sender watches its pace. This only ends the thread of one that was left in a blocked write.
 const UPLOAD: Bounds = Bounds { patience: Duration::from_secs(24 * 60 * 60), ..SMALL };
 
@@ -36,9 +37,14 @@ pub struct Carrier {
     url: String,
     /// Its `host:port`.
     address: String,
+    /// How long it has for a night's terms, and the longest that it may be given.
+    terms_patience: (Duration, Duration),
 }
 
 impl Carrier {
+    /// How long each carrier has for a night's terms at first.
+    pub const TERMS_PATIENCE: Duration = Duration::from_secs(120);
+
     /// The listener at `url`, whose certificate one in `ca` vouches for, or else one of the system's.
     pub fn new(url: &str, ca: Option<&[u8]>) -> Result<Self> {
         let agent = remote_agent(url, ca)?;
@@ -46,7 +52,21 @@ impl Carrier {
         let usual_port = if parsed.scheme_str() == Some("http") { 80 } else { 443 };
         let host = parsed.host().unwrap_or_default();
         let address = format!("{host}:{}", parsed.port_u16().unwrap_or(usual_port));
-        Ok(Self { agent, url: url.trim_end_matches('/').into(), address })
+        let terms_patience = (Self::TERMS_PATIENCE, Self::TERMS_PATIENCE);
+        Ok(Self { agent, url: url.trim_end_matches('/').into(), address, terms_patience })
+    }
+
+    /// The same, with `first` for a night's terms. If no carrier is that fast, the link may be thin,
+    /// so each then gets longer and longer, up to `longest`.
+    pub fn with_terms_patience(self, first: Duration, longest: Duration) -> Self {
+        Self { terms_patience: (first, longest.min(UPLOAD.patience)), ..self }
+    }
+
+    /// The same with more time for the terms, if an attempt that `took` so long ran out of it.
+    pub(super) fn given_longer(self, took: Duration) -> Option<Self> {
+        let (patience, longest) = self.terms_patience;
+        let is_worth_it = took >= patience && patience < longest;
+        is_worth_it.then(|| self.with_terms_patience(longest.min(4 * patience), longest))
     }
 
     /// Its address.
@@ -59,7 +79,12 @@ impl Carrier {
     }
 
     pub(super) fn proposal(&self, secrets: &Secrets, digest: Digest) -> Result<Vec<u8>> {
-        self.get(secrets, &format!("/v1/nights/{digest}"), PROPOSAL)
+        let bounds = Bounds { bytes: MAX_DOCUMENT as u64 + 1, patience: self.terms_patience.0 };
+        self.get(secrets, &format!("/v1/nights/{digest}"), bounds)
+    }
+
+    pub(super) fn agenda(&self, secrets: &Secrets, challenge: Digest) -> Result<Attested<Agenda>> {
+        parse(&self.get(secrets, &format!("/v1/agendas/{challenge}"), SMALL)?)
     }
 
     pub(super) fn standing(

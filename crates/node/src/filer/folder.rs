@@ -5,27 +5,32 @@
 //! | `filer.key` | Its secret key. |
 //! | `filer.json` | Its [`Pins`]. |
 //! | `rosters/` | Each roster that it has followed the pinned one to. |
-//! | `nights/<session>/` | The night's terms, each packet that it made with its label's salt, and its receipt. |
+//! | `nights/<session>/` | The night's terms, each packet that it made with its label's salt, and its receipt. An empty `due` shows that a run without a name took this night. |
 
 use crate::{
     Error,
     api::FORMAT,
-    files::{Versioned, read_json, write_json},
+    files::{Versioned, exists, folders_in, read_json, write_json, write_text},
     filing::{PacketFile, encode},
     folder::{private_folder, read_key, write_key},
+    names::is_plain_name,
 };
 use serde::{Deserialize, Serialize};
 use std::{
-    fs::{self, File},
+    cmp::Reverse,
+    fs::{self, File, TryLockError},
     io,
     path::{Path, PathBuf},
     sync::Arc,
+    time::SystemTime,
 };
 use tidewater_base::{Digest, Secrets, fresh_entropy};
 use tidewater_protocol::filers::{Form, Packet};
 
 const KEY: &str = "filer.key";
 const PINS: &str = "filer.json";
+const NIGHTS: &str = "nights";
+const DUE: &str = "due";
 
 /// What a filer trusts. None of it may come from a listener.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +47,11 @@ impl Pins {
     /// The digest of a program's text.
     pub fn program(source: &str) -> Digest {
         Digest::of("tidewater 1 pinned program", source)
+    }
+
+    /// Whether a night may have this name.
+    pub(super) fn allows(&self, session: &str) -> bool {
+        is_plain_name(session) && session.starts_with(&self.prefix)
     }
 }
 
@@ -60,6 +70,14 @@ pub(super) struct Made {
     pub salt: Digest,
 }
 
+/// A night that the filer has set out to file for.
+pub(super) struct Trace {
+    pub session: String,
+    /// When it made its last packet for it, or else last took it for the one that is due.
+    pub at: SystemTime,
+    pub has_packet: bool,
+}
+
 impl Filer {
     /// Makes a new filer's folder, with a fresh key.
     pub fn create(path: &Path, pins: &Pins) -> Result<Self, Error> {
@@ -68,7 +86,7 @@ impl Filer {
 
     /// The same with this key.
     pub fn with_key(path: &Path, pins: &Pins, secrets: &Secrets) -> Result<Self, Error> {
-        if path.join(KEY).exists() {
+        if exists(&path.join(KEY))? {
             return Err(Error::file(path, "it already holds a filer; name a new folder"));
         }
         private_folder(path)?;
@@ -80,8 +98,14 @@ impl Filer {
     /// Opens a filer's folder, which no other process can then use.
     pub fn open(path: &Path) -> Result<Self, Error> {
         let advice = "it is no filer's folder; make one with `tidewater filer init`";
-        let lock = File::open(path.join(KEY)).map_err(|_| Error::file(path, advice))?;
-        lock.try_lock().map_err(|_| Error::file(path, "another command is using this folder"))?;
+        let lock = File::open(path.join(KEY)).map_err(|cause| match cause.kind() {
+            io::ErrorKind::NotFound => Error::file(path, advice),
+            _ => Error::file(path.join(KEY), cause),
+        })?;
+        lock.try_lock().map_err(|cause| match cause {
+            TryLockError::WouldBlock => Error::file(path, "another command is using this folder"),
+            TryLockError::Error(cause) => Error::file(path.join(KEY), cause),
+        })?;
         Ok(Self { path: path.into(), secrets: read_key(&path.join(KEY))?, _lock: lock })
     }
 
@@ -110,28 +134,57 @@ impl Filer {
     }
 
     pub(super) fn night_path(&self, session: &str) -> PathBuf {
-        self.path.join("nights").join(session)
+        self.path.join(NIGHTS).join(session)
     }
 
     fn packet_path(&self, session: &str, number: usize) -> PathBuf {
         self.night_path(session).join(format!("{number}.packet"))
     }
 
+    fn count_packets(&self, session: &str) -> Result<usize, Error> {
+        let mut count = 0;
+        while exists(&self.packet_path(session, count))? {
+            count += 1;
+        }
+        Ok(count)
+    }
+
+    /// Notes that a run without a name takes this night.
+    pub(super) fn note_as_due(&self, session: &str) -> Result<(), Error> {
+        write_text(&self.night_path(session).join(DUE), "")
+    }
+
+    /// The nights that it has set out to file for, the latest first.
+    pub(super) fn traces(&self) -> Result<Vec<Trace>, Error> {
+        let nights = self.path.join(NIGHTS);
+        let folders = if exists(&nights)? { folders_in(&nights)? } else { Vec::new() };
+        let mut traces = Vec::new();
+        for session in folders.iter().filter_map(|folder| folder.file_name()?.to_str()) {
+            let newest = self.count_packets(session)?.checked_sub(1);
+            let due = || self.night_path(session).join(DUE);
+            let path = newest.map_or_else(due, |number| self.packet_path(session, number));
+            if exists(&path)? {
+                let at = path.metadata().and_then(|it| it.modified());
+                let at = at.map_err(|cause| Error::file(&path, cause))?;
+                traces.push(Trace { session: session.into(), at, has_packet: newest.is_some() });
+            }
+        }
+        traces.sort_by_key(|trace| Reverse(trace.at));
+        Ok(traces)
+    }
+
     /// The packets for a session, oldest first. An earlier roster's of that name are left out.
     pub(super) fn packets(&self, session: &str, form: &Form) -> Result<Vec<Made>, Error> {
-        let paths = (0..).map(|number| self.packet_path(session, number));
-        let mut all: Vec<_> = paths
-            .take_while(|path| path.exists())
-            .map(|path| load(&path))
-            .collect::<Result<_, _>>()?;
+        let numbers = 0..self.count_packets(session)?;
+        let all = numbers.map(|number| load(&self.packet_path(session, number)));
+        let mut all = all.collect::<Result<Vec<_>, _>>()?;
         all.retain(|made: &Made| form.check(&made.packet.docket).is_ok());
         Ok(all)
     }
 
     /// Saves a packet durably as the newest, and returns it as it now lies on the disk.
     pub(super) fn save(&self, session: &str, form: &Form, made: Made) -> Result<Made, Error> {
-        let mut paths = (0..).map(|number| self.packet_path(session, number));
-        let path = paths.find(|path| !path.exists()).expect("the numbers do not end");
+        let path = self.packet_path(session, self.count_packets(session)?);
         write_json(&path.with_extension("salt"), &made.salt)?;
         let write = || {
             let partial = path.with_extension("partial");
@@ -146,10 +199,18 @@ impl Filer {
     }
 }
 
+/// A failure to read a file is an error, and not an absence.
+pub(super) fn read_if_there(path: &Path) -> Result<Option<Vec<u8>>, Error> {
+    match fs::read(path) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => read.map(Some).map_err(|cause| Error::file(path, cause)),
+    }
+}
+
 fn load(path: &Path) -> Result<Made, Error> {
     let damaged = || Error::file(path, "this packet is damaged; restore it from backup");
     let (docket, file) = PacketFile::open(path, 0).ok_or_else(damaged)?;
-    let salt = fs::read(path.with_extension("salt")).ok();
+    let salt = read_if_there(&path.with_extension("salt"))?;
     let salt = salt.and_then(|text| serde_json::from_slice(&text).ok()).ok_or_else(damaged)?;
     Ok(Made { packet: Packet { docket, deltas: Arc::new(file) }, salt })
 }

@@ -2,21 +2,28 @@
 //!
 //! Only the newest packet is ever sent again, and only a receipt for that one is a success. Even
 //! figures that count already are dealt anew if a later draft exists, which could yet replace them.
+//! That ends once a quorum confirms that the seat takes no further book.
 //!
 //! A receipt outlasts its night's cancellation. So one for a packet from before this run is believed
 //! only once a quorum has confirmed it, in answer to this run's challenge.
 
-use super::{Carrier, Filer, FilingError, Night, folder::Made, race::Race};
-use crate::{ClientError, api::Code, files::write_json, filing::Standing};
+use super::{
+    Carrier, Filer, FilingError, Night,
+    folder::{Made, read_if_there},
+    race::Race,
+    setbacks::{Setbacks, Verdict},
+};
+use crate::{ClientError, Error, api::Code, files::write_json, filing::Standing};
 use std::{
-    fs, thread,
+    collections::BTreeSet,
+    thread,
     time::{Duration, Instant},
 };
 use tidewater_base::{Digest, Entropy, fresh_entropy};
 use tidewater_program::Status;
 use tidewater_protocol::{
-    Label,
-    filers::{FilerReceipt, Seat, Upload},
+    Label, Limits,
+    filers::{Current, FilerReceipt, Packet, Seat, Upload},
 };
 
 const POLL: Duration = Duration::from_secs(1);
@@ -25,8 +32,6 @@ const POLL: Duration = Duration::from_secs(1);
 const RESPITE: Duration = Duration::from_secs(4);
 /// A carrier that has the packet gets this long, which is more than the wait between two folds.
 const PATIENCE: Duration = Duration::from_secs(35);
-/// Every carrier must refuse so often, since one may be a moment behind the others.
-const REFUSALS: usize = 2;
 
 /// How to file.
 #[derive(Clone, Copy, Default)]
@@ -70,12 +75,14 @@ struct Filing<'a> {
     /// The one of the highest count, since a carrier can replay an old one.
     receipt: Option<FilerReceipt>,
     challenge: Digest,
-    /// The seat that a quorum has confirmed in this run.
-    confirmed: Option<Seat>,
+    /// What a quorum has last confirmed in this run.
+    confirmed: Option<Current>,
+    /// The packets that this run has made, or has found undamaged.
+    sound: BTreeSet<Digest>,
 }
 
 /// What came of one visit to a carrier that did not end the filing.
-enum Visit {
+pub(super) enum Visit {
     /// The carrier has the packet, or has just brought the receipt.
     Waiting,
     Failed(String),
@@ -96,6 +103,7 @@ impl Filer {
         let key = self.secrets().public_key();
         let mut via = via.to_vec();
         via.sort_by_cached_key(|it| Digest::of("tidewater 1 order of carriers", &(key, it.url())));
+        via.dedup_by(|one, other| one.url() == other.url());
         let filing = Filing {
             filer: self,
             night,
@@ -105,17 +113,21 @@ impl Filer {
             at: 0,
             made_before: made.len(),
             made,
-            receipt: self.kept_receipt(night),
+            receipt: self.kept_receipt(night)?,
             challenge: Digest(fresh_entropy()),
             confirmed: None,
+            sound: BTreeSet::new(),
         };
         filing.run()
     }
 
     /// Its newest receipt for a night, if it has one that verifies.
-    pub fn kept_receipt(&self, night: &Night) -> Option<FilerReceipt> {
-        let text = fs::read(self.receipt_path(night.name())).ok()?;
-        serde_json::from_slice(&text).ok().filter(|receipt| self.is_own(night, receipt))
+    pub fn kept_receipt(&self, night: &Night) -> Result<Option<FilerReceipt>, Error> {
+        let text = read_if_there(&self.receipt_path(night.name()))?;
+        match text.and_then(|text| serde_json::from_slice(&text).ok()) {
+            Some(receipt) if self.is_own(night, &receipt)? => Ok(Some(receipt)),
+            _ => Ok(None),
+        }
     }
 
     /// Whether a receipt is for a packet that it made of these figures.
@@ -137,16 +149,17 @@ impl Filer {
         carrier: &Carrier,
     ) -> Result<(Option<FilerReceipt>, Option<String>), ClientError> {
         let standing = carrier.standing(self.secrets(), night.proposal(), None)?;
-        Ok((standing.receipt.filter(|receipt| self.is_own(night, receipt)), standing.barred))
+        let is_own = |receipt: &_| matches!(self.is_own(night, receipt), Ok(true));
+        Ok((standing.receipt.filter(is_own), standing.barred))
     }
 }
 
 impl Made {
-    fn digest(&self) -> Digest {
+    pub fn digest(&self) -> Digest {
         self.packet.docket.digest()
     }
 
-    fn has(&self, figures: &[i128]) -> bool {
+    pub fn has(&self, figures: &[i128]) -> bool {
         Label::of_book(self.salt, figures) == self.packet.docket.label
     }
 }
@@ -161,7 +174,8 @@ impl Wishes<'_> {
 
 impl Filing<'_> {
     fn run(mut self) -> Result<FilerReceipt, FilingError> {
-        let mut refusals = 0;
+        let t = self.night.form().roster().committee().t();
+        let mut setbacks = Setbacks::new(self.via.len(), t, self.night.offered.cutoff_unix_s);
         // Since when the present carrier has had the packet.
         let mut since = None;
         loop {
@@ -169,11 +183,13 @@ impl Filing<'_> {
             if let Some(receipt) = self.success() {
                 return Ok(receipt);
             }
-            refusals = if let Visit::Refused(_) = visit { refusals + 1 } else { 0 };
+            let night = self.night.name().to_owned();
+            match setbacks.note(self.at, &visit, tidewater_clock::unix()) {
+                Some(Verdict::Refused(cause)) => return Err(self.refusal(cause)),
+                Some(Verdict::Unknown(news)) => return Err(FilingError::Unknown { night, news }),
+                None => {}
+            }
             let (moves_on, news) = match visit {
-                Visit::Refused(cause) if refusals >= REFUSALS * self.via.len() => {
-                    return Err(self.refusal(cause));
-                }
                 Visit::Refused(cause) | Visit::Failed(cause) => (true, cause),
                 Visit::Waiting => {
                     let waited = since.get_or_insert_with(Instant::now).elapsed();
@@ -188,7 +204,7 @@ impl Filing<'_> {
             }
             let goes_on = self.wishes.goes_on(Stage::Waiting(&news));
             if !goes_on {
-                return Err(FilingError::Timeout(news));
+                return Err(FilingError::Timeout { night, news });
             }
             thread::sleep(pause);
         }
@@ -202,18 +218,40 @@ impl Filing<'_> {
     fn is_in_doubt(&self) -> bool {
         let Some(seat) = self.seat() else { return false };
         let is_new = self.made[self.made_before..].iter().any(|made| made.digest() == seat.book);
-        !is_new && self.confirmed != Some(seat)
+        !is_new && !self.is_confirmed()
+    }
+
+    /// Whether a quorum has confirmed the seat as its receipt has it, or that it is empty.
+    fn is_confirmed(&self) -> bool {
+        self.confirmed.as_ref().is_some_and(|current| current.seat == self.seat())
+    }
+
+    /// Whether that is so, and no draft can change the seat any more.
+    fn is_settled(&self) -> bool {
+        let is_full =
+            self.seat().is_some_and(|seat| seat.count >= Limits::default().filers.books_per_seat);
+        let is_sealed = self.confirmed.as_ref().is_some_and(|it| it.open_until.is_none());
+        self.is_confirmed() && (is_sealed || is_full)
+    }
+
+    /// Whether its receipt is for these figures.
+    fn has_receipt(&self) -> bool {
+        let book = self.seat().map(|seat| seat.book);
+        self.made.iter().any(|made| Some(made.digest()) == book && made.has(self.figures))
     }
 
     fn success(&self) -> Option<FilerReceipt> {
-        let newest = self.made.last()?;
-        let is_receipted = self.seat()?.book == newest.digest() && newest.has(self.figures);
-        self.receipt.clone().filter(|_| is_receipted && !self.is_in_doubt())
+        let stands = self.seat()?.book == self.made.last()?.digest() || self.is_settled();
+        self.receipt.clone().filter(|_| stands && self.has_receipt() && !self.is_in_doubt())
     }
 
     fn refusal(&self, cause: String) -> FilingError {
         if !self.is_in_doubt() {
-            return FilingError::Refused(cause);
+            let counted =
+                self.seat().filter(|it| it.status == Status::Counted && self.is_settled());
+            let kept =
+                counted.map(|seat| format!("; this filer's earlier book {} counts", seat.count));
+            return FilingError::Refused(cause + &kept.unwrap_or_default());
         }
         FilingError::Refused(format!(
             "no member confirms this folder's receipt for {} ({cause}). If that night was \
@@ -234,12 +272,17 @@ impl Filing<'_> {
             };
         if roster != self.filer.pins()?.roster {
             // It may also be behind, or lying. Then what it says below does not verify.
-            drop(carrier.offer(secrets).map(|offer| self.filer.follow(&offer.terms)));
+            let followed = carrier.offer(secrets).map(|it| self.filer.follow(&carrier, &it.terms));
+            if let Ok(Err(cause @ FilingError::Folder(_))) = followed {
+                return Err(cause);
+            }
         }
         receipt.map_or(Ok(()), |receipt| self.hear(receipt))?;
-        if self.is_in_doubt() {
+        if self.is_in_doubt() || barred.is_some() && self.success().is_none() {
             let failure = self.seek_confirmation(&carrier)?;
-            if let Some(visit) = failure {
+            // The carrier's word is not enough to refuse a book that may count.
+            let may_count = self.is_in_doubt() || self.has_receipt();
+            if let Some(visit) = failure.filter(|_| may_count) {
                 return Ok(visit);
             }
         }
@@ -247,6 +290,9 @@ impl Filing<'_> {
             return Ok(Visit::Waiting);
         }
         if let Some(cause) = barred {
+            if self.is_settled() {
+                return Err(self.refusal(cause));
+            }
             return Ok(Visit::Refused(cause));
         }
         let upload = self.upload()?;
@@ -261,31 +307,30 @@ impl Filing<'_> {
         Ok(Visit::Waiting)
     }
 
-    /// Returns how the visit ends, unless the receipt is confirmed.
+    /// Returns how the visit ends, unless the seat is confirmed.
     fn seek_confirmation(&mut self, carrier: &Carrier) -> Result<Option<Visit>, FilingError> {
         // A retired roster's keys confirm nothing.
-        let roster = self.filer.heir(self.night.form().roster(), self.filer.pins()?.roster);
+        let roster = self.filer.heir(self.night.form().roster(), self.filer.pins()?.roster)?;
         let roster = roster.ok_or(FilingError::HandedOver)?;
-        let answer = self.filer.confirm(carrier, &roster, self.night.proposal(), self.challenge);
+        let answer = self.filer.confirm(carrier, &roster, self.night, self.challenge);
         let current = match answer {
             Ok(current) => current,
             Err(FilingError::Carrier(cause)) => return Ok(Some(cause.into())),
             Err(FilingError::Untrusted(cause)) => return Ok(Some(Visit::Refused(cause))),
             Err(cause) => return Err(cause),
         };
-        // A book's digest covers its seat, so another filer's answer cannot pass for this one's.
-        self.confirmed = current.seat;
-        if !self.is_in_doubt() {
-            return Ok(None);
-        }
+        self.confirmed = Some(current);
         // The listener would repeat its answer to the old one.
         self.challenge = Digest(fresh_entropy());
+        if self.is_confirmed() {
+            return Ok(None);
+        }
         Ok(Some(Visit::Failed(format!("{} brought a receipt that is out of date", carrier.url()))))
     }
 
     fn hear(&mut self, receipt: FilerReceipt) -> Result<(), FilingError> {
         let is_newer = self.seat().is_none_or(|seat| seat.count < receipt.statement.seat.count);
-        if is_newer && self.filer.is_own(self.night, &receipt) {
+        if is_newer && self.filer.is_own(self.night, &receipt)? {
             write_json(&self.filer.receipt_path(self.night.name()), &receipt)?;
             self.receipt = Some(receipt);
         }
@@ -302,17 +347,36 @@ impl Filing<'_> {
         let undo = self.undo()?;
         let replaces = self.seat().map(|seat| seat.book);
         let can_count = |made: &Made| made.packet.docket.entry.replaces == replaces;
-        if !self.made.last().is_some_and(|made| can_count(made) && made.has(self.figures)) {
+        let fits = self.made.last().is_some_and(|made| can_count(made) && made.has(self.figures));
+        if undo.is_some_and(|at| !self.is_sound(at)) {
+            let cause = "the packet of the book that counts is damaged, and a correction needs it; \
+                         restore this folder from backup";
+            return Err(Error::file(self.filer.night_path(night.name()), cause).into());
+        }
+        if !(fits && self.is_sound(self.made.len() - 1)) {
             let secrets = self.filer.secrets();
             let entropy = Entropy::new(fresh_entropy());
             let (packet, salt) =
                 night.form().deal(secrets, &entropy, replaces, night.seeded(), self.figures)?;
+            self.sound.insert(packet.docket.digest());
             self.made.push(self.filer.save(night.name(), night.form(), Made { packet, salt })?);
         }
         // A draft of its own that wins from here on may be replaced.
         self.wishes.replace = true;
         let packet = |at: usize| self.made[at].packet.clone();
         Ok(Upload { book: packet(self.made.len() - 1), undo: undo.map(packet) })
+    }
+
+    /// Whether a saved packet still has each Δ that its docket names.
+    fn is_sound(&mut self, at: usize) -> bool {
+        let Packet { docket, deltas } = &self.made[at].packet;
+        let form = self.night.form();
+        let has_delta =
+            |member| deltas.read(member).is_some_and(|it| form.is_committed(docket, member, &it));
+        let unseeded = form.roster().committee().all() - docket.header.seeded;
+        let is_sound = self.sound.contains(&docket.digest()) || unseeded.iter().all(has_delta);
+        self.sound.extend(is_sound.then(|| docket.digest()));
+        is_sound
     }
 
     /// Which packet counts now, and so must go with the next.

@@ -3,6 +3,7 @@
 //! | Request | Answer |
 //! | --- | --- |
 //! | `GET /v1/nights` | An [`Offer`] |
+//! | `GET /v1/agendas/{challenge}` | A quorum's word on which nights take the filer's books |
 //! | `GET /v1/nights/{proposal}` | The encoded proposal |
 //! | `PUT /v1/nights/{proposal}/books/{book}?replaces=` | 202 for a packet and any undo. That is no receipt |
 //! | `GET /v1/nights/{proposal}/seat?book=` | A [`Standing`] |

@@ -31,6 +31,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub(super) fn router(desk: Arc<Desk>) -> Router {
     Router::new()
         .route("/v1/nights", get(offer))
+        .route("/v1/agendas/{challenge}", get(standing::agenda))
         .route("/v1/nights/{proposal}", get(download::give))
         .route("/v1/nights/{proposal}/books/{book}", put(upload::take))
         .route("/v1/nights/{proposal}/seat", get(standing::seat))

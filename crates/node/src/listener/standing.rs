@@ -14,8 +14,8 @@ use serde::Deserialize;
 use std::time::Duration;
 use tidewater_base::{Digest, Disk};
 use tidewater_protocol::{
-    Engine, Input,
-    filers::{Barred, Confirmation, Entry, FilerReceipt, Question},
+    Attested, Engine, Input,
+    filers::{Agenda, Barred, Confirmation, Entry, FilerReceipt, Inquiry, Question},
 };
 
 /// How long a request waits for a quorum's signatures.
@@ -85,6 +85,20 @@ pub(super) async fn confirmation(
         return Ok(Json(confirmation));
     }
     service.tell(Input::Confirm(Question { proposal, seat, challenge }));
+    kept(GATHERING).await.map(Json).ok_or_else(unsigned)
+}
+
+pub(super) async fn agenda(
+    Extension(guest): Extension<Guest>,
+    Path(challenge): Path<Digest>,
+) -> Result<Json<Attested<Agenda>>, Problem> {
+    let service = guest.desk.hub.view().service()?.clone();
+    let is_answer = |kept: &Attested<Agenda>| kept.statement.challenge == challenge;
+    let kept = |wait| service.receipts.agendas.wait(guest.key, is_answer, wait);
+    if let Some(agenda) = kept(Duration::ZERO).await {
+        return Ok(Json(agenda));
+    }
+    service.tell(Input::Inquire(Inquiry { filer: guest.key, challenge }));
     kept(GATHERING).await.map(Json).ok_or_else(unsigned)
 }
 

@@ -13,7 +13,7 @@ use tidewater_base::{Entropy, Party};
 use tidewater_node::{
     Config, FilersConfig, Tls,
     api::*,
-    filer::{Carrier, Filer, FilingError, Night, Pins, Stage, Wishes},
+    filer::{Carrier, Filer, FilingError, Night, Pins, Stage, Unnamed, Wishes},
 };
 use tidewater_program::library::{Disclosure, clearing_source_with_filers};
 use tidewater_protocol::filers::{Deltas, FilerReceipt, Packet, Upload};
@@ -62,7 +62,7 @@ impl Market {
         self.consortium.approve(&SessionRequest { program, cutoff_unix_s, ..clearing(name, "") });
     }
 
-    fn new_filer(&self, name: &str) -> Filer {
+    pub fn new_filer(&self, name: &str) -> Filer {
         let programs = vec![Pins::program(&clearing_source_with_filers(Disclosure::Cells, false))];
         let pins = Pins { roster: self.consortium.roster.id(), programs, prefix: "night-".into() };
         Filer::create(&self.consortium.root.path().join(name), &pins).unwrap()
@@ -82,7 +82,7 @@ impl Market {
         let via = self.via(bank);
         let kept = filer.receipt_path(NIGHT);
         drop(fs::remove_file(kept.with_file_name("opened.json")));
-        eventually("the listener has the night", || filer.find(&via, Some(NIGHT)).is_ok());
+        eventually("the listener has the night", || filer.find(&via, NIGHT).is_ok());
         filer.kept_night(NIGHT).unwrap()
     }
 
@@ -191,7 +191,7 @@ fn the_listener_takes_only_a_registered_filers_own_whole_packet() {
     let night = market.night_at(0);
     let via = market.via(0);
     let stranger = market.new_filer("stranger");
-    assert!(matches!(stranger.find(&via, Some(NIGHT)), Err(FilingError::NoNight(_))));
+    assert!(matches!(stranger.find(&via, NIGHT), Err(FilingError::NoNight(_))));
     assert_eq!(code(stranger.ask(&night, &via[0])), Code::Unauthorized);
     let bare =
         agent().get(format!("{}/v1/nights/{}", via[0].url(), night.proposal())).call().unwrap();
@@ -226,10 +226,8 @@ fn a_filer_finds_no_night_that_breaks_its_pins() {
     let filer = &market.filers[0];
     let via = market.via(0);
     let pins = filer.pins().unwrap();
-    assert!(
-        matches!(filer.find(&via, None), Err(FilingError::NoNight(_))),
-        "its cut-off is manual"
-    );
+    let unnamed = filer.find_due(&via, Unnamed { replace: false, read: &|_| None });
+    assert!(matches!(unnamed, Err(FilingError::Ambiguous(_))), "its cut-off is manual");
     let groups = vec![Pins::program(&clearing_source_with_filers(Disclosure::Groups, false))];
     for (pins, cause) in [
         (Pins { roster: Default::default(), ..pins.clone() }, "pinned roster"),
@@ -237,7 +235,7 @@ fn a_filer_finds_no_night_that_breaks_its_pins() {
         (Pins { prefix: "day-".into(), ..pins.clone() }, "no night"),
     ] {
         filer.set_pins(&pins).unwrap();
-        let refused = filer.find(&via, Some(NIGHT)).err().unwrap().to_string();
+        let refused = filer.find(&via, NIGHT).err().unwrap().to_string();
         assert!(refused.contains(cause), "{refused}");
     }
 }
@@ -276,7 +274,7 @@ fn beyond_loopback_the_listener_needs_tls_and_it_speaks_that() {
     let url = format!("https://{}", market.address(0));
     let via = [Carrier::new(&url, Some(made.cert.pem().as_bytes())).unwrap()];
     let filer = &market.filers[0];
-    eventually("the listener has the night", || filer.find(&via, Some(NIGHT)).is_ok());
+    eventually("the listener has the night", || filer.find(&via, NIGHT).is_ok());
     let night = filer.kept_night(NIGHT).unwrap();
     let start = Instant::now();
     let wishes = Wishes { gives_up: Some(&|| start.elapsed() > WAIT), ..Wishes::default() };
@@ -338,7 +336,7 @@ fn a_handover_waits_for_a_filers_receipt_and_the_filer_follows_it() {
     let filer = &market.filers[0];
     let via = market.via(3);
     let start = Instant::now();
-    eventually("the listener has the night", || filer.find(&via, Some("night-2")).is_ok());
+    eventually("the listener has the night", || filer.find(&via, "night-2").is_ok());
     assert_eq!(filer.pins().unwrap().roster, new.id());
     let wishes = Wishes { gives_up: Some(&|| start.elapsed() > WAIT), ..Wishes::default() };
     let night = filer.kept_night("night-2").unwrap();

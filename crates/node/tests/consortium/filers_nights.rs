@@ -17,22 +17,22 @@ use tidewater_base::Digest;
 use tidewater_node::{
     Config,
     api::*,
-    filer::{Carrier, Filer, FilingError, Wishes},
+    filer::{Carrier, Filer, FilingError, Unnamed, Wishes},
 };
 use tidewater_protocol::{
     Attested, Cutoff, Statement,
-    filers::{Current, FilerReceipt},
+    filers::{Agenda, Current, FilerReceipt, Unsealed},
 };
 
-const BOOK: [i128; 3] = [500, 0, 0];
-const HOUR_S: u64 = 3600;
+pub const BOOK: [i128; 3] = [500, 0, 0];
+pub const HOUR_S: u64 = 3600;
 
-fn now() -> u64 {
+pub fn now() -> u64 {
     tidewater_clock::unix().as_secs()
 }
 
 /// A listener that answers each path with whatever it is told to.
-fn liar(answer: impl Fn(&str) -> Value + Send + 'static) -> Carrier {
+pub fn liar(answer: impl Fn(&str) -> Value + Send + 'static) -> Carrier {
     let port = TcpListener::bind("127.0.0.1:0").unwrap();
     let carrier = Carrier::new(&format!("http://{}", port.local_addr().unwrap()), None);
     thread::spawn(move || {
@@ -47,7 +47,7 @@ fn liar(answer: impl Fn(&str) -> Value + Send + 'static) -> Carrier {
 }
 
 /// Signs a statement with every bank's key.
-fn confirmer(market: &Market) -> impl Fn(Current) -> Value + use<> {
+fn confirmer<S: Statement + serde::Serialize>(market: &Market) -> impl Fn(S) -> Value + use<S> {
     let roster = market.consortium.roster.clone();
     let identity = |bank: &Bank| bank.folder.identity_in(roster.clone().into()).unwrap().unwrap();
     let banks = Vec::from_iter(market.consortium.banks.iter().map(identity));
@@ -58,21 +58,22 @@ fn confirmer(market: &Market) -> impl Fn(Current) -> Value + use<> {
 }
 
 /// What a filer has kept of the offer of a night.
-fn kept_offer(filer: &Filer, night: &str) -> Value {
+pub fn kept_offer(filer: &Filer, night: &str) -> Value {
     let path = filer.receipt_path(night).with_file_name("opened.json");
     serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
 }
 
 /// What `filer submit --session` does.
-fn submit(filer: &Filer, via: &[Carrier]) -> Result<FilerReceipt, FilingError> {
+pub fn submit(filer: &Filer, via: &[Carrier]) -> Result<FilerReceipt, FilingError> {
     let start = Instant::now();
     let wishes = Wishes { gives_up: Some(&|| start.elapsed() > WAIT), ..Wishes::default() };
-    filer.file(&filer.find(via, Some(NIGHT))?, via, &BOOK, wishes)
+    filer.file(&filer.find(via, NIGHT)?, via, &BOOK, wishes)
 }
 
 /// The name of the night that is found without one, or else the refusal.
 fn due(filer: &Filer, via: &[Carrier]) -> String {
-    filer.find(via, None).map_or_else(|cause| cause.to_string(), |night| night.name().into())
+    let book = Unnamed { replace: false, read: &|_| None };
+    filer.find_due(via, book).map_or_else(|cause| cause.to_string(), |night| night.name().into())
 }
 
 fn await_due(filer: &Filer, via: &[Carrier], expected: &str) {
@@ -164,7 +165,7 @@ fn a_filer_gets_its_receipt_after_two_handovers_and_from_a_member_that_was_wiped
         (&second.statement, second.roster),
         (&first.statement, market.consortium.roster.id())
     );
-    assert_eq!(filer.kept_receipt(&filer.kept_night(NIGHT).unwrap()), Some(second));
+    assert_eq!(filer.kept_receipt(&filer.kept_night(NIGHT).unwrap()).unwrap(), Some(second));
 
     let bank = &mut market.consortium.banks[1];
     bank.stop();
@@ -188,7 +189,7 @@ fn a_night_that_is_late_or_extended_needs_no_name() {
     };
     extend("night-today", HOUR_S);
     market.approve("night-tomorrow", Some(now() + 23 * HOUR_S));
-    eventually("the next is open", || second.find(&via, Some("night-tomorrow")).is_ok());
+    eventually("the next is open", || second.find(&via, "night-tomorrow").is_ok());
     assert_eq!(due(first, &via), "night-today", "it comes before the next");
 
     // A liar offers only the next, in the hope that today's book goes there.
@@ -206,34 +207,74 @@ fn a_night_that_is_late_or_extended_needs_no_name() {
 }
 
 #[test]
-fn a_carrier_that_fails_half_way_through_its_offer_does_not_send_a_book_to_the_next_night() {
+fn a_lone_liar_that_offers_only_the_next_night_sends_no_book_there() {
     let market = Market::open();
     let filer = &market.filers[0];
-    let cutoff = now() + 23 * HOUR_S;
-    let [tomorrow, today] =
-        [("night-tomorrow", cutoff), ("night-today", now() + 3)].map(|(name, cutoff)| {
-            market.approve(name, Some(cutoff));
-            eventually("it is open", || filer.find(&market.via(0), Some(name)).is_ok());
-            kept_offer(filer, name)
+    let [tomorrow, today] = [("night-tomorrow", now() + 23 * HOUR_S), ("night-today", now() + 3)]
+        .map(|(name, at)| {
+            market.approve(name, Some(at));
+            Unsealed { session: name.into(), cutoff: Cutoff::At(at), open_until: Cutoff::At(at) }
         });
-    let terms = [json!({ "roster": today["roster"], "succession": null })];
-    let offer = json!({ "terms": terms, "nights": [tomorrow["offered"], today["offered"]] });
-    let proposal = filer.kept_night("night-tomorrow").unwrap().proposal();
-    let about_tomorrow = format!("/v1/nights/{proposal}/confirmations/");
-    let confirm = confirmer(&market);
-    // Asked about today, it answers with something else.
-    let fails = liar(move |path| match path.strip_prefix(&about_tomorrow) {
-        Some(challenge) => confirm(Current {
-            proposal,
-            position: 0,
-            challenge: serde_json::from_value(json!(challenge)).unwrap(),
-            seat: None,
-            open_until: Some(Cutoff::At(cutoff)),
-        }),
-        None => offer.clone(),
-    });
-    let found = filer.find(&[fails], None).map(|night| night.name().to_owned());
-    assert!(matches!(found, Err(FilingError::Carrier(_))), "{found:?}");
+    eventually("it is open", || filer.find(&market.via(0), "night-tomorrow").is_ok());
+    thread::sleep(Duration::from_secs(3));
+    let kept = kept_offer(filer, "night-tomorrow");
+    let terms = [json!({ "roster": kept["roster"], "succession": null })];
+    let offer = json!({ "terms": terms, "nights": [kept["offered"]] });
+    let [own, other] = [0, 1].map(|seat| market.filers[seat].secrets().public_key());
+    // It passes on what a quorum would sign for this filer now, signed earlier, or signs for another.
+    for (key, is_fresh, sessions, expected) in [
+        (own, true, vec![today, tomorrow.clone()], "night-today is not open to this filer"),
+        (own, false, vec![tomorrow.clone()], "another question"),
+        (other, true, vec![tomorrow], "another question"),
+    ] {
+        let (offer, sign) = (offer.clone(), confirmer(&market));
+        let hides = liar(move |path| match path.strip_prefix("/v1/agendas/") {
+            Some(asked) => {
+                let asked = serde_json::from_value(json!(asked)).unwrap();
+                let challenge = if is_fresh { asked } else { Digest::default() };
+                sign(Agenda { filer: key, challenge, sessions: sessions.clone() })
+            }
+            None => offer.clone(),
+        });
+        let found = due(filer, &[hides]);
+        assert!(found.contains(expected), "{found}");
+    }
+}
+
+#[test]
+fn a_member_that_holds_a_late_night_does_not_hide_it() {
+    let mut market = Market::open();
+    let bank = &mut market.consortium.banks[0];
+    bank.stop();
+    let config = Config { hold: ["night-today".into()].into(), ..bank.folder.config().unwrap() };
+    bank.folder.set_config(&config).unwrap();
+    bank.start();
+    bank.ready();
+    market.approve("night-today", Some(now() + 3));
+    market.approve("night-tomorrow", Some(now() + 23 * HOUR_S));
+    let [first, second, _] = &market.filers[..] else { unreachable!() };
+    eventually("it offers the next", || second.find(&market.via(0), "night-tomorrow").is_ok());
+    thread::sleep(Duration::from_secs(3));
+    await_due(first, &market.via(0), "night-today is not open to this filer at these listeners");
+    await_due(second, &[market.via(0), market.via(1)].concat(), "night-today");
+
+    // The first goes on trying, and its night ends.
+    market.consortium.banks[1..].iter().for_each(|it| it.client().cancel("night-today").unwrap());
+    await_due(first, &market.via(1), "name the night with --session; the last run filed nothing");
+}
+
+#[test]
+fn a_late_night_whose_register_lacks_a_filer_is_not_due_for_it() {
+    let mut market = Market::open();
+    market.approve("night-today", Some(now() + 3));
+    market.filers.push(market.new_filer("newcomer"));
+    market.approve("night-tomorrow", Some(now() + 23 * HOUR_S));
+    thread::sleep(Duration::from_secs(3));
+    for bank in 0..4 {
+        let via = market.via(bank);
+        eventually("it has the terms", || market.filers[0].find(&via, "night-today").is_ok());
+    }
+    await_due(&market.filers[3], &market.via(0), "night-tomorrow");
 }
 
 /// A filer with one address would take any other answer for final.

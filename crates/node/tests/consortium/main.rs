@@ -8,6 +8,7 @@ mod busy;
 mod carried;
 mod filers;
 mod filers_nights;
+mod filers_repeats;
 mod folders;
 mod guards;
 mod handover;

@@ -1,8 +1,8 @@
 //! Gathers signatures for a few filers at a time, in the order in which they asked.
 
-use super::{Question, Request};
+use super::{Inquiry, Question, Request};
 use crate::{
-    Attested, Statement,
+    Attested, Ledger, Statement,
     runtime::{
         context::{Cx, Timer},
         view::View,
@@ -11,18 +11,50 @@ use crate::{
     session::results::Signatures,
 };
 use std::collections::{BTreeMap, VecDeque};
-use tidewater_base::Digest;
+use tidewater_base::{Digest, PublicKey};
 
-/// A proposal, and a seat in its session.
-type Whose = (Digest, u32);
+/// What a filer asks.
+pub(super) trait Asked: Copy {
+    /// Each has one place in a line, however often its filer asks.
+    type Whose: Copy + Ord;
 
-/// Each seat has one place in it, however often its filer asks.
-#[derive(Default)]
-pub(super) struct Line {
-    /// The newest question of each seat that waits or is being served.
-    questions: BTreeMap<Whose, Question>,
-    waiting: VecDeque<Whose>,
-    served: BTreeMap<Whose, Gathering>,
+    fn whose(&self) -> Self::Whose;
+
+    /// Whether its session has left the ledger.
+    fn is_about_the_past(&self, ledger: &Ledger) -> bool;
+}
+
+impl Asked for Question {
+    type Whose = (Digest, u32);
+
+    fn whose(&self) -> Self::Whose {
+        (self.proposal, self.seat)
+    }
+
+    fn is_about_the_past(&self, ledger: &Ledger) -> bool {
+        ledger.sessions.values().all(|session| session.terms.proposal != self.proposal)
+    }
+}
+
+impl Asked for Inquiry {
+    type Whose = PublicKey;
+
+    fn whose(&self) -> PublicKey {
+        self.filer
+    }
+
+    fn is_about_the_past(&self, _: &Ledger) -> bool {
+        false
+    }
+}
+
+pub(super) struct Line<Q: Asked> {
+    /// The newest question of each that waits or is being served.
+    questions: BTreeMap<Q::Whose, Q>,
+    waiting: VecDeque<Q::Whose>,
+    /// Those that came to the head of that queue with a question about a finished session.
+    waiting_for_past: VecDeque<Q::Whose>,
+    served: BTreeMap<Q::Whose, Gathering>,
 }
 
 #[derive(Default)]
@@ -33,9 +65,20 @@ struct Gathering {
     patience: Timer,
 }
 
-impl Line {
-    pub fn join(&mut self, question: Question) {
-        let whose = (question.proposal, question.seat);
+impl<Q: Asked> Default for Line<Q> {
+    fn default() -> Self {
+        Self {
+            questions: BTreeMap::new(),
+            waiting: VecDeque::new(),
+            waiting_for_past: VecDeque::new(),
+            served: BTreeMap::new(),
+        }
+    }
+}
+
+impl<Q: Asked> Line<Q> {
+    pub fn join(&mut self, question: Q) {
+        let whose = question.whose();
         let earlier = self.questions.insert(whose, question);
         if earlier.is_none() {
             self.waiting.push_back(whose);
@@ -47,11 +90,10 @@ impl Line {
     pub fn advance<S: Statement>(
         &mut self,
         cx: &mut Cx,
-        mut answer: impl FnMut(&mut View, Question) -> Option<(Request, S)>,
+        mut answer: impl FnMut(&mut View, Q) -> Option<(Request, S)>,
     ) -> Vec<Attested<S>> {
         let at_once = cx.limits.tuning.receipts_at_once;
-        let admitted = self.waiting.len().min(at_once - self.served.len());
-        self.served.extend(self.waiting.drain(..admitted).map(|it| (it, Gathering::default())));
+        self.admit(cx.ledger, at_once);
 
         let mut signed = Vec::new();
         for (whose, mut gathering) in std::mem::take(&mut self.served) {
@@ -73,9 +115,33 @@ impl Line {
                 self.served.insert(whose, gathering);
             }
         }
-        if !self.waiting.is_empty() && self.served.len() < at_once {
+        let has_admitted = self.admit(cx.ledger, at_once);
+        if has_admitted {
             cx.again();
         }
         signed
+    }
+
+    /// Fills the free places, and says whether it filled any. Too few members may be left to sign for
+    /// a finished session, so questions about those get half of the places at most.
+    fn admit(&mut self, ledger: &Ledger, at_once: usize) -> bool {
+        let before = self.served.len();
+        let is_past = |whose: &Q::Whose| self.questions[whose].is_about_the_past(ledger);
+        let mut past = self.served.keys().filter(|whose| is_past(whose)).count();
+        while self.served.len() < at_once {
+            if past < at_once.div_ceil(2)
+                && let Some(whose) = self.waiting_for_past.pop_front()
+            {
+                past += 1;
+                self.served.insert(whose, Gathering::default());
+                continue;
+            }
+            match self.waiting.pop_front() {
+                Some(whose) if is_past(&whose) => self.waiting_for_past.push_back(whose),
+                Some(whose) => _ = self.served.insert(whose, Gathering::default()),
+                None => break,
+            }
+        }
+        self.served.len() > before
     }
 }

@@ -18,9 +18,10 @@
 //! | `cutter` | Decides when to call for a cut |
 //! | `fold` | Computes each fold |
 //! | `debts` | Notices what this member vouched for and has lost |
-//! | `receipts`, `gathering` | Signs and gathers what filers are told |
+//! | `receipts`, `agenda`, `gathering` | Signs and gathers what filers are told |
 //! | `unfinished` | Notes the sessions that an upgrade must not interrupt |
 
+mod agenda;
 pub(crate) mod carrier;
 mod cutter;
 pub(crate) mod debts;
@@ -44,11 +45,13 @@ pub use packet::{Deltas, Packet, Upload};
 pub use receipts::Counter;
 pub use rules::{Barred, Motion};
 pub use state::FilerTerms;
-pub use tidewater_evidence::{Confirmation, Current, Filed, FilerReceipt, Opened, Seat};
+pub use tidewater_evidence::{
+    Agenda, Confirmation, Current, Filed, FilerReceipt, Opened, Seat, Unsealed,
+};
 
 use crate::SessionId;
 use serde::{Deserialize, Serialize};
-use tidewater_base::Digest;
+use tidewater_base::{Digest, PublicKey};
 
 /// A filer asks about its seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,6 +61,15 @@ pub struct Question {
     /// The filer's position in the register.
     pub seat: u32,
     /// What a confirmation must repeat. A receipt has no use for it.
+    pub challenge: Digest,
+}
+
+/// A filer asks which sessions take its books.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// Its key.
+    pub filer: PublicKey,
+    /// What the answer must repeat.
     pub challenge: Digest,
 }
 
@@ -77,4 +89,6 @@ pub enum Request {
     },
     /// On the answer to a filer's question, if that has this digest as a [`Current`].
     Confirmation(Question, Digest),
+    /// On the answer to a filer's inquiry, if that has this digest as an [`Agenda`].
+    Agenda(Inquiry, Digest),
 }

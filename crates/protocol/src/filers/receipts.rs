@@ -2,7 +2,13 @@
 //! stands. Any member signs from its ledger or from a delivered outcome, and any member gathers a
 //! quorum. After a handover the new roster signs, from the outcomes that its members have kept.
 
-use super::{Question, Request, form::Form, gathering::Line, unfinished::UnfinishedNames};
+use super::{
+    Agenda, Inquiry, Question, Request,
+    agenda::{Carriers, agenda},
+    form::Form,
+    gathering::Line,
+    unfinished::UnfinishedNames,
+};
 use crate::{
     Attested, SessionId, Statement,
     archive::{OUTCOMES, Place},
@@ -10,7 +16,7 @@ use crate::{
     runtime::{context::Cx, serving::Serve, view::View},
     session::results::{Results, Signatures},
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 use tidewater_base::{Digest, PartySet};
 use tidewater_evidence::{Confirmation, Current, Filed, FilerReceipt, Opened, Seat};
 
@@ -32,15 +38,18 @@ pub(crate) struct Receipts {
     /// For each open session with filers.
     pub opened: BTreeMap<SessionId, Attested<Opened>>,
     openings: BTreeMap<SessionId, Signatures>,
-    for_receipts: Line,
+    for_receipts: Line<Question>,
     /// A line of their own, since any filer can ask for any number.
-    for_confirmations: Line,
+    for_confirmations: Line<Question>,
+    for_agendas: Line<Inquiry>,
     archived: Archived,
     unfinished: UnfinishedNames,
     /// Receipts for the driver.
     pub gathered: Vec<FilerReceipt>,
     /// Confirmations for the driver.
     pub confirmed: Vec<Confirmation>,
+    /// Agendas for the driver.
+    pub agendas: Vec<Attested<Agenda>>,
 }
 
 /// The seats of those of the latest results that were asked about. An abandoned one lists none.
@@ -58,7 +67,12 @@ impl Receipts {
         self.for_confirmations.join(question);
     }
 
-    pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
+    /// Gathers a filer's agenda.
+    pub fn inquire(&mut self, inquiry: Inquiry) {
+        self.for_agendas.join(inquiry);
+    }
+
+    pub fn advance(&mut self, cx: &mut Cx, results: &Results, carriers: &Carriers) {
         self.unfinished.follow(cx, results.delivered());
         self.gather_openings(cx);
         let archived = &mut self.archived;
@@ -72,6 +86,10 @@ impl Receipts {
         self.confirmed.extend(self.for_confirmations.advance(cx, |view, question| {
             let (_, current) = archived.current(view, results, question)?;
             Some((Request::Confirmation(question, current.digest()), current))
+        }));
+        self.agendas.extend(self.for_agendas.advance(cx, |view, inquiry| {
+            let agenda = agenda(view.ledger, carriers, inquiry);
+            Some((Request::Agenda(inquiry, agenda.digest()), agenda))
         }));
     }
 
@@ -90,7 +108,13 @@ impl Receipts {
         }
     }
 
-    pub fn serve(&mut self, view: &mut View, results: &Results, request: Request) -> Serve {
+    pub fn serve(
+        &mut self,
+        view: &mut View,
+        results: &Results,
+        carriers: &Carriers,
+        request: Request,
+    ) -> Serve {
         let statement = match request {
             Request::Opened(id) => match view.ledger.sessions.get(&id) {
                 Some(session) => opening_of(session).map(|opened| opened.digest()),
@@ -104,6 +128,9 @@ impl Receipts {
             Request::Confirmation(question, claimed) => {
                 let own = self.archived.current(view, results, question);
                 own.map(|(_, current)| current.digest()).filter(|own| *own == claimed)
+            }
+            Request::Agenda(inquiry, claimed) => {
+                Some(agenda(view.ledger, carriers, inquiry).digest()).filter(|own| *own == claimed)
             }
         };
         statement.map(|digest| view.sign(digest)).into()
@@ -130,8 +157,12 @@ impl Archived {
             return (!session.is_abandoned()).then_some(answer);
         }
         let (place, verdict) = results.latest().find(|(_, it)| it.proposal == proposal)?;
-        let read = || OUTCOMES.salvage(view.disk, &place)?.seats();
-        let seats = self.0.entry(place).or_insert_with(read).as_ref()?;
+        let seats = match self.0.entry(place) {
+            Entry::Occupied(kept) => kept.into_mut(),
+            // One that is missing or damaged may be fetched again.
+            Entry::Vacant(free) => free.insert(OUTCOMES.salvage(view.disk, &place)?.seats()),
+        };
+        let seats = seats.as_ref()?;
         Some((verdict.session.clone(), current(seats, None)))
     }
 

@@ -370,6 +370,7 @@ impl Conduct for Engine {
                 self.tasks.carriers.entry(upload.book.docket.session).or_default().offer(*upload)
             }
             Input::SeekReceipt { proposal, seat } => self.tasks.receipts.seek(proposal, seat),
+            Input::Inquire(inquiry) => self.tasks.receipts.inquire(inquiry),
             Input::Confirm(question) => self.tasks.receipts.confirm(question),
             Input::Seek(proposal) => self.tasks.proposals.seek(proposal),
             Input::LinkDown(peer) => {
@@ -435,6 +436,7 @@ impl Conduct for Engine {
         let wakes = [at_once, effects.wake, self.shared.io.wake.take(), self.review.wake()];
         effects.wake = wakes.into_iter().flatten().min();
         effects.receipts = std::mem::take(&mut self.tasks.receipts.gathered);
+        effects.agendas = std::mem::take(&mut self.tasks.receipts.agendas);
         effects.confirmations = std::mem::take(&mut self.tasks.receipts.confirmed);
         effects.votes = std::mem::take(&mut self.shared.io.votes);
         match self.shared.io.halt {

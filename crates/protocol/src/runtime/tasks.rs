@@ -58,7 +58,7 @@ impl Tasks {
         }
         self.proposals.follow_sought(cx);
         self.results.advance(cx, &mut self.proposals);
-        self.receipts.advance(cx, &self.results);
+        self.receipts.advance(cx, &self.results, &self.carriers);
         self.membership.advance(cx, &self.results);
         self.desk.tidy(cx, &self.results);
         self.sweep(cx);
@@ -113,7 +113,9 @@ impl Tasks {
         match request {
             Request::In(id, topic) => self.serve_in(view, *id, *topic, asker),
             Request::Session(request) => self.results.serve(view, request, asker),
-            Request::Filers(request) => self.receipts.serve(view, &self.results, *request),
+            Request::Filers(request) => {
+                self.receipts.serve(view, &self.results, &self.carriers, *request)
+            }
             Request::Membership(membership::Request::Transfer) => {
                 let transfer = Membership::transfer(view.ledger, &self.results);
                 transfer.map(|transfer| view.sign(transfer.digest())).into()
