@@ -7,6 +7,7 @@ mod nights;
 mod places;
 mod rations;
 mod routes;
+mod space;
 mod standing;
 mod upload;
 

@@ -79,6 +79,11 @@ impl Nights {
         self.all.values().any(|night| night.seats.contains_key(key))
     }
 
+    /// The estimated peak use of the disk by those that are unfinished.
+    pub fn disk(&self) -> u64 {
+        self.all.values().filter_map(|night| Some(night.unfinished.as_ref()?.counter.disk)).sum()
+    }
+
     /// The refusal for a key or a night that is not here, while it may yet turn up.
     pub fn doubt(&self) -> Option<Problem> {
         (!self.is_whole).then(|| Problem::new(Code::Unavailable, "this member is catching up"))

@@ -4,6 +4,7 @@ use super::{
     desk::{Guest, refusal},
     places::Place,
     rations::Costly,
+    space::Space,
 };
 use crate::{
     api::{Code, Problem},
@@ -57,7 +58,8 @@ pub(super) async fn take(
         return Err(Problem::invalid(format_args!("this upload must state a length of {len}")));
     }
 
-    let room = guest.desk.spool_bytes.saturating_sub(service.spool.bytes());
+    let (desk, own) = (guest.desk.clone(), service.clone());
+    let room = blocking(move || Ok(Space::measure(&desk, &own).room(len))).await?;
     let place = guest.place(proposal, Costly::Upload(replaces), len, room)?;
     let spool = service.spool.clone();
     let mut file = blocking(move || spool.begin().map_err(unwritten)).await?;

@@ -210,8 +210,9 @@ fn a_night_that_is_late_or_extended_needs_no_name() {
 fn a_lone_liar_that_offers_only_the_next_night_sends_no_book_there() {
     let market = Market::open();
     let filer = &market.filers[0];
-    let [tomorrow, today] = [("night-tomorrow", now() + 23 * HOUR_S), ("night-today", now() + 3)]
-        .map(|(name, at)| {
+    let [tomorrow, today] =
+        [("night-tomorrow", 23 * HOUR_S), ("night-today", 3)].map(|(name, ahead_s)| {
+            let at = now() + ahead_s;
             market.approve(name, Some(at));
             Unsealed { session: name.into(), cutoff: Cutoff::At(at), open_until: Cutoff::At(at) }
         });

@@ -28,6 +28,8 @@ use tidewater_program::Plan;
 pub(crate) struct Carrier {
     /// It is here once the plan is.
     pub form: Option<Form>,
+    /// The session's estimated peak use of the disk, likewise.
+    pub disk: u64,
     /// Whom filers should seed.
     pub hint: PartySet,
     /// Uploads that have not been looked at.
@@ -78,8 +80,9 @@ impl Carrier {
     }
 
     pub fn advance(&mut self, cx: &mut Cx, session: &Session, plan: &Plan, holdouts: Holdouts) {
-        if self.form.is_none() {
+        if self.form.is_none() && session.terms.filers.is_some() {
             self.form = Form::of(&cx.identity.roster, session, plan);
+            self.disk = plan.footprint().when(session.terms.cold).disk;
         }
         if !session.is_sealed() && (cx.thorough || self.hint.is_empty()) {
             self.hint = seeding::for_filers(cx, session.context, holdouts);

@@ -29,6 +29,8 @@ pub struct Counter {
     pub form: Form,
     /// The members that filers had best seed.
     pub hint: PartySet,
+    /// The session's estimated peak use of the disk, which packets must leave free.
+    pub disk: u64,
     /// Whether this member would still carry a book.
     pub is_open: bool,
 }

@@ -251,6 +251,7 @@ impl Engine {
                 opened: tasks.receipts.opened.get(id)?.clone(),
                 form: carrier.form.clone()?,
                 hint: carrier.hint,
+                disk: carrier.disk,
                 is_open: !session.is_sealed() && !is_convict,
             })
         };

@@ -1,0 +1,54 @@
+//! How much of the disk filers' packets may take. A node whose disk is full stops, and a filer that
+//! finds no room only waits, or turns to another member.
+
+use super::desk::Desk;
+use crate::service::Service;
+
+/// In bytes.
+pub(super) struct Space {
+    /// What `spool_mib` allows.
+    allowed: u64,
+    spooled: u64,
+    free: u64,
+    /// What the nights with filers are estimated to take beyond what the engine holds now.
+    promised: u64,
+}
+
+impl Space {
+    pub fn measure(desk: &Desk, service: &Service) -> Self {
+        let disk = rustix::fs::statvfs(desk.hub.folder.data_path());
+        let free = disk.map_or(u64::MAX, |fs| fs.f_bavail * fs.f_frsize);
+        let held =
+            desk.hub.means(&service.identity.roster).disk.map_or(0, |it| it.saturating_sub(free));
+        let promised = desk.nights.borrow().disk().saturating_sub(held);
+        Self { allowed: desk.spool_bytes, spooled: service.spool.bytes(), free, promised }
+    }
+
+    /// The room for all uploads under way, as one of this length begins. Packets get half of what the
+    /// nights leave, as the log, the archive and other sessions grow too. An estimate may be high, so
+    /// one packet at a time passes while the disk has plenty of room for it.
+    pub fn room(&self, len: u64) -> u64 {
+        let spare = self.free.saturating_add(self.spooled).saturating_sub(self.promised);
+        let least = if len <= self.free / 8 { len } else { 0 };
+        self.allowed.min(least.max(spare / 2)).saturating_sub(self.spooled)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many packets of 10 a disk takes.
+    fn taken(allowed: u64, disk: u64, promised: u64) -> usize {
+        let space = |spooled| Space { allowed, spooled, free: disk - spooled, promised };
+        (0..).take_while(|count| space(10 * count).room(10) >= 10).count()
+    }
+
+    #[test]
+    fn packets_leave_the_disk_that_the_nights_need_whatever_the_spool_may_hold() {
+        assert_eq!(taken(100, 1000, 600), 10);
+        assert_eq!(taken(8000, 1000, 600), 20);
+        assert_eq!(taken(8000, 1000, 2000), 1);
+        assert_eq!(taken(8000, 50, 50), 0);
+    }
+}
