@@ -1,7 +1,7 @@
 //! When a filing ends without a quorum's word. No member signs for a night that is cancelled, and
 //! some listeners may never answer.
 
-use super::submit::Visit;
+use crate::{ClientError, api::Code};
 use std::time::Duration;
 
 /// A carrier must refuse so often, since it may be a moment behind the others.
@@ -11,6 +11,24 @@ const REFUSALS: usize = 2;
 const DISPUTE: Duration = Duration::from_secs(60);
 /// How long all may fail, unless the cut-off is known to be ahead.
 const SILENCE: Duration = Duration::from_secs(10 * 60);
+
+/// What came of one visit to a carrier that did not end the filing.
+pub(super) enum Visit {
+    /// The carrier has the packet, or has just brought the receipt.
+    Waiting,
+    Failed(String),
+    Refused(String),
+}
+
+impl From<ClientError> for Visit {
+    fn from(cause: ClientError) -> Self {
+        match cause.code() {
+            // After a conflict, the next visit brings the receipt of the book that won.
+            None | Some(Code::Unavailable | Code::Conflict) => Self::Failed(cause.to_string()),
+            Some(_) => Self::Refused(cause.to_string()),
+        }
+    }
+}
 
 /// The visits since a carrier last had the packet.
 pub(super) struct Setbacks {

@@ -11,9 +11,9 @@ use super::{
     Carrier, Filer, FilingError, Night,
     folder::{Made, read_if_there},
     race::Race,
-    setbacks::{Setbacks, Verdict},
+    setbacks::{Setbacks, Verdict, Visit},
 };
-use crate::{ClientError, Error, api::Code, files::write_json, filing::Standing};
+use crate::{ClientError, Error, files::write_json, filing::Standing};
 use std::{
     collections::BTreeSet,
     thread,
@@ -79,14 +79,6 @@ struct Filing<'a> {
     confirmed: Option<Current>,
     /// The packets that this run has made, or has found undamaged.
     sound: BTreeSet<Digest>,
-}
-
-/// What came of one visit to a carrier that did not end the filing.
-pub(super) enum Visit {
-    /// The carrier has the packet, or has just brought the receipt.
-    Waiting,
-    Failed(String),
-    Refused(String),
 }
 
 impl Filer {
@@ -394,16 +386,6 @@ impl Filing<'_> {
                 refuse("an earlier book counts already; add --replace to correct it")
             }
             found => Ok(found),
-        }
-    }
-}
-
-impl From<ClientError> for Visit {
-    fn from(cause: ClientError) -> Self {
-        match cause.code() {
-            // After a conflict, the next visit brings the receipt of the book that won.
-            None | Some(Code::Unavailable | Code::Conflict) => Self::Failed(cause.to_string()),
-            Some(_) => Self::Refused(cause.to_string()),
         }
     }
 }
