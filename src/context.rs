@@ -206,8 +206,12 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 
 /// Reads a file that should hold `what`.
 pub fn parse_json<T: DeserializeOwned>(file: &Source, what: &str) -> Result<T> {
-    serde_json::from_str(&file.text()?)
-        .map_err(|error| Kind::Invalid.because(format!("{} is not {what}: {error}", file.name)))
+    serde_json::from_str(&file.text()?).map_err(|error| is_not(file, what, error))
+}
+
+/// The refusal of a file that does not hold `what`.
+pub fn is_not(file: &Source, what: &str, error: serde_json::Error) -> anyhow::Error {
+    Kind::Invalid.because(format!("{} is not {what}: {error}", file.name))
 }
 
 /// Parses an argument as the API spells it.

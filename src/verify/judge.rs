@@ -1,8 +1,9 @@
 //! Says what one file or folder proves, given the rosters that are trusted.
 
+use super::file::{open, parse_json};
 use crate::{
     chain::ChainLink,
-    context::{listed, names, parse_json},
+    context::{listed, names},
     failure::Kind,
     result_folder::{CERTIFICATE, EVIDENCE, PRIVATE},
 };
@@ -78,9 +79,9 @@ impl FileJudge<'_> {
     /// Checks whatever the path holds.
     pub fn any(&self) -> Result<Proven> {
         if self.path.is_dir() {
-            return self.result(&Source::open(&self.path.join(EVIDENCE))?, Some(self.path));
+            return self.result(&open(&self.path.join(EVIDENCE))?, Some(self.path));
         }
-        let file = Source::open(self.path)?;
+        let file = open(self.path)?;
         match parse_json(&file, "a receipt, a certificate or an evidence file")? {
             FileShape { posting: Some(_), .. } => {
                 Err(Kind::Invalid.because("name the book with --book"))
@@ -337,5 +338,5 @@ impl FileJudge<'_> {
 
 fn read_if_there<T: DeserializeOwned>(folder: &Path, name: &str) -> Result<Option<T>> {
     let path = folder.join(name);
-    path.try_exists()?.then(|| parse_json(&Source::open(&path)?, "as it was written")).transpose()
+    path.try_exists()?.then(|| parse_json(&open(&path)?, "as it was written")).transpose()
 }

@@ -1,5 +1,6 @@
 //! Checking receipts, certificates and results with nothing but a roster.
 
+mod file;
 mod judge;
 
 use crate::{
@@ -14,7 +15,6 @@ use judge::FileJudge;
 use std::path::PathBuf;
 use tidewater_base::Roster;
 use tidewater_node::api::Term;
-use tidewater_tables::Source;
 
 /// The arguments of `verify`.
 #[derive(Args)]
@@ -65,7 +65,7 @@ impl Verify {
         };
         let finding = match self.book.is_empty() {
             true => judge(path).any()?,
-            false => judge(path).book(&Source::open(path)?, &self.format.open_all(&self.book)?)?,
+            false => judge(path).book(&file::open(path)?, &self.format.open_all(&self.book)?)?,
         };
         context.print(&finding.facts, finding.text)
     }
