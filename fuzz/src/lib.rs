@@ -1,7 +1,8 @@
-//! What the fuzz targets share: a reader of the fuzzer's bytes, and a recorded honest night.
+//! What the fuzz targets share: a reader of the fuzzer's bytes, a recorded honest night, and tables.
 
 pub mod night;
 mod script;
+pub mod tables;
 
 pub use script::Script;
 

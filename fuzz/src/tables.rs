@@ -1,0 +1,33 @@
+//! Public data for any program.
+
+use crate::PARTIES;
+use tidewater_program::{Declarations, Job};
+
+/// The positions on an axis whose length the program leaves open.
+pub const LABELS: usize = 3;
+/// No public table is made longer, so a program that needs one is refused.
+const MAX_TABLE: usize = 4096;
+
+/// A job with whatever public data the source asks for.
+pub fn filled(source: &str, declared: &Declarations) -> Job {
+    let length = |name: &String| {
+        let axis = declared.axes.iter().find(|axis| axis.name == *name);
+        axis.map_or(PARTIES, |axis| axis.len.unwrap_or(LABELS)).clamp(1, MAX_TABLE)
+    };
+    let open_axes = declared.axes.iter().filter(|axis| axis.len.is_none());
+    let labels: Vec<_> = (0..LABELS).map(|label| label.to_string()).collect();
+    let maps = declared.maps.iter().map(|map| {
+        let targets = (0..length(&map.to) as u32).cycle().take(length(&map.from));
+        (map.name.clone(), targets.collect())
+    });
+    let params = declared.params.iter().map(|param| {
+        let count = param.axes.iter().fold(1, |count, axis| MAX_TABLE.min(count * length(axis)));
+        (param.name.clone(), (0..count as i128).collect())
+    });
+    Job {
+        source: source.to_owned(),
+        axes: open_axes.map(|axis| (axis.name.clone(), labels.clone())).collect(),
+        maps: maps.collect(),
+        params: params.collect(),
+    }
+}
