@@ -120,12 +120,15 @@ fn read_order(hub: &Hub, body: &Bytes) -> Result<Standing, Problem> {
     let service = view.service()?;
     let banks = service.banks();
     let is_stranger = |other: &String| other == service.bank() || !banks.contains(other);
-    if timetable.follow.as_ref().is_some_and(is_stranger) {
+    let earlier = view.orders.all.get(&timetable.prefix).map(Arc::as_ref);
+    let is_own_job = !matches!(program, Program::Order(_));
+    // An order goes on by falling back after that member has left, so its timetable may be amended.
+    let is_amended =
+        !is_own_job && earlier.is_some_and(|it| it.timetable.follow == timetable.follow);
+    if !is_amended && timetable.follow.as_ref().is_some_and(is_stranger) {
         return Err(Problem::invalid("`follow` must name another member"));
     }
-    let earlier = view.orders.all.get(&timetable.prefix).map(Arc::as_ref);
     let blame = proposals::blame(&program);
-    let is_own_job = !matches!(program, Program::Order(_));
     let job = match program {
         Program::Order(prefix) if prefix == timetable.prefix => job_of(hub, &prefix)?,
         program => proposals::job(program, &banks).map_err(&blame)?,

@@ -121,3 +121,17 @@ fn an_order_does_not_approve_a_table_that_was_given_for_other_members() {
         status.scheduled.unwrap().error.is_some_and(|it| it.contains("for other members"))
     });
 }
+
+#[test]
+fn an_order_keeps_its_holidays_open_to_change_after_the_followed_member_has_left() {
+    let mut consortium = Consortium::found(4);
+    let client = consortium.banks[0].client();
+    let cutoff = tidewater_clock::unix().as_secs() + 7200;
+    let mut request = order(cutoff, CATALOGUE, Some("bank-001"));
+    client.set_schedule(&request).unwrap();
+    replace_a_member(&mut consortium);
+    assert_eq!(code(client.set_schedule(&request)), Code::Invalid);
+    request.program = Program::Order("night".into());
+    request.timetable.holidays.push("2099-12-25".into());
+    assert_eq!(client.set_schedule(&request).unwrap().timetable, request.timetable);
+}
