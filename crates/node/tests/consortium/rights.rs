@@ -47,3 +47,15 @@ fn a_books_proof_takes_the_right_to_read_and_head_takes_what_get_does() {
     assert_eq!(statuses(Right::File), [403, 200, 200, 200]);
     assert_eq!(statuses(Right::Approve), [403; 4]);
 }
+
+/// A known issue: whether a book is refused as too large tells on which side of a threshold it is.
+#[test]
+#[should_panic(expected = "the token has found the gross")]
+fn a_token_that_may_only_file_cannot_find_last_nights_gross() {
+    let consortium = Consortium::found(4);
+    consortium.night(&clearing("night-1", CATALOGUE), "acme-fx,7316\n");
+    consortium.approve(&clearing("night-2", CATALOGUE));
+    let filer = with_rights(&consortium.banks[0], "job", &[Right::File]);
+    let passes = |gross| filer.check_csv("night-2", &book(&format!("acme-fx,{gross}\n"))).is_ok();
+    assert_eq!(passes(20 * 7300), passes(20 * 7330), "the token has found the gross");
+}

@@ -1,0 +1,30 @@
+"""Changes of an order's holidays that overlap."""
+
+from pathlib import Path
+from typing import Any
+
+import pandas
+import pytest
+
+from tidewater import Client
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole timetable is put back")
+def test_two_changes_of_holidays_at_once_are_both_kept(
+    folders: list[Path], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first, second = Client.from_folder(folders[3]), Client.from_folder(folders[3])
+    catalogue = pandas.DataFrame({"cell": ["c"], "group": ["g"], "limit": ["1"]})
+    first.set_schedule("overlap", catalogue, cutoff="17:00 UTC", lead_minutes=1)
+
+    def overtaken(prefix: str | None = None) -> dict[str, Any] | None:
+        order = second.schedule(prefix)
+        second.change_holidays(prefix, add=["2099-12-26"])
+        return order
+
+    monkeypatch.setattr(first, "schedule", overtaken)
+    try:
+        holidays = first.change_holidays("overlap", add=["2099-12-25"])["timetable"]["holidays"]
+    finally:
+        second.clear_schedule("overlap")
+    assert holidays == ["2099-12-25", "2099-12-26"]
