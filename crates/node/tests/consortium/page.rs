@@ -487,3 +487,22 @@ fn next_stays_within_the_rows_of_a_search_just_typed() {
     eventually("the search", || !browser.text("#rows").contains("of 80"));
     assert_eq!(browser.text("#rows"), "1 to 1 of 1");
 }
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn an_idle_session_is_stalled_only_since_its_quorum_went() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("night", CATALOGUE));
+    consortium.banks[0].reach("night", Milestone::Stocked);
+    let idle = Instant::now();
+    let browser = Browser::open();
+    browser.visit(&consortium.banks[0], &consortium.banks[0].folder.token().unwrap());
+    eventually("a spell in which nothing happens", || idle.elapsed().as_secs() >= 12);
+    let lost = Instant::now();
+    consortium.banks[2..].iter_mut().for_each(Bank::stop);
+    const NOTICE: &str = "Session night has been stalled for ";
+    browser.shows("#notices", NOTICE);
+    let notices = browser.text("#notices");
+    let (seconds, _) = notices.split_once(NOTICE).unwrap().1.split_once(" s").unwrap();
+    assert!(seconds.parse::<u64>().unwrap() <= lost.elapsed().as_secs(), "{notices}");
+}

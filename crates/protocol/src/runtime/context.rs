@@ -23,6 +23,8 @@ pub(crate) struct Io {
     pub reputation: Reputation,
     /// The parties with a live link, and this one.
     pub reachable: PartySet,
+    /// When those last became fewer than a quorum.
+    pub quorum_lost: Duration,
     /// Votes that have been cast and not yet seen in the log, and when.
     pub unordered: BTreeMap<Bytes, Duration>,
     /// How long this party's votes have lately taken to be ordered.
@@ -77,6 +79,7 @@ impl Io {
             asking: Asking::new(u64::from_le_bytes([a, b, c, d, e, f, g, 0])),
             reputation: Reputation::load(disk, committee.n),
             reachable: one(identity.me),
+            quorum_lost: Duration::ZERO,
             unordered: BTreeMap::new(),
             log_delay: limits.tuning.grace,
             ration_used: 0,

@@ -375,7 +375,7 @@ impl Conduct for Engine {
             Input::Confirm(question) => self.tasks.receipts.confirm(question),
             Input::Seek(proposal) => self.tasks.proposals.seek(proposal),
             Input::LinkDown(peer) => {
-                self.shared.io.reachable.remove(peer);
+                self.lose_link(clock, peer);
                 self.serving.link_reset(peer);
             }
         }

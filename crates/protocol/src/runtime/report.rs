@@ -143,13 +143,23 @@ impl Engine {
         }
     }
 
+    pub(super) fn lose_link(&mut self, clock: Clock, peer: usize) {
+        let io = &mut self.shared.io;
+        if io.reachable.len() >= self.shared.identity.committee().quorum() {
+            io.quorum_lost = clock.now;
+        }
+        io.reachable.remove(peer);
+    }
+
     fn outlook(&self, clock: Clock) -> Outlook<'_> {
         let committee = self.shared.identity.committee();
         let unreachable = committee.all() - self.shared.io.reachable;
         let lag = self.shared.io.asking.lag(clock.now, committee.n);
         let is_late = |party: &usize| lag[*party] >= self.stall_after() / 2;
         let silent = unreachable | (0..committee.n).filter(is_late).collect();
-        Outlook { committee, ledger: self.ledger(), desk: &self.tasks.desk, unreachable, silent }
+        let (ledger, desk, quorum_lost) =
+            (self.ledger(), &self.tasks.desk, self.shared.io.quorum_lost);
+        Outlook { committee, ledger, desk, unreachable, quorum_lost, silent }
     }
 
     fn stall_after(&self) -> Duration {

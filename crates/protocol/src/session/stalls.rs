@@ -11,6 +11,8 @@ pub(crate) struct Outlook<'a> {
     pub ledger: &'a Ledger,
     pub desk: &'a Desk,
     pub unreachable: PartySet,
+    /// Since when those are more than t, if they are.
+    pub quorum_lost: Duration,
     /// The members that are unreachable, or long behind with their answers.
     pub silent: PartySet,
 }
@@ -25,9 +27,24 @@ pub(crate) struct Holdup {
 const NO_QUORUM: &str = "fewer than a quorum of members can be reached";
 
 impl Outlook<'_> {
+    /// The lack of a quorum comes before any other reason. What waited for nothing since `idle` has
+    /// been held up only since the quorum went.
+    fn or_no_quorum(&self, other: Option<Holdup>, idle: Duration) -> Option<Holdup> {
+        if self.unreachable.len() <= self.committee.t() {
+            return other;
+        }
+        let lost = self.quorum_lost.max(idle);
+        let since = other.map_or(lost, |other| other.since.min(lost));
+        Some(Holdup { reason: NO_QUORUM, parties: self.unreachable, since })
+    }
+
     /// What a session that this bank approved, and that has not opened, waits for. Until its books
     /// are due, it is no fault that others have yet to approve.
     pub fn of_approval(&self, terms: &Terms) -> Option<Holdup> {
+        self.or_no_quorum(self.before_opening(terms), self.desk.times(&terms.name).known?)
+    }
+
+    fn before_opening(&self, terms: &Terms) -> Option<Holdup> {
         let voters = |same: bool| {
             let named = self.ledger.approvals.iter().filter(|(other, _)| other.name == terms.name);
             let votes = named.filter(|(other, _)| (other == terms) == same);
@@ -38,9 +55,7 @@ impl Outlook<'_> {
         let times = self.desk.times(&terms.name);
         let approved = times.known;
         let nobody = PartySet::default();
-        let (reason, parties, since) = if self.unreachable.len() > self.committee.t() {
-            (NO_QUORUM, self.unreachable, approved)
-        } else if self.ledger.successor.is_some() {
+        let (reason, parties, since) = if self.ledger.successor.is_some() {
             ("the roster is being replaced", nobody, approved)
         } else if dissenters.len() > self.committee.t() {
             ("too many banks have approved other terms under this name", dissenters, approved)
@@ -66,6 +81,10 @@ impl Outlook<'_> {
 
     /// What an open session waits for, which last `moved` at this time.
     pub fn of_session(&self, session: &Session, phase: Phase, moved: Duration) -> Option<Holdup> {
+        self.or_no_quorum(self.while_open(session, phase, moved), moved)
+    }
+
+    fn while_open(&self, session: &Session, phase: Phase, moved: Duration) -> Option<Holdup> {
         let committee = self.committee;
         let ledger = self.ledger;
         let filed: PartySet = session.accepted().map(|input| input.dealer).collect();
@@ -75,7 +94,6 @@ impl Outlook<'_> {
         });
         let abandoners = session.abandoners();
         let (reason, parties) = match phase {
-            _ if self.unreachable.len() > committee.t() => (NO_QUORUM, self.unreachable),
             Phase::Open if cutoff.is_some() && filed.len() < committee.quorum() => {
                 ("fewer than a quorum of banks have filed", committee.all() - filed)
             }
