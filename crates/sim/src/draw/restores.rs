@@ -17,8 +17,9 @@ impl Draw {
         // An idle log leaves the rest no blocks by which to tell.
         let mut steps = vec![Step::Until(0, Milestone::Opened), Step::Wait(ms(45_000))];
         steps.extend(restored.iter().map(|party| Step::Backup(*party)));
-        steps.push(Step::Starve(slow, Traffic::All));
+        // It must see the night open to vote, and is cut off before that vote leaves.
         steps.extend(slow.iter().map(|party| Step::Cancel(0, party)));
+        steps.push(Step::Starve(slow, Traffic::All));
         for party in restored.repeat(self.dice.random_range(1..=4)) {
             let own = set([party]);
             let outsiders = all - slow - own;
