@@ -20,12 +20,16 @@ below those that a quorum reported, runs the log 17 rounds past them, and voids 
 | The floor | `a_party_that_ignores_a_forker_signs_nothing_below_its_floor` | It signs an older round |
 | The empty parcel | `a_parcel_that_a_restore_has_lost_is_never_ordered_after_its_author_has_caught_up` | A lost draft is ordered later |
 
+The simulator draws whole nights of this kind, as the mix `restores`, and gives two orders without the wait. `crates/sim/tests/nights/restores.rs` has the starts with t dead.
+
 **Wrong guesses.** The design spared a log without blocks, to keep founding quick. But the same story can be played from round 1, so founding waits too, in
 both of its logs. The design also counted faults at each moment. A node's answers come over a span of time, and peers that are restored in turn within that span can each answer from an
 old disk. That takes t ≥ 2, and a node that hears nothing more from the first peer while it catches up. The node cannot tell them from laggards, so the docs now count over that span.
+The design also expected a night to survive a wipe with t dead. The log does. But that is t+1 faults, and a book that the wiped node had filed then lacks the 2t+1 holders for a repair.
 
 **Found on the way.** The test with a liar never went idle. A party pledges one parcel of an author in each block, and repeats each pledge every 8 rounds. With 9 or more
 that nobody else had, the repeats took every turn, and it made rounds for ever for the first pledge that it owed. A first pledge now goes before a repeat:
 `parcels_that_only_one_party_has_do_not_keep_the_log_running`.
 
-**Cost.** About 20 rounds at each start, and 40 at a founding or a change of roster. A node that is killed more often than that never votes.
+**Cost.** About 20 rounds at each start, and 40 at a founding or a change of roster. With 4 nodes, one of them dead, and 100 ms each way, a start took 4.9 s
+where it had taken 1.3 s (medians of five, on a loaded machine). A node that is killed more often than that never votes.

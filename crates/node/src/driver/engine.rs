@@ -163,10 +163,12 @@ impl EngineSeat {
         let names = &engine.ledger().names;
         let known = hub.view().opened;
         let opened = if names.len() == known.len() { known } else { names.clone().into() };
+        let declined = engine.ledger().declined_by(service.identity.me).into();
         move || {
             logs::changes(&service.identity.roster, &hub.view().engine, &status);
             hub.update(|view| {
                 view.opened = opened;
+                view.declined = declined;
                 view.engine = status.into();
                 view.plans = Arc::new(plans);
             });

@@ -113,6 +113,10 @@ async fn save_last_night(
 /// An order's sessions that may need this bank's word: the next one once it is due, and those whose
 /// cut-offs have passed and that others still wait with.
 fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
+    // Until then the view may lack a cancellation.
+    if !view.engine.active {
+        return Vec::new();
+    }
     let unopened = view.engine.approvals.iter().filter(|other| !other.declined);
     let open = view.engine.sessions.iter().filter(|session| session.phase == Phase::Open);
     let mut waiting: Vec<_> =
@@ -128,7 +132,10 @@ fn due_sessions(view: &View, order: &Standing, now_s: u64) -> Vec<Scheduled> {
     let next = Some(order.upcoming(view, now_s)).filter(|night| is_due(view, night, now_s));
     let is_settled = |name: &str| {
         let is_joined = view.has_approved(name) && terms::opened(view, name).is_some();
-        is_joined || view.result(name).is_some() || view.ran_earlier(name)
+        is_joined
+            || view.declined.contains(name)
+            || view.result(name).is_some()
+            || view.ran_earlier(name)
     };
     past.chain(next).filter(|night| !is_settled(&night.name)).collect()
 }

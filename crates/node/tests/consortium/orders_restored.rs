@@ -74,3 +74,30 @@ fn an_order_goes_on_after_a_night_that_the_bank_approved_by_hand() {
     start_when_due(&mut consortium.banks[0], cutoff);
     eventually("the approval", || approved(&consortium.banks[0]) == Some(limit(1000)));
 }
+
+#[test]
+fn an_order_that_is_older_than_a_cancellation_does_not_approve_that_night_again() {
+    let mut consortium = Consortium::found(4);
+    let request = order(now() + 590, &limit(1000), None);
+    consortium.banks[0].client().set_schedule(&request).unwrap();
+    let proposals = |bank: &Bank| bank.client().status().unwrap().proposals;
+    eventually("the approval is ordered", || !proposals(&consortium.banks[1]).is_empty());
+    let name = consortium.banks[0].client().status().unwrap().scheduled.unwrap().name;
+    consortium.banks[0].client().cancel(&name).unwrap();
+    eventually("the withdrawal is ordered", || proposals(&consortium.banks[1]).is_empty());
+
+    let bank = &mut consortium.banks[0];
+    bank.stop();
+    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    bank.start();
+    bank.ready();
+    bank.client().set_schedule(&request).unwrap();
+    // Orders are attended to in the order of their prefixes, so this one shows that the first has been.
+    let mut later = order(now() + 590, &limit(1000), None);
+    later.timetable.prefix = "other".into();
+    bank.client().set_schedule(&later).unwrap();
+    let approved =
+        || Vec::from_iter(bank.client().status().unwrap().sessions.into_iter().map(|it| it.name));
+    eventually("the other order's night", || approved().iter().any(|it| it.starts_with("other")));
+    assert!(!approved().contains(&name));
+}

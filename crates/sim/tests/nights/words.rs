@@ -44,7 +44,7 @@ fn a_backup_does_not_approve_again_what_the_bank_has_withdrawn() -> Outcome {
     tell(&mut world, set(1..3), || Command::Approve(proposal.clone()))?;
     restore(&mut world, Loss::Old)?;
     assert_eq!(approvers(&world, &proposal), set(1..3));
-    assert!(world.status(0).unwrap().approvals[0].declined, "a standing order would approve it");
+    assert!(world.status(0).unwrap().approvals[0].declined);
 
     // The bank can still change its mind, and the book that it withdrew stays out.
     tell(&mut world, set([0]), || Command::Approve(proposal.clone()))?;
