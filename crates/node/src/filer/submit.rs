@@ -238,6 +238,13 @@ impl Filing<'_> {
     }
 
     fn refusal(&self, cause: String) -> FilingError {
+        if self.made_before > 0 && self.receipt.is_none() && !self.is_settled() {
+            return FilingError::Refused(format!(
+                "{cause}. Members answer only for their last eight results, of nights on which they \
+                 served. If {} is none of those, ask them whether the book counted",
+                self.night.name()
+            ));
+        }
         if !self.is_in_doubt() {
             let counted =
                 self.seat().filter(|it| it.status == Status::Counted && self.is_settled());
@@ -270,7 +277,9 @@ impl Filing<'_> {
             }
         }
         receipt.map_or(Ok(()), |receipt| self.hear(receipt))?;
-        if self.is_in_doubt() || barred.is_some() && self.success().is_none() {
+        // A correction needs no word on the book that it replaces, which a few members could withhold.
+        let is_correction = self.wishes.replace && !self.has_receipt();
+        if self.is_in_doubt() && !is_correction || barred.is_some() && self.success().is_none() {
             let failure = self.seek_confirmation(&carrier)?;
             // The carrier's word is not enough to refuse a book that may count.
             let may_count = self.is_in_doubt() || self.has_receipt();

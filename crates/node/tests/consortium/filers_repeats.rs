@@ -189,3 +189,28 @@ fn terms_that_take_long_on_every_link_still_arrive() {
     assert!(matches!(find(first), Some(FilingError::Carrier(_))));
     assert!(matches!(find(WAIT), Some(FilingError::Untrusted(_))));
 }
+
+#[test]
+fn a_correction_counts_while_too_few_members_vote_to_cancel() {
+    let market = Market::open();
+    submit(&market.filers[0], &market.via(0)).unwrap();
+    market.consortium.banks[..2].iter().for_each(|it| it.client().cancel(NIGHT).unwrap());
+    assert_eq!(market.file(0, 2, [222, 0, 0], true).unwrap().statement.seat.count, 2);
+}
+
+/// A known bug: members sign only for their last eight results.
+#[test]
+#[should_panic(expected = "the book counted, and gets no receipt")]
+fn a_filer_gets_its_receipt_after_eight_later_results() {
+    let market = Market::open();
+    let filer = &market.filers[0];
+    submit(filer, &market.via(0)).unwrap();
+    fs::remove_file(filer.receipt_path(NIGHT)).unwrap();
+    market.finish();
+    for later in 0..8 {
+        market.consortium.night(&clearing(&format!("other-{later}"), CATALOGUE), "");
+    }
+    // The listener looks at its engine four times a second.
+    thread::sleep(Duration::from_secs(3));
+    submit(filer, &market.via(0)).expect("the book counted, and gets no receipt");
+}

@@ -19,6 +19,7 @@
 //! | `fold` | Computes each fold |
 //! | `debts` | Notices what this member vouched for and has lost |
 //! | `receipts`, `agenda`, `gathering` | Signs and gathers what filers are told |
+//! | `misgivings` | Notes the sessions that this member has voted to end |
 //! | `unfinished` | Notes the sessions that an upgrade must not interrupt |
 
 mod agenda;
@@ -31,6 +32,7 @@ mod folding;
 pub(crate) mod form;
 mod gathering;
 mod invariants;
+mod misgivings;
 pub(crate) mod packet;
 pub(crate) mod receipts;
 pub(crate) mod rules;

@@ -7,6 +7,7 @@ use super::{
     agenda::{Carriers, agenda},
     form::Form,
     gathering::Line,
+    misgivings::Misgivings,
     unfinished::UnfinishedNames,
 };
 use crate::{
@@ -45,6 +46,7 @@ pub(crate) struct Receipts {
     for_confirmations: Line<Question>,
     for_agendas: Line<Inquiry>,
     archived: Archived,
+    misgivings: Misgivings,
     unfinished: UnfinishedNames,
     /// Receipts for the driver.
     pub gathered: Vec<FilerReceipt>,
@@ -76,6 +78,7 @@ impl Receipts {
 
     pub fn advance(&mut self, cx: &mut Cx, results: &Results, carriers: &Carriers) {
         self.unfinished.follow(cx, results.delivered());
+        self.misgivings.follow(cx);
         self.gather_openings(cx);
         let archived = &mut self.archived;
         archived.0.retain(|kept, _| results.latest().any(|(place, _)| place == *kept));
@@ -128,6 +131,14 @@ impl Receipts {
                 filed.filter(|filed| filed.seat.book == book).map(|filed| filed.digest())
             }
             Request::Confirmation(question, claimed) => {
+                let mut asked = view
+                    .ledger
+                    .sessions
+                    .values()
+                    .filter(|it| it.terms.proposal == question.proposal);
+                if asked.any(|session| self.misgivings.may_have_ended(session, view.me)) {
+                    return Serve::Later;
+                }
                 let own = self.archived.current(view, results, question);
                 own.map(|(_, current)| current.digest()).filter(|own| *own == claimed)
             }

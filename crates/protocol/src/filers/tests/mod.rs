@@ -1,5 +1,6 @@
 //! The rules and each task, on a [`Bench`] of seven parties: t is 2 and a quorum is 5.
 
+mod confirmations;
 mod form;
 mod gathering;
 mod rules;
