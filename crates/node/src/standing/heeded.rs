@@ -14,8 +14,9 @@ use tidewater_protocol::{Proposal, name_digest};
 const HEEDED: Table<Digest, Vec<Digest>> = Table::public("orders-heeded", 1);
 const MAX_HEEDED: usize = 64;
 
+/// The text is left out, since an order puts its own over last night's tables.
 fn digest_of(job: &Job) -> Digest {
-    Digest::of("tidewater 1 heeded job", job)
+    Digest::of("tidewater 1 heeded job", &(&job.axes, &job.maps, &job.params))
 }
 
 impl Standing {

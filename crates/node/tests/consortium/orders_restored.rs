@@ -101,3 +101,21 @@ fn an_order_that_is_older_than_a_cancellation_does_not_approve_that_night_again(
     eventually("the other order's night", || approved().iter().any(|it| it.starts_with("other")));
     assert!(!approved().contains(&name));
 }
+
+#[test]
+fn an_order_knows_of_a_night_that_the_bank_had_approved_and_that_had_yet_to_open() {
+    let mut consortium = Consortium::found(4);
+    let cutoff_unix_s = Some(now() + 3600);
+    let by_hand = SessionRequest { cutoff_unix_s, ..clearing("night-2020-01-02", &limit(100)) };
+    consortium.banks[0].client().approve(&by_hand).unwrap();
+    let cutoff = set_ahead(&consortium.banks[0], &limit(1000));
+    consortium.banks[1..].iter().for_each(|bank| drop(bank.client().approve(&by_hand).unwrap()));
+    consortium.banks[0].reach(&by_hand.name, Milestone::Open);
+    consortium.banks[0].stop();
+    start_when_due(&mut consortium.banks[0], cutoff);
+    eventually("the approval", || {
+        let leader = &consortium.banks[0];
+        assert_eq!(leader.client().status().unwrap().scheduled.unwrap().error, None);
+        approved(leader) == Some(limit(1000))
+    });
+}
