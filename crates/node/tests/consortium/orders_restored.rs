@@ -119,3 +119,19 @@ fn an_order_knows_of_a_night_that_the_bank_had_approved_and_that_had_yet_to_open
         approved(leader) == Some(limit(1000))
     });
 }
+
+/// A known issue: no night has run on the lost order's catalogue, so nothing shows that there was one.
+#[test]
+#[should_panic(expected = "the backup's catalogue is proposed")]
+fn an_order_waits_after_a_restore_even_if_its_successor_never_ran() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("night-2020-01-01", &limit(1000)), "");
+    let leader = &mut consortium.banks[0];
+    let cutoff = set_ahead(leader, &limit(1000));
+    let backup = leader.back_up();
+    leader.client().set_schedule(&order(cutoff, &limit(100), None)).unwrap();
+    leader.restore(&backup);
+    let is_held = || leader.client().status().unwrap().scheduled.unwrap().error.is_some();
+    eventually("the order acts", || is_held() || approved(leader).is_some());
+    assert!(is_held(), "the backup's catalogue is proposed");
+}
