@@ -2,10 +2,10 @@
 //!
 //! A peer keeps one link for each member. When it closes a connection in favour of another, its
 //! reason names the run that it keeps. A run that has ended reads no reason, so a node that reads
-//! another run's name has a twin, unless that peer lies.
+//! another run's name has a twin, unless that peer lies, or that run has only just ended.
 
-use crate::LinkError;
-use std::time::Duration;
+use crate::{LinkError, settings::IDLE_TIMEOUT};
+use std::time::{Duration, Instant};
 
 /// How long a peer's word for it is shown. A twin that lives goes on dialling.
 pub(crate) const MEMORY: Duration = Duration::from_secs(60);
@@ -30,6 +30,18 @@ impl RunId {
     pub fn was_displaced(self, error: &LinkError) -> bool {
         let LinkError::Closed(reason) = error else { return false };
         reason.split_once(MARK).is_some_and(|(_, kept)| !kept.starts_with(&self.name()))
+    }
+}
+
+/// When a peer first preferred another run to this one.
+#[derive(Default)]
+pub(crate) struct Displaced(Option<Instant>);
+
+impl Displaced {
+    /// Notes that it has done so now, and says whether that shows a twin. A peer that reads the last
+    /// packets of an ended run late takes it for alive, but only until its link is down.
+    pub fn note(&mut self, now: Instant) -> bool {
+        now - *self.0.get_or_insert(now) > IDLE_TIMEOUT
     }
 }
 

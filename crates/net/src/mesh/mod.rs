@@ -14,7 +14,7 @@ use crate::{
     shared::{JoinRequest, MeshId, PeerGauges, PortState, Sink},
     switchboard::Switchboard,
     tls::Tls,
-    twin::{self, RunId},
+    twin::{self, Displaced, RunId},
 };
 use quinn_proto::{ConnectionHandle, ServerConfig, TransportConfig};
 use std::{
@@ -40,6 +40,7 @@ struct Contact {
     link: Option<usize>,
     /// The run at the other end of that connection, once it has greeted.
     run: Option<RunId>,
+    displaced: Displaced,
     next_dial: Instant,
     dials: usize,
     resolving: bool,
@@ -79,6 +80,7 @@ impl Mesh {
             ip: None,
             link: None,
             run: None,
+            displaced: Displaced::default(),
             next_dial: Instant::now(),
             dials: 0,
             resolving: false,
@@ -176,7 +178,7 @@ impl Mesh {
         self.redial(now, board);
     }
 
-    /// Clocks are compared only in the greeting, so after a jump both ends need a new one.
+    /// After a jump, the peers must not go by the times that they were told before it.
     fn greet_again_after_a_jump(&mut self, now: Instant, board: &mut Switchboard) {
         let jumps = tidewater_clock::jumps();
         if jumps == self.clock_jumps {
@@ -207,6 +209,7 @@ impl Mesh {
         if let Err(error) = &polled
             && let Some(party) = link.party
             && board.run.was_displaced(error)
+            && self.peers[party].displaced.note(now)
         {
             let before = self.gauges[party].twin_seen.lock().replace(now);
             if before.is_none_or(|at| now - at >= twin::MEMORY) {

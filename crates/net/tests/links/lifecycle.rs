@@ -247,3 +247,23 @@ fn a_node_learns_of_a_twin_with_its_key_and_a_restart_is_none() {
         assert!(!peer.network.peers()[own].sees_twin);
     }
 }
+
+/// To a peer that was paused, a dead run's last packets and its successor's call come together.
+#[test]
+fn a_run_that_the_peer_hears_only_for_a_moment_longer_is_no_twin() {
+    let cluster = Cluster::new();
+    let (_peer, dying) = cluster.pair(wan(5, 0.0));
+    let config = Config { listen: cluster.config(2).listen, ..cluster.config(1) };
+    let successor = start(cluster.member(1), config, wan(5, 0.0));
+    eventually("the peer prefers the old run", || {
+        (0..20).for_each(|_| {
+            dying.send(0, Lane::Log, pattern(10));
+            sleep(Duration::from_millis(2));
+        });
+        let error = successor.network.peers()[0].last_error.clone();
+        error.is_some_and(|error| error.to_string().contains("kept for run"))
+    });
+    dying.close();
+    eventually("the successor has the link", || successor.network.peers()[0].up);
+    assert!(!successor.network.peers()[0].sees_twin);
+}
