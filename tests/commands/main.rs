@@ -6,6 +6,7 @@ mod clocks;
 #[cfg(target_os = "linux")]
 mod crowds;
 mod desk;
+mod drift;
 mod filers;
 #[cfg(target_os = "linux")]
 mod hardships;

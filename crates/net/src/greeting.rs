@@ -1,12 +1,11 @@
 //! The first thing that each end says on a link: its clock, its run and its release.
 
 use crate::twin::RunId;
-use std::time::Duration;
 
 pub(crate) const LEN: usize = 40;
 
 pub(crate) struct Greeting {
-    unix_ms: i64,
+    pub unix_ms: i64,
     pub run: RunId,
     pub release: String,
 }
@@ -31,15 +30,9 @@ impl Greeting {
             release: plain.map(|&c| char::from(c)).collect(),
         }
     }
-
-    /// How far the peer's clock is ahead of ours, if the greeting has just come.
-    pub fn skew_ms(&self, round_trip: Duration) -> i64 {
-        // The peer's clock has run on while the greeting travelled, for about half a round trip.
-        let theirs = self.unix_ms.saturating_add(round_trip.as_millis() as i64 / 2);
-        theirs.saturating_sub(unix_ms())
-    }
 }
 
-fn unix_ms() -> i64 {
+/// The time, as it travels.
+pub(crate) fn unix_ms() -> i64 {
     tidewater_clock::unix_ms() as i64
 }

@@ -1,6 +1,6 @@
 //! The reports that a link sends its peer, and what the peer's reports say of the peer itself.
 
-use super::outages::Outages;
+use super::{clocks::Clocks, outages::Outages};
 use crate::{
     parity::Reception,
     rate::{Report, Reporter},
@@ -12,6 +12,7 @@ pub(super) struct Feedback {
     /// When we last asked for a report.
     pub asked: Instant,
     pub outages: Outages,
+    pub clocks: Clocks,
     /// The bytes a second at which the peer says that it may send.
     pub incoming_rate: Option<f64>,
 }
@@ -22,6 +23,7 @@ impl Feedback {
             reporter: Reporter::new(now),
             asked: now,
             outages: Outages::default(),
+            clocks: Clocks::new(now),
             incoming_rate: None,
         }
     }
@@ -32,11 +34,15 @@ impl Feedback {
         }
         self.incoming_rate = Some(report.rate as f64);
         self.outages.hear(now, report.unreached);
+        if let Some(theirs) = report.unix_ms {
+            self.clocks.hear(now, theirs);
+        }
     }
 
     /// Our next report. `rate` is this link's, and `intake` the whole node's, in bytes a second.
     pub fn report(&mut self, now: Instant, progress: Reception, rate: f64, intake: f64) -> Report {
         let report = self.reporter.report(now, progress, rate);
-        Report { unreached: self.outages.take(), intake: intake as u64, ..report }
+        let unix_ms = self.clocks.take();
+        Report { unreached: self.outages.take(), unix_ms, intake: intake as u64, ..report }
     }
 }

@@ -3,6 +3,7 @@
 mod arrears;
 mod causes;
 mod chores;
+mod clocks;
 mod feedback;
 mod flow;
 mod frame_size;
@@ -115,7 +116,9 @@ impl Link {
     }
 
     /// Puts the link in service. Its delay is read at once, before it has filled any queue.
-    pub fn open(&mut self, now: Instant) {
+    /// The peer's greeting has just shown this time.
+    pub fn open(&mut self, now: Instant, unix_ms: i64) {
+        self.feedback.clocks.hear(now, unix_ms);
         self.stage.go_up();
         self.ask_for_report(now);
     }
@@ -182,6 +185,7 @@ impl Link {
             && (self.needs_probe(now)
                 || self.framing.size.is_due(now)
                 || self.feedback.outages.is_due(now, unreached)
+                || self.feedback.clocks.is_due(now)
                 || self.feedback.reporter.is_new(self.flow.rate(budget)))
     }
 
@@ -208,11 +212,15 @@ impl Link {
         self.flow.review_hold(now, self.rtt(), self.framing.size.len);
     }
 
-    /// Probes the peer or the path, and tells the peer of a new rate and of whom we cannot reach.
+    /// Probes the peer or the path, and tells the peer of a new rate, the time, and whom we cannot reach.
     pub fn tick(&mut self, now: Instant, unreached: PartySet, wire: &mut Wire) {
         self.hold_back(now);
         if self.feedback.outages.is_due(now, unreached) {
             self.feedback.outages.tell(now, unreached);
+            self.feedback.reporter.owe(now);
+        }
+        if self.feedback.clocks.is_due(now) {
+            self.feedback.clocks.tell(now);
             self.feedback.reporter.owe(now);
         }
         // QUIC sees a loss only once a later packet is acknowledged. Its own probes come seconds
@@ -296,6 +304,7 @@ impl Link {
         status.packets_lost = path.lost_packets;
         status.mbit_s = mbit_s(self.flow.rate(budget));
         status.incoming_mbit_s = self.feedback.incoming_rate.map(mbit_s);
+        status.clock_skew_ms = self.feedback.clocks.skew_ms(now, self.least_rtt());
         status.unreached = self.feedback.outages.theirs(now);
         let packet = self.framing.size.len + headers(&self.connection);
         status.blocked_mtu = self.framing.size.is_too_long(now).then_some(packet as u16);

@@ -43,14 +43,10 @@ impl Mesh {
         let Some(link) = board.links.get_mut(id) else { return Ok(()) };
         // This repeats our greeting, which must not be late: it carries the time.
         link.send(now, Turn::Chores, &mut board.wire);
-        link.open(now);
+        link.open(now, greeting.unix_ms);
         self.peers[party].run = Some(greeting.run);
-        let mut status = PeerStatus {
-            up: true,
-            clock_skew_ms: Some(greeting.skew_ms(link.least_rtt())),
-            release: Some(greeting.release),
-            ..PeerStatus::default()
-        };
+        let mut status =
+            PeerStatus { up: true, release: Some(greeting.release), ..PeerStatus::default() };
         link.measure(now, board.wire.budget.rate, &mut status);
         *self.gauges[party].heard.lock() = link.heard;
         *self.gauges[party].status.lock() = status;

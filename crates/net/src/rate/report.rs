@@ -37,6 +37,8 @@ pub(crate) struct Report {
     pub asks: bool,
     /// Now and then, the parties that the reporter cannot reach.
     pub unreached: Option<PartySet>,
+    /// Now and then, its clock, in milliseconds since the Unix epoch.
+    pub unix_ms: Option<i64>,
 }
 
 pub(crate) struct Reporter {
@@ -108,6 +110,7 @@ impl Reporter {
             lagged: self.lagged_at.is_some_and(|at| now - at < LAG_MEMORY),
             asks: self.asks,
             unreached: None,
+            unix_ms: None,
         };
         self.due = None;
         self.asks = false;
