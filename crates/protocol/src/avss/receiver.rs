@@ -285,7 +285,11 @@ impl Inflow {
         self.lost = PartySet::default();
         for dealer in dealers.iter() {
             let Some(dealing) = session.dealing_in(slot, dealer) else {
-                if session.is_next(slot, dealer) && !cx.ledger.record.convicts.contains_key(&dealer)
+                // Any number of sessions may be parked. Requests that waited for their books would
+                // crowd out those of a night that runs.
+                if session.is_next(slot, dealer)
+                    && !session.is_parked()
+                    && !cx.ledger.record.convicts.contains_key(&dealer)
                 {
                     expected.insert(dealer);
                 }

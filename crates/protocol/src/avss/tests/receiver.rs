@@ -1,9 +1,10 @@
 use super::{Input, Motion};
 use crate::{
-    DealingId, Halt,
+    Cutoff, DealingId, Halt, Terms,
     avss::{Slot, Topic, holdings::Holdings, judge::Judge, receiver::Receiver},
     bench::{Bench, Station, set},
     dispersal::blobs::Blobs,
+    session,
 };
 use std::time::Duration;
 use tidewater_base::Party;
@@ -165,4 +166,24 @@ fn evidence_that_the_header_does_not_commit_to_convicts_nobody() {
     rig.run(0);
     rig.station.hear(5, Topic::Evidence(id), input.deltas[&4].clone());
     assert!(rig.run(60).is_empty());
+}
+
+#[test]
+fn a_parked_session_asks_for_no_book_until_the_log_names_it() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.station.awaits(Topic::Header(SLOT)), set(0..7));
+    rig.bench.cast(0..5, session::Motion::Seal(Cutoff::Manual));
+    let next = Terms { name: "next".into(), ..rig.bench.session().terms.clone() };
+    rig.bench.commit((0..5).map(|bank| (bank, session::Vote::Approve(next.clone(), 0).into())));
+    rig.run(0);
+    assert!(rig.bench.session().is_parked());
+    assert!(
+        (rig.station.awaits(Topic::Header(SLOT)) | rig.station.awaits(Topic::Delta(SLOT)))
+            .is_empty()
+    );
+    let input = Input::honest(&rig.bench, 2);
+    input.post(&mut rig.bench, []);
+    rig.run(0);
+    rig.hear_ahead(&input);
+    assert!(matches!(rig.run(0)[..], [Motion::Ack(_)]));
 }
