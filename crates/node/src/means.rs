@@ -18,6 +18,7 @@ pub(crate) fn measure(folder: &Folder, config: &Config, roster: &Roster) -> Mean
         memory: config.memory_mib.map(|mib| mib.saturating_mul(1 << 20)).or_else(host_memory),
         for_liars: committee.t() as u64 * tidewater_net::most_held_for_a_peer(committee.n),
         disk: free.map(|free| free + used),
+        stocked: 0,
         held: config.hold.clone(),
     }
 }

@@ -27,6 +27,8 @@ pub(crate) struct Holder {
     asks: BTreeMap<(Slot, PartySet), (PartySet, usize)>,
     /// The losses that the ledger had logged at the last look.
     losses: usize,
+    /// Whether it keeps no fragments of stock, for want of [room](crate::session::room).
+    pub lacks_room: bool,
 }
 
 #[derive(Default)]
@@ -65,7 +67,11 @@ impl Holder {
             }
         }
         if cx.changed {
-            due = session.recent_dealings().filter(|dealing| !dealing.complete).collect();
+            let fits = |dealing: &&Dealing| match dealing.slot() {
+                Slot::Lot(lot) => !self.lacks_room || session.preprocessing.lots[&lot].is_masks(),
+                Slot::Input(_) | Slot::Book(_) => true,
+            };
+            due = session.recent_dealings().filter(|it| !it.complete).filter(fits).collect();
             let mut before = std::mem::take(&mut self.consignments);
             // A logged loss takes acks of books back, so fragments that were passed over matter again.
             let losses = session.filers.losses_in_all();

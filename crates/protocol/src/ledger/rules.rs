@@ -26,6 +26,7 @@ impl Ledger {
         let with_books = self.sessions.values().filter(|session| session.has_receipts()).count();
         let mut env = Env { committee, limits, record: &mut self.record };
         self.sessions.values_mut().for_each(|session| session.settle(&mut env, with_books));
+        self.open_lots(committee, limits);
         self.settle_membership(committee);
         rejected
     }
@@ -82,10 +83,6 @@ impl Session {
         self.settle_attempt(env);
         self.settle_abandonment(env);
         self.settle_folds(env);
-        if self.is_running() {
-            self.open_lots(env);
-        }
         self.open_repairs(env, with_books);
-        self.pass_decided_lots(env.record);
     }
 }

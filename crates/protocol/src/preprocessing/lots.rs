@@ -46,12 +46,14 @@ pub(crate) struct Lots {
     /// What this party reduced as king, until the log has named it.
     drafts: Shelf<LotId>,
     audits: Audits,
+    /// Whether it helps only with masks, for want of [room](crate::session::room).
+    pub lacks_room: bool,
 }
 
 impl Lots {
     pub fn open(disk: &mut dyn Disk, session: SessionId) -> Self {
         let drafts = Shelf::open(disk, PUBLIC, session, DRAFTS);
-        Self { in_flight: BTreeMap::new(), drafts, audits: Audits::default() }
+        Self { in_flight: BTreeMap::new(), drafts, audits: Audits::default(), lacks_room: false }
     }
 
     pub fn advance(
@@ -76,7 +78,8 @@ impl Lots {
         self.audits.advance(cx, session, from.holdings);
         // One burnt lot is enough to name the liars, and the king can then save its later slices.
         let mut awaits_audit = self.audits.is_under_way(cx);
-        for lot in session.recent_lots().filter(|lot| lot.phase() != LotPhase::Decided) {
+        let lots = session.recent_lots().filter(|lot| !self.lacks_room || lot.is_masks());
+        for lot in lots.filter(|lot| lot.phase() != LotPhase::Decided) {
             if let Some(blob) = lot.product(cx.me)
                 && let Some(own) = self.drafts.get(cx.disk, lot.id)
             {
@@ -115,7 +118,7 @@ impl Lots {
     ) {
         let is_dealing = session.lots_in_flight().any(|lot| lot.phase() == LotPhase::Dealing);
         let is_asking = self.in_flight.values().any(|work| work.king.is_asking());
-        if session.terms.cold || is_dealing || is_asking {
+        if self.lacks_room || session.terms.cold || is_dealing || is_asking {
             return;
         }
         for lot in session.lots_in_flight().filter(|lot| lot.phase() == LotPhase::Reducing) {
@@ -182,8 +185,12 @@ impl Lots {
         match self.in_flight.get_mut(&lot) {
             Some(InFlight { checking: Some(checking), .. }) => checking.serve(round, wanted),
             Some(_) => Serve::Later,
-            None if session.preprocessing.lots.contains_key(&lot) => Serve::Never,
-            None => view.absent(lot),
+            None => match session.preprocessing.lots.get(&lot).map(Lot::phase) {
+                Some(LotPhase::Decided) => Serve::Never,
+                // This party may yet get room for it.
+                Some(_) => Serve::Later,
+                None => view.absent(lot),
+            },
         }
     }
 }

@@ -17,11 +17,14 @@ pub struct Preprocessing {
     pub recent_from: LotId,
     /// The attempts that a conviction or a stranded party has tainted.
     pub condemned_attempts: u32,
+    /// Whether other sessions have all the places, so that no lot of stock opens.
+    pub is_queued: bool,
 }
 
 impl Preprocessing {
     pub(crate) fn new(session: SessionId) -> Self {
-        Self { lots: BTreeMap::new(), recent_from: LotId(session.0), condemned_attempts: 0 }
+        let recent_from = LotId(session.0);
+        Self { lots: BTreeMap::new(), recent_from, condemned_attempts: 0, is_queued: false }
     }
 }
 

@@ -83,6 +83,12 @@ impl Asking {
         partial.map(|(peer, answer)| (*peer, answer.parts.len() * PART_BYTES))
     }
 
+    /// The parts that have come of all unfinished answers to such requests.
+    pub fn arriving(&self, counts: impl Fn(&Request) -> bool) -> usize {
+        let wants = self.wants.iter().filter(|(request, _)| counts(request));
+        wants.flat_map(|(_, want)| want.partial.values()).map(|answer| answer.parts.len()).sum()
+    }
+
     /// Takes one part of an answer. Each peer answers a want once.
     pub fn receive(&mut self, now: Duration, from: Party, part: Part, bytes: Bytes) -> Option<()> {
         let want = self.wants.get_mut(self.tickets.get(&part.ticket)?)?;

@@ -4,12 +4,12 @@ use super::{
     context::Cx,
     serving::Serve,
     view::View,
-    watch::{Losses, StallWatch},
+    watch::{Headway, Losses, StallWatch},
 };
 use crate::{
-    Batch, Topic,
+    Batch, Request, Topic,
     avss::{
-        self,
+        self, Slot,
         dealer::Dealer,
         holder::Holder,
         holdings::Holdings,
@@ -31,6 +31,7 @@ use crate::{
         stock::{Ingredients, Stockroom},
         tape::Tape,
     },
+    require,
     session::filing::Filings,
 };
 use std::time::Duration;
@@ -94,10 +95,16 @@ impl NightWork {
         let acked = self.receiver.take_loss();
         let inputs = self.receiver.missing_inputs().map(|id| &session.avss.dealings[&id]);
         let mut lots = PartySet::default();
+        let mut headway = Headway::default();
         if acked {
             lots = self.tape.stock.lost_dealers(cx, session, &self.holdings);
+            let is_of_lot = |request: &Request| matches!(*request, Request::In(id, Topic::Avss(avss::Topic::Delta(Slot::Lot(_)))) if id == session.id);
+            headway.arriving = cx.io.asking.arriving(is_of_lot);
+            headway.held =
+                session.avss.dealings.keys().filter(|id| self.holdings.holds(**id)).count();
         }
         Losses {
+            headway,
             acked,
             inputs: inputs.filter(|input| input.complete).map(|input| input.dealer).collect(),
             lots,
@@ -110,7 +117,8 @@ impl NightWork {
         self.evaluation.note_certificate();
     }
 
-    /// Does what can be done, and returns the outcome when it is first known.
+    /// Does what can be done, and returns the outcome when it is first known. Without
+    /// [room](crate::session::room), it only takes books.
     pub fn advance(
         &mut self,
         cx: &mut Cx,
@@ -118,7 +126,11 @@ impl NightWork {
         plan: Option<&Plan>,
         filings: Option<&mut Filings>,
         carrier: &mut Carrier,
+        has_room: bool,
     ) -> Option<Outcome> {
+        self.dealer.lacks_room = !has_room;
+        self.holder.lacks_room = !has_room;
+        self.lots.lacks_room = !has_room;
         let for_filers = plan.and_then(Plan::for_filers);
         if self.holdings.headers.plan.is_none() && for_filers.is_some() {
             self.holdings.headers.plan = for_filers.clone();
@@ -148,12 +160,15 @@ impl NightWork {
         let from = &mut Ingredients { receiver, holdings, blobs };
         self.lots.advance(cx, session, &mut tape.stock, from);
         self.recovery.advance(cx, session, from.receiver, from.holdings, &tape.stock);
-        tape.stock_up(cx, from, session, self.evaluation.spent(), self.evaluation.used());
+        if has_room {
+            tape.stock_up(cx, from, session, self.evaluation.spent(), self.evaluation.used());
+        }
         if session.terms.filers.is_some() {
             self.advance_filers(cx, session, for_filers.as_ref(), carrier);
         }
         let mut outcome = plan.and_then(|plan| {
             self.intake.advance(cx, session, plan, &self.holdings);
+            require(has_room)?;
             self.evaluation.advance(
                 cx,
                 session,

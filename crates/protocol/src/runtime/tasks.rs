@@ -33,6 +33,9 @@ impl Tasks {
             if self.may_work_on(session) {
                 self.weigh(cx, session);
             }
+        }
+        self.desk.share_room(cx, &self.proposals, &self.results);
+        for session in cx.ledger.sessions.values() {
             // Work that misses a change of the ledger must neither answer nor go on, so it is dropped.
             if !self.may_work_on(session) {
                 self.works.remove(&session.id);
@@ -45,7 +48,9 @@ impl Tasks {
             if self.results.is_certified(session) {
                 work.note_certificate();
             }
-            let outcome = work.advance(cx, session, plan, self.desk.filings(session), carrier);
+            let has_room = self.desk.room.has(session);
+            let outcome =
+                work.advance(cx, session, plan, self.desk.filings(session), carrier, has_room);
             for seat in carrier.folded.drain(..) {
                 self.receipts.seek(session.terms.proposal, seat);
             }

@@ -26,6 +26,16 @@ pub(crate) struct Losses {
     pub blobs: bool,
     /// Whether it has lost something of filers' books, or of their total.
     pub books: bool,
+    pub headway: Headway,
+}
+
+/// How far a party has come in regaining its shares. It changes with each part that arrives.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Headway {
+    /// The dealings that it holds.
+    pub held: usize,
+    /// The parts that have come of others.
+    pub arriving: usize,
 }
 
 /// A session has moved when any of these has changed.
@@ -50,6 +60,7 @@ pub(super) struct StallWatch {
     pub losses: Losses,
     /// Runs while the same dealers' parts of lots stay lost.
     stranded: Timer,
+    /// Runs while nothing of them arrives.
     overdue: Timer,
 }
 
@@ -128,6 +139,9 @@ impl StallWatch {
         let attempt = session.online.attempt.id;
         if losses.lots != self.losses.lots {
             self.stranded = Timer::default();
+        }
+        // On a narrow link, shares that are coming are here sooner than new stock would be.
+        if losses.lots != self.losses.lots || losses.headway != self.losses.headway {
             self.overdue = Timer::default();
         }
         self.losses = losses;

@@ -17,6 +17,8 @@ pub struct Means {
     pub for_liars: u64,
     /// The bytes of disk that its sessions may use, if that is known.
     pub disk: Option<u64>,
+    /// The part of that which the stock of other sessions holds.
+    pub stocked: u64,
     /// The sessions that it is to do no work for, whatever they cost.
     pub held: BTreeSet<String>,
 }
@@ -38,9 +40,15 @@ impl Means {
             format!("it computes {work:.1e} array entries, and the limit is {most:.1e}")
         } else if let Some((need, has)) = lacks(memory, self.memory) {
             format!("with liars it needs up to {need} MiB of memory, and this node may use {has}")
-        } else {
-            let (need, has) = lacks(needs.disk, self.disk)?;
+        } else if let Some((need, has)) = lacks(needs.disk, self.disk) {
             format!("it needs about {need} MiB of disk, and this node has {has}; free some")
+        } else {
+            let left = self.disk.map(|disk| disk.saturating_sub(self.stocked));
+            let (need, has) = lacks(needs.disk, left)?;
+            format!(
+                "it needs about {need} MiB of disk, and the stock of open sessions leaves {has}; \
+                 free some, or approve it after their cut-offs"
+            )
         })
     }
 }

@@ -24,6 +24,7 @@ pub(crate) mod proposals;
 mod pursuit;
 mod recent;
 pub(crate) mod results;
+pub(crate) mod room;
 pub(crate) mod rules;
 pub(crate) mod stalls;
 mod stance;

@@ -3,10 +3,11 @@
 //! A session without a quorum of books gives its place up when a later one needs it. It is then
 //! *parked*: it has no stock, but keeps its books, takes more, and seals as soon as a quorum has
 //! filed. A parked session that is past its cut-off and has no book at all *lapses* in the end.
+//! One that has its books and finds no place is *queued*: it seals as usual, and has no stock yet.
 
 use crate::{
-    Cutoff, Ending, MAX_SESSIONS, SessionId,
-    ledger::{Attempt, Ledger, Record, Session, SessionPhase},
+    Cutoff, Ending, Limits, MAX_SESSIONS, SessionId,
+    ledger::{Attempt, Env, Ledger, Record, Session, SessionPhase},
 };
 use std::cmp::Reverse;
 use tidewater_base::{Committee, Roster};
@@ -35,6 +36,14 @@ impl Session {
     /// Whether it should have stock made.
     pub(crate) fn is_running(&self) -> bool {
         matches!(self.phase(), SessionPhase::Open | SessionPhase::Sealed(_))
+            && !self.preprocessing.is_queued
+    }
+
+    /// The sealed come first, in the order of their results. Then come those with a quorum of books,
+    /// then the earliest cut-off, and then the newest.
+    pub(crate) fn rank(&self, committee: Committee) -> impl Ord + use<> {
+        let cutoff = if let Cutoff::At(time) = self.closing.cutoff { time } else { u64::MAX };
+        (self.sequence().unwrap_or(u64::MAX), !self.has_books(committee), cutoff, Reverse(self.id))
     }
 
     /// Starts a new attempt with no stock.
@@ -82,14 +91,21 @@ impl Ledger {
         self.ended.extend(lapsed.map(|(_, session)| (session.terms.name, Ending::Lapsed)));
     }
 
+    /// Shares the places out again, as this commit's books and seals may have changed the order.
+    pub(crate) fn open_lots(&mut self, committee: Committee, limits: &Limits) {
+        self.share_places(committee, false);
+        let env = &mut Env { committee, limits, record: &mut self.record };
+        for session in self.sessions.values_mut() {
+            if session.is_running() {
+                session.open_lots(env);
+            }
+            session.pass_decided_lots(env.record);
+        }
+    }
+
     fn share_places(&mut self, committee: Committee, has_newcomer: bool) {
         let mut claimants: Vec<_> = self.sessions.values_mut().collect();
-        // Those with a quorum of books come first, then the earliest cut-off, and then the newest.
-        claimants.sort_by_key(|session| {
-            let cutoff =
-                if let Cutoff::At(time) = session.closing.cutoff { time } else { u64::MAX };
-            (!session.has_books(committee), cutoff, Reverse(session.id))
-        });
+        claimants.sort_by_cached_key(|session| session.rank(committee));
         let mut taken = 0;
         for session in claimants {
             // Only a cut-off that is still to come wins a place back, or a forgotten session would
@@ -99,17 +115,20 @@ impl Ledger {
                 (false, Cutoff::Manual) => !session.is_parked(),
                 (false, Cutoff::At(_)) => true,
             };
-            let stays = session.has_books(committee) || (is_expected && taken < MAX_SESSIONS);
-            match session.phase() {
-                SessionPhase::Open if !stays => {
-                    session.drop_stock(&mut self.record);
-                    session.enter_phase(SessionPhase::Parked);
-                }
-                SessionPhase::Parked if stays => session.enter_phase(SessionPhase::Open),
-                SessionPhase::Open
-                | SessionPhase::Parked
-                | SessionPhase::Sealed(_)
-                | SessionPhase::Abandoned(_) => {}
+            let has_books = session.has_books(committee);
+            let stays = (has_books || is_expected) && taken < MAX_SESSIONS;
+            // A sealed session only moves up. So it loses its stock at its seal or never.
+            if session.is_running() && !stays {
+                session.drop_stock(&mut self.record);
+            }
+            session.preprocessing.is_queued = !stays;
+            if !session.is_sealed() {
+                let is_open = stays || has_books;
+                session.enter_phase(if is_open {
+                    SessionPhase::Open
+                } else {
+                    SessionPhase::Parked
+                });
             }
             taken += usize::from(stays);
         }

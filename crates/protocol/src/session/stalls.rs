@@ -119,6 +119,13 @@ impl Outlook<'_> {
             Phase::Certifying => {
                 ("fewer than a quorum of members have signed the result", self.silent)
             }
+            Phase::Evaluating if session.preprocessing.is_queued => {
+                ("earlier sessions have every place, so it has no stock yet", PartySet::default())
+            }
+            _ if session.is_running() && self.desk.room.is_short_for(session) => (
+                "this node has no memory or disk for its stock until other sessions end",
+                PartySet::default(),
+            ),
             _ if session.lots_in_flight().next().is_some() => {
                 ("the stock is waiting for dealings or kings", self.silent)
             }

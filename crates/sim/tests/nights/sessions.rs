@@ -118,8 +118,10 @@ fn a_healthy_timed_night_is_sealed_on_time_and_reports_no_stall() -> Outcome {
 #[test]
 fn a_quorum_abandons_a_session_that_cannot_finish_and_the_next_one_runs() -> Outcome {
     let mut world = World::new(Scenario::calm(4, 1, &[PRODUCTS, SUMS]));
-    await_receipts(&mut world, everyone(4))?;
+    await_receipts(&mut world, set([0]))?;
+    assert_eq!(session(&world, 0, 0).unwrap().phase, Phase::Open);
     assert!(matches!(abandon(&mut world, 0, false), Err(Refusal::Conflict(_))));
+    await_receipts(&mut world, everyone(4))?;
     for party in [0, 1] {
         world.run_until(|w| session(w, party, 0).is_some_and(|s| s.phase == Phase::Evaluating))?;
         hold(&mut world, party, true);

@@ -58,6 +58,8 @@ pub(crate) struct Dealer {
     /// Whether this party has had a turn in the session.
     has_begun: bool,
     pacing: Pacing,
+    /// Whether it deals no stock, for want of [room](crate::session::room).
+    pub lacks_room: bool,
 }
 
 impl Dealer {
@@ -168,7 +170,8 @@ impl Dealer {
             };
             is_open && !self.drafts.contains_key(&slot)
         };
-        let lot = session.recent_lots().map(|lot| lot.id).find(is_due)?;
+        let lots = session.recent_lots().filter(|lot| !self.lacks_room || lot.is_masks());
+        let lot = lots.map(|lot| lot.id).find(is_due)?;
         // This bounds the dealer's memory when acks are slow.
         let most = cx.limits.lots_at_once as u64 * cx.limits.lot_bytes;
         // An ack is two trips through the log away, and a cold evaluation waits for every lot. So

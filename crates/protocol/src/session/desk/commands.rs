@@ -63,7 +63,7 @@ impl Desk {
         proposal: &Proposal,
     ) -> Result<(Terms, Vec<u8>), Refusal> {
         let name = &proposal.name;
-        let (terms, encoded) = terms_of(cx, &self.means, proposal)?;
+        let (terms, encoded) = terms_of(cx, &self.means_for(cx, name), proposal)?;
         match cx.ledger.session_named(name) {
             Some(session) if session.terms.proposal == terms.proposal && session.terms != terms => {
                 return Err(Refusal::Conflict(format!(

@@ -6,12 +6,13 @@ mod commands;
 mod cutoffs;
 mod times;
 mod votes;
+mod weighing;
 mod words;
 
 pub(crate) use cutoffs::has_reached_cutoff;
 
 use super::carried::Timing;
-use super::{Stance, Word, filing::Filings, names::Endings, results::Results};
+use super::{Stance, Word, filing::Filings, names::Endings, results::Results, room::Room};
 use crate::{Ending, Means, Refusal, SessionId, Terms, ledger::Session, runtime::context::Cx};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -50,6 +51,7 @@ pub(crate) struct Desk {
     pub endings: Endings,
     filings: BTreeMap<String, Filings>,
     means: Means,
+    pub room: Room,
     /// Whether this party can afford each open session whose plan it has.
     affords: BTreeMap<SessionId, bool>,
     /// For each session that is not sealed.
@@ -68,6 +70,7 @@ impl Desk {
             endings: Endings::load(disk),
             filings,
             means: Means::default(),
+            room: Room::load(disk),
             affords: BTreeMap::new(),
             times: BTreeMap::new(),
             unchecked: false,
@@ -120,7 +123,7 @@ impl Desk {
     pub fn weigh(&mut self, session: &Session, plan: &Plan) {
         if !self.affords.contains_key(&session.id) {
             let disk = self.means.disk.filter(|_| !self.approves(&session.terms));
-            let needs = plan.footprint().when(session.terms.cold);
+            let needs = self.room.weigh(&session.terms, plan);
             let shortfall = Means { disk, ..self.means.clone() }.shortfall(&needs);
             if let Some(cause) = &shortfall {
                 tracing::warn!(

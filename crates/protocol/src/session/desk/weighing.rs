@@ -1,0 +1,27 @@
+//! Holds the bank's sessions and approvals against the node's [room](crate::session::room).
+
+use super::Desk;
+use crate::{
+    Means,
+    runtime::context::Cx,
+    session::{proposals::Proposals, results::Results},
+};
+
+impl Desk {
+    /// Call it once a turn, after the open sessions are weighed.
+    pub fn share_room(&mut self, cx: &mut Cx, proposals: &Proposals, results: &Results) {
+        for terms in self.orders.approvals.values() {
+            if let Some(plan) = proposals.plan(terms.proposal) {
+                self.room.weigh(terms, plan);
+            }
+        }
+        let sessions = cx.ledger.sessions.values().filter(|it| !results.has_delivered(it));
+        let sessions: Vec<_> = sessions.map(|it| (it, self.why_idle(it).is_none())).collect();
+        self.room.share(cx, &self.means, &self.orders.approvals, &sessions);
+    }
+
+    /// The means for one more session, of this name.
+    pub(super) fn means_for(&self, cx: &Cx, name: &str) -> Means {
+        Means { stocked: self.room.ahead_of(cx.ledger, cx.committee, name), ..self.means.clone() }
+    }
+}
