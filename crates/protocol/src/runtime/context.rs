@@ -25,6 +25,8 @@ pub(crate) struct Io {
     pub reachable: PartySet,
     /// When those last became fewer than a quorum.
     pub quorum_lost: Duration,
+    /// When those last came to be a quorum.
+    pub quorum_back: Duration,
     /// Votes that have been cast and not yet seen in the log, and when.
     pub unordered: BTreeMap<Bytes, Duration>,
     /// How long this party's votes have lately taken to be ordered.
@@ -80,6 +82,7 @@ impl Io {
             reputation: Reputation::load(disk, committee.n),
             reachable: one(identity.me),
             quorum_lost: Duration::ZERO,
+            quorum_back: Duration::ZERO,
             unordered: BTreeMap::new(),
             log_delay: limits.tuning.grace,
             ration_used: 0,

@@ -352,8 +352,12 @@ impl Conduct for Engine {
                 }
             }
             Input::LinkUp(peer) => {
-                self.shared.io.reachable.insert(peer);
-                self.shared.io.asking.link_reset(peer);
+                let EngineState { io, identity, .. } = &mut self.shared;
+                let is_new = io.reachable.insert(peer);
+                if is_new && io.reachable.len() == identity.committee().quorum() {
+                    io.quorum_back = clock.now;
+                }
+                io.asking.link_reset(peer);
             }
             Input::Means(means) => self.tasks.desk.set_means(means),
             Input::Past(terms) => self.tasks.results.set_past(disk, terms),

@@ -23,11 +23,13 @@ macro_rules! waits {
                 })
             }
 
-            /// Its length in a step that has taken this long so far.
+            /// Its length in a step that has taken this long so far. An outage is no load, so
+            /// only the time since the last one counts.
             pub fn after(self, cx: &Cx, elapsed: Duration) -> Duration {
                 let part: Option<f64> = match self {
                     $(Self::$name => None$(.or(Some($part)))?,)*
                 };
+                let elapsed = elapsed.min(cx.now() - cx.io.quorum_back).min(cx.wait(Self::Longest));
                 cx.wait(self) + elapsed.mul_f64(part.unwrap_or(0.0))
             }
         }
@@ -145,6 +147,8 @@ waits! {
     Unkept = 86400.0;
 
     // Stalls.
+    /// The most of a step's time that lengthens a wait. Members may hang while their links stay up.
+    Longest = 600.0;
     /// Before a session that stands still is reported as stalled.
     Report = 10.0;
     /// Before voting to replace a tainted first attempt that stands still. Each later one waits

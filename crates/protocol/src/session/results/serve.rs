@@ -17,9 +17,7 @@ use tidewater_base::{Digest, Party, codec};
 impl Results {
     pub fn serve(&self, view: &mut View, request: &Request, asker: Party) -> Serve {
         match *request {
-            Request::Proposal(digest) => {
-                PROPOSALS.salvage_bytes(view.disk, &digest).map_or(Serve::Never, Serve::Now)
-            }
+            Request::Proposal(digest) => PROPOSALS.salvage_bytes(view.disk, &digest).into(),
             Request::Outcome(place) => match self.chain_for(view, place.roster, asker) {
                 Some(chain) => chain.outcome(view.disk, place.sequence).into(),
                 None => Serve::NotYou,
