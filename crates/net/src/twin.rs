@@ -4,7 +4,7 @@
 //! reason names the run that it keeps. A run that has ended reads no reason, so a node that reads
 //! another run's name has a twin, unless that peer lies, or that run has only just ended.
 
-use crate::{LinkError, settings::IDLE_TIMEOUT};
+use crate::LinkError;
 use std::time::{Duration, Instant};
 
 /// How long a peer's word for it is shown. A twin that lives goes on dialling.
@@ -39,9 +39,9 @@ pub(crate) struct Displaced(Option<Instant>);
 
 impl Displaced {
     /// Notes that it has done so now, and says whether that shows a twin. A peer that reads the last
-    /// packets of an ended run late takes it for alive, but only until its link is down.
-    pub fn note(&mut self, now: Instant) -> bool {
-        now - *self.0.get_or_insert(now) > IDLE_TIMEOUT
+    /// packets of an ended run late takes it for alive, but only for a link's `timeout`.
+    pub fn note(&mut self, now: Instant, timeout: Duration) -> bool {
+        now - *self.0.get_or_insert(now) > timeout
     }
 }
 

@@ -209,7 +209,7 @@ impl Mesh {
         if let Err(error) = &polled
             && let Some(party) = link.party
             && board.run.was_displaced(error)
-            && self.peers[party].displaced.note(now)
+            && self.peers[party].displaced.note(now, IDLE_TIMEOUT)
         {
             let before = self.gauges[party].twin_seen.lock().replace(now);
             if before.is_none_or(|at| now - at >= twin::MEMORY) {

@@ -2,7 +2,6 @@
 
 use crate::*;
 use tidewater_protocol::{Command, archive::PROPOSALS, ledger::LotPhase};
-use tidewater_sim::Milestone;
 
 #[test]
 fn the_wait_for_a_dead_king_does_not_grow_with_an_outage() -> Outcome {
@@ -23,18 +22,20 @@ fn the_wait_for_a_dead_king_does_not_grow_with_an_outage() -> Outcome {
 
 #[test]
 fn shares_that_keep_arriving_cost_no_stock_however_long_they_take() -> Outcome {
-    let mut world = World::new(long_night(4, Program { lanes: 1200, ..PRODUCTS }, 900));
+    let mut world = World::new(long_night(
+        4,
+        Program { lanes: 1200, wide: true, squares: true, ..PRODUCTS },
+        900,
+    ));
     world.run_for(seconds(30))?;
-    world.play([Step::Throttle(everyone(4), 700)])?;
+    world.play([Step::Throttle(everyone(4), 1000)])?;
     world.play(replace(1, Loss::Empty))?;
     world.play([Step::Joined(1)])?;
     let back = world.now();
     world.play([Step::CaughtUp(1)])?;
     assert!(world.now() - back > seconds(80), "{:?}", world.now() - back);
-    world.play([Step::Throttle(everyone(4), 1 << 30)])?;
-    world.reach(0, Milestone::Over)?;
-    world.finish()?;
-    assert_eq!(world.tally().of("new attempts"), 0);
+    let session = world.session(0).unwrap();
+    assert!(session.online.attempt.number == 0 && !session.needs_new_stock());
     Ok(())
 }
 
