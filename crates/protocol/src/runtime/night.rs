@@ -9,7 +9,7 @@ use super::{
 use crate::{
     Batch, Request, Topic,
     avss::{
-        self, Slot,
+        self,
         dealer::Dealer,
         holder::Holder,
         holdings::Holdings,
@@ -98,8 +98,9 @@ impl NightWork {
         let mut headway = Headway::default();
         if acked {
             lots = self.tape.stock.lost_dealers(cx, session, &self.holdings);
-            let is_of_lot = |request: &Request| matches!(*request, Request::In(id, Topic::Avss(avss::Topic::Delta(Slot::Lot(_)))) if id == session.id);
-            headway.arriving = cx.io.asking.arriving(is_of_lot);
+            // Books go ahead of lots on a link.
+            let is_of_shares = |request: &Request| matches!(*request, Request::In(id, Topic::Avss(_)) if id == session.id);
+            headway.arriving = cx.io.asking.arriving(is_of_shares);
             headway.held =
                 session.avss.dealings.keys().filter(|id| self.holdings.holds(**id)).count();
         }

@@ -21,14 +21,14 @@ fn the_wait_for_a_dead_king_does_not_grow_with_an_outage() -> Outcome {
 }
 
 #[test]
-fn shares_that_keep_arriving_cost_no_stock_however_long_they_take() -> Outcome {
+fn shares_that_keep_arriving_for_minutes_cost_no_stock() -> Outcome {
     let mut world = World::new(long_night(
         4,
-        Program { lanes: 1200, wide: true, squares: true, ..PRODUCTS },
+        Program { lanes: 1200, squares: true, powers: true, ..PRODUCTS },
         900,
     ));
-    world.run_for(seconds(30))?;
-    world.play([Step::Throttle(everyone(4), 1000)])?;
+    world.run_for(seconds(100))?;
+    world.play([Step::Throttle(everyone(4), 2000)])?;
     world.play(replace(1, Loss::Empty))?;
     world.play([Step::Joined(1)])?;
     let back = world.now();
