@@ -113,8 +113,12 @@ fn save(reader: &ResultReader, name: &str, folder: &Path) -> Result<Overview> {
     };
     let certificate = pretty(&reader.ask(|node| node.certificate(name))?)?;
     // First, so that a folder that is made for private tables is private too.
+    let mut padded = None;
     if overview.as_ref().is_ok_and(|overview| !overview.private_tables.is_empty()) {
-        add(PRIVATE, pretty(&reader.ask(|node| node.private_proof(name))?)?, Readers::Owner);
+        match reader.ask(|node| node.private_proof(name)) {
+            Err(error) if code_of(&error) == Some(Code::Conflict) => padded = Some(error),
+            proof => add(PRIVATE, pretty(&proof?)?, Readers::Owner),
+        }
     }
     // It comes before the tables, as it tells the next run which files to replace.
     match reader.ask(|node| node.evidence_json(name)) {
@@ -122,7 +126,7 @@ fn save(reader: &ResultReader, name: &str, folder: &Path) -> Result<Overview> {
         evidence => add(EVIDENCE, evidence?, Readers::Usual),
     }
     if let Ok(Overview { tables, private_tables, .. }) = &overview {
-        for table in tables {
+        for table in tables.iter().filter(|it| padded.is_none() || !private_tables.contains(it)) {
             let readers =
                 if private_tables.contains(table) { Readers::Owner } else { Readers::Usual };
             add(&format!("{table}.csv"), reader.ask(|node| node.table_csv(name, table))?, readers);
@@ -130,6 +134,9 @@ fn save(reader: &ResultReader, name: &str, folder: &Path) -> Result<Overview> {
     }
     add(CERTIFICATE, certificate, Readers::Usual);
     result_folder::replace(folder, name, &parts)?;
+    if let Some(error) = padded {
+        return Err(error.context("all is saved but the private tables"));
+    }
     overview.map_err(|error| error.context("the certificate is saved, but there are no tables"))
 }
 

@@ -193,10 +193,15 @@ fn an_upgrade_from_the_third_release_that_is_killed_again_and_again_loses_nothin
 fn upgrade_under_kills(case: &str, old_disk: &str) {
     let mut desk = unpack(case);
     let alder = desk.path("alder");
-    // Alder alone has approved a roster, which under the first release was a vote.
-    let roster = desk.ok("roster fingerprint alder/roster.json");
-    let settings = desk.read("alder/node.toml");
-    desk.write("alder/node.toml", &format!("may_interrupt = [{:?}]\n{settings}", roster.trim()));
+    if case == "settled" {
+        // Alder alone has approved a roster, which under the first release was a vote.
+        let roster = desk.ok("roster fingerprint alder/roster.json");
+        let settings = desk.read("alder/node.toml");
+        desk.write(
+            "alder/node.toml",
+            &format!("may_interrupt = [{:?}]\n{settings}", roster.trim()),
+        );
+    }
     fs::remove_file(alder.join("endpoint")).unwrap();
     let old = files(&alder.join("data"));
     let old_roster = desk.read("alder/roster.json");

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Disk, Party, PartySet, Roster, Table};
 use tidewater_evidence::{Cutoff, Succession};
-use tidewater_protocol::inheritance::Estate;
+use tidewater_protocol::inheritance::{Estate, delivered};
 
 const ORDERS: Table<(), Orders> = Table::public("desk", 1);
 const REPUTATION: Table<(), Reputation> = Table::public("reputation", 1);
@@ -20,9 +20,13 @@ const WITH_FILERS: Table<(), BTreeSet<String>> = Table::public("sessions-with-fi
 
 /// Reads the engine's disk of `roster`, whose results and proposals are in `archive`.
 pub fn estate(engine: &mut dyn Disk, archive: &mut dyn Disk, roster: &Roster) -> Estate {
-    let approvals = ORDERS.get(engine, &()).unwrap_or_default().approvals;
+    let Orders { approvals, abandons, .. } = ORDERS.get(engine, &()).unwrap_or_default();
     let approvals = approvals.into_iter().map(|(name, (terms, _))| (name, terms));
     let mut estate = books(engine, archive, roster, approvals);
+    // A vote stands while its count is odd. A signer of an abandonment saves no outcome.
+    let delivered = delivered(archive, roster);
+    estate.has_uncertified_outcome =
+        abandons.iter().any(|(name, count)| count % 2 == 1 && !delivered.contains(name));
     estate.with_filers = WITH_FILERS.get(engine, &()).unwrap_or_default();
     let accusations = REPUTATION.get(engine, &()).unwrap_or_default().accusations;
     estate.accusations = accusations.into_iter().map(Into::into).collect();
@@ -42,7 +46,7 @@ struct Orders {
     _cutoffs: BTreeMap<String, Cutoff>,
     _extensions: BTreeMap<String, u64>,
     _cancels: BTreeMap<String, u32>,
-    _abandons: BTreeMap<String, u32>,
+    abandons: BTreeMap<String, u32>,
     _recollection: [u64; 2],
 }
 

@@ -366,6 +366,18 @@ def third_netting(c: Consortium) -> None:
     c.stop(BANKS)
 
 
+def third_abandoning(c: Consortium) -> None:
+    """A sealed night that alder alone has voted to abandon."""
+    c.found()
+    c.start(BANKS)
+    c.approve("sealed", "slow")
+    c.submit("sealed", "slow")
+    c.each(BANKS[:3], "cutoff", "sealed")
+    c.run("alder", "watch", "sealed", "--until", "evaluating")
+    c.run("alder", "abandon", "sealed")
+    c.stop(BANKS)
+
+
 CASES = {
     "first": {case.__name__: case for case in [settled, midnight, handover, founding]},
     "second": {
@@ -384,6 +396,7 @@ CASES = {
         "third-restored": third_restored,
         "third-voting": third_voting,
         "third-netting": third_netting,
+        "third-abandoning": third_abandoning,
     },
 }
 

@@ -122,6 +122,7 @@ pub(super) async fn submit(
     let origin = Origin { is_bare, ..origin };
     let found = BookCheck::of(&book);
     let key = arrived.key.clone();
+    crate::upgrade::interrupted::outdate(&hub, &session).await?;
     let (version, id) = own_books::submit(&hub, session, key, book.figures, origin).await?;
     arrived.forget();
     usual::note(&hub, sketch, origin.roster, version).await?;

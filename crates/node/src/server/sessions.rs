@@ -127,8 +127,8 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
         };
         let proposal = Proposal { name, job, cutoff, cold };
         let mut preview = proposals::preview(&proposal, &banks)?;
-        if rerun_of.is_some() {
-            preview.warnings.push(interrupted::WARNING.to_owned());
+        if let Some(old) = &rerun_of {
+            preview.warnings.push(interrupted::warning(&hub, old)?);
         }
         Ok(Previewed { proposal, preview, rerun_of })
     })

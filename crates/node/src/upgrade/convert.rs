@@ -83,7 +83,7 @@ pub(super) fn migrate(folder: &Folder, from: u32, new: &mut dyn Disk) -> Result<
         engine.failure().map_or(Ok(()), Err)?;
     }
     let mut outcomes = OUTCOMES.keys(new).into_iter().filter(|place| place.roster == roster.id());
-    estate.has_uncertified_outcome = outcomes.any(|place| !CERTIFICATES.contains(new, &place));
+    estate.has_uncertified_outcome |= outcomes.any(|place| !CERTIFICATES.contains(new, &place));
     // These were approved under the roster before, and were about to be approved again.
     for proposal in migrations::take_unrun(new) {
         if estate.unfinished.iter().all(|open| open.proposal.name != proposal.name) {

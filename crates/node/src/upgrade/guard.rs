@@ -42,7 +42,7 @@ pub(super) fn unsettled(
     let what = if estate.succession.is_some() {
         return Ok(None);
     } else if estate.has_uncertified_outcome {
-        "has computed a result that it has no certificate of. Start the old release until it has one"
+        "has computed a result, or voted to abandon one, that it has no certificate of. Start the old release until it has one"
     } else if estate.has_voted {
         "has approved a change of roster that it has not seen end. Finish or withdraw that with the \
          old release"

@@ -8,7 +8,7 @@ use crate::{
     archive::TERMS,
     fates::{FATES, Fate, Fates, fates},
     hub::{Hub, View},
-    own_books,
+    own_books, proposals,
     stored_jobs::{only_members, revived},
 };
 use std::{sync::Arc, time::Duration};
@@ -19,12 +19,23 @@ use tidewater_protocol::{Origin, Proposal, inheritance::Unfinished, name_digest}
 /// By the digest of the session's name, until its fate is settled.
 const PROPOSALS: Table<Digest, Proposal> = Table::public("interrupted-proposal", 1);
 const FIGURES: Table<Digest, Vec<i128>> = Table::secret("interrupted-figures", 1);
+const RETRY: Duration = Duration::from_millis(250);
 
-/// What approving a rerun means.
-pub(crate) const WARNING: &str = "This runs an interrupted session again, with the figures that this \
-    bank last gave it if the node is sure of them. If not, it must submit its book anew. Its old \
-    receipts bind nobody, so a bank that had one may be left out. Lying members may have seen the \
-    first run's result, and would learn how the two runs' books differ.";
+/// What approving a rerun of `old` means.
+pub(crate) fn warning(hub: &Hub, old: &str) -> Result<String, Problem> {
+    let book = match hub.transact(|disk| figures(disk, old))? {
+        Some(_) => "with the figures that this bank last gave it",
+        None => {
+            "and this bank must submit its book anew: the node has no figures that are sure to be its \
+             last, and for the present members"
+        }
+    };
+    Ok(format!(
+        "This runs an interrupted session again, {book}. Its old receipts bind nobody, so a bank that \
+         had one may be left out. Lying members may have seen the first run's result, and would \
+         learn how the two runs' books differ."
+    ))
+}
 
 /// The saved figures, unless they go by the positions of members that may have changed since.
 fn figures(disk: &mut dyn Disk, name: &str) -> Option<Vec<i128>> {
@@ -77,17 +88,66 @@ pub(crate) async fn refile(
     new: String,
     origin: Origin,
 ) -> Result<(), Problem> {
+    let is_new = hub.view().fates.get(&old) != Some(&Fate::Rerun(new.clone()));
+    let has_own_book = is_new && has_book(hub, &new).await?;
     let session = new.clone();
     let figures = hub.with_archive(move |hub| {
+        if has_own_book {
+            hub.archive.transact(|disk| FIGURES.remove(disk, &name_digest(&old)))?;
+        }
         decide(hub, &old, Fate::Rerun(new))?;
         hub.archive.transact(|disk| figures(disk, &old))
     });
-    if let Some(figures) = figures.await? {
-        // With a key, so that approving again cannot undo a correction.
-        let key = Some("interrupted".to_owned());
-        own_books::submit(hub, session, key, figures, origin).await?;
+    file(hub, session, figures.await?, origin).await
+}
+
+async fn file(
+    hub: &Arc<Hub>,
+    session: String,
+    figures: Option<Vec<i128>>,
+    origin: Origin,
+) -> Result<(), Problem> {
+    let Some(figures) = figures else { return Ok(()) };
+    // With a key, so that approving again cannot undo a correction.
+    own_books::submit(hub, session, Some("interrupted".into()), figures, origin).await.map(drop)
+}
+
+/// Whether the bank has given this release a book for a session.
+async fn has_book(hub: &Hub, name: &str) -> Result<bool, Problem> {
+    let (view, name) = (hub.view(), name.to_owned());
+    view.service()?.query(move |engine, disk| !engine.submissions(disk, &name).is_empty()).await
+}
+
+/// The bank gives a session a book of its own, so any saved figures for it are no longer its last.
+pub(crate) async fn outdate(hub: &Arc<Hub>, session: &str) -> Result<(), Problem> {
+    let view = hub.view();
+    let is_for_it = |(name, fate): &(&String, &Fate)| match fate {
+        Fate::Waiting => *name == session && view.opened.contains(session),
+        Fate::Rerun(new) => new == session,
+        Fate::Settled => false,
+    };
+    let Some((old, _)) = view.fates.iter().find(is_for_it) else { return Ok(()) };
+    let old = name_digest(old);
+    hub.with_archive(move |hub| hub.archive.transact(|disk| FIGURES.remove(disk, &old))).await
+}
+
+/// Takes part in a session that the others have opened since the upgrade, if it has the very terms
+/// that this bank had approved alone before it.
+async fn resume(hub: &Arc<Hub>, name: &str) -> Result<(), Problem> {
+    let view = hub.view();
+    let old = name.to_owned();
+    let read =
+        move |disk: &mut dyn Disk| (PROPOSALS.get(disk, &name_digest(&old)), figures(disk, &old));
+    let (proposal, figures) = hub.with_archive(|hub| hub.archive.transact(read)).await?;
+    let Some((proposal, session)) = proposal.zip(view.session(name)) else { return Ok(()) };
+    if session.proposal != proposal.digest() {
+        return Ok(());
     }
-    Ok(())
+    let roster = view.service()?.identity.roster.id();
+    let origin =
+        Origin { roster, proposal: session.proposal, arrival: Default::default(), is_bare: false };
+    proposals::approve_for_order(hub, proposal).await?;
+    file(hub, name.to_owned(), figures, origin).await
 }
 
 /// Erases an interrupted session's figures at the bank's wish. Says whether there is such a session.
@@ -103,11 +163,11 @@ pub(crate) async fn discard(hub: &Arc<Hub>, name: String) -> Result<bool, Proble
 }
 
 /// Erases the figures of each interrupted session once it, or its rerun, has a result. A session of
-/// its name that a quorum has opened since ends it too.
+/// its name that a quorum has opened since takes them over.
 pub(crate) async fn tend(hub: Arc<Hub>) {
     let finished = |view: &View| {
         let has_result = |(name, fate): &(&String, &Fate)| match fate {
-            Fate::Waiting => view.has_run(name),
+            Fate::Waiting => view.has_run(name) && view.engine.caught_up,
             Fate::Rerun(new) => view.result(new).is_some(),
             Fate::Settled => false,
         };
@@ -116,6 +176,15 @@ pub(crate) async fn tend(hub: Arc<Hub>) {
     while hub.view().fates.values().any(|fate| *fate != Fate::Settled) {
         let view = hub.view_when(Duration::MAX, |view| finished(view).is_some()).await;
         let Some(name) = finished(&view) else { continue };
+        if view.fates[&name] == Fate::Waiting
+            && let Err(problem) = resume(&hub, &name).await
+        {
+            if problem.code == Code::Unavailable {
+                tokio::time::sleep(RETRY).await;
+                continue;
+            }
+            tracing::warn!(session = name, cause = problem.message, "the saved book is not filed");
+        }
         let saved = hub.with_archive(move |hub| decide(hub, &name, Fate::Settled)).await;
         if saved.is_err() {
             return;

@@ -344,10 +344,15 @@ fn a_bank_that_upgrades_late_joins_the_night_that_it_had_approved_alone() {
     let tonight = clearing("tonight", CATALOGUE);
     consortium.approve(&tonight);
     drop(consortium.banks[0].reach("tonight", Milestone::Open));
+    consortium.banks[3].client().submit_csv("tonight", &book("acme-fx,7\n"), None).unwrap();
     upgrade_running(&mut consortium, &[3]);
+    let late = consortium.banks[3].client();
+    eventually("a receipt for its saved book", || {
+        late.submissions("tonight").is_ok_and(|all| all.iter().any(|own| own.receipt.is_some()))
+    });
     consortium.banks[0].stop();
     consortium.night(&tonight, "acme-fx,1\n");
-    assert!(consortium.banks[3].client().status().unwrap().interrupted.is_empty());
+    assert!(late.status().unwrap().interrupted.is_empty());
 }
 
 #[test]
@@ -359,8 +364,19 @@ fn an_interrupted_session_is_listed_again_once_its_rerun_is_cancelled() {
         || consortium.banks[0].client().status().unwrap().interrupted.contains(&"open".into());
     consortium.running().for_each(|bank| drop(bank.reach("again", Milestone::Open)));
     assert!(!is_listed());
+    consortium.banks[0].file("again", "acme/fx,222\n");
     consortium.running().take(3).for_each(|bank| bank.client().cancel("again").unwrap());
     eventually("its listing", is_listed);
+
+    // Alder has corrected its book since, so only the others still have their last.
+    let third =
+        SessionRequest { program: Program::Interrupted("open".into()), ..clearing("third", "") };
+    for (bank, is_filed) in consortium.banks.iter().zip([false, true]) {
+        eventually("the end of the rerun", || bank.client().approve(&third).is_ok());
+        let warning = bank.client().preview(&third).unwrap().warnings.pop().unwrap();
+        assert_eq!(warning.contains("submit its book anew"), !is_filed, "{warning}");
+        assert_eq!(bank.client().submissions("third").unwrap().len(), usize::from(is_filed));
+    }
 }
 
 #[test]
@@ -388,4 +404,32 @@ fn a_rerun_under_the_name_of_another_is_refused_and_settles_nothing() {
     alder.approve(&rerun("open")).unwrap();
     assert_eq!(code(alder.approve(&rerun("lonely"))), Code::Conflict);
     assert_eq!(alder.status().unwrap().interrupted, ["lonely", "sealed"]);
+}
+
+#[test]
+fn a_rerun_replaces_no_book_that_the_bank_has_filed_to_it() {
+    let consortium = upgrade_at_midnight("third-midnight");
+    let program = Program::Interrupted("open".into());
+    let rerun = SessionRequest { program, ..clearing("again", "") };
+    let terms = consortium.banks[1].client().approve(&rerun).unwrap().proposal;
+    let alder = consortium.banks[0].client();
+    let same = SessionRequest { program: Program::Proposed(terms), ..clearing("again", "") };
+    eventually("the others' terms", || alder.approve(&same).is_ok());
+    let mut own = book("acme/fx,222\n");
+    own.reading.unusual = true;
+    alder.submit_csv("again", &own, None).unwrap();
+    alder.approve(&rerun).unwrap();
+    assert_eq!(alder.submissions("again").unwrap().len(), 1);
+}
+
+#[test]
+fn a_bank_of_the_third_release_that_lacks_a_certificate_does_not_upgrade() {
+    let consortium = unpack("third-abandoning");
+    let unsettled = |bank: &Bank| check_upgrade(&bank.folder).unwrap().unsettled.is_some();
+    assert_eq!(
+        consortium.banks.iter().map(unsettled).collect::<Vec<_>>(),
+        [true, false, false, false]
+    );
+    let refusal = Node::start(&consortium.banks[0].folder).err().unwrap().to_string();
+    assert!(refusal.contains("no certificate of"), "{refusal}");
 }

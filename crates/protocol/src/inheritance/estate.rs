@@ -22,7 +22,7 @@ pub struct Estate {
     pub unfinished: Vec<Unfinished>,
     /// The names of the open sessions with filers that it had no result of, approved by it or not.
     pub with_filers: BTreeSet<String>,
-    /// Whether the node has an outcome, which it may have signed, and not its certificate.
+    /// Whether the node may have signed a result or an abandonment that it has no certificate of.
     pub has_uncertified_outcome: bool,
     /// The lies that the node had proven of the roster's members.
     pub accusations: Vec<Accusation>,
@@ -76,11 +76,7 @@ impl Unfinished {
         approvals: impl IntoIterator<Item = (String, Digest)>,
         mut figures: impl FnMut(&str) -> Option<Vec<i128>>,
     ) -> Vec<Self> {
-        let delivered: BTreeSet<String> = (0..)
-            .map(|sequence| Place { roster: roster.id(), sequence })
-            .map_while(|place| CERTIFICATES.get(archive, &place))
-            .map(|certificate| certificate.statement.session)
-            .collect();
+        let delivered = delivered(archive, roster);
         let open = approvals.into_iter().filter(|(name, _)| !delivered.contains(name));
         let read = |(name, digest): (String, Digest)| {
             let proposal = PROPOSALS.get(archive, &digest)?;
@@ -88,4 +84,13 @@ impl Unfinished {
         };
         open.filter_map(read).collect()
     }
+}
+
+/// The names of a roster's sessions whose certificates are in the archive.
+pub fn delivered(archive: &mut dyn Disk, roster: &Roster) -> BTreeSet<String> {
+    (0..)
+        .map(|sequence| Place { roster: roster.id(), sequence })
+        .map_while(|place| CERTIFICATES.get(archive, &place))
+        .map(|certificate| certificate.statement.session)
+        .collect()
 }

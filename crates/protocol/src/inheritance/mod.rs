@@ -15,6 +15,6 @@ mod task;
 #[cfg(test)]
 mod tests;
 
-pub use estate::{Estate, Unfinished};
+pub use estate::{Estate, Unfinished, delivered};
 pub use rules::{Heritage, Vote};
 pub(crate) use task::Heir;
