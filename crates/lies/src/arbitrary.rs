@@ -46,6 +46,11 @@ impl<'a> Arbitrary<'a> {
         let in_session = self.session().filter(|_| self.below(8) != 7);
         match in_session.and_then(|session| Some((session.id, self.motion(session)?))) {
             Some((session, motion)) => Vote::In(session, motion),
+            None if self.below(5) == 0 => {
+                let mark = avss::Mark { filed: Some((1, self.number())), key: Some(self.number()) };
+                let marks = vec![mark; self.below(2 * tidewater_protocol::MAX_MARKS)];
+                Vote::Trail(self.name(), avss::Trail { serial: self.number(), marks, last: None })
+            }
             None => match self.below(4) {
                 0 => Vote::Session(session::Vote::Approve(self.terms(), self.number())),
                 1 if self.flip() => Vote::Session(session::Vote::Shed(self.name())),
@@ -133,12 +138,6 @@ impl<'a> Arbitrary<'a> {
                 Motion::Avss(avss::Motion::Deal { purpose, seeded, header, label: header })
             }
             1 if self.below(8) == 0 => Motion::Avss(avss::Motion::Retract(dealing)),
-            1 if self.below(8) == 0 => {
-                let mark = avss::Mark { filed: Some((1, self.number())), key: Some(self.number()) };
-                let marks = vec![mark; self.below(2 * tidewater_protocol::MAX_MARKS)];
-                let trail = avss::Trail { serial: self.number(), marks, last: None };
-                Motion::Avss(avss::Motion::Trail(trail))
-            }
             1 => Motion::Avss(avss::Motion::Ack(dealing)),
             2 => {
                 let roots = (0..self.below(4)).map(|_| (self.party(), self.digest()));

@@ -18,6 +18,8 @@ pub enum Vote {
     In(SessionId, Motion),
     /// On what an upgraded roster inherits.
     Inherit(inheritance::Vote),
+    /// The author's submissions to this name so far.
+    Trail(String, avss::Trail),
 }
 
 /// A vote within a session, by the protocol whose rules count it.

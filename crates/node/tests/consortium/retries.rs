@@ -176,10 +176,14 @@ fn keys_and_versions_outlast_changes_of_roster_and_of_the_banks_own_key() {
 fn a_client_gets_no_receipt_for_a_version_that_a_lost_disk_gave_out_again() {
     let mut consortium = Consortium::found(4);
     let night = clearing("night", CATALOGUE);
-    let backup = consortium.banks[0].back_up();
+    // So that the log never hears of it.
+    consortium.banks[1..].iter_mut().for_each(Bank::stop);
     consortium.banks[0].client().approve(&night).unwrap();
     let lost = submit(&consortium.banks[0], "lost", 100).unwrap();
-    consortium.banks[0].restore(&backup);
+    consortium.banks[0].stop();
+    std::fs::remove_dir_all(consortium.banks[0].folder.data_path()).unwrap();
+    consortium.banks.iter_mut().for_each(Bank::start);
+    consortium.running().for_each(Bank::ready);
     consortium.approve(&night);
     let bank = &consortium.banks[0];
     assert_eq!(fate(bank, &submit(bank, "other", 200).unwrap()).version, lost.version);

@@ -250,6 +250,8 @@ pub struct Mark<K> {
 pub struct LastWord {
     /// Its id.
     pub id: u64,
-    /// A hash of its terms and figures, until the bank leaves those terms or the roster ends.
+    /// The first bytes of its proposal's digest.
+    pub terms: u64,
+    /// A hash of its figures, until the bank leaves those terms or the roster ends.
     pub figures: Option<u64>,
 }

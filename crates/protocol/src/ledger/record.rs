@@ -1,7 +1,7 @@
 //! What the ledger keeps beyond any one session, and lends to each session's rules.
 
 use super::Ration;
-use crate::{Id, IdMark, Limits, preprocessing::Spoilage};
+use crate::{Id, IdMark, Limits, avss::Trail, preprocessing::Spoilage};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
@@ -37,6 +37,8 @@ pub struct Record {
     pub restocks: Ration,
     /// How many inputs each party may have repaired before a seal.
     pub repairs: Ration,
+    /// What each bank has posted of its submissions to each name, for itself to read after a lost disk.
+    pub trails: BTreeMap<String, BTreeMap<Party, Trail>>,
 }
 
 impl Record {

@@ -28,6 +28,7 @@ impl Ledger {
         self.sessions.values_mut().for_each(|session| session.settle(&mut env, with_books));
         self.open_lots(committee, limits);
         self.settle_membership(committee);
+        self.drop_trails(committee.all());
         rejected
     }
 
@@ -45,13 +46,16 @@ impl Ledger {
         *allowance = allowance.checked_sub(1).ok_or(Rejected::Rationed)?;
         let vote = Vote::decode(vote).ok_or(Rejected::Undecodable)?;
         // These look at what every party has approved.
-        if !matches!(vote, Vote::In(..)) {
+        let is_renewed =
+            matches!(&vote, Vote::Trail(name, _) if self.trail(name, author).is_some());
+        if !matches!(vote, Vote::In(..)) && !is_renewed {
             *allowance = allowance.saturating_sub(committee.n);
         }
         match vote {
             Vote::Session(vote) => self.apply_session(committee, limits, author, vote),
             Vote::Membership(vote) => self.apply_membership(author, vote),
             Vote::Inherit(vote) => self.heritage.apply(roster, author, vote),
+            Vote::Trail(name, trail) => self.post_trail(author, name, trail),
             Vote::In(id, motion) => {
                 let session = self.sessions.get_mut(&id).ok_or(Rejected::NoSession)?;
                 let mut env = Env { committee, limits, record: &mut self.record };

@@ -3,7 +3,6 @@
 use super::{Closing, Stances};
 use crate::{
     BlobId, Cutoff, DealingId, SessionId,
-    avss::Trail,
     filers::FilerTerms,
     ledger::{Avss, Blob, Dealing, Filers, Online, Preprocessing, Record},
 };
@@ -49,8 +48,6 @@ pub struct Session {
     pub context: Digest,
     /// Each bank's inputs.
     pub filings: BTreeMap<Party, Filing>,
-    /// What each bank has posted of its submissions, for itself to read after a lost disk.
-    pub trails: BTreeMap<Party, Trail>,
     /// Its cut-off, and the votes on that.
     pub closing: Closing,
     /// With `parked` and `abandoned`, how a snapshot encodes its [`SessionPhase`].
@@ -114,7 +111,6 @@ impl Session {
             closing: Closing::new(terms.cutoff),
             terms,
             filings: BTreeMap::new(),
-            trails: BTreeMap::new(),
             sequence: None,
             avss: Avss::default(),
             blobs: BTreeMap::new(),

@@ -86,6 +86,31 @@ fn a_backups_draft_does_not_become_the_last_word() -> Outcome {
 }
 
 #[test]
+fn no_restore_or_retry_undoes_a_correction_that_waits_for_its_night_to_open() -> Outcome {
+    for loss in [Loss::Old, Loss::Empty] {
+        let mut scenario = Scenario { corrupt: set([BANK]), ..long_night(4, SUMS, 900) };
+        scenario.nights[0].banks[..BANK].iter_mut().for_each(|it| it.approves = Some(seconds(200)));
+        scenario.nights[0].banks[BANK].books.clear();
+        let mut world = World::new(scenario);
+        world.run_for(seconds(20))?;
+        submit(&mut world, "draft", 1).unwrap();
+        world.play([Step::Wait(seconds(5)), Step::Backup(BANK)])?;
+        submit(&mut world, "final", 2).unwrap();
+        world.run_for(seconds(5))?;
+        come_back(&mut world, loss)?;
+        assert!(world.session(0).is_none());
+        let retried = submit(&mut world, "draft", 1);
+        assert!(matches!(retried, Ok(Reply::Submitted(1)) | Err(Refusal::Conflict(_))));
+        world.run_for(seconds(250))?;
+        assert_eq!(inputs(&world), [None, None]);
+        assert_eq!(file(&mut world, "final", 2)?, 3);
+        world.run_until(|world| world.session(0).is_none_or(|it| it.is_sealed()))?;
+        assert!(world.ledger().record.trails.is_empty());
+    }
+    Ok(())
+}
+
+#[test]
 fn many_repeats_push_no_submission_out_of_the_log() -> Outcome {
     let mut world = filed()?;
     file(&mut world, "draft", 1)?;
@@ -94,7 +119,7 @@ fn many_repeats_push_no_submission_out_of_the_log() -> Outcome {
         assert_eq!(submit(&mut world, &repeat.to_string(), 2), Ok(Reply::Submitted(last)));
     }
     world.run_for(seconds(10))?;
-    assert_eq!(world.session(0).unwrap().trails[&BANK].marks.len(), MAX_MARKS);
+    assert_eq!(world.ledger().trail(&Scenario::name(0), BANK).unwrap().marks.len(), MAX_MARKS);
     come_back(&mut world, Loss::Empty)?;
     assert_conflict(submit(&mut world, "draft", 1), "a later submission");
     Ok(())

@@ -58,12 +58,14 @@ impl Desk {
 
     pub(super) fn follow_books(&mut self, cx: &mut Cx, results: &Results) {
         self.filings.values_mut().for_each(|filings| filings.advance(cx, results));
+        // A restored node may not approve a session again before the roster ends.
+        for (name, trails) in &cx.ledger.record.trails {
+            if cx.thorough && trails.contains_key(&cx.me) && !self.filings.contains_key(name) {
+                Filings::load(cx.disk, name).learn(cx);
+            }
+        }
         for session in cx.ledger.sessions.values().filter(|session| !session.is_sealed()) {
             let filings = self.filings.get(&session.terms.name);
-            // A restored node may not approve the session again before the roster ends.
-            if filings.is_none() && cx.thorough && session.trails.contains_key(&cx.me) {
-                Filings::load(cx.disk, &session.terms.name).learn(cx);
-            }
             // Only a lost disk leaves an input that nobody is dealing. Those that acked it would lack
             // it until the seal, or else it would complete after the bank was told that another counts.
             if let Some(pending) = session.pending_of(cx.me)

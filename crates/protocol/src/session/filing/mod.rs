@@ -11,7 +11,8 @@ use super::{
 };
 use crate::{
     Acceptance, Label, MAX_SUBMISSIONS, Origin, Posting, Purpose, Receipt, Refusal, Submission,
-    avss::{self, LastWord, Trail},
+    Vote,
+    avss::{LastWord, Trail},
     ledger::{Dealing, Session},
     runtime::context::Cx,
 };
@@ -247,7 +248,7 @@ impl Filings {
 
     /// Takes in what the ledger's trail has and this disk lacks.
     pub fn learn(&mut self, cx: &mut Cx) {
-        let logged = cx.ledger.session_named(&self.name).and_then(|it| it.trails.get(&cx.me));
+        let logged = cx.ledger.trail(&self.name, cx.me);
         let Some(logged) = logged.filter(|logged| logged.serial != self.learnt) else { return };
         self.learnt = logged.serial;
         if self.for_log(cx) == logged {
@@ -266,22 +267,18 @@ impl Filings {
 
     /// The desk takes its turn before the dealer, so a submission is in the log before its dealing.
     fn post_trail(&mut self, cx: &mut Cx) {
-        let session = cx.ledger.session_named(&self.name).filter(|session| !session.is_sealed());
-        let Some(session) = session else { return };
-        let posted = session.trails.get(&cx.me).map_or(0, |posted| posted.serial);
-        let own = self.for_log(cx);
-        if own.serial > posted {
-            cx.motion(session, avss::Motion::Trail(own.clone()));
+        let posted = cx.ledger.trail(&self.name, cx.me).map_or(0, |posted| posted.serial);
+        if self.for_log(cx).serial > posted && cx.ledger.takes_trail(&self.name, cx.me) {
+            let trail = self.for_log(cx).clone();
+            cx.vote(Vote::Trail(self.name.clone(), trail));
         }
     }
 
     /// A backup's figures must not pass for the bank's newest, as in a rerun after an upgrade.
     fn erase_outdated_figures(&self, cx: &mut Cx) {
-        let Some(session) = cx.ledger.session_named(&self.name).filter(|_| !self.fresh) else {
-            return;
-        };
-        let accepted = session.accepted_of(cx.me).map(|input| input.digest);
-        let is_outdated = self.newest().is_none() || self.is_superseded(accepted);
+        let session = cx.ledger.session_named(&self.name);
+        let accepted = session.and_then(|it| it.accepted_of(cx.me)).map(|input| input.digest);
+        let is_outdated = !self.fresh && (self.newest().is_none() || self.is_superseded(accepted));
         let is_late = self.saved.entries.last().is_some_and(|it| it.state == SubmissionState::Late);
         if cx.thorough && is_outdated && !is_late && FIGURES.contains(cx.disk, &self.key()) {
             self.erase_figures(cx.disk);
@@ -314,9 +311,9 @@ impl Filings {
             state: SubmissionState::Dealing,
         };
         let id = entry.id();
-        let figures = Some(Hasher::new(cx, &self.name).figures(id, proposal, &values));
+        let figures = Some(Hasher::new(cx, &self.name).figures(id, &values));
         self.saved.trail.mark(Some((version, id)), key.as_deref());
-        self.saved.trail.set_last(LastWord { id, figures });
+        self.saved.trail.set_last(LastWord { id, terms: short(proposal), figures });
         self.saved.entries.push(entry);
         let seed = cx.fresh("tidewater 1 submission", &(proposal, version, &values));
         FIGURES.put(cx.disk, &self.key(), &Figures { seed, values });

@@ -1,6 +1,9 @@
 //! Whether a request is a new book, or repeats one, or comes after a later one.
 
-use super::{Filings, Offer, SavedSubmission, SubmissionState, trail::Hasher};
+use super::{
+    Filings, Offer, SavedSubmission, SubmissionState,
+    trail::{Hasher, short},
+};
 use crate::{MAX_KEYS, Refusal, avss::Mark, runtime::context::Cx};
 use tidewater_base::Digest;
 
@@ -59,13 +62,11 @@ impl Filings {
         if let Some(last) = self.saved.trail.last().filter(|last| last.id == id)
             && self.standing(cx).is_none()
         {
-            let hash =
-                Hasher::new(cx, &self.name).figures(id, offer.origin.proposal, &offer.figures);
-            if last.figures.is_some_and(|figures| figures != hash) {
+            let has_terms = last.terms == short(offer.origin.proposal);
+            let hash = Hasher::new(cx, &self.name).figures(id, &offer.figures);
+            if has_terms && last.figures.is_some_and(|figures| figures != hash) {
                 return Err(other_figures());
             }
-            let has_terms = last.figures.is_some()
-                || self.entry(id).is_some_and(|entry| entry.proposal == offer.origin.proposal);
             if offer.origin.is_bare && !has_terms {
                 return Err(Refusal::Conflict(
                     "this key's figures were in the order of other terms; put them in the order of \

@@ -51,8 +51,8 @@ impl Hasher {
     }
 
     /// It covers the id, so that equal books have unequal hashes.
-    pub fn figures(self, id: u64, proposal: Digest, figures: &[i128]) -> u64 {
-        short(Digest::of("tidewater 1 trail's figures", &(self.0, id, proposal, figures)))
+    pub fn figures(self, id: u64, figures: &[i128]) -> u64 {
+        short(Digest::of("tidewater 1 trail's figures", &(self.0, id, figures)))
     }
 }
 
