@@ -130,7 +130,8 @@ fn a_quorum_abandons_a_session_that_cannot_finish_and_the_next_one_runs() -> Out
     world.run_until(|world| reason(world, 2, 0).is_some())?;
     let (why, waiting_for) = reason(&world, 2, 0).unwrap();
     assert!(why.contains("voted to abandon") && waiting_for == [2, 3]);
-    world.play([Step::Crash(set([0])), Step::Restart(set([0]))])?;
+    // The next night is promised to count party 0 only if that is back when the night begins.
+    world.play([Step::Crash(set([0])), Step::Restart(set([0])), Step::Joined(0)])?;
     abandon(&mut world, 2, false).unwrap();
     world.finish()?;
     assert!((0..4).all(|party| is_abandoned(&mut world, party)));
