@@ -6,4 +6,4 @@
 - **Fix.** A parked session asks for a book only once the log names it.
 - **Test.** `a_parked_session_asks_for_no_book_until_the_log_names_it`.
 - **Cost.** A book for a parked night gets its receipt a round trip later.
-- **Left.** Such nights still stay until a quorum cancels them, and each turn looks at every one.
+- **Left.** Such nights still stay until a quorum cancels them, and each turn looks at every one. With 400, the same night took 3.8 s in place of 0.9, on a loaded machine.

@@ -4,7 +4,7 @@ use super::{
     context::{Cx, Timer},
     waits::Wait,
 };
-use crate::{AttemptId, Cutoff, Lack, Missing, ledger::Session, online, preprocessing};
+use crate::{AttemptId, Cutoff, Lack, Missing, avss::Slot, ledger::Session, online, preprocessing};
 use std::time::Duration;
 use tidewater_base::PartySet;
 
@@ -155,7 +155,13 @@ impl StallWatch {
         }
         let is_stranded = if losses.lots.is_subset(cx.io.reachable) {
             self.stranded = Timer::default();
-            cx.after(&mut self.overdue, cx.wait(Wait::Overdue))
+            // Many parts may travel side by side, and all end late. This party's own link is the
+            // one whose rate no dealer can understate.
+            let lots = session.preprocessing.lots.keys();
+            let shapes = lots.map(|lot| session.shape(cx.me, Slot::Lot(*lot).purpose()));
+            let each: usize = shapes.map(|shape| shape.delta_len(cx.committee)).sum();
+            let transfer = cx.links.time_for(each.saturating_mul(losses.lots.len()));
+            cx.after(&mut self.overdue, cx.wait(Wait::Overdue) + transfer)
         } else {
             cx.after(&mut self.stranded, cx.wait(Wait::Stranded))
         };

@@ -28,7 +28,7 @@ fn shares_that_keep_arriving_for_minutes_cost_no_stock() -> Outcome {
         900,
     ));
     world.run_for(seconds(100))?;
-    world.play([Step::Throttle(everyone(4), 2000)])?;
+    world.play([Step::Throttle(everyone(4), 1000)])?;
     world.play(replace(1, Loss::Empty))?;
     world.play([Step::Joined(1)])?;
     let back = world.now();
