@@ -1,0 +1,41 @@
+import ctypes
+import fcntl
+import os
+import socket
+import struct
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from consortium import Consortium
+
+CLONE_NEWNET = 0x4000_0000
+SIOCSIFFLAGS = 0x8914
+IFF_UP = 1
+
+
+@pytest.fixture
+def consortium() -> Iterator[Consortium]:
+    with tempfile.TemporaryDirectory(prefix="tidewater-") as root:
+        consortium = Consortium(Path(root))
+        yield consortium
+        for node in consortium.nodes:
+            node.kill()
+            if node.log.exists():
+                print(f"== {node.log.name}", *node.log.read_text().splitlines()[-20:], sep="\n")
+
+
+@pytest.fixture
+def own_network() -> Iterator[None]:
+    """A loopback device for this test alone, since recorded rosters have fixed ports."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    with Path("/proc/thread-self/ns/net").open("rb") as shared:
+        if libc.unshare(CLONE_NEWNET):
+            pytest.skip(f"a network namespace needs root: {os.strerror(ctypes.get_errno())}")
+        try:
+            with socket.socket() as control:
+                fcntl.ioctl(control, SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP))
+            yield
+        finally:
+            assert libc.setns(shared.fileno(), CLONE_NEWNET) == 0

@@ -1,0 +1,203 @@
+"""Real nodes on loopback, run by the `tidewater` binary on PATH."""
+
+import json
+import os
+import re
+import shutil
+import socket
+import subprocess
+import tarfile
+import time
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+Done = subprocess.CompletedProcess[str]
+
+BANKS = ["alder", "birch", "cedar", "dogwood"]
+CATALOGUE = "cell,group,limit\nacme/fx,acme,1000.00\nzen/fx,zen,250.00\n"
+RECORDED = Path(__file__).parent.parent / "golden" / "folders"
+UNAVAILABLE = 3
+"""The exit status that means "try again"."""
+PATIENCE = 180
+"""Seconds for a step that is not in question."""
+
+
+def each(function: Callable[["Node"], T], nodes: Sequence["Node"]) -> list[T]:
+    with ThreadPoolExecutor(len(nodes)) as pool:
+        return list(pool.map(function, nodes))
+
+
+def soon(condition: Callable[[], object], seconds: float, step: float = 0.2) -> bool:
+    """Whether `condition` comes to hold within that time."""
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(step)
+    return True
+
+
+class Node:
+    """A bank's folder, and the process that serves it."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.card = folder / "card.json"
+        self.log = folder.with_suffix(".log")
+        self.process: subprocess.Popen[bytes] | None = None
+
+    def command(self, *arguments: object) -> list[str]:
+        return ["tidewater", "--folder", str(self.folder), *map(str, arguments)]
+
+    def run(self, *arguments: object) -> Done:
+        return subprocess.run(
+            self.command(*arguments),
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            timeout=PATIENCE,
+        )
+
+    def answer(self, *arguments: object) -> Done:
+        """Runs a command, and again while the node is unavailable."""
+        deadline = time.monotonic() + PATIENCE
+        while (done := self.run(*arguments)).returncode == UNAVAILABLE:
+            assert time.monotonic() < deadline, done
+            time.sleep(0.3)
+        return done
+
+    def ok(self, *arguments: object) -> str:
+        done = self.answer(*arguments)
+        assert done.returncode == 0, done
+        return done.stdout
+
+    def json(self, *arguments: object) -> Any:
+        return json.loads(self.ok("--json", *arguments).splitlines()[-1])
+
+    def configure(self, **settings: str) -> None:
+        """Sets top-level keys of `node.toml` to these TOML values."""
+        path = self.folder / "node.toml"
+        text = path.read_text()
+        for key, value in settings.items():
+            text = f"{key} = {value}\n" + re.sub(rf"(?m)^{key} = .*\n", "", text)
+        path.write_text(text)
+
+    def start(self) -> None:
+        with self.log.open("a") as log:
+            self.process = subprocess.Popen(self.command("node"), stdout=log, stderr=log)
+
+    def ready(self) -> None:
+        self.ok("status", "--wait", "--timeout", 30)
+
+    def kill(self) -> None:
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+            self.process = None
+
+    def lose_disk(self) -> None:
+        self.kill()
+        shutil.rmtree(self.folder / "data")
+        self.start()
+        self.ready()
+
+
+class Consortium:
+    """The nodes under one folder."""
+
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self.nodes: list[Node] = []
+        # An address for each process, so that none takes the port of another's stopped node.
+        self.host = socket.inet_ntoa((0x7F40_0000 + os.getpid()).to_bytes(4, "big"))
+        self.ports = iter(range(8200, 9000))
+        self.clearing = ["--catalogue", self.write("catalogue.csv", CATALOGUE)]
+
+    def write(self, name: str, text: str) -> Path:
+        path = self.root / name
+        path.write_text(text)
+        return path
+
+    def book(self, amount: str) -> Path:
+        return self.write(f"book-{amount}.csv", f"cell,amount\nacme/fx,{amount}\n")
+
+    def free_address(self) -> str:
+        """One that is free for both UDP and TCP."""
+        for port in self.ports:
+            with socket.socket(type=socket.SOCK_DGRAM) as udp, socket.socket() as tcp:
+                try:
+                    udp.bind((self.host, port))
+                    tcp.bind((self.host, port))
+                except OSError:
+                    continue
+                return f"{self.host}:{port}"
+        raise OSError("no port is free")
+
+    def adopt(self, folder: str) -> Node:
+        self.nodes.append(Node(self.root / folder))
+        return self.nodes[-1]
+
+    def add(self, name: str, folder: str | None = None) -> Node:
+        node, at = self.adopt(folder or name), self.free_address()
+        node.ok("init", "--name", name, "--address", at, "--listen", at, "--api", at)
+        node.configure(compute_threads="2")
+        return node
+
+    def found(self) -> list[Node]:
+        nodes = [self.add(name) for name in BANKS]
+        path = self.root / "roster.json"
+        nodes[0].ok("roster", "new", "--name", "test", "--out", path, *(n.card for n in nodes))
+        for node in nodes:
+            node.ok("join", *named(node, path))
+        start(nodes)
+        return nodes
+
+    def unpack(self, case: str) -> list[Node]:
+        """Folders that an earlier release wrote. Their nodes need the `own_network` fixture."""
+        with tarfile.open(RECORDED / f"{case}.tar.xz") as tar:
+            tar.extraction_filter = getattr(tarfile, "fully_trusted_filter", None)
+            tar.extractall(self.root)
+        return [self.adopt(name) for name in BANKS]
+
+    def propose(self, proposer: Node, *change: object) -> list[object]:
+        """The next roster, as arguments of `roster approve` and `join`."""
+        path = self.root / "next-roster.json"
+        proposer.ok("roster", "change", *change, "--out", path)
+        return named(proposer, path)
+
+    def open(self, name: str, nodes: Sequence[Node], job: Iterable[object] = ()) -> None:
+        terms = list(job) or self.clearing
+        each(lambda node: node.ok("approve", name, *terms, "--yes"), nodes)
+
+    def file(self, name: str, nodes: Sequence[Node], book: Path | None = None) -> None:
+        path = book or self.book("300.00")
+        each(lambda node: node.ok("submit", name, path), nodes)
+
+    def finish(self, name: str, nodes: Sequence[Node]) -> None:
+        each(lambda node: node.answer("cutoff", name), nodes)
+        each(lambda node: node.ok("result", name, "--wait"), nodes)
+
+    def night(self, name: str, nodes: Sequence[Node]) -> None:
+        self.open(name, nodes)
+        self.file(name, nodes)
+        self.finish(name, nodes)
+
+
+def named(node: Node, roster: Path) -> list[object]:
+    return [roster, "--fingerprint", node.ok("roster", "fingerprint", roster).strip()]
+
+
+def start(nodes: Sequence[Node]) -> None:
+    for node in nodes:
+        node.start()
+    each(Node.ready, nodes)
+
+
+def switch(roster: Sequence[object], voters: Sequence[Node], members: Sequence[Node]) -> None:
+    """The voters approve a roster, and these members of it come to serve it."""
+    each(lambda node: node.ok("roster", "approve", *roster), voters)
+    each(lambda node: node.ok("roster", "wait", roster[0]), members)
+    each(Node.ready, members)
