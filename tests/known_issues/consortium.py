@@ -98,11 +98,17 @@ class Node:
             self.process.wait()
             self.process = None
 
+    def back_up(self) -> None:
+        """Stops the node, and copies `data/`."""
+        self.kill()
+        shutil.copytree(self.folder / "data", self.folder.with_suffix(".backup"))
+
     def lose_disk(self) -> None:
+        """Stops the node. `data/` is then its backup, or else gone."""
         self.kill()
         shutil.rmtree(self.folder / "data")
-        self.start()
-        self.ready()
+        if (backup := self.folder.with_suffix(".backup")).exists():
+            shutil.copytree(backup, self.folder / "data")
 
 
 class Consortium:
@@ -164,9 +170,20 @@ class Consortium:
 
     def propose(self, proposer: Node, *change: object) -> list[object]:
         """The next roster, as arguments of `roster approve` and `join`."""
-        path = self.root / "next-roster.json"
+        path = self.root / f"roster-after-{proposer.json('status')['roster']}.json"
         proposer.ok("roster", "change", *change, "--out", path)
         return named(proposer, path)
+
+    def replace(self, leaver: Node, name: str, running: Sequence[Node]) -> list[Node]:
+        """A change of roster, in which a newcomer takes that place. Gives the running members."""
+        newcomer = self.add(name)
+        members = [*(node for node in running if node is not leaver), newcomer]
+        change = ["--remove", leaver.folder.name, "--add", newcomer.card]
+        roster = self.propose(members[0], *change)
+        newcomer.ok("join", *roster)
+        newcomer.start()
+        switch(roster, running, members)
+        return members
 
     def open(self, name: str, nodes: Sequence[Node], job: Iterable[object] = ()) -> None:
         terms = list(job) or self.clearing

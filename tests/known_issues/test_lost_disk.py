@@ -1,6 +1,6 @@
 """What a bank lacks after it has lost `data/`."""
 
-from consortium import Consortium
+from consortium import Consortium, start
 from expected import expect, known_issue
 
 
@@ -11,6 +11,7 @@ def test_a_receipt_outlasts_a_lost_disk(consortium: Consortium) -> None:
     alder.ok("receipt", "monday")
 
     alder.lose_disk()
+    start([alder])
     alder.ok("result", "monday", "--wait")
     receipt = alder.answer("receipt", "monday")
     expect(receipt.returncode == 0, receipt.stderr)
@@ -25,6 +26,7 @@ def test_a_slip_of_units_is_refused_after_a_lost_disk(consortium: Consortium) ->
     assert "as large" in alder.answer("submit", "tuesday", slip).stderr
 
     alder.lose_disk()
+    start([alder])
     alder.ok("result", "monday", "--wait")
     consortium.open("tuesday", [alder])
     filed = alder.answer("submit", "tuesday", slip)

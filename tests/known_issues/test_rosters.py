@@ -1,7 +1,7 @@
 """Changes of roster."""
 
-from consortium import Consortium, Node, each, soon, switch
-from expected import expect, known_issue
+from consortium import Consortium, Node, each, soon, start
+from expected import expect, known_issue, racing
 
 
 @known_issue("a change waits for every night with a receipt, also one that opened later")
@@ -28,11 +28,7 @@ def test_a_bank_that_was_removed_while_away_gets_its_last_result(consortium: Con
     consortium.file("monday", nodes)
     dogwood.kill()
     consortium.finish("monday", stayers)
-    elm = consortium.add("elm")
-    roster = consortium.propose(stayers[0], "--remove", "dogwood", "--add", elm.card)
-    elm.ok("join", *roster)
-    elm.start()
-    switch(roster, stayers, [*stayers, elm])
+    consortium.replace(dogwood, "elm", stayers)
 
     dogwood.start()
     dogwood.ok("status")
@@ -56,18 +52,58 @@ def test_an_old_result_that_only_a_dead_member_has_holds_no_newer_one_back(
     each(lambda node: node.ok("roster", "approve", *roster), nodes[1:])
     assert soon(lambda: "handover certified" in cedar.log.read_text(), 120, step=0.002)
     cedar.kill()
-    history = consortium.root / "history.json"
-    soon(lambda: birch.json("status")["handover"]["stage"] == "left", 30)
-    birch.ok("roster", "history", "--out", history)
-    alder.start()
-    if not soon(lambda: alder.json("status")["roster"] == roster[-1], 10):
-        alder.ok("roster", "follow", history)
-    each(Node.kill, [birch, dogwood])
 
-    live = [alder, new_birch, elm]
-    consortium.open("tuesday", live)
-    consortium.file("tuesday", live)
-    each(lambda node: node.answer("cutoff", "tuesday"), live)
-    elm.ok("result", "tuesday", "--wait")
+    with racing():
+        history = consortium.root / "history.json"
+        soon(lambda: birch.json("status")["handover"]["stage"] == "left", 30)
+        birch.ok("roster", "history", "--out", history)
+        alder.start()
+        if not soon(lambda: alder.json("status")["roster"] == roster[-1], 10):
+            alder.ok("roster", "follow", history)
+        each(Node.kill, [birch, dogwood])
+
+        live = [alder, new_birch, elm]
+        consortium.open("tuesday", live)
+        consortium.file("tuesday", live)
+        each(lambda node: node.answer("cutoff", "tuesday"), live)
+        elm.ok("result", "tuesday", "--wait")
     result = alder.run("result", "tuesday", "--wait", "--timeout", 100)
     expect(result.returncode == 0, result.stderr)
+
+
+@known_issue("no change waits for absentees, and newcomers get no old results", race=True)
+def test_results_keep_their_order_for_a_bank_that_missed_two_changes(
+    consortium: Consortium,
+) -> None:
+    alder, birch, cedar, dogwood = nodes = consortium.found()
+    consortium.open("first", nodes)
+    consortium.file("first", nodes)
+    alder.kill()
+    consortium.finish("first", nodes[1:])
+    _, elm, fir = consortium.replace(cedar, "fir", consortium.replace(dogwood, "elm", nodes[1:]))
+    history = consortium.root / "history.json"
+    birch.ok("roster", "history", "--out", history)
+    each(Node.kill, [birch, cedar, dogwood])
+
+    def delivered() -> list[str]:
+        return [result["name"] for result in alder.json("results")]
+
+    alder.start()
+    alder.ok("roster", "follow", history)
+    live = [alder, elm, fir]
+    consortium.open("second", live)
+    consortium.file("second", live)
+    each(lambda node: node.answer("cutoff", "second"), live)
+    soon(lambda: "second" in delivered(), 100)
+    start([birch])
+    assert soon(lambda: len(delivered()) == 2, 120)
+    expect(delivered() == ["first", "second"], f"it lists {delivered()}")
+
+
+@known_issue("`doctor` stops at the missing card")
+def test_a_leavers_folder_is_sound(consortium: Consortium) -> None:
+    *_, dogwood = nodes = consortium.found()
+    consortium.replace(dogwood, "elm", nodes)
+    assert soon(lambda: (dogwood.json("status")["handover"] or {}).get("stage") == "left", 120)
+    findings = dogwood.run("doctor").stdout
+    expect("no card in it matches" not in findings, findings)

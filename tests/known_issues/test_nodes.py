@@ -1,0 +1,47 @@
+"""One node's own troubles."""
+
+import shutil
+import signal
+import subprocess
+import time
+
+from consortium import Consortium, soon
+from expected import expect, known_issue, racing
+
+
+@known_issue("only polls are cut short")
+def test_submit_keeps_its_timeout_when_the_node_hangs(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    assert alder.process
+    alder.process.send_signal(signal.SIGSTOP)
+    submit = alder.command("submit", "monday", consortium.book("1.00"), "--timeout", 3)
+    with subprocess.Popen(submit) as job:
+        ended = soon(lambda: job.poll() is not None, 40)
+        job.kill()
+    expect(ended, "a timeout of 3 s has not ended the command after 40 s")
+
+
+@known_issue("the first node of the roster's last member is never displaced", race=True)
+def test_both_nodes_with_one_key_are_told(consortium: Consortium) -> None:
+    dogwood = consortium.found()[-1]
+    twin = consortium.adopt("twin")
+    shutil.copytree(dogwood.folder, twin.folder, ignore=shutil.ignore_patterns("data", "api.sock"))
+    address = f'"{consortium.free_address()}"'
+    twin.configure(listen=address, api=address)
+    twin.start()
+    with racing():
+        assert soon(lambda: twin.json("status")["twin_seen_by"], 90)
+    expect(soon(lambda: dogwood.json("status")["twin_seen_by"], 20), "only the twin is told")
+
+
+@known_issue("nothing limits the nights that one bank's books keep open")
+def test_one_bank_cannot_keep_any_number_of_nights_open(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    nights = [f"holiday-{number}" for number in range(200)]
+    for night in nights:
+        cutoff = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 30))
+        consortium.open(night, nodes, [*consortium.clearing, "--cutoff", cutoff])
+        alder.answer("submit", night, consortium.book("1.00"))
+    capped = soon(lambda: len(birch.json("status")["sessions"]) < len(nights), 45)
+    expect(capped, "200 nights with one book each are past their cut-offs, and all are open")
