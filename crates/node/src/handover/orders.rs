@@ -79,6 +79,14 @@ fn examine(
         stays: hub.folder.identity_in(roster.clone()).map_err(Problem::invalid)?.is_some(),
         sessions: Vec::new(),
     };
+    // The others count this bank among those that stay, and a node in a new folder brings nothing.
+    let bank = hub.view().service()?.bank().to_owned();
+    if next.succession.is_none() && !change.stays && change.changed.contains(&bank) {
+        return Err(Problem::invalid(
+            "the new card with this bank's name has a key that is not in this folder. If the bank \
+             moves to a new folder, the other members approve that without it; move one at a time",
+        ));
+    }
     Ok((roster, change))
 }
 

@@ -140,10 +140,12 @@ async fn resume(hub: &Arc<Hub>, name: &str) -> Result<(), Problem> {
         move |disk: &mut dyn Disk| (PROPOSALS.get(disk, &name_digest(&old)), figures(disk, &old));
     let (proposal, figures) = hub.with_archive(|hub| hub.archive.transact(read)).await?;
     let Some((proposal, session)) = proposal.zip(view.session(name)) else { return Ok(()) };
-    if session.proposal != proposal.digest() {
+    let roster = &view.service()?.identity.roster;
+    // Under a later roster, a quorum of newcomers may have opened a name that had run before.
+    if session.proposal != proposal.digest() || !roster.is_upgrade() {
         return Ok(());
     }
-    let roster = view.service()?.identity.roster.id();
+    let roster = roster.id();
     let origin =
         Origin { roster, proposal: session.proposal, arrival: Default::default(), is_bare: false };
     proposals::approve_for_order(hub, proposal).await?;

@@ -356,6 +356,19 @@ fn no_roster_is_approved_that_one_fault_could_strand() {
 }
 
 #[test]
+fn a_node_whose_bank_moves_to_a_new_folder_does_not_vote_as_one_that_stays() {
+    let consortium = Consortium::found(4);
+    let elsewhere = tempfile::tempdir().unwrap();
+    let mut cards = consortium.roster.cards().to_vec();
+    cards[1] = Bank::create(&elsewhere, "bank-001").folder.card().unwrap();
+    let next = term(&consortium.successor(cards));
+    let refused = refusal(consortium.banks[1].client().hand_over(&next));
+    assert!(refused.message.contains("not in this folder"), "{refused:?}");
+    assert_eq!(stage(&consortium.banks[1]), None);
+    consortium.banks[0].client().hand_over(&next).unwrap();
+}
+
+#[test]
 fn a_founded_roster_is_not_handed_over_to_while_its_quorum_is_stopped() {
     let mut consortium = Consortium::found(4);
     consortium.approve(&clearing("open", CATALOGUE));

@@ -433,3 +433,24 @@ fn a_bank_of_the_third_release_that_lacks_a_certificate_does_not_upgrade() {
     let refusal = Node::start(&consortium.banks[0].folder).err().unwrap().to_string();
     assert!(refusal.contains("no certificate of"), "{refusal}");
 }
+
+#[test]
+fn a_later_roster_that_opens_an_interrupted_name_gets_no_saved_book() {
+    let mut consortium = Consortium::found(4);
+    let night = clearing("year-end", CATALOGUE);
+    consortium.banks[0].client().approve(&night).unwrap();
+    consortium.banks[0].client().submit_csv("year-end", &book("acme-fx,7\n"), None).unwrap();
+    upgrade_running(&mut consortium, &[0, 1, 2, 3]);
+    consortium.roster = consortium.banks[0].folder.roster().unwrap();
+    consortium.rotate(1);
+    for bank in &consortium.banks[1..] {
+        bank.ready();
+        bank.client().approve(&night).unwrap();
+    }
+    consortium.banks[1..].iter().for_each(|bank| drop(bank.file("year-end", "acme-fx,1\n")));
+    let first = consortium.banks[0].client();
+    eventually("it sees the night", || first.status().unwrap().interrupted.is_empty());
+    consortium.banks[1..].iter().for_each(|bank| bank.client().cut_off("year-end").unwrap());
+    consortium.banks[0].reach("year-end", Milestone::Delivered);
+    assert!(consortium.banks[0].table("year-end", "cells").contains("acme-fx,0,3.00,"));
+}

@@ -61,7 +61,7 @@ impl Ledger {
         while self.has_place(committee)
             && self.successor.is_none()
             && let Some((terms, _)) = self.approvals.iter().find(|(terms, by)| {
-                by.len() >= committee.quorum() && !self.postpones(committee, terms.cutoff)
+                by.len() >= committee.quorum() && !self.postpones(committee, terms)
             })
         {
             let session = Session::new(roster, &mut self.record, terms.clone());

@@ -65,7 +65,7 @@ impl Outlook<'_> {
                 self.committee.all() - approvers,
                 times.due,
             )
-        } else if self.ledger.postpones(self.committee, terms.cutoff) {
+        } else if self.ledger.postpones(self.committee, terms) {
             (
                 "it opens after the change of roster, which waits for earlier sessions",
                 nobody,

@@ -275,6 +275,26 @@ fn overlapping_nights_do_not_put_a_handover_off() {
 }
 
 #[test]
+fn a_night_with_filers_opens_in_time_although_a_handover_waits() {
+    let mut bench = handing_over(5);
+    let filers = Some(crate::filers::FilerTerms {
+        seats: 1,
+        sections: Vec::new(),
+        totals: Vec::new(),
+        method: Default::default(),
+    });
+    let plain = bench.session().terms.clone();
+    let terms = Terms {
+        name: "market".into(),
+        cutoff: Cutoff::At(13),
+        filers: filers.map(Box::new),
+        ..plain
+    };
+    bench.commit((0..5).map(|author| (author, Vote::Approve(terms.clone(), 0).into())));
+    assert!(is_open(&bench, "market") && !is_open(&bench, "later"));
+}
+
+#[test]
 fn no_night_waits_for_a_handover_that_has_no_end_in_sight() {
     let mut bench = handing_over(1);
     cast_in(&mut bench, "timed", 0..5, Motion::Seal(NOON));
