@@ -54,6 +54,19 @@ fn entries_within_the_bound_cannot_add_up_past_it() {
     night.assert_exact(Disclosure::Cells, &outcome);
 }
 
+/// A known issue: the proof bounds each entry and each sum, but not the sum of the absolute values.
+#[test]
+#[should_panic(expected = "a gross of twice the bound counts")]
+fn entries_that_cancel_cannot_pass_the_gross_bound_together() {
+    let plan =
+        plan(job("axis k = 2  input x[k]: integer gross 1000  output total: integer = sum(x)"), 2);
+    let books: Books = vec![Some(vec![1, 2]), Some(vec![1000, -1000])];
+    let outcome = run(&plan, &books, &Setup::default()).outcome;
+    assert_eq!(outcome.statuses[0], Status::Counted);
+    let is_caught = outcome.statuses[1] == Status::OutOfRange;
+    assert!(is_caught, "a gross of twice the bound counts");
+}
+
 #[test]
 fn a_small_gross_is_bounded_too() {
     let plan = plan(
