@@ -174,3 +174,168 @@ A model made each of these by reading code that it had not written. None is an a
 | [night](night.md) | The default night on 100 machines, change by change, beside its floors | [Performance](../docs/performance.md) has the current figures |
 | [first-release](first-release.md) | The first release's figures | A record |
 | [peers](peers.md) | Side by side with Velox and MP-SPDZ: 2.8 to 5.5 times their rate of multiplication | Measured with the first release only |
+
+## Bugs
+
+Models that wrote none of the code tested version 0.2.0, and then the fixes, on real processes. Each entry says how one bug showed, its cause, the fix and its cost, or that it is still open.
+
+| Entry | What went wrong |
+| --- | --- |
+| [audit-readers-take-any-memory](bugs/audit-readers-take-any-memory.md) | Readers of the audit log took any amount of memory |
+| [books-answers-of-two-moments](bugs/books-answers-of-two-moments.md) | `submit --no-wait` made up its state, and `receipt` could save two versions' files |
+| [books-repeat-refused-as-unlike](bugs/books-repeat-refused-as-unlike.md) | The repeat of an accepted book was refused as unlike the last |
+| [clients-1-book-filed-under-other-catalogue](bugs/clients-1-book-filed-under-other-catalogue.md) | A book was filed under another catalogue than it was read with |
+| [clients-2-stopped-draft-overtakes-correction](bugs/clients-2-stopped-draft-overtakes-correction.md) | A draft that was stopped with Ctrl-C overtook its correction |
+| [clients-3-old-key-confirms-unfiled-book](bugs/clients-3-old-key-confirms-unfiled-book.md) | A new book under an old key was reported accepted, and never filed |
+| [clients-4-own-retry-undoes-correction](bugs/clients-4-own-retry-undoes-correction.md) | The clients' own retry undid a correction |
+| [clients-5-keyed-job-cannot-refile](bugs/clients-5-keyed-job-cannot-refile.md) | After a fallback a job with a key could never file |
+| [clients-6-rightless-token-blocks-books](bugs/clients-6-rightless-token-blocks-books.md) | One request by a token without rights blocked every large book |
+| [clients-7-revoked-token-files-book](bugs/clients-7-revoked-token-files-book.md) | A revoked token still replaced the bank's book |
+| [clients-8-metrics-show-private-output](bugs/clients-8-metrics-show-private-output.md) | The metrics gave a private output to a token without rights |
+| [clients-9-roster-change-forgets-keys](bugs/clients-9-roster-change-forgets-keys.md) | A change of roster forgot the keys, so a retry undid a correction |
+| [clients-10-waiting-submit-gets-other-receipt](bugs/clients-10-waiting-submit-gets-other-receipt.md) | A waiting `submit` exited 0 with another book's receipt |
+| [clients-12-abandoned-night-looks-done](bugs/clients-12-abandoned-night-looks-done.md) | An abandoned night looked done |
+| [clients-13-report-compares-other-series](bugs/clients-13-report-compares-other-series.md) | The report compared two different series |
+| [clients-14-correction-missing-from-audit](bugs/clients-14-correction-missing-from-audit.md) | A book that was submitted during a stop counted, and was not audited |
+| [clients-15-python-sends-plain-http-off-host](bugs/clients-15-python-sends-plain-http-off-host.md) | The Python client sent the token and the book in clear to another host |
+| [clients-16-clean-restart-refuses-waiters](bugs/clients-16-clean-restart-refuses-waiters.md) | A clean restart or a change of roster ended waiting clients with "approve it first" |
+| [clients-17-file-token-gets-proof](bugs/clients-17-file-token-gets-proof.md) | A token that may only file could fetch the book's proof |
+| [clients-18-large-result-cannot-be-verified](bugs/clients-18-large-result-cannot-be-verified.md) | `verify` refused a genuine result of half the allowed size |
+| [clients-20-line-break-in-label-escapes-guard](bugs/clients-20-line-break-in-label-escapes-guard.md) | A line break in a label got a formula past the guard in CSV |
+| [clients-22-result-wait-gives-up-midway](bugs/clients-22-result-wait-gives-up-midway.md) | `result --wait --out` gave up at a restart, and left two nights' files |
+| [clients-23-packed-files-exhaust-memory](bugs/clients-23-packed-files-exhaust-memory.md) | One preview of 8 MB made the node abort |
+| [clients-timeout-is-not-kept](bugs/clients-timeout-is-not-kept.md) | A timeout of seconds took minutes when the node hung |
+| [core-1-wiped-dealer-never-catches-up](bugs/core-1-wiped-dealer-never-catches-up.md) | A node that lost its disk in mid-dealing never caught up |
+| [core-2-wait-grows-with-the-outage](bugs/core-2-wait-grows-with-the-outage.md) | After an outage, a night waited for a dead bank for an eighth of the outage's length |
+| [core-3-more-than-eight-sessions-with-stock](bugs/core-3-more-than-eight-sessions-with-stock.md) | Any number of sessions could have stock at once |
+| [core-4-jitter-sinks-the-budget](bugs/core-4-jitter-sinks-the-budget.md) | Jitter drove every node's budget to 256 kbit/s |
+| [core-5-last-book-is-not-dealt-again](bugs/core-5-last-book-is-not-dealt-again.md) | A bank's 64th book was not dealt again after a restart |
+| [core-6-reordered-copies-count-as-loss](bugs/core-6-reordered-copies-count-as-loss.md) | A millisecond of reordering counted as heavy loss |
+| [core-lost-disks-use-up-repairs](bugs/core-lost-disks-use-up-repairs.md) | Disks lost in turn used up the ration of repairs |
+| [core-one-lost-disk-remakes-the-stock](bugs/core-one-lost-disk-remakes-the-stock.md) | One lost disk on narrow links had the finished stock thrown away, up to four times |
+| [core-open-nights-slow-every-later-one](bugs/core-open-nights-slow-every-later-one.md) | Nights that one bank kept open slowed every later night |
+| [core-repaired-shares-were-acked](bugs/core-repaired-shares-were-acked.md) | A cheat's victim acked its repaired shares, so the cheat went free, and the victim later halted |
+| [core-terms-are-never-fetched-again](bugs/core-terms-are-never-fetched-again.md) | A node that once asked in vain for a member's terms never got them |
+| [dots-pass-the-limit-on-work](bugs/dots-pass-the-limit-on-work.md) | A loop of products of matrices passed the limit on work |
+| [extension-seals-a-late-night](bugs/extension-seals-a-late-night.md) | A vote to extend a late night sealed it at once, and shut the voter out |
+| [filers-1-repeat-files-next-night](bugs/filers-1-repeat-files-next-night.md) | A repeated `filer submit` filed its book in the next night |
+| [filers-2-refusal-never-ends](bugs/filers-2-refusal-never-ends.md) | With one listener down, `filer submit` never learnt that its night was over |
+| [filers-3-report-says-cured](bugs/filers-3-report-says-cured.md) | The report called a breach cured when the filer that held it had only missed the night |
+| [filers-4-counted-book-refused](bugs/filers-4-counted-book-refused.md) | After a late correction, `filer submit` refused the book that counted |
+| [filers-5-member-hides-late-night](bugs/filers-5-member-hides-late-night.md) | An honest member hid a late night, so the book counted in the next one |
+| [filers-6-no-receipt-later](bugs/filers-6-no-receipt-later.md) | A filer whose book counted cannot always get its receipt later |
+| [filers-7-cancelled-night-confirmed](bugs/filers-7-cancelled-night-confirmed.md) | `filer submit` said that a book counted after its night was cancelled |
+| [filers-8-verify-ignores-pinned-roster](bugs/filers-8-verify-ignores-pinned-roster.md) | `filer verify` passed a receipt that the pinned roster never signed |
+| [filers-9-waiting-roster-shuts-filers-out](bugs/filers-9-waiting-roster-shuts-filers-out.md) | While a change of roster waited for one night, another ran without its filers |
+| [filers-10-stuck-filers-hold-up-new-night](bugs/filers-10-stuck-filers-hold-up-new-night.md) | Filers that asked about a finished night held up the next night's receipts |
+| [filers-11-never-files-again](bugs/filers-11-never-files-again.md) | On a thin link, or with a rotten packet, `filer submit` failed however often it was run |
+| [filers-failed-read-taken-for-absence](bugs/filers-failed-read-taken-for-absence.md) | A filer took a file that it could not read for one that was not there |
+| [filers-spool-fills-the-disk](bugs/filers-spool-fills-the-disk.md) | Honest filers' packets filled a member's disk, and stopped its node |
+| [files-1-first-row-thousands](bugs/files-1-first-row-thousands.md) | An unquoted 1,234.50 in the first row was read as 1 |
+| [files-2-lost-line-ends-nil-return](bugs/files-2-lost-line-ends-nil-return.md) | A book without line ends counted as a nil return |
+| [files-3-where-drops-same-day](bugs/files-3-where-drops-same-day.md) | `--where` dropped rows of the wanted day |
+| [files-4-negate-flips-signed-shorts](bugs/files-4-negate-flips-signed-shorts.md) | `--negate` turned signed shorts into longs |
+| [files-5-one-word-turns-off-sides](bugs/files-5-one-word-turns-off-sides.md) | One other word turned the check for sides off |
+| [files-6-reversals-and-unknown-dates](bugs/files-6-reversals-and-unknown-dates.md) | One reversal in ten rows made shorts count as longs, and two dates were added up |
+| [files-7-merged-amount-counts-twice](bugs/files-7-merged-amount-counts-twice.md) | A merged amount counted once for each row |
+| [files-8-second-date-or-currency-column](bugs/files-8-second-date-or-currency-column.md) | A second column of dates or currencies defeated the comparisons |
+| [files-9-copy-counts-twice](bugs/files-9-copy-counts-twice.md) | A copy of a file counted twice unless its bytes were the same |
+| [files-10-sheets-exhaust-memory](bugs/files-10-sheets-exhaust-memory.md) | A workbook of 826 kB killed the node |
+| [files-11-formula-zeros-count](bugs/files-11-formula-zeros-count.md) | Formulas that were never calculated counted as zeros |
+| [files-12-rows-dropped-as-notices](bugs/files-12-rows-dropped-as-notices.md) | Rows with another separator were dropped as notices |
+| [files-13-catalogue-loses-cells](bugs/files-13-catalogue-loses-cells.md) | A catalogue or register lost rows in silence |
+| [files-14-open-quote-at-the-end](bugs/files-14-open-quote-at-the-end.md) | A quote that was not closed was taken at the end of a file |
+| [files-15-where-hides-second-header](bugs/files-15-where-hides-second-header.md) | With `--where` a second header was skipped, and the rows below were misread |
+| [files-16-dust-tips-rounding](bugs/files-16-dust-tips-rounding.md) | With `--round` a workbook's dust moved an amount by a cent |
+| [files-17-ordinary-files-refused](bugs/files-17-ordinary-files-refused.md) | Eight ordinary files were refused |
+| [files-18-grouped-workbook-quadratic](bugs/files-18-grouped-workbook-quadratic.md) | A grouped workbook took quadratic time |
+| [files-19-name-value-row-is-zero](bugs/files-19-name-value-row-is-zero.md) | A single figure saved as `name,value` counted as zero |
+| [files-20-refusal-quotes-amounts](bugs/files-20-refusal-quotes-amounts.md) | A refusal quoted amounts |
+| [holidays-refused-after-the-followed-member-left](bugs/holidays-refused-after-the-followed-member-left.md) | An order's holidays could not be changed once the followed member had left |
+| [keys-read-only-keys-stop-the-node](bugs/keys-read-only-keys-stop-the-node.md) | With a read-only `keys/`, a rotation ended the node at every start |
+| [keys-renamed-key-is-never-erased](bugs/keys-renamed-key-is-never-erased.md) | A retired key was never erased if its file had another name |
+| [keys-retired-key-serves-again](bugs/keys-retired-key-serves-again.md) | With `key_command`, `rotate-key` put a retired key back into service |
+| [keys-store-outage-ends-the-node](bugs/keys-store-outage-ends-the-node.md) | An outage of the secret store ended a running node that held the key it needed |
+| [liars-1-filers-starved-by-stock](bugs/liars-1-filers-starved-by-stock.md) | After a large stock no filer got a receipt, and its book was left out |
+| [old-backup-overwrites-the-roster](bugs/old-backup-overwrites-the-roster.md) | An old backup overwrote the folder's roster, and the node never caught up |
+| [operator-1-slow-fetch-gives-up-results](bugs/operator-1-slow-fetch-gives-up-results.md) | A restored node gave up every old result if one took over a minute to fetch |
+| [operator-2-late-upgrader-locked-out](bugs/operator-2-late-upgrader-locked-out.md) | A bank that upgraded after the others was locked out of tonight's session |
+| [operator-3-wrong-private-output-after-upgrade](bugs/operator-3-wrong-private-output-after-upgrade.md) | A private output of the second release could be unpadded wrongly, every time |
+| [operator-4-key-command-restore](bugs/operator-4-key-command-restore.md) | A node with `key_command` did not start from the documented backup |
+| [operator-5-audit-line-after-full-disk](bugs/operator-5-audit-line-after-full-disk.md) | After a full disk, the next change was missing from the audit log |
+| [operator-7-one-stat-error-loses-receipts](bugs/operator-7-one-stat-error-loses-receipts.md) | One I/O error during the upgrade lost the bank's receipts and open figures |
+| [operator-8-one-gap-hides-older-results](bugs/operator-8-one-gap-hides-older-results.md) | A member that lacked one result was taken to have discarded all before it |
+| [operator-9-private-table-silently-empty](bugs/operator-9-private-table-silently-empty.md) | A private table that could not be unpadded was served as a valid, empty one |
+| [operator-10-interrupted-receipt](bugs/operator-10-interrupted-receipt.md) | `receipt` no longer gave the receipt of a night that an upgrade interrupted |
+| [operator-11-doctor-misses-loose-permissions](bugs/operator-11-doctor-misses-loose-permissions.md) | `doctor` passed a folder that all users may write |
+| [operator-12-lost-result-blocks-later-reports](bugs/operator-12-lost-result-blocks-later-reports.md) | A damaged result that no peer kept blocked the next night's report |
+| [operator-14-crash-in-discard-keeps-tables](bugs/operator-14-crash-in-discard-keeps-tables.md) | A crash in the middle of a discard kept the result on disk for ever |
+| [operator-15-one-stat-error-loses-tokens](bugs/operator-15-one-stat-error-loses-tokens.md) | One I/O error made `token new` erase all other named tokens |
+| [operator-16-drifting-clock-is-trusted](bugs/operator-16-drifting-clock-is-trusted.md) | A clock that drifted was never noticed while the links stayed up |
+| [operator-17-failed-sync-then-restart](bugs/operator-17-failed-sync-then-restart.md) | After a failed sync and a restart, a clean reboot left the archive damaged |
+| [operator-K5-result-not-inherited](bugs/operator-K5-result-not-inherited.md) | After an upgrade one bank had a night's certified result, and the others had none |
+| [operator-K6-two-rosters-after-upgrade](bugs/operator-K6-two-rosters-after-upgrade.md) | Two rosters served after an upgrade |
+| [operator-K25-sessions-together-fill-the-disk](bugs/operator-K25-sessions-together-fill-the-disk.md) | Sessions that each fit a node's disk together stopped it at every start |
+| [operator-empty-archive-passes-for-new](bugs/operator-empty-archive-passes-for-new.md) | An empty `data/archive` passed for a new one |
+| [page-1-status-page-shows-false-green](bugs/page-1-status-page-shows-false-green.md) | The status page showed false green |
+| [programs-1-program-without-input-kills-every-node](bugs/programs-1-program-without-input-kills-every-node.md) | A program without an input killed every node, at every start |
+| [programs-2-compile-exhausts-memory](bugs/programs-2-compile-exhausts-memory.md) | Previewing a job that was too large killed the node |
+| [programs-3-slow-compile-blocks-books](bugs/programs-3-slow-compile-blocks-books.md) | Two previews of a slow program stopped a node from taking books |
+| [programs-4-json-result-has-a-key-twice](bugs/programs-4-json-result-has-a-key-twice.md) | A result's JSON rows could have one key twice |
+| [programs-5-followed-member-kills-every-node](bugs/programs-5-followed-member-kills-every-node.md) | An undeclared parameter in a followed member's job killed its followers, or falsified their reports |
+| [programs-6-proposer-relabels-the-banks](bugs/programs-6-proposer-relabels-the-banks.md) | A proposer could relabel the banks |
+| [programs-7-twice-listed-cell-hides-a-breach](bugs/programs-7-twice-listed-cell-hides-a-breach.md) | A cell that was listed twice passed for the same terms, and hid a breach |
+| [programs-8-report-calls-a-hidden-breach-cured](bugs/programs-8-report-calls-a-hidden-breach-cured.md) | The report took a suppressed alert for no breach |
+| [python-order-set-before-its-warning](bugs/python-order-set-before-its-warning.md) | Python's `set_schedule` raised a warning after it had set the order |
+| [python-respells-values](bugs/python-respells-values.md) | Python changed identifiers, and spelled options otherwise than the frame |
+| [record-1-restores-in-turn-split-the-order](bugs/record-1-restores-in-turn-split-the-order.md) | Restores in turn split the log's order, and a receipted book was lost |
+| [record-2-result-and-abandonment](bugs/record-2-result-and-abandonment.md) | Two unnoticed restores gave one night both a result and an abandonment |
+| [record-5-forgotten-draft-wins](bugs/record-5-forgotten-draft-wins.md) | After a restore, a forgotten draft replaced the book that followed it |
+| [record-6-book-denied-for-a-moment](bugs/record-6-book-denied-for-a-moment.md) | A node that missed the end of a night denied for a moment that its book counted |
+| [record-7-roster-change-drops-votes](bugs/record-7-roster-change-drops-votes.md) | A change of roster dropped the votes to extend, cut off or cancel a night |
+| [record-9-retry-after-lost-disk](bugs/record-9-retry-after-lost-disk.md) | After a lost disk, a retried draft undid a receipted correction |
+| [record-10-roster-change-voids-receipts](bugs/record-10-roster-change-voids-receipts.md) | A key rotation voided the receipts of a night that was seconds late |
+| [record-11-flipped-bit-undoes-commit](bugs/record-11-flipped-bit-undoes-commit.md) | One flipped bit after a crash, and the node started without what it had acknowledged |
+| [record-12-old-result-after-a-newer-one](bugs/record-12-old-result-after-a-newer-one.md) | After a change of roster a bank got an old result after a newer one, or never |
+| [record-13-cancelled-name-reopens](bugs/record-13-cancelled-name-reopens.md) | A cancelled name opened again under the next roster, and got a result |
+| [record-15-backup-revives-withdrawn-approval](bugs/record-15-backup-revives-withdrawn-approval.md) | A restored backup cast a withdrawn approval again, and the withdrawn book counted |
+| [record-16-lagging-listener-called-unsound](bugs/record-16-lagging-listener-called-unsound.md) | A filer exited 6 because one honest member had yet to follow a change of roster |
+| [record-17-false-twin-alarm](bugs/record-17-false-twin-alarm.md) | A node that restarted while a peer was paused was told that another node uses its key |
+| [restored-order-brings-old-limits-back](bugs/restored-order-brings-old-limits-back.md) | A restored order brought old limits back |
+| [results-keyless-result-cannot-be-saved](bugs/results-keyless-result-cannot-be-saved.md) | Without the key of its day, `result --out` saved nothing of a night |
+| [roster-change-drops-open-nights](bugs/roster-change-drops-open-nights.md) | A change of roster dropped open nights if more than 16 were open |
+| [rosters-1-bank-table-shifts](bugs/rosters-1-bank-table-shifts.md) | After a member was replaced, a table over `bank` gave each bank another bank's row |
+| [rosters-2-name-with-a-result-runs-again](bugs/rosters-2-name-with-a-result-runs-again.md) | A name that had a result ran again, and the second result hid the first |
+| [rosters-4-one-dead-stayer-ends-the-consortium](bugs/rosters-4-one-dead-stayer-ends-the-consortium.md) | One dead member ended the consortium for good, if few members stayed |
+| [rosters-5-last-quarter-falls-back](bugs/rosters-5-last-quarter-falls-back.md) | An order took its own approval in flight for a split |
+| [rosters-6-extend-then-approve-gives-up](bugs/rosters-6-extend-then-approve-gives-up.md) | A bank that had just voted to extend a night gave it up at once |
+| [rosters-7-newcomer-keeps-a-dropped-roster](bugs/rosters-7-newcomer-keeps-a-dropped-roster.md) | A newcomer was silently put back on a roster that had been dropped |
+| [rosters-8-cutoff-outlives-cancel](bugs/rosters-8-cutoff-outlives-cancel.md) | A `cutoff` for terms that never opened sealed the next session of that name |
+| [rosters-9-leaver-loses-its-last-result](bugs/rosters-9-leaver-loses-its-last-result.md) | A bank that left could not read the night that the change had waited for |
+| [rosters-10-newcomer-splits-the-night](bugs/rosters-10-newcomer-splits-the-night.md) | A newcomer fell back on its own file, and the night never opened |
+| [rosters-11-late-renewal-overrides-newer-word](bugs/rosters-11-late-renewal-overrides-newer-word.md) | After a change of roster, a late renewal overrode what the bank had said since |
+| [rosters-12-five-smaller-ones](bugs/rosters-12-five-smaller-ones.md) | Five smaller faults of rosters and timetables |
+| [rosters-13-orders-run-a-night-twice](bugs/rosters-13-orders-run-a-night-twice.md) | Standing orders ran one night twice across a change of roster |
+| [rosters-14-chosen-roster-skips-nights](bugs/rosters-14-chosen-roster-skips-nights.md) | A night was skipped if a chosen roster was still waiting at its cut-off |
+| [rosters-K30-overlapping-nights-starve-a-change](bugs/rosters-K30-overlapping-nights-starve-a-change.md) | Overlapping nights put a change of roster off until its approvals lapsed |
+| [rosters-held-night-shuts-filers-out](bugs/rosters-held-night-shuts-filers-out.md) | A night that a change of roster held back ran without its filers |
+| [rosters-moved-members-pass-for-stayers](bugs/rosters-moved-members-pass-for-stayers.md) | Members that moved to new folders passed for stayers, and one dead member ended the consortium |
+| [saving-replaces-the-log](bugs/saving-replaces-the-log.md) | Saving to `/dev/stdout` replaced the log that a job appended to |
+| [sheet-under-a-title-left-out](bugs/sheet-under-a-title-left-out.md) | A table that went on in a second sheet under a title lost those rows |
+| [subtotal-row-added](bugs/subtotal-row-added.md) | A subtotal that repeated its cell was added |
+| [upgrade-abandonment-not-inherited](bugs/upgrade-abandonment-not-inherited.md) | The others upgraded past an abandonment that one bank held certified |
+| [upgrade-cancelled-rerun-keeps-figures](bugs/upgrade-cancelled-rerun-keeps-figures.md) | A cancelled rerun left the interrupted book on disk, unlisted |
+| [upgrade-check-advises-a-restore](bugs/upgrade-check-advises-a-restore.md) | `upgrade --check` beside a busy node said that the disk had failed |
+| [upgrade-first-release-order-misses-a-night](bugs/upgrade-first-release-order-misses-a-night.md) | After the upgrade from the first release, `doctor` missed a night from before the order was set |
+| [upgrade-interrupted-name-gets-the-old-book](bugs/upgrade-interrupted-name-gets-the-old-book.md) | A later roster opened an interrupted session's name, and a founder's node filed its old book unasked |
+| [upgrade-late-upgraders-book-is-erased](bugs/upgrade-late-upgraders-book-is-erased.md) | A late upgrader's saved book was erased when the others opened that night |
+| [upgrade-read-only-settings](bugs/upgrade-read-only-settings.md) | With a read-only `node.toml`, the upgrade from the first release ended the node at every start |
+| [upgrade-refused-rerun-erases-figures](bugs/upgrade-refused-rerun-erases-figures.md) | A refused `approve --from` erased the saved figures of the session that it named |
+| [upgrade-rerun-files-a-corrected-draft](bugs/upgrade-rerun-files-a-corrected-draft.md) | After a restore and an upgrade, `approve --from` filed a draft that the bank had corrected |
+| [upgrade-rerun-files-nothing-in-silence](bugs/upgrade-rerun-files-nothing-in-silence.md) | `approve --from` filed nothing, and said what it says when it files |
+| [upgrade-rerun-refiles-by-position](bugs/upgrade-rerun-refiles-by-position.md) | After an upgrade and a change of members, `approve --from` booked each debt to another bank |
+| [upgrade-second-rerun-undoes-correction](bugs/upgrade-second-rerun-undoes-correction.md) | A second `approve --from` filed the draft that the bank had corrected in the first rerun |
+| [upgrade-start-erases-other-folders](bugs/upgrade-start-erases-other-folders.md) | Every start deleted any other folder in `data/archive` |
+| [verify-believes-unsigned-succession](bugs/verify-believes-unsigned-succession.md) | `verify --history` believed an unsigned succession, and called a genuine result late |
+| [verify-passes-without-private-table](bugs/verify-passes-without-private-table.md) | `verify` passed a folder whose private table had been deleted |
+| [verify-private-result-fails-its-roster](bugs/verify-private-result-fails-its-roster.md) | A genuine result with a private table failed under its own roster, if it was saved after a change |

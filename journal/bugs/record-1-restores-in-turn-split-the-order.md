@@ -31,5 +31,5 @@ The design also expected a night to survive a wipe with t dead. The log does. Bu
 that nobody else had, the repeats took every turn, and it made rounds for ever for the first pledge that it owed. A first pledge now goes before a repeat:
 `parcels_that_only_one_party_has_do_not_keep_the_log_running`.
 
-**Cost.** About 20 rounds at each start, and 40 at a founding or a change of roster. With 4 nodes, one of them dead, and 100 ms each way, a start took 4.9 s
-where it had taken 1.3 s (medians of five, on a loaded machine). A node that is killed more often than that never votes.
+**Cost.** About 20 rounds at each start, and 40 at a founding or a change of roster. With 4 nodes, one of them dead, and 100 ms each way, a start took 4.7 to 5.2 s
+where it had taken 1.0 s. At 400 ms each way a tester saw 17 s. Founding 100 banks on the standard WAN took 21.1, 21.6 and 21.7 s in place of 8.3, 8.4 and 8.5 (in turn, on an idle machine). A node that is killed more often than that never votes.

@@ -19,6 +19,6 @@ without the digest would keep K26 as well, since those that hold the session cou
 orders of the race. In `crates/sim/tests/nights/endings.rs`, `restored_signers_do_not_give_one_place_two_verdicts` has the restores, and
 `parties_that_hold_a_session_sign_an_outcome_that_only_one_living_party_has` and the one after it have K26.
 
-**Cost.** One more trip through the log after each cut-off. With 4 nodes and 100 ms each way, a small night took 1.0 s after its cut-off where it had taken 0.6 s
-(medians of five, on a loaded machine). A session with a fixed outcome cannot be abandoned, so if more than t lose that outcome at once, it must be
+**Cost.** One more trip through the log after each cut-off. With 100 banks and 5,000 cells on the standard WAN, a night took 4.18, 4.67 and 4.69 s after its cut-off where it had taken 3.45, 3.45 and 3.76 s
+(in turn, on an idle machine; the new build had the round's other fixes too). A session with a fixed outcome cannot be abandoned, so if more than t lose that outcome at once, it must be
 computed again. Scripts must drop `--force`.
