@@ -41,3 +41,16 @@ def test_a_backup_from_before_the_upgrade_follows_the_history(consortium: Consor
     alder.start()
     arrived = soon(lambda: alder.json("status")["roster"] == roster, 45)
     expect(arrived, "it waits for members that have left")
+
+
+@known_issue("no succession lists the sessions that an upgrade interrupted")
+def test_newcomers_cannot_use_an_interrupted_sessions_name(consortium: Consortium) -> None:
+    alder, *founders = members = consortium.unpack("third-netting")
+    start(members)
+    for leaver, name in zip(founders, ["elm", "fir", "ginkgo"], strict=True):
+        members = consortium.replace(leaver, name, members)
+    approve = ["approve", "open", *consortium.clearing, "--yes"]
+    assert "interrupted" in alder.answer(*approve).stderr
+
+    refused = [node.answer(*approve).returncode != 0 for node in members[1:]]
+    expect(any(refused), "a quorum has approved the name again")
