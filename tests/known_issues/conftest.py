@@ -1,6 +1,7 @@
 import ctypes
 import fcntl
 import os
+import shutil
 import socket
 import struct
 import tempfile
@@ -39,3 +40,11 @@ def own_network() -> Iterator[None]:
             yield
         finally:
             assert libc.setns(shared.fileno(), CLONE_NEWNET) == 0
+
+
+@pytest.fixture
+def old_release(consortium: Consortium) -> None:
+    """The nodes run version 0.2.0 until they are upgraded."""
+    if not (binary := shutil.which("tidewater-0.2.0")):
+        pytest.skip("it needs that release's binary on PATH, as tidewater-0.2.0")
+    consortium.binary = binary

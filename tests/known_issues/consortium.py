@@ -40,17 +40,28 @@ def soon(condition: Callable[[], object], seconds: float, step: float = 0.2) -> 
     return True
 
 
+def utc(form: str, seconds: float) -> str:
+    return time.strftime(form, time.gmtime(seconds))
+
+
+def order(prefix: str, cutoff: float, lead_minutes: int = 1) -> list[object]:
+    """The command that sets a standing order, but for its job."""
+    when = ["--cutoff-utc", utc("%T", cutoff), "--lead-minutes", lead_minutes]
+    return ["schedule", "set", prefix, *when, "--yes"]
+
+
 class Node:
     """A bank's folder, and the process that serves it."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, binary: str) -> None:
+        self.binary = binary
         self.folder = folder
         self.card = folder / "card.json"
         self.log = folder.with_suffix(".log")
         self.process: subprocess.Popen[bytes] | None = None
 
     def command(self, *arguments: object) -> list[str]:
-        return ["tidewater", "--folder", str(self.folder), *map(str, arguments)]
+        return [self.binary, "--folder", str(self.folder), *map(str, arguments)]
 
     def run(self, *arguments: object) -> Done:
         return subprocess.run(
@@ -77,6 +88,16 @@ class Node:
     def json(self, *arguments: object) -> Any:
         return json.loads(self.ok("--json", *arguments).splitlines()[-1])
 
+    def token(self, *rights: str) -> Path:
+        """The file of a new token with only these rights."""
+        path = self.folder.with_suffix(".token")
+        self.ok("token", "new", "weak", *(f"--allow={right}" for right in rights), "--out", path)
+        return path
+
+    def endpoint(self) -> tuple[str, int]:
+        host, port = (self.folder / "endpoint").read_text().strip().split(":")
+        return host, int(port)
+
     def configure(self, **settings: str) -> None:
         """Sets top-level keys of `node.toml` to these TOML values."""
         path = self.folder / "node.toml"
@@ -98,6 +119,10 @@ class Node:
             self.process.wait()
             self.process = None
 
+    def session(self, name: str) -> dict[str, Any]:
+        """What the status says of it, if anything."""
+        return next((own for own in self.json("status")["sessions"] if own["name"] == name), {})
+
     def back_up(self) -> None:
         """Stops the node, and copies `data/`."""
         self.kill()
@@ -116,6 +141,7 @@ class Consortium:
 
     def __init__(self, root: Path) -> None:
         self.root = root
+        self.binary = "tidewater"
         self.nodes: list[Node] = []
         # An address for each process, so that none takes the port of another's stopped node.
         self.host = socket.inet_ntoa((0x7F40_0000 + os.getpid()).to_bytes(4, "big"))
@@ -143,7 +169,7 @@ class Consortium:
         raise OSError("no port is free")
 
     def adopt(self, folder: str) -> Node:
-        self.nodes.append(Node(self.root / folder))
+        self.nodes.append(Node(self.root / folder, self.binary))
         return self.nodes[-1]
 
     def add(self, name: str, folder: str | None = None) -> Node:
@@ -168,11 +194,25 @@ class Consortium:
             tar.extractall(self.root)
         return [self.adopt(name) for name in BANKS]
 
+    def upgrade(self) -> None:
+        """Starts every node again, with today's binary."""
+        for node in self.nodes:
+            node.kill()
+            node.binary = "tidewater"
+        start(self.nodes)
+
     def propose(self, proposer: Node, *change: object) -> list[object]:
         """The next roster, as arguments of `roster approve` and `join`."""
         path = self.root / f"roster-after-{proposer.json('status')['roster']}.json"
         proposer.ok("roster", "change", *change, "--out", path)
         return named(proposer, path)
+
+    def rotate(self, node: Node, members: Sequence[Node]) -> object:
+        """A change of roster, in which only that node's key changes. Gives the roster's file."""
+        node.ok("rotate-key")
+        roster = self.propose(node, "--replace", node.card)
+        switch(roster, members, members)
+        return roster[0]
 
     def replace(self, leaver: Node, name: str, running: Sequence[Node]) -> list[Node]:
         """A change of roster, in which a newcomer takes that place. Gives the running members."""
@@ -197,9 +237,11 @@ class Consortium:
         each(lambda node: node.answer("cutoff", name), nodes)
         each(lambda node: node.ok("result", name, "--wait"), nodes)
 
-    def night(self, name: str, nodes: Sequence[Node]) -> None:
-        self.open(name, nodes)
-        self.file(name, nodes)
+    def night(
+        self, name: str, nodes: Sequence[Node], job: Iterable[object] = (), book: Path | None = None
+    ) -> None:
+        self.open(name, nodes, job)
+        self.file(name, nodes, book)
         self.finish(name, nodes)
 
 

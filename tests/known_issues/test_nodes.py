@@ -5,7 +5,7 @@ import signal
 import subprocess
 import time
 
-from consortium import Consortium, soon
+from consortium import Consortium, soon, utc
 from expected import expect, known_issue, racing
 
 
@@ -40,7 +40,7 @@ def test_one_bank_cannot_keep_any_number_of_nights_open(consortium: Consortium) 
     alder, birch, *_ = nodes = consortium.found()
     nights = [f"holiday-{number}" for number in range(200)]
     for night in nights:
-        cutoff = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 30))
+        cutoff = utc("%FT%TZ", time.time() + 30)
         consortium.open(night, nodes, [*consortium.clearing, "--cutoff", cutoff])
         alder.answer("submit", night, consortium.book("1.00"))
     capped = soon(lambda: len(birch.json("status")["sessions"]) < len(nights), 45)

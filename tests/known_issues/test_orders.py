@@ -1,0 +1,92 @@
+"""Standing orders."""
+
+import time
+
+import pytest
+from consortium import Consortium, Node, order, soon, start, utc
+from expected import expect, known_issue, racing
+
+OVER_BANKS = """param limit[bank]: integer
+input exposure: integer in 0 .. 1000
+output over[bank]: integer = exposure > limit
+"""
+
+
+class Timetable:
+    """An order whose night is due in a minute, and the nights before that one."""
+
+    def __init__(self, consortium: Consortium) -> None:
+        self.consortium = consortium
+        self.nodes = consortium.found()
+        self.cutoff = time.time() + 120
+
+    def name(self, days_ago: int) -> str:
+        return utc("nightly-%F", self.cutoff - 86400 * days_ago)
+
+    def job(self, limit: int) -> list[object]:
+        catalogue = f"cell,group,limit\nacme/fx,acme,{limit}\n"
+        return ["--catalogue", self.consortium.write(f"limit-{limit}.csv", catalogue)]
+
+    def run(self, days_ago: int, limit: int) -> None:
+        self.consortium.night(self.name(days_ago), self.nodes, self.job(limit))
+
+    def set(self, node: Node, limit: int) -> None:
+        node.ok(*order("nightly", self.cutoff), *self.job(limit))
+
+    def expect_the_backups_order_to_wait(self, node: Node) -> None:
+        def is_approved() -> bool:
+            return bool(node.session(self.name(0)).get("approved"))
+
+        node.lose_disk()
+        with racing():
+            assert time.time() < self.cutoff - 60, "the night was due before the restore"
+            time.sleep(max(0, self.cutoff - 60 - time.time()))
+            start([node])
+            assert soon(lambda: is_approved() or node.json("status")["scheduled"]["error"], 50)
+        expect(not is_approved(), "the order has proposed the old limit")
+
+
+@known_issue("an order passes any night on tables that it has once heeded", race=True)
+def test_a_restored_order_does_not_bring_back_a_limit_that_was_put_back(
+    consortium: Consortium,
+) -> None:
+    timetable = Timetable(consortium)
+    alder = timetable.nodes[0]
+    timetable.run(3, 100)
+    timetable.set(alder, 1000)
+    timetable.run(2, 1000)
+    alder.back_up()
+    start([alder])
+    timetable.set(alder, 100)
+    timetable.run(1, 100)
+    timetable.expect_the_backups_order_to_wait(alder)
+
+
+@known_issue("an earlier release's order takes the first night that it meets as known", race=True)
+@pytest.mark.usefixtures("old_release")
+def test_an_order_from_before_the_upgrade_does_not_bring_back_an_old_limit(
+    consortium: Consortium,
+) -> None:
+    timetable = Timetable(consortium)
+    alder = timetable.nodes[0]
+    timetable.set(alder, 1000)
+    timetable.run(2, 1000)
+    alder.back_up()
+    consortium.upgrade()
+    timetable.set(alder, 100)
+    timetable.run(1, 100)
+    timetable.expect_the_backups_order_to_wait(alder)
+
+
+@known_issue("an order whose job is no longer admitted cannot be described")
+def test_an_outdated_table_over_the_banks_hides_no_order(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    table = consortium.write("limits.csv", "bank,limit\nalder,1\nbirch,2\ncedar,3\ndogwood,4\n")
+    job = ["--program", consortium.write("limits.tw", OVER_BANKS), "--table", table]
+    alder.ok(*order("limits", time.time() + 7200), *job)
+    alder.ok(*order("nightly", time.time() + 7200), *consortium.clearing)
+    alder.ok("schedule", "list")
+
+    consortium.replace(birch, "elm", nodes)
+    listed = alder.answer("schedule", "list")
+    expect("nightly" in listed.stdout, listed.stderr)

@@ -1,0 +1,118 @@
+"""A job that submits its book again."""
+
+import os
+import shutil
+import subprocess
+import time
+
+import pytest
+from consortium import Consortium, Node, each, named, start, utc
+from expected import expect, known_issue, racing
+
+THIRTEEN_HOURS_AHEAD = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <time.h>
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    static int (*real)(clockid_t, struct timespec *);
+    if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
+    int code = real(clock, now);
+    if (clock == CLOCK_REALTIME) now->tv_sec += 13 * 3600;
+    return code;
+}
+"""
+
+
+def submit(consortium: Consortium, key: str) -> list[object]:
+    book = consortium.book({"draft": "111.00", "final": "222.00"}[key])
+    return ["submit", "night", book, "--key", key]
+
+
+def correct_a_draft_before_the_night_opens(consortium: Consortium, nodes: list[Node]) -> None:
+    consortium.open("night", nodes[:1], [*consortium.clearing, "--disclose", "cells"])
+    for key in ["draft", "final"]:
+        nodes[0].ok(*submit(consortium, key), "--no-wait")
+    consortium.night("other", nodes)  # So that the log has both keys.
+
+
+def expect_the_correction_to_count(consortium: Consortium, nodes: list[Node]) -> None:
+    consortium.open("night", nodes, [*consortium.clearing, "--disclose", "cells"])
+    nodes[0].ok(*submit(consortium, "final"))
+    nodes[0].answer(*submit(consortium, "draft"))
+    consortium.file("night", nodes[1:], consortium.book("1000.00"))
+    consortium.finish("night", nodes)
+    cells = nodes[0].ok("result", "night", "--table", "cells")
+    expect("3111.00" not in cells, "the draft has replaced its receipted correction")
+    assert "3222.00" in cells
+
+
+@known_issue("the log has hashes of the keys, under the bank's secret of that time")
+def test_keys_outlast_a_lost_disk_and_a_new_secret(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    correct_a_draft_before_the_night_opens(consortium, nodes)
+    alder.lose_disk()
+    start([alder])
+    consortium.open("night", [alder], [*consortium.clearing, "--disclose", "cells"])
+    consortium.rotate(alder, nodes)
+    expect_the_correction_to_count(consortium, nodes)
+
+
+@known_issue("only the bank's own disk carries its keys to the next roster")
+def test_keys_outlast_a_change_of_roster_while_the_disk_is_lost(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    correct_a_draft_before_the_night_opens(consortium, nodes)
+    alder.lose_disk()
+    roster = consortium.rotate(birch, nodes[1:])
+    alder.start()
+    alder.ok("roster", "wait", roster)
+    alder.ready()
+    expect_the_correction_to_count(consortium, nodes)
+
+
+@known_issue("under a later roster only the counted figures are taken for a repeat")
+def test_a_drafts_repeat_succeeds_after_a_change_of_roster(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    consortium.open("night", nodes)
+    for key in ["draft", "final"]:
+        alder.ok(*submit(consortium, key))
+    consortium.file("night", nodes[1:])
+    consortium.finish("night", nodes)
+    alder.ok(*submit(consortium, "draft"))
+
+    consortium.rotate(birch, nodes)
+    repeat = alder.answer(*submit(consortium, "draft"))
+    expect(repeat.returncode == 0, repeat.stderr)
+
+
+@known_issue("a filer keeps only a night's first cut-off", race=True)
+@pytest.mark.skipif(not shutil.which("cc"), reason="it needs a C compiler")
+def test_a_filers_repeat_stays_out_of_the_night_after_a_long_extension(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock, source = consortium.root / "clock.so", consortium.write("clock.c", THIRTEEN_HOURS_AHEAD)
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", clock], check=True)
+    alder, *_ = nodes = consortium.found()
+    listener = consortium.free_address()
+    alder.kill()
+    alder.configure(filers=f'{{listen = "{listener}"}}')
+    start([alder])
+    fund, mark = consortium.adopt("fund"), named(alder, consortium.root / "roster.json")[-1]
+    seat = fund.ok("filer", "init", "fund", "--roster", mark, "--prefix", "night-")
+    job = [*consortium.clearing, "--register", consortium.write("register.csv", seat), "--cutoff"]
+    file = ["filer", "submit", consortium.book("111.00"), "--via", f"http://{listener}"]
+
+    with racing():
+        cutoff = time.time() + 45
+        consortium.open("night-monday", nodes, [*job, utc("%FT%TZ", cutoff)])
+        fund.ok(*file)
+        cutoff += 13 * 3600
+        each(lambda node: node.ok("extend", "night-monday", "--to", utc("%FT%TZ", cutoff)), nodes)
+        consortium.file("night-monday", nodes)
+        each(Node.kill, nodes)
+        monkeypatch.setenv("LD_PRELOAD", os.fspath(clock))
+        start(nodes)
+        consortium.open("night-tuesday", nodes, [*job, utc("%FT%TZ", cutoff + 3600)])
+        alder.ok("result", "night-monday", "--wait")
+        fund.answer(*file)
+    strayed = (fund.folder / "nights" / "night-tuesday" / "receipt.json").exists()
+    expect(not strayed, "Monday's book has a receipt for Tuesday")
