@@ -19,6 +19,11 @@ impl Ledger {
         self.names.insert(name.to_owned());
     }
 
+    /// Whether a name was recalled before it could open. Approvals that were on their way must not open it.
+    pub(super) fn is_barred(&self, name: &str) -> bool {
+        !self.names.contains(name) && self.recalled.contains_key(&NameTag::of(name))
+    }
+
     /// The names for the transfer. They no longer change once a successor is chosen.
     pub(crate) fn used_names(&self) -> UsedNames {
         let usage = |name| self.ended.get(name).map_or(Usage::Sealed, |ending| (*ending).into());

@@ -132,6 +132,7 @@ impl Ledger {
         match vote {
             Vote::Approve(terms, serial) => {
                 Rejected::Malformed.unless(terms.fit())?;
+                Rejected::NameTaken.unless(!self.is_barred(&terms.name))?;
                 let word = Word { serial, proposal: Some(terms.proposal) };
                 self.take_word(author, &terms.name, word)?;
                 if !self.names.contains(&terms.name) {

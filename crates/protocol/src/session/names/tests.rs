@@ -2,13 +2,14 @@
 
 use super::{Endings, Results, Vote};
 use crate::{
-    NameTag, Rejected, Usage, UsedNames,
+    Command, Cutoff, NameTag, Proposal, Refusal, Rejected, Terms, Usage, UsedNames,
     archive::{LISTING, Listed, Place},
     bench::{Bench, Station},
     membership::{self, Approval},
-    session::{Motion, Stance},
+    session::{Motion, Stance, desk::Desk, proposals::Proposals},
 };
 use tidewater_base::{Digest, Party};
+use tidewater_program::Job;
 
 fn recall(author: Party, name: &str) -> (Party, crate::Vote) {
     (author, Vote::Recall(NameTag::of(name), Usage::Sealed).into())
@@ -32,6 +33,56 @@ fn a_transfer_lists_what_its_roster_used_and_what_t_plus_one_recalled_in_time() 
         bench.ledger.used_names(),
         used(&[("b", Usage::Sealed), ("night", Usage::Cancelled)])
     );
+}
+
+#[test]
+fn a_name_from_an_earlier_roster_is_taken_on_the_word_of_t_plus_one() {
+    let mut bench = Bench::open(0);
+    let night = bench.session().terms.clone();
+    let approve = |name: &str, author| {
+        (author, Vote::Approve(Terms { name: name.into(), ..night.clone() }, 1).into())
+    };
+    bench.commit((0..4).map(|author| approve("b", author)));
+    bench.commit([recall(6, "a"), recall(6, "b"), recall(5, "a"), recall(5, "b"), recall(0, "b")]);
+    assert_eq!(bench.commit((0..5).map(|author| approve("a", author))), []);
+    assert_eq!(bench.commit((0..5).map(|author| approve("b", author))), [Rejected::NameTaken; 5]);
+    assert!(bench.ledger.session_named("a").is_some() && bench.ledger.session_named("b").is_none());
+    assert!(bench.ledger.approvals.is_empty());
+
+    // A recall that comes too late leaves the session as it is.
+    bench.commit([recall(0, "a")]);
+    assert!(bench.ledger.recalls.is_empty() && bench.ledger.session_named("a").is_some());
+    assert_eq!(bench.commit([approve("a", 5)]), []);
+}
+
+#[test]
+fn a_desk_refuses_a_recalled_or_listed_name_and_drops_its_earlier_approval() {
+    let mut bench = Bench::open(0);
+    let mut station = Station::new(&bench, 0);
+    let mut desk = Desk::load(&mut station.disk);
+    let results = Results::load(&mut station.disk, &bench.members[0]);
+    let mut proposals = Proposals::open(&mut station.disk);
+    let mut approve = |bench: &Bench, station: &mut Station, desk: &mut Desk, name: &str| {
+        let source = "input x: integer in 0 .. 9\noutput total: integer = sum(x)".into();
+        let job = Job { source, ..Job::default() }.into();
+        let proposal = Proposal { name: name.into(), job, cutoff: Cutoff::Manual, cold: false };
+        let command = Command::Approve(proposal);
+        station.turn(bench, |cx, _| desk.command(cx, &mut proposals, &results, command)).map(drop)
+    };
+    desk.endings.inherit(used(&[("listed", Usage::Sealed)]));
+    bench.commit([recall(5, "recalled"), recall(6, "recalled")]);
+    approve(&bench, &mut station, &mut desk, "recalled").unwrap();
+    approve(&bench, &mut station, &mut desk, "free").unwrap();
+
+    bench.commit([recall(1, "recalled")]);
+    station.turn(&bench, |cx, _| desk.advance(cx, &results));
+    station.order(&mut bench);
+    for name in ["recalled", "listed"] {
+        let refusal = approve(&bench, &mut station, &mut desk, name);
+        assert!(matches!(refusal, Err(Refusal::Closed(_))), "{name}: {refusal:?}");
+    }
+    assert_eq!(Vec::from_iter(desk.orders.approvals.keys()), ["free"]);
+    assert_eq!(Vec::from_iter(bench.ledger.approvals.iter().map(|it| &it.0.name)), ["free"]);
 }
 
 /// Three members joined at days 0, 3 and 4, and a transfer lists day 7.
