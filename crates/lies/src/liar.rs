@@ -60,7 +60,8 @@ impl Liar {
             engine.deal_unchecked_figures();
         }
 
-        let cast = Cast { coalition: PartySet::from_iter([identity.me]), victim: None };
+        let cast =
+            Cast { coalition: PartySet::from_iter([identity.me]), victim: None, is_rash: false };
         Self {
             lie: behaviours::start(how, &identity),
             owed: Tickets(vec![BTreeMap::new(); identity.committee().n]),
@@ -78,6 +79,13 @@ impl Liar {
     /// Names the party whose shares a cheating dealer spoils, for a schedule that starves it.
     pub fn against(mut self, victim: Party) -> Self {
         self.host.cast.victim = Some(victim);
+        self
+    }
+
+    /// Lets its false approvals and withdrawals have any number. Its own engine gives way to a higher
+    /// one and drops its book, so a night tests either these or a liar's book.
+    pub fn rash(mut self, is_rash: bool) -> Self {
+        self.host.cast.is_rash = is_rash;
         self
     }
 

@@ -28,6 +28,8 @@ pub(crate) struct Cast {
     pub coalition: PartySet,
     /// The party to cheat, where there is a choice.
     pub victim: Option<Party>,
+    /// Whether its false approvals and withdrawals may outnumber its true ones.
+    pub is_rash: bool,
 }
 
 /// One behaviour. Each hook is honest by default, and only `submitted` is called before the switch

@@ -126,7 +126,7 @@ impl Node {
             None => Box::new(honest),
             Some(how) => {
                 let liar = Liar::new(honest, own.clone(), how, self.switch.clone());
-                let liar = liar.among(scenario.corrupt);
+                let liar = liar.among(scenario.corrupt).rash(scenario.rash_liars);
                 Box::new(scenario.victim.into_iter().fold(liar, Liar::against))
             }
         };

@@ -22,6 +22,8 @@ pub struct Scenario {
     pub corrupt: PartySet,
     /// How some of those lie.
     pub lies: Vec<(Party, How)>,
+    /// Whether their false approvals and withdrawals may have any number, which costs them their books.
+    pub rash_liars: bool,
     /// Whom a cheating dealer cheats, if not a party of its own choice.
     pub victim: Option<Party>,
     /// How the network behaves.
@@ -118,6 +120,7 @@ impl Scenario {
             nights: programs.iter().map(&mut night).collect(),
             corrupt: PartySet::default(),
             lies: Vec::new(),
+            rash_liars: false,
             victim: None,
             weather: Weather::calm(),
             plots: Vec::new(),

@@ -11,7 +11,13 @@ impl Lie for Equivocate {
     fn act(&mut self, scene: &mut Scene, effects: &mut Effects) {
         let committee = scene.identity.committee();
         let votes = effects.votes.iter().filter_map(|vote| contradiction(committee, vote));
-        let false_votes: Vec<_> = votes.map(|vote| scene.lie(vote)).collect();
+        let mut false_votes: Vec<_> = votes.map(|vote| scene.lie(vote)).collect();
+        for vote in false_votes.iter_mut().filter(|_| scene.cast.is_rash) {
+            if let Vote::Session(session::Vote::Approve(_, serial)) = vote {
+                // Above the true one, so that it counts wherever it is ordered.
+                *serial = serial.saturating_add(2);
+            }
+        }
         effects.votes.splice(..0, false_votes);
     }
 }
@@ -20,7 +26,7 @@ impl Lie for Equivocate {
 pub(crate) fn contradiction(committee: Committee, vote: &Vote) -> Option<Vote> {
     let mut vote = vote.clone();
     match &mut vote {
-        // With as high a number, the liar's own engine would give way to it, and file no book.
+        // With as high a number, the liar's own engine would give way to it. Only a rash one risks that.
         Vote::Session(session::Vote::Approve(terms, serial)) => {
             (terms.proposal, *serial) = (Digest::default(), serial.saturating_sub(1))
         }
@@ -39,6 +45,9 @@ pub(crate) fn contradiction(committee: Committee, vote: &Vote) -> Option<Vote> {
         }
         Vote::In(_, Motion::Online(online::Motion::Checkpoint(.., reached))) => {
             reached.opened.digest = Digest::default()
+        }
+        Vote::In(_, Motion::Session(session::Motion::Computed(outcome))) => {
+            *outcome = Digest::default()
         }
         _ => return None,
     }

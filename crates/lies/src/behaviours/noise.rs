@@ -83,7 +83,8 @@ impl Noise {
             effects.sends.extend(asks.iter().chain([&part]).map(|message| (peer, message.clone())));
         }
         let mut vote = || if self.burst.reckless { any.vote() } else { any.idle_vote() };
-        effects.votes.extend((0..self.burst.votes).map(|_| below_own_words(vote())));
+        let numbered = |vote| if scene.cast.is_rash { vote } else { below_own_words(vote) };
+        effects.votes.extend((0..self.burst.votes).map(|_| numbered(vote())));
         self.bursts += 1;
         scene.lie(());
     }

@@ -425,6 +425,34 @@ fn a_banks_highest_word_counts_in_any_order_and_the_ledger_keeps_few() {
     assert_eq!(Vec::from_iter(bench.ledger.approvals.iter().map(|it| &it.0.name)), ["kept"]);
 }
 
+#[test]
+fn a_liars_words_of_any_number_and_order_change_only_its_own_approval() {
+    let serials = [0, 1, 2, u64::MAX - 1, u64::MAX];
+    for (own, lie) in serials.into_iter().flat_map(|own| serials.map(|lie| (own, lie))) {
+        for (withdraws, is_late) in [(false, false), (false, true), (true, false), (true, true)] {
+            let mut bench = Bench::open(0);
+            let terms = Terms { name: "next".into(), ..bench.session().terms.clone() };
+            let approve = |author, serial| (author, Vote::Approve(terms.clone(), serial).into());
+            let false_word = match withdraws {
+                true => Vote::Cancel("next".into(), lie),
+                false => Vote::Approve(Terms { proposal: Digest([9; 32]), ..terms.clone() }, lie),
+            };
+            let mut words = [(6, false_word.into()), approve(6, own)];
+            words.rotate_left(is_late.into());
+            bench.commit(words);
+            // Enough to lift the liar's floor as far as it goes.
+            let idle = 0..2 * crate::limits::MAX_IDLE_WORDS;
+            idle.for_each(|at| drop(bench.commit([(6, Vote::Cancel(at.to_string(), lie).into())])));
+
+            assert_eq!(bench.commit((0..4).map(|author| approve(author, 1))), []);
+            let stands = own > lie || own == lie && is_late;
+            assert_eq!(bench.ledger.session_named("next").is_some(), stands, "{own} and {lie}");
+            assert_eq!(bench.commit([approve(4, 1)]), []);
+            assert_eq!(bench.ledger.session_named("next").unwrap().terms, terms);
+        }
+    }
+}
+
 /// Every snapshot carries each party's approvals.
 #[test]
 fn terms_as_long_as_a_vote_are_not_kept() {

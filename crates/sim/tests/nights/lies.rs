@@ -3,7 +3,7 @@
 use crate::*;
 use tidewater_lies::Trick;
 use tidewater_program::Status;
-use tidewater_protocol::{Offence, ledger::LotPhase};
+use tidewater_protocol::{Motion, Offence, Vote, ledger::LotPhase, session};
 use tidewater_sim::{Filer, Milestone, Traffic};
 
 #[test]
@@ -34,6 +34,37 @@ fn every_lie_is_told_and_caught() -> Outcome {
         assert!(caught, "{how} led to {:?}", world.accused());
         assert_eq!(tags(&mut world, 0)[..3], [1; 3], "{how} shut an honest bank out");
     }
+    Ok(())
+}
+
+#[test]
+fn a_liar_that_outvotes_its_own_approval_harms_no_honest_bank() -> Outcome {
+    for (how, n) in [How::Equivocate, How::Garbage].into_iter().flat_map(|how| [(how, 4), (how, 7)])
+    {
+        let mut scenario = long_night(n, PRODUCTS, 8);
+        let honest = scenario.committee.quorum();
+        scenario.rash_liars = true;
+        let mut world = World::new(with_liars(scenario, set(honest..n), how));
+        // An honest engine numbers this word 1.
+        world.run_until(|world| {
+            world.ledger().word_of(n - 1, &Scenario::name(0)).is_some_and(|word| word.serial > 1)
+        })?;
+        world.finish().inspect_err(|_| eprintln!("with {how}"))?;
+        assert_eq!(tags(&mut world, 0)[..honest], vec![1; honest], "{how} shut an honest bank out");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_false_outcome_in_the_log_changes_no_verdict() -> Outcome {
+    let mut world =
+        World::new(with_liars(long_night(7, PRODUCTS, 8), set([5, 6]), How::Equivocate));
+    world.finish()?;
+    let mut votes = world.commits().iter().flatten().filter_map(|(_, vote)| Vote::decode(vote));
+    assert!(votes.any(|vote| match vote {
+        Vote::In(_, Motion::Session(session::Motion::Computed(it))) => it == Default::default(),
+        _ => false,
+    }));
     Ok(())
 }
 
