@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pytest
-from consortium import Consortium, soon, start
+from consortium import Consortium, start
 from expected import expect, known_issue
 
 pytestmark = pytest.mark.usefixtures("own_network")
@@ -25,22 +25,6 @@ def test_an_upgrade_that_can_still_be_undone_copies_no_book(consortium: Consorti
     alder.ok("status")
     alder.kill()
     expect(not holds(copy, book), "going back would leave the open night's book on the disk")
-
-
-@known_issue("a node that has yet to upgrade looks for the old members alone")
-def test_a_backup_from_before_the_upgrade_follows_the_history(consortium: Consortium) -> None:
-    alder, *founders = members = consortium.unpack("third-netting")
-    alder.back_up()
-    start(members)
-    for leaver, name in zip(founders, ["elm", "fir", "ginkgo"], strict=True):
-        members = consortium.replace(leaver, name, members)
-        leaver.kill()
-    roster = alder.json("status")["roster"]
-
-    alder.lose_disk()
-    alder.start()
-    arrived = soon(lambda: alder.json("status")["roster"] == roster, 45)
-    expect(arrived, "it waits for members that have left")
 
 
 @known_issue("no succession lists the sessions that an upgrade interrupted")

@@ -157,6 +157,13 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
     let rosters = terms.iter().map(|term| term.roster.roster().map(Arc::new));
     let rosters = rosters.collect::<Result<_, _>>().map_err(DiskError)?;
     let lineage = Lineage { rosters, terms, is_behind: !later.is_empty() };
+    // A backup from before an upgrade finds that upgrade certified in the history, as a peer would tell it.
+    let history = folder.history().unwrap_or_default();
+    if let Some(terms) = history.iter().find_map(|term| lineage.amended(term, &hub.view().results))
+    {
+        hub.archive.set_terms(&terms)?;
+        return settle(hub, trial);
+    }
     let next =
         later.into_iter().next().filter(|next| !lineage.inherits() && !next.roster.is_upgrade());
     let current = lineage.current();

@@ -2,12 +2,19 @@
 
 use crate::harness::*;
 use serde_json::Value;
-use std::{collections::BTreeMap, fs, process::Command, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs,
+    process::Command,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 use tempfile::TempDir;
 use tidewater_base::{Disk, Upgrade};
 use tidewater_lies::{Liar, Switch};
 use tidewater_node::{ConductFactory, Config, Folder, Hooks, Node, RELEASE, api::*, check_upgrade};
 use tidewater_program::Outcome;
+use tidewater_protocol::{self as protocol, Clock, Conduct, Effects, Engine, Input, Links};
 
 const NAMES: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
 pub const OLD_CATALOGUE: &str = "cell,group,limit\nacme/fx,acme,1000.00\nzen/fx,zen,250.00\n";
@@ -208,6 +215,78 @@ fn sessions_that_were_open_are_interrupted_and_run_again_only_when_told() {
     assert!(consortium.banks[2].table("again", "groups").contains("acme,0,1,1093.80,\n"));
     first.cancel("sealed").unwrap();
     assert_eq!(first.status().unwrap().interrupted, ["lonely"]);
+}
+
+/// An engine whose peers' messages wait until the cell is set. Its log is not held up.
+struct Deaf(Engine, Arc<OnceLock<()>>, Vec<Input>);
+
+impl Conduct for Deaf {
+    fn handle(&mut self, clock: Clock, disk: &mut dyn Disk, input: Input) {
+        match input {
+            Input::Message { .. } => self.2.push(input),
+            _ => self.0.handle(clock, disk, input),
+        }
+    }
+
+    fn command(
+        &mut self,
+        clock: Clock,
+        disk: &mut dyn Disk,
+        command: protocol::Command,
+    ) -> Result<protocol::Reply, protocol::Refusal> {
+        self.0.command(clock, disk, command)
+    }
+
+    fn turn(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
+        if self.1.get().is_some() {
+            self.2.drain(..).for_each(|input| self.0.handle(clock, disk, input));
+        }
+        let mut effects = self.0.turn(clock, disk, links);
+        effects.wake_at(clock.now + Duration::from_millis(100));
+        effects
+    }
+
+    fn engine(&self) -> &Engine {
+        &self.0
+    }
+}
+
+/// An upgrade's transfer lists no names, so any name may be that of a result on its way.
+#[test]
+fn a_bank_that_still_fetches_results_from_before_the_upgrade_only_joins_others_approvals() {
+    let mut consortium = unpack("settled");
+    start(&mut consortium, &[0, 1, 2]);
+    let released = Arc::new(OnceLock::new());
+    let hears = released.clone();
+    let conduct: ConductFactory =
+        Box::new(move |engine, _| Box::new(Deaf(engine, hears.clone(), Vec::new())));
+    consortium.banks[3].start_with(Hooks { conduct: Some(conduct), ..Hooks::default() });
+    let away = &consortium.banks[3];
+    let approve = |bank: &Bank, name| bank.client().approve(&clearing(name, CATALOGUE));
+    approve(&consortium.banks[0], "next").unwrap();
+    eventually("it joins another's approval", || approve(away, "next").is_ok());
+    assert_eq!(code(approve(away, "fresh")), Code::Unavailable);
+    approve(away, "missed-too").unwrap_err();
+    assert!(!names(away).contains(&"missed-too".into()));
+
+    released.set(()).unwrap();
+    away.ready();
+    assert_eq!(code(approve(away, "missed-too")), Code::Conflict);
+    approve(away, "fresh").unwrap();
+}
+
+#[test]
+fn a_backup_from_before_the_upgrade_follows_the_history_when_its_peers_have_left() {
+    let mut consortium = unpack("third-netting");
+    let backup = TempDir::new().unwrap();
+    copy_folder(&consortium.banks[0].folder.data_path(), &backup.path().join("data"));
+    start(&mut consortium, &[0, 1, 2, 3]);
+    let results = names(&consortium.banks[0]);
+    consortium.roster = consortium.banks[0].folder.roster().unwrap();
+    ["elm", "fir", "ginkgo"].into_iter().for_each(|name| consortium.replace(1, name));
+    consortium.banks[0].restore(&backup);
+    consortium.await_switch(&consortium.roster.clone());
+    assert_eq!(names(&consortium.banks[0]), results);
 }
 
 #[test]
