@@ -163,7 +163,7 @@ impl EngineSeat {
         let names = &engine.ledger().names;
         let known = hub.view().opened;
         let opened = if names.len() == known.len() { known } else { names.clone().into() };
-        let declined = engine.ledger().declined_by(service.identity.me).into();
+        let declined = engine.declined().into();
         move || {
             logs::changes(&service.identity.roster, &hub.view().engine, &status);
             hub.update(|view| {

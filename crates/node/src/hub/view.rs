@@ -26,7 +26,7 @@ pub(crate) struct View {
     pub plans: Arc<BTreeMap<String, (Digest, Plan)>>,
     /// The names of all sessions that have opened under this roster.
     pub opened: Arc<BTreeSet<String>>,
-    /// The names that this bank has cancelled, as the log has it. A restored order does not know them.
+    /// The names that this bank has cancelled. An order that is restored or set again does not know them.
     pub declined: Arc<BTreeSet<String>>,
     /// In the order in which they arrived here.
     pub results: Arc<Vec<ResultSummary>>,

@@ -254,10 +254,10 @@ impl DueSession {
         let view = hub.view();
         // The bank may have changed the order, or cancelled this session, while terms were weighed.
         let present = view.orders.all.get(&self.order.timetable.prefix);
-        if !present.is_some_and(|order| self.is_of(order)) {
+        let session = &self.night.name;
+        if !present.is_some_and(|order| self.is_of(order)) || view.declined.contains(session) {
             return Ok(());
         }
-        let session = &self.night.name;
         let earlier = view.session(session).filter(|own| own.approved).map(|own| own.proposal);
         proposals::approve_for_order(hub, terms.proposal.clone()).await?;
         let mut detail = format!("{session} on the terms {}", terms.digest);

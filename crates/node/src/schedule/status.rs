@@ -10,16 +10,16 @@ use crate::{
 const LOOK_BACK_S: u64 = 31 * 86_400;
 
 impl Standing {
-    /// [`Standing::next`], but for sessions that a quorum has cancelled, whose names are used up.
+    /// [`Standing::next`], but for sessions that this bank or a quorum has cancelled.
     pub fn upcoming(&self, view: &View, unix_s: u64) -> Scheduled {
-        self.first(unix_s, |name| view.ending(name).is_none())
+        self.first(unix_s, |name| !view.is_cancelled(name))
     }
 
     /// The first night after this order's last result, if its cut-off has passed.
     fn missing(&self, view: &View, next: &Scheduled, now_s: u64) -> Option<MissingNight> {
         let last = self.results_before(view, &next.name).map(|result| &*result.name).max();
         let since_s = (self.since_unix_ms / 1000).max(now_s.saturating_sub(LOOK_BACK_S));
-        let is_owed = |name: &str| view.ending(name).is_none() && !view.ran_earlier(name);
+        let is_owed = |name: &str| !view.is_cancelled(name) && !view.ran_earlier(name);
         let night = self.first(since_s, |name| Some(name) > last && is_owed(name));
         let Scheduled { name, cutoff_unix_s, .. } = night;
         let extended_s = view.session(&name).and_then(|session| session.extended_to);
@@ -52,6 +52,11 @@ impl Standing {
 }
 
 impl View {
+    /// Whether this bank has cancelled a session, or a quorum has ended it.
+    pub fn is_cancelled(&self, name: &str) -> bool {
+        self.declined.contains(name) || self.ending(name).is_some()
+    }
+
     /// Each order's next session, the earliest first.
     pub fn scheduled(&self, now_s: u64) -> Vec<Scheduled> {
         let describe = |order: &Standing| {
@@ -77,6 +82,10 @@ impl View {
         let due = jiff::Timestamp::from_second(night.approval_unix_s as i64).ok()?;
         let remark = self.orders.remarks.get(name).cloned().unwrap_or_default();
         match (remark.error, remark.note) {
+            _ if self.declined.contains(name) => Some(
+                "passes over it, as the bank has cancelled it; `tidewater approve` takes that back"
+                    .into(),
+            ),
             (Some(error), _) => Some(format!("cannot approve it: {error}")),
             (None, Some(note)) => Some(format!("has not yet: {note}")),
             _ if now_s < night.approval_unix_s => {

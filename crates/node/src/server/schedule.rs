@@ -201,7 +201,7 @@ fn describe(order: &Standing, view: &View) -> Result<Schedule, Problem> {
     }
     fixed.sort();
     let is_open_to_change = |name: &str| !fixed.iter().any(|other| other == name);
-    let night = order.first(now_s, |name| is_open_to_change(name) && view.ending(name).is_none());
+    let night = order.first(now_s, |name| is_open_to_change(name) && !view.is_cancelled(name));
     let next = proposals::preview(&order.proposal(&night), &view.service()?.banks());
     let next = next.map_err(|problem| {
         let message = format!("the order for {:?}: {}", order.timetable.prefix, problem.message);

@@ -60,7 +60,6 @@ fn a_bank_that_is_away_across_a_handover_keeps_its_receipt_and_gets_its_result()
 #[test]
 fn a_bank_that_missed_a_cancellation_and_a_handover_does_not_bring_the_session_back() {
     let mut consortium = Consortium::found(4);
-    // The node approves them again in this order.
     for name in ["declined", "receipted", "waiting"] {
         consortium.approve(&clearing(name, CATALOGUE));
         consortium.running().for_each(|bank| drop(bank.reach(name, Milestone::Open)));
@@ -79,15 +78,17 @@ fn a_bank_that_missed_a_cancellation_and_a_handover_does_not_bring_the_session_b
         eventually("the switch", || bank.client().status().is_ok_and(|own| own.roster == new.id()));
     }
     consortium.banks[3].start();
+    consortium.await_switch(&new);
     let approved = || {
         let status =
             consortium.banks[3].client().status().ok().filter(|own| own.roster == new.id());
         let sessions = status.into_iter().flat_map(|own| own.sessions);
         sessions.filter(|own| own.approved).map(|own| own.name).collect::<Vec<_>>()
     };
-    eventually("the approval of what the handover ended", || {
-        approved().contains(&"waiting".into())
-    });
+    let approve = |name| consortium.banks[3].client().approve(&clearing(name, CATALOGUE));
+    approve("waiting").unwrap();
+    // The bank's vote on the third may not have left its node, so that name may still be free.
+    assert!(refusal(approve("receipted")).message.contains("a quorum cancelled it"));
     assert_eq!(approved(), ["waiting"]);
     assert_eq!(consortium.banks[3].client().submissions("receipted").unwrap(), [receipt]);
 }

@@ -58,15 +58,19 @@ fn names_from_before_an_upgrade_stay_used_too() {
     assert_used(&consortium.banks[3], "monday", "cancelled");
 }
 
+/// Its node cannot tell its disk from a backup, so it needs the bank's word again.
 #[test]
-fn an_approval_crosses_two_changes_that_its_bank_missed() {
+fn a_bank_that_missed_two_changes_approves_again() {
     let mut consortium = Consortium::found(4);
-    open(&consortium, &clearing("monday", CATALOGUE));
+    let request = clearing("monday", CATALOGUE);
+    open(&consortium, &request);
     consortium.banks[3].stop();
     consortium.rotate(0);
     consortium.rotate(0);
     consortium.banks[3].start();
     consortium.await_switch(&consortium.roster.clone());
+    assert!(sessions(&consortium.banks[3]).iter().all(|own| !own.approved));
+    consortium.banks[3].client().approve(&request).unwrap();
     consortium.banks[3].file("monday", "acme-fx,1\n");
 }
 
@@ -101,13 +105,19 @@ fn more_open_nights_cross_a_change_than_may_await_a_quorum() {
     let mut consortium = Consortium::found(4);
     let nights = tidewater_protocol::MAX_APPROVALS + 3;
     consortium.banks[3].stop();
-    (0..nights).for_each(|day| open(&consortium, &timed(&format!("day-{day}"), 3600 + day as u64)));
+    let requests =
+        Vec::from_iter((0..nights).map(|day| timed(&format!("day-{day}"), 3600 + day as u64)));
+    requests.iter().for_each(|request| open(&consortium, request));
     // One of their three approvers is away, so none can open and make room meanwhile.
     consortium.banks[2].stop();
     consortium.banks[3].start();
     consortium.rotate(0);
     consortium.banks[2].start();
     consortium.await_switch(&consortium.roster.clone());
+    for request in requests.iter().rev() {
+        consortium.banks[2].client().approve(request).unwrap();
+        consortium.banks[2].reach(&request.name, Milestone::Open);
+    }
     for bank in &consortium.banks[..3] {
         let is_back = |session: &&Session| session.approved && session.phase == Phase::Open;
         eventually("they open again", || sessions(bank).iter().filter(is_back).count() == nights);
@@ -196,5 +206,71 @@ fn a_backup_carries_no_approval_over_that_the_bank_has_since_withdrawn() {
     consortium.banks[3].restore(&backup);
     consortium.await_switch(&consortium.roster.clone());
     let left = sessions(&consortium.banks[3]).into_iter().filter(|own| own.name != "meanwhile");
-    assert_eq!(Vec::from_iter(left.map(|own| own.name)), ["kept"]);
+    assert_eq!(left.count(), 0);
+    let proposals = consortium.banks[0].client().status().unwrap().proposals;
+    assert_eq!(Vec::from_iter(proposals.into_iter().map(|it| it.name)), ["kept"]);
+}
+
+/// Runs a night, so that what the banks have said before it is ordered.
+fn flush(consortium: &Consortium, name: &str) {
+    consortium.night(&clearing(name, CATALOGUE), "acme-fx,1\n");
+}
+
+#[test]
+fn a_backup_carries_no_approval_over_a_change_that_came_before_the_restore() {
+    let mut consortium = Consortium::found(4);
+    let request = clearing("withdrawn", CATALOGUE);
+    consortium.banks[3].client().approve(&request).unwrap();
+    let backup = consortium.banks[3].back_up();
+    consortium.banks[3].client().cancel("withdrawn").unwrap();
+    flush(&consortium, "before");
+    consortium.banks[3].stop();
+    consortium.rotate(0);
+    consortium.banks[3].restore(&backup);
+    consortium.await_switch(&consortium.roster.clone());
+    flush(&consortium, "after");
+    assert!(consortium.banks[0].client().status().unwrap().proposals.is_empty());
+}
+
+#[test]
+fn a_backup_does_not_cast_a_vote_to_cancel_that_was_taken_back_before_a_change() {
+    for is_away in [false, true] {
+        let mut consortium = Consortium::found(4);
+        let request = clearing("monday", CATALOGUE);
+        open(&consortium, &request);
+        consortium.banks[3].client().cancel("monday").unwrap();
+        let backup = consortium.banks[3].back_up();
+        consortium.banks[3].client().approve(&request).unwrap();
+        flush(&consortium, "before");
+        if is_away {
+            consortium.banks[3].stop();
+        }
+        consortium.rotate(0);
+        for bank in &consortium.banks[..2] {
+            bank.reach("monday", Milestone::Open);
+            bank.client().cancel("monday").unwrap();
+        }
+        consortium.banks[3].restore(&backup);
+        consortium.await_switch(&consortium.roster.clone());
+        flush(&consortium, "after");
+        consortium.banks[2].file("monday", "acme-fx,1\n");
+    }
+}
+
+#[test]
+fn a_vote_to_cancel_that_a_restored_node_has_learnt_crosses_a_change() {
+    let mut consortium = Consortium::found(4);
+    open(&consortium, &clearing("monday", CATALOGUE));
+    let backup = consortium.banks[3].back_up();
+    consortium.banks[3].client().cancel("monday").unwrap();
+    flush(&consortium, "before");
+    consortium.banks[3].restore(&backup);
+    consortium.rotate(0);
+    for bank in &consortium.banks[..2] {
+        bank.reach("monday", Milestone::Open);
+        bank.client().cancel("monday").unwrap();
+    }
+    eventually("the cancellation", || {
+        sessions(&consortium.banks[2]).iter().all(|own| own.name != "monday")
+    });
 }

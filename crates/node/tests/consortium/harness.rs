@@ -102,7 +102,9 @@ impl Bank {
     }
 
     pub fn restore(&mut self, backup: &TempDir) {
-        self.stop();
+        if self.node.is_some() {
+            self.stop();
+        }
         std::fs::remove_dir_all(self.folder.data_path()).unwrap();
         copy_folder(&backup.path().join("data"), &self.folder.data_path());
         self.start();

@@ -18,7 +18,7 @@ use crate::{
     },
 };
 use bytes::Bytes;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Digest, Disk, Entropy, Identity, Party};
 use tidewater_log::Event;
 use tidewater_program::Plan;
@@ -199,8 +199,19 @@ impl Engine {
 
     /// The bank's words on the sessions that this roster may not have run. There are none if this
     /// engine never took those of the roster before it over, which then still stand.
+    ///
+    /// Only the log shows whether a disk is a backup, whose words the bank may have taken back. So an
+    /// engine that has not caught up since its start gives an empty list, which ends them all.
     pub fn to_carry(&self, disk: &mut dyn Disk) -> Option<Vec<Carried>> {
+        if !self.shared.active {
+            return Some(Vec::new());
+        }
         self.tasks.desk.to_carry(disk, self.ledger())
+    }
+
+    /// The names on which the bank's last word is `cancel`: a withdrawal, or a vote against an open session.
+    pub fn declined(&self) -> BTreeSet<String> {
+        self.tasks.desk.declined()
     }
 
     /// This bank's submissions to a session, oldest first, with their versions.

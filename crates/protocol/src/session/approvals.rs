@@ -11,14 +11,6 @@ impl Ledger {
         self.words[bank].last.get(name).copied().filter(|_| self.takes_words_on(name))
     }
 
-    /// The names on which a bank's last word is `cancel`: a withdrawal, or a vote against an open session.
-    pub fn declined_by(&self, bank: Party) -> BTreeSet<String> {
-        let withdrawn = self.words[bank].last.iter().filter(|(_, word)| word.proposal.is_none());
-        let opposed = self.sessions.values().filter(|session| session.cancels.of(bank).is_for());
-        let names = withdrawn.map(|(name, _)| name).chain(opposed.map(|it| &it.terms.name));
-        names.cloned().collect()
-    }
-
     /// Whether a session of this name may still open or take books.
     pub(super) fn takes_words_on(&self, name: &str) -> bool {
         !self.names.contains(name) || self.session_named(name).is_some_and(|it| !it.is_sealed())

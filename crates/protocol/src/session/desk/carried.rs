@@ -1,11 +1,11 @@
 //! The bank's words on sessions that a roster did not run, which stand under the next.
 //!
 //! The desk takes them over once, before its first command or vote, so they override nothing that the
-//! bank says later. Figures are not carried.
+//! bank says later. Figures are not carried, and nor is any word that may be a backup's.
 
 use super::{Desk, ORDERS};
 use crate::{
-    Carried, Ledger, Proposal,
+    Carried, Ledger,
     runtime::context::Cx,
     session::{Stance, archive::PROPOSALS, proposals::Proposals},
 };
@@ -14,6 +14,7 @@ use tidewater_base::Disk;
 
 impl Desk {
     /// The words for the next roster, unless those for this one were never taken over and so still stand.
+    /// The ledger must have been current.
     pub fn to_carry(&self, disk: &mut dyn Disk, ledger: &Ledger) -> Option<Vec<Carried>> {
         let orders = Some(&self.orders).filter(|orders| orders.has_taken_over)?;
         let names =
@@ -36,8 +37,9 @@ impl Desk {
         if self.orders.has_taken_over {
             return;
         }
-        for words in all {
-            if self.closure(cx, &words.name).is_some() || words.are_outdated(cx) {
+        let has_spoken = has_spoken(cx);
+        for words in all.into_iter().filter(|_| !has_spoken) {
+            if self.closure(cx, &words.name).is_some() {
                 continue;
             }
             let Carried { name, approval, timing, cancels } = words;
@@ -47,7 +49,7 @@ impl Desk {
                 Some(Err(cause)) => {
                     tracing::warn!(session = name, %cause, "an approval does not stand under this roster");
                 }
-                // A backup from before the withdrawal would carry the approval.
+                // A disk that has lost the withdrawal learns it from the log.
                 None if cancels => self.say(cx, &name, None),
                 None => {}
             }
@@ -61,12 +63,9 @@ impl Desk {
     }
 }
 
-impl Carried {
-    /// Whether this roster's log has another word of the bank's. These then come from a backup.
-    fn are_outdated(&self, cx: &Cx) -> bool {
-        let approved = self.approval.as_ref().map(Proposal::digest);
-        let open = cx.ledger.session_named(&self.name);
-        cx.ledger.word_of(cx.me, &self.name).is_some_and(|word| word.proposal != approved)
-            || open.is_some_and(|open| open.cancels.of(cx.me) > Stance(self.cancels.into()))
-    }
+/// Whether this roster's log has a word of the bank's. A disk that has yet to take over is then a backup.
+fn has_spoken(cx: &Cx) -> bool {
+    let mut stances = cx.ledger.sessions.values().map(|session| session.cancels.of(cx.me));
+    let words = &cx.ledger.words[cx.me];
+    !words.last.is_empty() || words.floor > 0 || stances.any(|own| own != Stance::default())
 }

@@ -15,7 +15,7 @@ use super::carried::Timing;
 use super::{Stance, Word, filing::Filings, names::Endings, results::Results, room::Room};
 use crate::{Ending, Means, Refusal, SessionId, Terms, ledger::Session, runtime::context::Cx};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Disk, Table};
 use tidewater_program::Plan;
 use times::Times;
@@ -111,6 +111,11 @@ impl Desk {
     /// Whether the bank's last word on a session was to cancel it.
     pub fn cancels(&self, name: &str) -> bool {
         self.orders.cancels.get(name).is_some_and(|stance| stance.is_for())
+    }
+
+    /// The names of all such sessions.
+    pub fn declined(&self) -> BTreeSet<String> {
+        self.orders.cancels.keys().filter(|name| self.cancels(name)).cloned().collect()
     }
 
     pub fn set_means(&mut self, means: Means) {

@@ -29,16 +29,11 @@ impl Desk {
         }
     }
 
-    fn follow_cancellations(&mut self, cx: &mut Cx) {
+    fn follow_cancellations(&self, cx: &mut Cx) {
         for session in cx.ledger.sessions.values().filter(|session| !session.is_sealed()) {
-            let Some(own) = self.orders.cancels.get_mut(&session.terms.name) else { continue };
-            let logged = session.cancels.of(cx.me);
-            if *own > logged {
+            let own = self.orders.cancels.get(&session.terms.name);
+            if let Some(own) = own.filter(|own| **own > session.cancels.of(cx.me)) {
                 cx.motion(session, Motion::Cancel(*own));
-            } else if *own < logged {
-                // This disk is older than the bank's last word.
-                *own = logged;
-                ORDERS.put(cx.disk, &(), &self.orders);
             }
         }
     }

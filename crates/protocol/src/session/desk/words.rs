@@ -12,8 +12,11 @@ use tidewater_base::{Digest, Disk, Party};
 
 impl Desk {
     /// Numbers the bank's approval of a proposal, or its withdrawal, unless that is its last word.
+    /// An approval that takes a vote to cancel back is a new word: the ledger has a session's
+    /// stances only while it is open, and a change of roster closes it.
     pub(in crate::session) fn say(&mut self, cx: &Cx, name: &str, proposal: Option<Digest>) {
-        if self.orders.words.get(name).is_some_and(|last| last.proposal == proposal) {
+        let is_last = self.orders.words.get(name).is_some_and(|last| last.proposal == proposal);
+        if is_last && !(proposal.is_some() && self.cancels(name)) {
             return;
         }
         let logged = &cx.ledger.words[cx.me];
@@ -23,7 +26,7 @@ impl Desk {
         self.orders.words.insert(name.to_owned(), Word { serial, proposal });
     }
 
-    /// Gives way to the words that the log has and this disk has lost. An approval that they outdate
+    /// Gives way to the words and votes that the log has and this disk has lost. An approval that they outdate
     /// goes, with its figures: even if the bank has approved the same again, it withdrew those.
     pub fn heed_log(&mut self, disk: &mut dyn Disk, ledger: &Ledger, me: Party) {
         let logged = &ledger.words[me];
@@ -49,7 +52,15 @@ impl Desk {
                 self.orders.cancels.extend((stance != own).then(|| (name.clone(), stance)));
             }
         }
-        if !outdated.is_empty() {
+        let mut has_changed = !outdated.is_empty();
+        for session in ledger.sessions.values().filter(|session| !session.is_sealed()) {
+            let (name, logged) = (&session.terms.name, session.cancels.of(me));
+            if logged > self.orders.cancels.get(name).copied().unwrap_or_default() {
+                self.orders.cancels.insert(name.clone(), logged);
+                has_changed = true;
+            }
+        }
+        if has_changed {
             ORDERS.put(disk, &(), &self.orders);
         }
     }
