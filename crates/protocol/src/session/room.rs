@@ -87,9 +87,11 @@ impl Room {
                 let largest = others.map(|terms| self.needs_of(terms).disk).max();
                 all.disk = all.disk.saturating_add(largest.unwrap_or(0));
             }
-            // The bank's approval has kept room for it, and every later result waits for it.
-            let is_owed = first == Some(session.id)
-                && approvals.get(&session.terms.name) == Some(&session.terms);
+            // Every later result waits for it, so it does not wait for memory. A full disk would stop
+            // the node at every start, but the bank's approval has kept disk for it.
+            let has_disk = means.disk.is_none_or(|disk| all.disk <= disk)
+                || approvals.get(&session.terms.name) == Some(&session.terms);
+            let is_owed = first == Some(session.id) && has_disk;
             if !is_owed && means.shortfall(&all).is_some() {
                 break;
             }

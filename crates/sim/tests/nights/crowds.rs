@@ -92,3 +92,49 @@ fn a_night_that_would_not_fit_beside_the_stock_of_an_open_one_is_refused() -> Ou
     assert!(world.command(0, later()).is_ok());
     Ok(())
 }
+
+/// Party 0 holds the stock of a night that stays open. The others open a second one without its
+/// approval, and need it for that one once party 3 has died.
+fn needed_for_an_unapproved_night(means: &Means) -> Result<World, Breach> {
+    let mut scenario = crowd(2);
+    scenario.nights[0].banks.iter_mut().for_each(|bank| bank.cuts_off = seconds(3600));
+    scenario.nights[1].cutoff = Cutoff::At(120);
+    scenario.nights[1].banks.iter_mut().for_each(|bank| bank.approves = Some(seconds(30)));
+    scenario.nights[1].banks[0].approves = None;
+    scenario.nights[1].banks[0].books.clear();
+    let mut world = world_with(scenario, set([0]), means);
+    world.run_for(seconds(90))?;
+    let [first, second] = [0, 1].map(|night| world.session(night).unwrap());
+    assert!(has_stock_at(0, first) && !has_stock_at(0, second) && !second.is_sealed());
+    world.play([Step::Crash(set([3]))])?;
+    world.run_for(seconds(200))?;
+    assert!(!world.session(0).unwrap().is_sealed() && world.ledger().record.sealed == 1);
+    Ok(world)
+}
+
+#[test]
+fn the_first_sealed_night_gets_memory_without_the_banks_approval() -> Outcome {
+    let needs = Limits::tiny().compile(&crowd(1).proposal(0), 4).unwrap().footprint();
+    let means = Means { memory: Some(3 * needs.memory), ..disk_for(&crowd(1), 5) };
+    let mut world = needed_for_an_unapproved_night(&means)?;
+    assert!((0..3).all(|party| world.delivery(party, 1).is_some()), "it has no result");
+    Ok(())
+}
+
+#[test]
+fn an_unapproved_night_does_not_overfill_a_disk_and_runs_once_some_is_freed() -> Outcome {
+    let mut world = needed_for_an_unapproved_night(&disk_for(&crowd(1), 3))?;
+    assert!(world.session(1).is_some_and(|night| !has_stock_at(0, night)));
+    world.tell(0, Input::Means(disk_for(&crowd(1), 5)));
+    world.run_for(seconds(200))?;
+    assert!((0..3).all(|party| world.delivery(party, 1).is_some()), "it has no result");
+    Ok(())
+}
+
+/// A known issue: an open night does not give its stock up.
+#[test]
+#[should_panic(expected = "it has no result")]
+fn the_first_sealed_night_gets_disk_without_the_banks_approval() {
+    let mut world = needed_for_an_unapproved_night(&disk_for(&crowd(1), 3)).unwrap();
+    assert!((0..3).all(|party| world.delivery(party, 1).is_some()), "it has no result");
+}
