@@ -187,6 +187,21 @@ class Consortium:
         start(nodes)
         return nodes
 
+    def admit_filers(
+        self, count: int, carrier: Node
+    ) -> tuple[list[Node], list[object], list[object]]:
+        """Gives the filers, the option that registers them, and the command that files a book."""
+        listener = self.free_address()
+        carrier.kill()
+        carrier.configure(filers=f'{{listen = "{listener}"}}')
+        start([carrier])
+        pins = ["--roster", carrier.json("status")["roster"], "--prefix", "night-"]
+        funds = [self.adopt(f"fund-{number}") for number in range(count)]
+        seats = [fund.ok("filer", "init", fund.folder.name, *pins).splitlines() for fund in funds]
+        register = "\n".join([*seats[0][:-1], *(seat[-1] for seat in seats), ""])
+        file = ["filer", "submit", self.book("111.00"), "--via", f"http://{listener}"]
+        return funds, ["--register", self.write("register.csv", register)], file
+
     def unpack(self, case: str) -> list[Node]:
         """Folders that an earlier release wrote. Their nodes need the `own_network` fixture."""
         with tarfile.open(RECORDED / f"{case}.tar.xz") as tar:

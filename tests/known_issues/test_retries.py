@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from consortium import Consortium, Node, each, named, start, utc
+from consortium import Consortium, Node, each, soon, start, utc
 from expected import expect, known_issue, racing
 
 THIRTEEN_HOURS_AHEAD = """
@@ -92,14 +92,8 @@ def test_a_filers_repeat_stays_out_of_the_night_after_a_long_extension(
     clock, source = consortium.root / "clock.so", consortium.write("clock.c", THIRTEEN_HOURS_AHEAD)
     subprocess.run(["cc", "-shared", "-fPIC", source, "-o", clock], check=True)
     alder, *_ = nodes = consortium.found()
-    listener = consortium.free_address()
-    alder.kill()
-    alder.configure(filers=f'{{listen = "{listener}"}}')
-    start([alder])
-    fund, mark = consortium.adopt("fund"), named(alder, consortium.root / "roster.json")[-1]
-    seat = fund.ok("filer", "init", "fund", "--roster", mark, "--prefix", "night-")
-    job = [*consortium.clearing, "--register", consortium.write("register.csv", seat), "--cutoff"]
-    file = ["filer", "submit", consortium.book("111.00"), "--via", f"http://{listener}"]
+    (fund,), register, file = consortium.admit_filers(1, alder)
+    job = [*consortium.clearing, *register, "--cutoff"]
 
     with racing():
         cutoff = time.time() + 45
@@ -116,3 +110,22 @@ def test_a_filers_repeat_stays_out_of_the_night_after_a_long_extension(
         fund.answer(*file)
     strayed = (fund.folder / "nights" / "night-tuesday" / "receipt.json").exists()
     expect(not strayed, "Monday's book has a receipt for Tuesday")
+
+
+@known_issue("each vote to cancel counts as one more fault for a confirmation", race=True)
+def test_a_filers_repeat_succeeds_beside_one_vote_to_cancel_and_one_dead_member(
+    consortium: Consortium,
+) -> None:
+    alder, _, cedar, dogwood = nodes = consortium.found()
+    (fund,), register, file = consortium.admit_filers(1, alder)
+    file += ["--session", "night-1", "--timeout"]
+    consortium.open("night-1", nodes, [*consortium.clearing, *register])
+    assert soon(lambda: all(node.session("night-1").get("phase") == "open" for node in nodes), 120)
+    dogwood.kill()
+    cedar.ok("cancel", "night-1")
+    with racing():
+        assert fund.answer(*file, 0).returncode == 5, "the first run did not time out"
+        assert soon(lambda: alder.session("night-1")["filers"]["filed"], 60)
+
+    repeat = fund.run(*file, 40)
+    expect(repeat.returncode == 0, repeat.stderr)

@@ -1,0 +1,81 @@
+"""Nodes whose disk holds few nights."""
+
+import re
+import shutil
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import pytest
+from consortium import CATALOGUE, Consortium, Node, each, soon, start, utc
+from expected import expect, known_issue, racing
+
+LARGE = """axis lane = 100000
+input x: field
+let b = sum(x + index(lane), bank)
+repeat 60 { b = b * b + b }
+output out: field = sum(b)
+"""
+
+
+@contextmanager
+def disk_for(nights: float, job: list[object], node: Node) -> Iterator[None]:
+    preview = node.ok("--json", "approve", "probe", "--preview", *job)
+    size = int(nights * int(re.findall(r'"disk\w*":(\d+)', preview)[0]))
+    data = node.folder / "data"
+    node.kill()
+    kept = data.rename(node.folder / "kept")
+    data.mkdir()
+    mount = ["mount", "-t", "tmpfs", "-o", f"size={size},mode=700", "tmpfs", data]
+    if subprocess.run(mount).returncode:
+        pytest.skip("mounting a small disk needs root")
+    try:
+        shutil.copytree(kept, data, dirs_exist_ok=True)
+        start([node])
+        yield
+    finally:
+        node.kill()
+        subprocess.run(["umount", data], check=True)
+
+
+@known_issue("the spool leaves room for every open night, also those without stock", race=True)
+def test_a_carrier_with_free_disk_takes_a_crowds_books(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    funds, register, file = consortium.admit_filers(16, alder)
+    rows = "".join(f"c{cell},g{cell // 100},1000\n" for cell in range(20_000))
+    job = ["--catalogue", consortium.write("large.csv", f"{CATALOGUE}{rows}"), *register]
+
+    def submit(fund: Node) -> int:
+        time.sleep(0.4 * funds.index(fund))  # One address may open few connections at once.
+        return fund.run(*file, "--session", "night-0", "--timeout", 80).returncode
+
+    with disk_for(2.5, job, alder):
+        with racing():
+            for night in range(3):
+                cutoff = ["--cutoff", utc("%FT%TZ", time.time() + 3600 * (night + 1))]
+                consortium.open(f"night-{night}", nodes[night // 2 :], [*job, *cutoff])
+            time.sleep(15)
+            statuses = each(submit, funds)
+        print(statuses)
+        expect(not any(statuses), f"{statuses.count(0)} of 16 have a receipt after 80 s")
+
+
+@known_issue("an approval counts no stock of a night that is past its cut-off", race=True)
+def test_a_night_that_is_approved_as_advised_fills_no_disk(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    job: list[object] = ["--program", consortium.write("job.tw", LARGE)]
+    with disk_for(1.03, job, alder):
+        with racing():
+            cutoff = time.time() + 45
+            consortium.open("a", nodes, [*job, "--cutoff", utc("%FT%TZ", cutoff)])
+            assert soon(lambda: "stock 100%" in alder.ok("status"), 40, step=1)
+            assert alder.answer("approve", "b", *job, "--yes").returncode != 0
+            consortium.open("b", others, job)
+            assert time.time() < cutoff - 2
+            time.sleep(cutoff + 4 - time.time())
+            consortium.open("b", nodes, job)
+            consortium.file("b", nodes, consortium.write("book.csv", "x\n3\n"))
+            each(lambda node: node.run("cutoff", "b"), nodes)
+        stopped = soon(lambda: alder.process and alder.process.poll() is not None, 60)
+        expect(not stopped, alder.log.read_text()[-300:])
