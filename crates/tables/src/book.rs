@@ -44,9 +44,10 @@ pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book
     let is_read = |text: &Text| parts.iter().flatten().any(|sheet| ptr::eq(text, sheet.text));
     let unread: Vec<_> = texts.iter().filter(|text| !is_read(text)).collect();
     let declared = plan.declarations();
-    let is_public = |text: &Text| {
-        declared.maps.iter().any(|map| text.has_table(&map_columns(map, declared)))
-            || declared.params.iter().any(|param| text.has_table(&columns(param)))
+    let public_places = |text: &Text| -> Vec<_> {
+        let maps = declared.maps.iter().map(|map| text.places_of(&map_columns(map, declared)));
+        let params = declared.params.iter().map(|param| text.places_of(&columns(param)));
+        maps.chain(params).flatten().collect()
     };
     check_files(files, &parts, &headers)?;
 
@@ -65,8 +66,13 @@ pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book
         for (part, sheet) in sheets.iter().enumerate() {
             passed_over += check_above(sheet, |rows| may_be_entry(rows, &keys, axes))?;
             for other in unread.iter().filter(|other| ptr::eq(other.source, sheet.text.source)) {
-                let may_go_on = axes > 0 && !is_public(other);
-                if check_unread(sheet, other, |rows| may_go_on && is_entry(rows, &keys, axes))? {
+                // The job's own tables have labels and numbers too, but only in their own columns.
+                let public = public_places(other);
+                let goes_on = |rows: &Rows| {
+                    let is_amount = |at| !public.contains(&at) && is_number(rows.at(at));
+                    axes > 0 && is_entry(rows, &keys, axes) && (0..rows.width()).any(is_amount)
+                };
+                if check_unread(sheet, other, goes_on)? {
                     unread_sheets.extend(other.sheet.clone());
                 }
             }

@@ -112,7 +112,7 @@ impl<'a> Entries<'a> {
         let sets_aside = sets_aside(sheet);
         let mut mixture = Mixture::new(sheet);
         let mut sides = Sides::new(sheet);
-        let mut subtotals = Subtotals::new(sheet);
+        let mut subtotals = Subtotals::new(sheet, self.units.len());
         let mut lines = LineCounter::new(&sheet.text.content);
         let mut rows = sheet.rows();
         let (mut count, mut digest) = (0, 0i128);

@@ -4,7 +4,7 @@ use crate::{
     DecimalMark, decimal,
     lookalikes::look,
     mixture::days::{Moment, is_same_day, without_time},
-    mixture::names::{date_rank, is_currency, is_missing},
+    mixture::names::{is_currency, is_missing, names_dates, unit},
 };
 
 /// A value that a row must have to be kept.
@@ -50,9 +50,7 @@ impl<'a> Filter<'a> {
         is_read: bool,
         drops_doubts: bool,
     ) -> Self {
-        // Eight digits may as well be a trade's number.
-        let is_spelled = !value.bytes().all(|byte| byte.is_ascii_digit());
-        let kind = match Moment::of(value).filter(|_| is_spelled || date_rank(name).is_some()) {
+        let kind = match Moment::of(value).filter(|day| !day.may_be_code || names_dates(name)) {
             _ if is_read => Kind::Label,
             Some(moment) => Kind::Day(moment),
             None => Kind::Word(look(value)),
@@ -71,14 +69,14 @@ impl<'a> Filter<'a> {
             _ if field == self.value => Verdict::Keeps,
             _ if field.is_empty() => BLANK,
             Kind::Label => Verdict::Drops,
-            _ if is_same_word(field, self.value) => Verdict::Keeps,
+            _ if is_same_text(unit(field), unit(self.value)) => Verdict::Keeps,
             _ if is_missing(field) && !is_missing(self.value) => NO_VALUE,
             Kind::Day(wanted) => {
                 let Some(found) = Moment::of(field) else { return MISSPELLED };
                 match wanted.day.is(found.day) {
                     None => MISSPELLED,
                     Some(false) => Verdict::Drops,
-                    Some(true) if wanted.has_time() && wanted.time != found.time => OTHER_TIME,
+                    Some(true) if !wanted.covers(&found) => OTHER_TIME,
                     Some(true) => Verdict::Keeps,
                 }
             }
@@ -107,7 +105,10 @@ impl<'a> Filter<'a> {
         let number = |text| decimal::parse(text, DecimalMark::Point, 9).ok();
         let is_code = field.len() == 3 && field.bytes().all(|byte| byte.is_ascii_alphabetic());
         let is_day = || Moment::of(field).is_some() || field.split('.').next() == Some(self.value);
+        let day = |text| Moment::of(text).map(|moment| moment.day);
         looks_alike
+            || day(self.value)
+                .is_some_and(|own| day(field).is_some_and(|day| own.is(day) != Some(false)))
             || number(self.value).is_some_and(|value| number(field) == Some(value))
             || (is_currency(self.value) && !is_code)
             || (is_serial(self.value) && is_day())
@@ -121,8 +122,11 @@ fn is_serial(value: &str) -> bool {
 
 /// Whether two values differ at most in their letter case, or as `-1` and `-1.0` do.
 pub(crate) fn is_same_word(a: &str, b: &str) -> bool {
-    whole(a).eq_ignore_ascii_case(whole(b))
-        || (!a.is_ascii() && a.to_lowercase() == b.to_lowercase())
+    is_same_text(whole(a), whole(b))
+}
+
+fn is_same_text(a: &str, b: &str) -> bool {
+    a.eq_ignore_ascii_case(b) || (!a.is_ascii() && a.to_lowercase() == b.to_lowercase())
 }
 
 /// A whole number without the zero that a column of floats gives it. Other text is as it was.

@@ -12,7 +12,7 @@ use crate::{
 use days::{Moment, is_same_day};
 use names::{
     currency_in, date_rank, is_currency, is_missing, is_motley, is_own_date, names_currencies,
-    names_the_base,
+    names_the_base, unit,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -192,7 +192,7 @@ impl<'a> Mixture<'a> {
             if column.named.is_some() {
                 rows.check_calculated(column.place)?;
             }
-            let value = rows.at(column.place);
+            let value = unit(rows.at(column.place));
             if !value.is_empty() {
                 column.note(value, rows.offset);
             }

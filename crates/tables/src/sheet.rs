@@ -163,6 +163,16 @@ impl Text<'_> {
         !matches!(self.find(columns), Ok(None))
     }
 
+    /// Where `columns` are, if it has a header with all of them.
+    pub fn places_of(&self, columns: &[&str]) -> Vec<usize> {
+        self.find(columns).ok().flatten().map(|sheet| sheet.places.concat()).unwrap_or_default()
+    }
+
+    /// How many empty columns a workbook's sheet starts with.
+    fn margin(&self) -> usize {
+        self.kinds.columns.iter().position(|is_used| *is_used).unwrap_or(0)
+    }
+
     /// Whether it is a table of this one column.
     pub fn is_list_of(&self, column: &str) -> bool {
         matches!(self.find(&[column]), Ok(Some(Sheet { named: 1, .. })))

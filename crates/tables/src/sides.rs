@@ -13,7 +13,7 @@ use std::cmp::Ordering;
 use unsigned::Suspect;
 
 /// What ledgers call a side and its opposite.
-const PAIRS: [[&str; 2]; 27] = [
+const PAIRS: [[&str; 2]; 28] = [
     ["long", "short"],
     ["buy", "sell"],
     ["bought", "sold"],
@@ -26,6 +26,7 @@ const PAIRS: [[&str; 2]; 27] = [
     ["receivable", "payable"],
     ["rec", "pay"],
     ["asset", "liability"],
+    ["assets", "liabilities"],
     ["debit", "credit"],
     ["debet", "credit"],
     ["debet", "kredit"],
@@ -75,6 +76,12 @@ fn is_spelled(word: &str) -> bool {
 /// Whether a column of this name holds sides, whatever they are called.
 fn names_sides(name: &str) -> bool {
     let mut words = words(name);
+    if let ["is", side] | [side, "flag" | "ind" | "indicator"] =
+        words.iter().map(String::as_str).collect::<Vec<_>>()[..]
+        && ["long", "short", "buy", "sell"].contains(&side)
+    {
+        return true;
+    }
     let endings = ["ind", "indicator", "flag", "code", "cd", "type"];
     words.pop_if(|last| endings.contains(&&**last));
     let whole = words.concat();

@@ -1,6 +1,12 @@
 //! Refuses a row of totals that repeats its cell, and would be added to the rows that it sums.
 
-use crate::{Error, mixture::names::is_missing, rows::Rows, sheet::Sheet};
+use crate::{
+    Error,
+    mixture::names::{is_missing, words},
+    rows::Rows,
+    sheet::Sheet,
+};
+use std::collections::HashMap;
 
 const WORDS: [&str; 9] = [
     "total",
@@ -14,75 +20,180 @@ const WORDS: [&str; 9] = [
     "gesamt",
 ];
 
+/// Columns of free text, by which nobody groups rows.
+const REMARKS: [&str; 8] =
+    ["comment", "comments", "note", "notes", "remark", "remarks", "memo", "description"];
+/// How many marked rows of each kind are kept, in all columns together. A column is judged by those.
+const MAX_MARKED: usize = 1 << 18;
+
+/// Some rows of one entry.
+#[derive(Clone, Copy, Default)]
+struct Sum {
+    rows: u32,
+    amount: i128,
+}
+
+impl Sum {
+    fn add(&mut self, amount: i128) {
+        *self = Self { rows: self.rows + 1, amount: self.amount.wrapping_add(amount) };
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Row {
+    offset: usize,
+    position: usize,
+    amount: i128,
+    /// What its entry held before it.
+    earlier: Sum,
+}
+
+/// A row that is marked as a sum would be.
+struct Marked {
+    row: Row,
+    /// Whether the mark says enough where it sums one row. Two equal trades are common.
+    is_telling: bool,
+    /// The entry's unmarked rows right above it, and right below it.
+    above: Sum,
+    below: Sum,
+}
+
+/// The rows that have one kind of mark in one column.
+#[derive(Default)]
+struct Marks {
+    marked: Vec<Marked>,
+    /// The latest entry, and its unmarked rows that came one after another.
+    position: usize,
+    run: Sum,
+    /// Whether those are right below the last marked row.
+    is_below: bool,
+}
+
+impl Marks {
+    /// `mark` is whether the row's mark is telling, if it has one.
+    fn note(&mut self, row: &Row, mark: Option<bool>, room: usize) {
+        if row.position != self.position {
+            (self.position, self.run, self.is_below) = (row.position, Sum::default(), false);
+        }
+        let Some(is_telling) = mark else {
+            self.run.add(row.amount);
+            if let Some(last) = self.marked.last_mut().filter(|_| self.is_below) {
+                last.below = self.run;
+            }
+            return;
+        };
+        let above = std::mem::take(&mut self.run);
+        self.is_below = row.amount != 0 && self.marked.len() < room;
+        if self.is_below {
+            self.marked.push(Marked { row: *row, is_telling, above, below: Sum::default() });
+        }
+    }
+
+    /// Where the first sum is, unless the mark is that of positions, as a firm's name or a blank may be.
+    fn first_sum(&self, whole: impl Fn(usize) -> Sum, is_remark: bool) -> Option<usize> {
+        let mut unmarked = HashMap::new();
+        for Marked { row, .. } in &self.marked {
+            let rest = unmarked.entry(row.position).or_insert_with(|| whole(row.position));
+            *rest = Sum { rows: rest.rows - 1, amount: rest.amount.wrapping_sub(row.amount) };
+        }
+        let (mut first, mut is_telling) = (None, false);
+        let (mut of_several, mut of_one, mut misses) = (0, 0, 0);
+        for own in &self.marked {
+            // The earlier rows may be marked too, and a blank among blanks says nothing.
+            let earlier = if own.is_telling { own.row.earlier } else { Sum::default() };
+            let sums = [own.above, own.below, earlier, unmarked[&own.row.position]];
+            let equal = sums.iter().filter(|sum| sum.amount == own.row.amount);
+            match equal.map(|sum| sum.rows).max() {
+                None => {
+                    misses += 1;
+                    continue;
+                }
+                Some(0 | 1) => of_one += 1,
+                Some(_) => of_several += 1,
+            }
+            first.get_or_insert(own.row.offset);
+            is_telling |= own.is_telling;
+        }
+        let repeats = misses == 0 && (is_telling || (of_one > 1 && !is_remark));
+        first.filter(|_| of_several > misses || repeats)
+    }
+}
+
 /// A column that is not read.
 #[derive(Default)]
 struct Column {
     place: usize,
+    is_remark: bool,
     /// Where the first row is that says `Total`, and whether any says something else.
     total: Option<usize>,
     has_details: bool,
-    /// Where the first row is that is the sum of those above, and has `Total` among other words.
-    named_sum: Option<usize>,
-    /// Whether another row has that too, as `Total Return Swap` or a firm's name may.
-    has_namesakes: bool,
-    /// Where the first such sum is that has no value, and whether any other row has none.
-    bare_sum: Option<usize>,
-    has_gaps: bool,
+    /// The rows that say `All`, or `Total` among other words.
+    named: Marks,
+    /// Those that have no value.
+    bare: Marks,
 }
 
 pub(super) struct Subtotals<'a> {
     sheet: &'a Sheet<'a>,
     columns: Vec<Column>,
-    /// The latest entry, and the number and sum of its rows that came one after another.
-    run: (usize, u64, i128),
+    /// The number and the sum of each entry's rows in this table.
+    counts: Vec<u32>,
+    amounts: Vec<i128>,
 }
 
 fn is_total(text: &str) -> bool {
-    let text = text.trim_end_matches(':');
+    let text = text.trim_matches([':', '*', '(', ')', '[', ']', '<', '>', '_', '=', '-', ' ']);
     text.starts_with(['t', 'T', 's', 'S', 'g', 'G'])
         && WORDS.iter().any(|word| word.eq_ignore_ascii_case(text))
 }
 
+/// A total return swap is a product.
+fn names_a_total(field: &str) -> bool {
+    field.contains(' ')
+        && field.split(' ').any(is_total)
+        && !field.to_ascii_lowercase().contains("total return")
+}
+
 impl<'a> Subtotals<'a> {
-    pub fn new(sheet: &'a Sheet) -> Self {
-        let columns = sheet.unread().map(|(place, _)| Column { place, ..Column::default() });
-        Self { sheet, columns: columns.collect(), run: (0, 0, 0) }
+    pub fn new(sheet: &'a Sheet, entries: usize) -> Self {
+        let column = |(place, name)| {
+            let is_remark = words(name).iter().any(|word| REMARKS.contains(&&**word));
+            Column { place, is_remark, ..Column::default() }
+        };
+        let columns: Vec<_> = sheet.unread().map(column).collect();
+        let entries = if columns.is_empty() { 0 } else { entries };
+        Self { sheet, columns, counts: vec![0; entries], amounts: vec![0; entries] }
     }
 
-    /// `entry` is what the row's entry holds so far.
+    /// `entry` is what the row's entry holds so far, with the rows of earlier files.
     pub fn note(&mut self, rows: &Rows, position: usize, amount: i128, entry: i128) {
-        let (_, count, sum) = Some(self.run).filter(|run| run.0 == position).unwrap_or_default();
-        self.run = (position, count + 1, sum.saturating_add(amount));
-        let is_sum = amount == entry || (count > 0 && amount == sum);
+        let Some(room) = MAX_MARKED.checked_div(self.columns.len()) else { return };
+        let earlier = Sum { rows: self.counts[position], amount: entry };
+        let row = Row { offset: rows.offset, position, amount, earlier };
+        self.counts[position] += 1;
+        self.amounts[position] = self.amounts[position].wrapping_add(amount);
         for column in &mut self.columns {
             let field = rows.at(column.place);
             if is_total(field) {
                 column.total.get_or_insert(rows.offset);
                 continue;
             }
-            let is_bare = is_missing(field);
             column.has_details = true;
-            column.has_gaps |= is_bare && !is_sum;
-            let is_named = field.contains(' ') && field.split(' ').any(is_total);
-            column.has_namesakes |= is_named && !is_sum;
-            if !is_sum || amount == 0 {
-                continue;
-            }
-            // Two equal trades are common, and a blank comment is too. A database marks its sums with NULL.
-            if is_bare && (count > 1 || field.eq_ignore_ascii_case("null")) {
-                column.bare_sum.get_or_insert(rows.offset);
-            } else if is_named {
-                column.named_sum.get_or_insert(rows.offset);
-            }
+            let is_all = ["all", "(all)"].iter().any(|all| all.eq_ignore_ascii_case(field));
+            column.named.note(&row, (is_all || names_a_total(field)).then_some(!is_all), room);
+            // A database marks its sums with NULL.
+            let is_null = !column.is_remark && field.eq_ignore_ascii_case("null");
+            column.bare.note(&row, is_missing(field).then_some(is_null), room);
         }
     }
 
     pub fn check(self) -> Result<(), Error> {
+        let whole = |at: usize| Sum { rows: self.counts[at], amount: self.amounts[at] };
         let found = self.columns.iter().find_map(|column| {
             let total = column.total.filter(|_| column.has_details);
-            let bare_sum = column.bare_sum.filter(|_| !column.has_gaps);
-            let named_sum = column.named_sum.filter(|_| !column.has_namesakes);
-            Some((column.place, total.or(named_sum).or(bare_sum)?))
+            let sum = |marks: &Marks| marks.first_sum(whole, column.is_remark);
+            let offset = total.or_else(|| sum(&column.named)).or_else(|| sum(&column.bare))?;
+            Some((column.place, offset))
         });
         let Some((place, offset)) = found else { return Ok(()) };
         let name = &self.sheet.fields[place];

@@ -34,6 +34,8 @@ pub(crate) struct Moment<'a> {
     pub day: Day,
     /// The time of day as it is spelled, if there is one.
     pub time: &'a str,
+    /// Three short numbers, as in `10.1.20`, may as well be a code, and so may a row of digits.
+    pub may_be_code: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -89,13 +91,24 @@ impl<'a> Moment<'a> {
         if !rest.is_empty() {
             time = time_in(rest)?;
         }
-        Some(Self { day: Day::of(parts)?, time })
+        let is_short = time.is_empty() && parts.iter().all(|part| matches!(part, Part::Short(_)));
+        let may_be_code = is_short || text.bytes().all(|byte| byte.is_ascii_digit());
+        Some(Self { day: Day::of(parts)?, time, may_be_code })
     }
 
-    /// Programs write midnight for a day that has no time.
-    pub fn has_time(&self) -> bool {
-        let mut clock = self.time.chars().take_while(|c| c.is_ascii_digit() || ":.".contains(*c));
-        clock.any(|c| ('1'..='9').contains(&c))
+    /// Whether a moment of the same day is at this one's time, if this one gives any. Programs write
+    /// midnight for a day that has no time.
+    pub fn covers(&self, other: &Self) -> bool {
+        let is_midnight_in = |zone| other.time.is_empty() || other.zone_at_midnight() == Some(zone);
+        !self.time.contains(|c: char| c.is_ascii_digit())
+            || self.time == other.time
+            || self.zone_at_midnight().is_some_and(is_midnight_in)
+    }
+
+    /// What follows the clock, if that shows only zeros.
+    fn zone_at_midnight(&self) -> Option<&'a str> {
+        let rest = self.time.trim_start_matches(['0', ':', '.']);
+        (!rest.starts_with(|c: char| c.is_ascii_digit())).then_some(rest)
     }
 }
 

@@ -15,12 +15,14 @@ const DATE_ENDINGS: [&str; 8] =
     ["datetime", "date", "dt", "timestamp", "time", "day", "period", "month"];
 /// How the words begin that make a date one of a trade's own, or a number no date.
 const OWN_DATES: &str = "trad deal exec order book entry enter input captur creat updat modif amend \
-    chang insert transact txn trx value settl deliver pay due matur expir exer terminat start begin \
+    chang insert transact txn trx value sett deliver pay due matur expir exer terminat start begin \
     end effect incept issu origin fix reset coupon accru call put break roll next last prev first \
     final near far spot forward fwd open confirm clear review rating birth invoice purchas acqui \
-    tenor bucket label valuta handel laufzeit fällig faellig échéance echeance vencim";
-const OWN_WORDS: [&str; 10] =
-    ["eff", "stl", "id", "no", "nr", "number", "code", "ref", "mat", "exp"];
+    contract cashflow posting tenor bucket label valuta handel laufzeit fällig faellig échéance echeance vencim";
+const OWN_WORDS: [&str; 15] = [
+    "mty", "ex", "sort", "sortcode", "version", "eff", "stl", "id", "no", "nr", "number", "code",
+    "ref", "mat", "exp",
+];
 /// What exports write where a value is missing.
 const MISSING: [&str; 12] =
     ["", "-", "?", "null", "(null)", "<null>", "\\N", "nan", "nat", "n/a", "n.a.", "<na>"];
@@ -32,6 +34,11 @@ pub(crate) fn date_rank(name: &str) -> Option<usize> {
     let rank = |stem: &str| DATES.split(' ').position(|date| date == stem);
     let bare = BARE_DATES.split(' ').find(|date| *date == whole);
     bare.and_then(rank).or_else(|| stems.find_map(rank))
+}
+
+/// Whether a name says that its column holds dates, the book's or a trade's own.
+pub(crate) fn names_dates(name: &str) -> bool {
+    date_rank(name).is_some() || words(name).iter().any(|word| DATE_ENDINGS.contains(&&**word))
 }
 
 /// Whether dates under this name belong to single trades, as a maturity does.
@@ -78,6 +85,14 @@ pub(crate) fn currency_in(name: &str) -> Option<String> {
 /// `amount_base` is in one currency whatever the trades were in, and `base_ccy` names that one.
 pub(crate) fn names_the_base(name: &str) -> bool {
     has_word(name, |word| matches!(word, "base" | "reporting" | "converted")).is_some()
+}
+
+/// A value whose letter case no longer matters. `GBp` is pence, and not pounds.
+pub(crate) fn unit(value: &str) -> &str {
+    match value {
+        "GBp" => "GBX",
+        other => other,
+    }
 }
 
 pub(crate) fn is_currency(text: &str) -> bool {

@@ -4,6 +4,7 @@ use crate::{
     Error,
     decimal::is_number,
     job::{columns, map_columns},
+    mixture::days::Moment,
     register,
     rows::Rows,
     sheet::{SEPARATORS, Sheet, Text, find},
@@ -57,8 +58,8 @@ pub(crate) fn check_unread(
             return Err(rows.error(match other.sheet {
                 Some(_) => {
                     "this looks like a row of data, but its sheet has no header with the columns, \
-                     so it would be left out; put all rows on one sheet, or name the only one to \
-                     be read with --sheet"
+                     so it would be left out; put all rows on one sheet, hide this sheet, or name \
+                     the only one to be read with --sheet"
                 }
                 None => {
                     "this looks like a row of data, but its file has no header with the columns, \
@@ -82,11 +83,35 @@ struct Public<'a> {
 }
 
 impl Public<'_> {
+    /// What a row has in each column, if the table stands `shift` places further right.
+    fn fields<'r>(
+        &self,
+        rows: &'r Rows,
+        shift: isize,
+    ) -> impl DoubleEndedIterator<Item = Option<&'r str>> + ExactSizeIterator {
+        self.sheet.places.iter().map(move |places| {
+            let places = places.iter().filter_map(|at| at.checked_add_signed(shift));
+            places.map(|at| rows.at(at)).find(|field| !field.is_empty())
+        })
+    }
+
+    fn has_date(&self, rows: &Rows, shift: isize) -> bool {
+        self.fields(rows, shift).flatten().filter_map(Moment::of).any(|day| !day.may_be_code)
+    }
+
+    fn has_dates(&self) -> bool {
+        let mut rows = self.sheet.rows();
+        while rows.next_record() == Ok(true) {
+            if self.has_date(&rows, 0) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// Public tables make their own labels, so only its shape tells a row from a title.
-    fn fits(&self, rows: &Rows) -> bool {
-        let field =
-            |places: &Vec<usize>| places.iter().map(|at| rows.at(*at)).find(|f| !f.is_empty());
-        let mut fields = self.sheet.places.iter().map(field);
+    fn fits(&self, rows: &Rows, shift: isize) -> bool {
+        let mut fields = self.fields(rows, shift);
         if !self.has_numbers {
             return fields.all(|field| field.is_some());
         }
@@ -110,12 +135,14 @@ pub(crate) fn check_public(declared: &Declarations, texts: &[Text]) -> Result<()
         let Some(Public { sheet, .. }) = own.first() else { continue };
         let is_required =
             |table: &&&Public| !table.is_optional || own.iter().all(|t| t.is_optional);
-        let fits = |rows: &Rows| own.iter().filter(is_required).all(|table| table.fits(rows));
+        let fits = |rows: &Rows, shift| {
+            own.iter().filter(is_required).all(|table| table.fits(rows, shift))
+        };
         let has_numbers = own.iter().any(|table| table.has_numbers);
         // Without numbers, a blank line must set a title apart from the header.
         let is_set_apart =
             |rows: &Rows| text.content[rows.offset..sheet.header.start].lines().any(is_blank);
-        check_above(sheet, |rows| fits(rows) && (has_numbers || !is_set_apart(rows)))?;
+        check_above(sheet, |rows| fits(rows, 0) && (has_numbers || !is_set_apart(rows)))?;
         for other in &unread {
             if let Some(table) = own.iter().find(|table| other.has_table(&table.columns)) {
                 return Err(other.refusal(format!(
@@ -127,7 +154,13 @@ pub(crate) fn check_public(declared: &Declarations, texts: &[Text]) -> Result<()
             // A list of an axis's labels is spare where a table over the axis gives them.
             let is_list = declared.axes.iter().any(|axis| other.is_list_of(&axis.name));
             if !is_list {
-                check_unread(sheet, other, fits)?;
+                // A dated row belongs to a log of changes, unless the table has dates too.
+                let undated: Vec<_> = own.iter().filter(|table| !table.has_dates()).collect();
+                let goes_on = |rows: &Rows, shift| {
+                    fits(rows, shift) && !undated.iter().any(|table| table.has_date(rows, shift))
+                };
+                let shift = other.margin() as isize - text.margin() as isize;
+                check_unread(sheet, other, |rows| goes_on(rows, 0) || goes_on(rows, shift))?;
             }
         }
     }

@@ -14,18 +14,25 @@ use std::{
 
 /// How many values that are no known side are told apart in a column that is named as sides.
 const MAX_VALUES: usize = 16;
-/// Columns in which `short`, `long`, `B` or `C` are steps of a scale, if it has other steps too.
-const SCALES: [&str; 9] =
-    ["tenor", "term", "maturity", "horizon", "duration", "bucket", "rating", "grade", "class"];
+/// Columns in which initials such as `B` or `C` are steps of a scale, if it has other steps too.
+const GRADES: [&str; 8] = ["rating", "grade", "class", "tier", "size", "sp", "moodys", "fitch"];
+/// Those in which `short` and `long` are as well.
+const TERMS: [&str; 6] = ["tenor", "term", "maturity", "horizon", "duration", "bucket"];
 
 /// What brokers write after `Buy` or `Sell`, or after `Short`.
-const ENDINGS: [&str; 7] = ["short", "long", "sale", "sell", "toopen", "toclose", "tocover"];
+const ENDINGS: [&str; 8] =
+    ["short", "long", "sale", "sell", "toopen", "toclose", "tocover", "protection"];
 
-/// The side that a phrase such as `Sell Short` or `BUY_TO_COVER` starts with.
+/// The side in a phrase such as `Sell Short`, `BUY_TO_COVER`, `Pay Fixed` or `Net Long`.
 fn side_of_phrase(field: &str) -> Option<&'static str> {
-    ["buy", "sell", "short"].into_iter().find(|word| {
-        let Some((start, rest)) = field.split_at_checked(word.len()) else { return false };
-        start.eq_ignore_ascii_case(word) && ENDINGS.contains(&&*words(rest).concat())
+    ["buy", "sell", "short", "pay", "receive", "rec", "net"].into_iter().find_map(|word| {
+        let (start, rest) = field.split_at_checked(word.len())?;
+        let rest = start.eq_ignore_ascii_case(word).then(|| words(rest).concat())?;
+        match word {
+            "net" => ["long", "short"].into_iter().find(|side| *side == rest),
+            "pay" | "receive" | "rec" => (rest == "fixed").then_some(word),
+            _ => ENDINGS.contains(&&*rest).then_some(word),
+        }
     })
 }
 
@@ -66,7 +73,8 @@ pub(crate) struct Column {
 pub(super) struct Suspect {
     place: usize,
     is_named: bool,
-    is_scale: bool,
+    is_grade: bool,
+    is_term: bool,
     /// `position` may hold sizes or ids, but a side in it is one whatever else it holds.
     is_position: bool,
     column: Column,
@@ -74,11 +82,12 @@ pub(super) struct Suspect {
 
 impl Suspect {
     pub fn new(place: usize, name: &str) -> Self {
-        let is_scale = words(name).iter().any(|word| SCALES.contains(&&**word));
+        let is_among = |names: &[&str]| words(name).iter().any(|word| names.contains(&&**word));
         Self {
             place,
             is_named: names_sides(name),
-            is_scale,
+            is_grade: is_among(&GRADES),
+            is_term: is_among(&TERMS),
             is_position: fold(name) == "position",
             column: Column::default(),
         }
@@ -117,7 +126,14 @@ impl Suspect {
         column.values.iter_mut().for_each(|value| value.is_new = false);
         column.values.extend(self.column.values);
         column.others += self.column.others;
-        if self.is_scale && !self.is_named && column.has_other_steps() {
+        let is_step = |word: &str| match word {
+            "short" | "long" => self.is_term,
+            // It may be a class of assets, and is a side only beside its opposite.
+            "credit" => true,
+            _ => !is_spelled(word) && (self.is_term || self.is_grade),
+        };
+        let is_scale = column.values.iter().all(|value| is_step(value.word()));
+        if is_scale && !self.is_named && column.has_other_steps() {
             return Ok(());
         }
         let Some((word, offset)) = column.unsigned(self.is_named) else { return Ok(()) };
@@ -193,6 +209,11 @@ impl Column {
         let others = || words.iter().copied().filter(|word| !word.eq_ignore_ascii_case(first));
         let is_known = |word: &&str| side(word).is_some() && self.has_signs(first, word);
         let second = others().find(is_known).or_else(|| others().next())?;
-        (!is_one_side(0) && !is_one_side(1)).then_some([first, second])
+        // A ledger that marks only one side marks the shorts, so beside longs a blank is cash or a fee.
+        let is_long = |own: &Value| {
+            own.side.map_or(is_missing(&own.text), |side| ["long", "buy", "bought"].contains(&side))
+        };
+        (!is_one_side(0) && !is_one_side(1) && !self.values.iter().all(is_long))
+            .then_some([first, second])
     }
 }

@@ -6,7 +6,7 @@ use std::io::Write;
 use tidewater_tables::*;
 
 /// A book of `acme/fx` with a further column. Rows are its value and the amount, as in `Long:9`.
-fn book(name: &str, rows: &str) -> String {
+pub fn book(name: &str, rows: &str) -> String {
     let row = |row: &str| {
         let (value, amount) = row.rsplit_once(':').unwrap();
         format!("acme/fx,\"{value}\",{amount}\n")
@@ -52,6 +52,7 @@ fn a_filter_refuses_a_row_that_may_belong() {
         ("desk", "rates", "Rates."),
         ("ccy", "USD", "US$"),
         ("book", "1.1", "1.10"),
+        ("book", "7", "7.0"),
     ] {
         let text = book(name, &format!("{value}:900|{odd}:40"));
         refused(&*text, &format!("where {name}={value}"), &["line 3", "cannot tell", "--ignore"]);
@@ -59,7 +60,6 @@ fn a_filter_refuses_a_row_that_may_belong() {
     }
     gives(book("region", "EU:900|NA:40"), "where region=EU", "900.00");
     gives(book("desk", "Book:900|Book 1:fx:40"), "where desk=Book", "900.00");
-    gives(book("book", "7:900|7.0:40|8:1"), "where book=7", "940.00");
     gives(book("trade", "20300131:900|12345678:40"), "where trade=20300131", "900.00");
 }
 

@@ -2,6 +2,7 @@
 
 mod books;
 mod columns;
+mod layouts;
 mod lines;
 mod support;
 mod workbooks;

@@ -1,0 +1,8 @@
+# The new checks refused plain books
+
+- **Found by** a model acting as a tester of this round's fixes.
+- **How it showed.** Longs beside a cash row, a total return swap as large as the trade above, a `NULL` comment, sizes S, M and L, and sort codes each needed `--ignore`.
+- **Cause.** Each looked like a pair of sides, a subtotal or several dates.
+- **Fix.** A blank beside longs is no side, `Total Return` is no total, and a column of remarks marks no sum of one row. More names are known as scales, codes and a trade's own dates.
+- **Tests.** `plain_books_need_no_option`.
+- **Cost.** A ledger that marks its longs and leaves its shorts blank is added up, as it was in 0.2.0. Under other names such columns still need `--ignore`, and a nil return still may not have a column `dv01_usd`.
