@@ -95,6 +95,31 @@ def test_a_narrow_float_is_rounded_as_it_is_shown(node: Client, dtype: str) -> N
     assert node.check("files", frame, round="ceiling")[0].net == Decimal("0.10")
 
 
+@pytest.mark.parametrize("amount", ["1234567.25", "123456792"])
+def test_a_narrow_float_that_is_exact_is_not_changed(node: Client, amount: str) -> None:
+    amounts = pandas.Series([float(amount)], dtype="float32")
+    frame = pandas.DataFrame({"cell": ["a"], "amount": amounts})
+    assert node.check("files", frame, round="half_even")[0].net == Decimal(amount)
+
+
+def test_a_moment_finds_its_own_rows(node: Client) -> None:
+    times = pandas.to_datetime(["2030-01-30 19:00", "2030-01-31 19:00"])
+    times = times.tz_localize("America/New_York")
+    frame = pandas.DataFrame({"cell": "a", "as_of": times, "amount": [900, 800]})
+    assert node.check("files", frame, where={"as_of": times[0].tz_convert("UTC")})[0].net == 900
+
+    times = pandas.to_datetime(["2030-01-31 00:00", "2030-01-31 12:00"])
+    frame = frame.assign(as_of=times)
+    with pytest.raises(InvalidError, match="another time"):
+        node.check("files", frame, where={"as_of": times[0]})
+    assert node.check("files", frame, where={"as_of": times[0]}, ignore=["as_of"])[0].net == 900
+
+
+def test_a_whole_number_finds_its_float(node: Client) -> None:
+    frame = pandas.DataFrame({"cell": "a", "desk": [2.0, 3.0], "amount": [900, 800]})
+    assert node.check("files", frame, round="half_even", where={"desk": 2})[0].net == 900
+
+
 def test_the_totals_count_titles_and_notices(node: Client, tmp_path: Path) -> None:
     (tmp_path / "book.csv").write_text("Exposures\ncell,amount\na,1\n\nFor internal use\n")
     assert node.check("files", tmp_path / "book.csv")[0].passed_over == 2

@@ -90,7 +90,10 @@ function notices(status) {
 
 function lastNight({ last_result: last, last_contribution: own, orders }) {
   const label = "This bank's last night";
-  const order = orders.find(({ prefix, ended }) => ended && (!last || last.name.startsWith(prefix)));
+  // An earlier night of the same order is the older one, however late its result came.
+  const isLater = ({ prefix, ended }) => !last || last.delivered_unix_ms < ended.due_unix_ms
+    || (last.name.startsWith(`${prefix}-2`) && last.name < ended.name);
+  const order = orders.find((order) => order.ended && isLater(order));
   if (order) return tile(label, "No result", "bad", `${order.ended.name}: ${order.ended.cause}`);
   if (!last) return tile(label, "None yet", "plain");
   if (last.abandoned) return tile(label, "Abandoned", "bad", `${last.name} has no result`);

@@ -8,13 +8,14 @@ import io
 import math
 import operator
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date, datetime, time
 from decimal import Decimal
-from numbers import Integral
+from itertools import chain
+from numbers import Integral, Real
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, TypeAlias, TypedDict
+from typing import TYPE_CHECKING, Any, Literal, SupportsFloat, TypeAlias, TypedDict
 
 from ._errors import InvalidError
 
@@ -30,6 +31,8 @@ _NARROW_FLOATS = {
     **dict.fromkeys(["float32", "Float32", "float[pyarrow]"], "float32"),
     **dict.fromkeys(["float16", "halffloat[pyarrow]"], "float16"),
 }
+# From these sizes on, neighbouring floats are more than a cent apart.
+_COARSE_FROM = {"float32": 2**17, "float16": 2**4}
 
 
 class Reading(TypedDict, total=False):
@@ -106,7 +109,9 @@ def load(data: Data, reading: Reading, *, rejects: bool = False) -> File:
     if "expect_net" in options:
         options["expect_net"] = _spell(options["expect_net"], "expect_net", floats=False)
     for name in options.keys() & {"columns", "where", "negate"}:
-        options[name] = {column: _spell_option(value) for column, value in options[name].items()}
+        options[name] = {
+            column: _spell_option(value, data, column) for column, value in options[name].items()
+        }
     if isinstance(options.get("ignore"), str):
         options["ignore"] = [options["ignore"]]
     if isinstance(data, str | os.PathLike):
@@ -132,9 +137,8 @@ def _to_csv(frame: pandas.DataFrame, *, floats: bool) -> bytes:
     columns = []
     for name, column in frame.items():
         if floats and (narrow := _NARROW_FLOATS.get(str(column.dtype))):
-            # Widened, a narrow float's 0.1 would be 0.10000000149. This is its shortest spelling.
             numbers = column.to_numpy(dtype=narrow, na_value=math.nan)
-            columns.append(["" if math.isnan(v) else str(v) for v in numbers])
+            columns.append([_spell_narrow(v, _COARSE_FROM[narrow]) for v in numbers])
             continue
         values = column.astype(object).where(column.notna(), "").tolist()
         columns.append([v if type(v) is str else _spell(v, str(name), floats) for v in values])
@@ -145,9 +149,45 @@ def _to_csv(frame: pandas.DataFrame, *, floats: bool) -> bytes:
     return text.getvalue().encode()
 
 
-def _spell_option(value: object) -> str:
+def _spell_narrow(number: SupportsFloat, coarse_from: int) -> str:
+    """Widened, a narrow float's 0.1 would be 0.10000000149, so it takes its shortest spelling.
+
+    That of a large one would drop digits which it does hold, as in 1234567.25.
+    """
+    if math.isnan(wide := float(number)):
+        return ""
+    return str(number if abs(wide) < coarse_from else wide)
+
+
+def _spell_option(value: object, data: Data, column: str) -> str:
     """A value to be looked for is spelled as a frame's own are."""
-    return _spell(value, "", floats=False) if isinstance(value, Decimal | date) else str(value)
+    if isinstance(value, Decimal):
+        return _spell(value, column, floats=False)
+    held = [] if isinstance(value, str) else _values(data, column)
+    if isinstance(value, datetime):
+        zones = (own.tzinfo for own in held if isinstance(own, datetime) and own.tzinfo)
+        if value.tzinfo and (zone := next(zones, None)):
+            value = value.astimezone(zone)
+        # Beside other times, midnight is one snapshot of its day.
+        if held and all(map(_is_day, held)):
+            return _spell(value, column, floats=False)
+    elif isinstance(value, Real):
+        value = next((own for own in held if isinstance(own, Real) and own == value), value)
+    return str(value)
+
+
+def _values(data: Data, column: str) -> list[object]:
+    """The distinct values of a frame's column, in any letter case, or of its index."""
+    if isinstance(data, str | os.PathLike) or not hasattr(data, "columns"):
+        return []
+    levels = ((name, data.index.get_level_values(at)) for at, name in enumerate(data.index.names))
+    found: Iterable[tuple[object, Any]] = chain(data.items(), levels)
+    own = next((own for name, own in found if str(name).lower() == column.lower()), None)
+    return [] if own is None else list(own.dropna().unique())
+
+
+def _is_day(value: object) -> bool:
+    return value.time() == time() if isinstance(value, datetime) else isinstance(value, date)
 
 
 def _spell(value: object, column: str, floats: bool) -> str:

@@ -199,6 +199,8 @@ pub struct EndedNight {
     pub name: String,
     /// Why, such as that a quorum cancelled it.
     pub cause: String,
+    /// From when the order was to approve it, in milliseconds since the Unix epoch.
+    pub due_unix_ms: u64,
 }
 
 /// A session of a standing order whose cut-off has passed, and that has no result yet.

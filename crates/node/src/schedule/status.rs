@@ -30,13 +30,14 @@ impl Standing {
     /// The latest night since this order's last result that was due, and has ended without one.
     fn ended(&self, view: &View, next: &Scheduled, now_s: u64) -> Option<EndedNight> {
         let last = self.results_before(view, &next.name).map(|result| &*result.name).max();
-        let is_due = |name: &str| self.named(name).is_some_and(|own| own.approval_unix_s <= now_s);
         let names = view.engine.ended.keys().filter(|name| Some(name.as_str()) > last);
-        let (name, ending) = names
-            .filter(|name| is_due(name))
-            .filter_map(|name| Some((name, view.ending(name)?)))
-            .max_by_key(|(name, _)| *name)?;
-        Some(EndedNight { name: name.clone(), cause: ending.to_string() })
+        let due = names.filter_map(|name| self.on_calendar(name));
+        let (night, ending) = due
+            .filter(|night| night.approval_unix_s <= now_s)
+            .filter_map(|night| view.ending(&night.name).map(|ending| (night, ending)))
+            .max_by_key(|(night, _)| night.name.clone())?;
+        let due_unix_ms = self.since_unix_ms.max(night.approval_unix_s * 1000);
+        Some(EndedNight { name: night.name, cause: ending.to_string(), due_unix_ms })
     }
 
     fn absent_leader(&self, view: &View) -> Option<String> {

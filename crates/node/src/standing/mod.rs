@@ -125,9 +125,12 @@ impl Standing {
 
     /// The session of this name, if the order stands for it.
     pub fn named(&self, name: &str) -> Option<Scheduled> {
-        let date = date_in(name, &self.timetable.prefix)?;
-        let night = self.calendar().named(name, date);
-        night.filter(|night| !self.skipped.contains(&night.name))
+        self.on_calendar(name).filter(|night| !self.skipped.contains(&night.name))
+    }
+
+    /// The same, also if this bank has skipped it or voted to cancel it.
+    pub fn on_calendar(&self, name: &str) -> Option<Scheduled> {
+        self.calendar().named(name, date_in(name, &self.timetable.prefix)?)
     }
 
     /// [`is_of_series`] for this order's prefix.

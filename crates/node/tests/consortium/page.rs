@@ -405,8 +405,18 @@ fn a_reload_with_a_search_tells_of_a_newer_night() {
 #[test]
 #[ignore = "needs Chromium and chromedriver on PATH"]
 fn a_new_tab_tells_that_an_orders_last_night_was_cancelled() {
+    tells_of_a_cancelled_night("night-2020-01-01");
+}
+
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn a_cancelled_night_is_the_last_whatever_the_result_before_it_is_called() {
+    tells_of_a_cancelled_night("noon-2020-01-01");
+}
+
+fn tells_of_a_cancelled_night(earlier: &str) {
     let consortium = Consortium::found(4);
-    consortium.night(&clearing("night-2020-01-01", CATALOGUE), "bolt-fx,3\n");
+    consortium.night(&clearing(earlier, CATALOGUE), "bolt-fx,3\n");
     let request = order(tidewater_clock::unix().as_secs() + 590, CATALOGUE, None);
     consortium.running().for_each(|bank| drop(bank.client().set_schedule(&request).unwrap()));
     let bank = &consortium.banks[0];
@@ -424,10 +434,18 @@ fn a_new_tab_tells_that_an_orders_last_night_was_cancelled() {
     eventually("the night ends", || scheduled().name != name);
 
     let browser = Browser::open();
-    browser.visit(bank, &bank.folder.token().unwrap());
-    browser.shows("#notices", &format!("{name} has ended without a result: a quorum cancelled it"));
-    browser.shows("#tiles .bad", "No result");
-    assert!(!is_green(&browser, "#tiles", "Counted"));
+    // The second voted to cancel it.
+    for bank in &consortium.banks[..2] {
+        browser.visit(bank, &bank.folder.token().unwrap());
+        browser.shows(
+            "#notices",
+            &format!("{name} has ended without a result: a quorum cancelled it"),
+        );
+        browser.shows("#tiles .bad", "No result");
+        assert!(!is_green(&browser, "#tiles", "Counted"));
+    }
+    consortium.night(&clearing("night-rerun", CATALOGUE), "bolt-fx,3\n");
+    browser.shows("#tiles", "in night-rerun");
 }
 
 #[test]
