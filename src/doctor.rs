@@ -48,6 +48,12 @@ pub fn run(context: &Context) -> Result<()> {
         Err(error) => found.add(Severity::Problem, "folder", error),
         Ok(()) => match context.ask(|node| node.status()) {
             Err(error) => found.add(Severity::Problem, "node", error),
+            // It has no links, log or nights left to judge.
+            Ok(status) if status.has_left() => {
+                let advice = "has left the roster; save its results, and stop it";
+                found.add(Severity::Warning, "node", advice);
+                found.certificate(&status);
+            }
             Ok(status) => {
                 found.node(&status);
                 found.links(&status);
@@ -79,7 +85,7 @@ impl Findings {
 
     fn folder(&mut self, folder: &Folder) -> Result<()> {
         let config = folder.config()?;
-        let identity = folder.identity()?;
+        let identity = folder.identity().or_else(|error| folder.former_identity()?.ok_or(error))?;
         folder.token()?;
         let bank = &identity.roster.cards()[identity.me].name;
         let roster = identity.roster.id();
@@ -111,11 +117,7 @@ impl Findings {
     }
 
     fn node(&mut self, status: &Status) {
-        let has_left = status.handover.as_ref().is_some_and(|it| it.stage == HandoverStage::Left);
         let (level, state) = match status.readiness {
-            _ if has_left => {
-                (Severity::Warning, "has left the roster; save its results, and stop it")
-            }
             Readiness::Founding => {
                 (Severity::Problem, "is not founded until a quorum of members has started")
             }

@@ -1,6 +1,9 @@
 //! Seeing how the node and its sessions are doing.
 
-use crate::context::{Context, Patience, aligned, listed, printable, utc, word_parser};
+use crate::{
+    context::{Context, Patience, aligned, listed, printable, utc, word_parser},
+    roster::refuse_leaver,
+};
 use anyhow::Result;
 use clap::Args;
 use tidewater_node::api::FilerCounts;
@@ -25,6 +28,7 @@ impl ShowStatus {
             false => context.ask(|node| node.status())?,
             true => context.wait(&self.patience, "the node to be ready", |node, wait| {
                 let status = node.wait_status(Readiness::Active, wait)?;
+                refuse_leaver(&status)?;
                 Ok((status.readiness >= Readiness::Active).then_some(status))
             })?,
         };
@@ -49,13 +53,15 @@ pub const DEBT: &str = "gave no true seed when spoilt stock was audited; it may 
 
 fn describe_status(status: &Status) -> String {
     let Status { bank, consortium, roster, margin, quorum, .. } = status;
-    let mut facts = vec![
-        ("Bank", format!("{bank} in {consortium}: {}", word(status.readiness))),
-        ("Roster", roster.to_string()),
-        ("Margin", format!("{margin} above the quorum of {quorum}")),
-    ];
-    facts.extend(status.lacks.iter().map(|lack| ("Lacks", describe_lack(lack))));
-    facts.extend(status.stall.iter().map(|stall| ("Log", describe_stall(stall))));
+    let is_member = !status.has_left();
+    let state = if is_member { word(status.readiness) } else { "has left".into() };
+    let mut facts =
+        vec![("Bank", format!("{bank} in {consortium}: {state}")), ("Roster", roster.to_string())];
+    if is_member {
+        facts.push(("Margin", format!("{margin} above the quorum of {quorum}")));
+        facts.extend(status.lacks.iter().map(|lack| ("Lacks", describe_lack(lack))));
+        facts.extend(status.stall.iter().map(|stall| ("Log", describe_stall(stall))));
+    }
     facts.extend(status.sessions.iter().map(|session| ("Session", describe_session(session))));
     facts.extend(status.interrupted.iter().map(|name| {
         (
@@ -80,7 +86,7 @@ fn describe_status(status: &Status) -> String {
             format!("{} by {}: {}", terms.name, listed(&terms.approved_by), terms.proposal),
         )
     }));
-    for next in &status.orders {
+    for next in status.orders.iter().filter(|_| is_member) {
         let remarks = next.error.iter().chain(&next.note).map(|remark| format!("; {remark}"));
         let remarks = printable(&remarks.collect::<String>());
         facts.push((

@@ -15,7 +15,7 @@ use std::{
 use tidewater_base::{Card, Digest, Roster};
 use tidewater_node::{
     RosterFile,
-    api::{HandoverStage, Readiness, Term, check_stayers, verify_lineage},
+    api::{HandoverStage, Readiness, Status, Term, check_stayers, verify_lineage},
     read_card, read_roster, write_roster,
 };
 use tidewater_protocol::membership::LAPSE;
@@ -274,14 +274,20 @@ pub fn in_the_way(session: &str) -> String {
     )
 }
 
+/// Ends a wait for what will never come to a bank that has left.
+pub fn refuse_leaver(status: &Status) -> Result<()> {
+    if status.has_left() {
+        return Err(Kind::Refused.because("this bank has left the roster"));
+    }
+    Ok(())
+}
+
 /// Waits until the node serves a roster or one of its successors, unless it never will.
 fn wait(context: &Context, roster: &Roster, patience: &Patience) -> Result<()> {
     let id = roster.id();
     let serving = context.wait(patience, "the handover", |node, wait| {
         let status = node.status()?;
-        if status.handover.is_some_and(|handover| handover.stage == HandoverStage::Left) {
-            return Err(Kind::Refused.because("this bank has left the roster"));
-        }
+        refuse_leaver(&status)?;
         let mut lineage = Vec::new();
         for term in node.rosters()? {
             lineage.push(term.roster.roster().map_err(|cause| Kind::Unsound.because(cause))?);

@@ -98,12 +98,3 @@ def test_results_keep_their_order_for_a_bank_that_missed_two_changes(
     start([birch])
     assert soon(lambda: len(delivered()) == 2, 120)
     expect(delivered() == ["first", "second"], f"it lists {delivered()}")
-
-
-@known_issue("`doctor` stops at the missing card")
-def test_a_leavers_folder_is_sound(consortium: Consortium) -> None:
-    *_, dogwood = nodes = consortium.found()
-    consortium.replace(dogwood, "elm", nodes)
-    assert soon(lambda: (dogwood.json("status")["handover"] or {}).get("stage") == "left", 120)
-    findings = dogwood.run("doctor").stdout
-    expect("no card in it matches" not in findings, findings)

@@ -85,6 +85,13 @@ pub struct Status {
     pub handover: Option<HandoverStatus>,
 }
 
+impl Status {
+    /// Whether this bank has left the roster. Its node then has no log, so `readiness` says nothing.
+    pub fn has_left(&self) -> bool {
+        self.handover.as_ref().is_some_and(|next| next.stage == super::HandoverStage::Left)
+    }
+}
+
 /// The certificate that the API's port serves.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ApiCertificate {

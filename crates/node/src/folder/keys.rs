@@ -43,6 +43,18 @@ impl Folder {
         })
     }
 
+    /// This bank's last place in the history, if it has left. One that the roster still names has not.
+    pub fn former_identity(&self) -> Result<Option<Identity>, Error> {
+        let current = self.roster()?;
+        for roster in self.history()?.iter().rev().filter_map(|term| term.roster.roster().ok()) {
+            if let Some(last) = self.identity_in(roster.into())? {
+                let name = &last.roster.cards()[last.me].name;
+                return Ok(current.cards().iter().all(|card| card.name != *name).then_some(last));
+            }
+        }
+        Ok(None)
+    }
+
     /// This bank's place in a roster, if one of its keys has one.
     pub fn identity_in(&self, roster: Arc<Roster>) -> Result<Option<Identity>, Error> {
         let mut keys: Vec<_> = self.key_files()?.into_iter().map(|(_, key)| key).collect();

@@ -81,6 +81,7 @@ pub(super) async fn set_schedule(
     State(hub): State<Arc<Hub>>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Schedule>), Problem> {
+    hub.view().service.as_ref().map_or(Ok(()), |service| service.check_membership())?;
     let own = hub.clone();
     let order = Arc::new(parsing(move || read_order(&own, &body)).await?);
     let prefix = order.timetable.prefix.clone();

@@ -36,7 +36,9 @@ pub(super) async fn status(
     Query(wait): Query<Wait>,
 ) -> Result<Json<Status>, Problem> {
     let ready = |view: &View| {
-        view.service.as_ref().is_some_and(|service| Some(report::readiness(service, view)) >= until)
+        view.service.as_ref().is_some_and(|service| {
+            service.has_left || Some(report::readiness(service, view)) >= until
+        })
     };
     report::status(&hub.view_when(wait.duration()?, ready).await).map(Json)
 }
