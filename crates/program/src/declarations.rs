@@ -29,6 +29,12 @@ pub struct Declarations {
 }
 
 impl Declarations {
+    /// Whether some of a bank's figures go by the members' positions.
+    pub fn has_input_by_member(&self) -> bool {
+        let mut axes = self.inputs.iter().flat_map(|input| &input.array.axes);
+        axes.any(|axis| crate::MEMBER_AXES.contains(&axis.as_str()))
+    }
+
     pub(crate) fn of(statements: &[Statement]) -> Self {
         let mut all = Self::default();
         for statement in statements {

@@ -204,6 +204,15 @@ pub struct Origin {
     pub arrival: Arrival,
     /// Whether the client put them in order itself, so that a retry does not read them anew.
     pub is_bare: bool,
+    /// The digest of the members' names, if some of the figures go by member.
+    pub members: Option<Digest>,
+}
+
+impl Origin {
+    /// Names all that gives each figure its place.
+    pub fn order(&self) -> Digest {
+        Digest::of("tidewater 1 order of figures", &(self.proposal, self.members))
+    }
 }
 
 /// When a request first came to a node.

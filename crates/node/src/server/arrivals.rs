@@ -20,6 +20,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_base::Digest;
+use tidewater_program::Plan;
 use tidewater_protocol::{Arrival, Origin, Refusal};
 
 const MAX_KEY: usize = 128;
@@ -31,9 +32,12 @@ pub(super) struct Arrivals {
     hub: Arc<Hub>,
     /// When the node started, by both clocks.
     started: (Duration, Instant),
-    /// When each key first came, by its digest with the session's name, until the engine has it.
-    unfiled: Mutex<BTreeMap<Digest, Duration>>,
+    /// By each key's digest with the session's name, until the engine has it.
+    unfiled: Mutex<BTreeMap<Digest, FirstTry>>,
 }
+
+/// When a key first came, and the [order](Origin::order) that figures had then.
+type FirstTry = (Duration, Option<Digest>);
 
 /// What is known of a book before its body is read.
 #[derive(Clone)]
@@ -44,6 +48,8 @@ pub(super) struct Arrived {
     at: Duration,
     /// The roster in service then, and the proposal that the bank had approved, if it had.
     terms: Option<(Digest, Digest)>,
+    /// The order of figures when its key first came.
+    first_order: Option<Digest>,
 }
 
 impl Arrivals {
@@ -52,40 +58,55 @@ impl Arrivals {
         Arc::new(Self { hub, started, unfiled: Mutex::default() })
     }
 
-    fn unfiled(&self) -> MutexGuard<'_, BTreeMap<Digest, Duration>> {
+    fn unfiled(&self) -> MutexGuard<'_, BTreeMap<Digest, FirstTry>> {
         self.unfiled.lock().expect("the lock is not poisoned")
     }
 
     fn note(self: Arc<Self>, session: String, headers: &HeaderMap) -> Result<Arrived, Problem> {
         let key = idempotency_key(headers)?;
         let mut at = (self.started.0 + self.started.1.elapsed()).saturating_sub(age(headers)?);
+        let view = self.hub.view();
+        let present = view.service.as_ref().zip(view.plans.get(&session));
+        let present = present.map(|(service, (proposal, plan))| {
+            origin_of(service.identity.roster.id(), *proposal, plan, &service.banks())
+        });
+        let mut first_order = present.map(|origin| origin.order());
         if let Some(key) = &key {
             let mut unfiled = self.unfiled();
-            let first = unfiled.entry(digest_of(&session, key)).or_insert(at);
-            at = at.min(*first);
-            *first = at;
+            let first = unfiled.entry(digest_of(&session, key)).or_insert((at, None));
+            *first = (at.min(first.0), first.1.or(first_order));
+            (at, first_order) = *first;
             if unfiled.len() > MAX_UNFILED
-                && let Some((&oldest, _)) = unfiled.iter().min_by_key(|(_, at)| **at)
+                && let Some((&oldest, _)) = unfiled.iter().min_by_key(|(_, (at, _))| *at)
             {
                 unfiled.remove(&oldest);
             }
         }
-        let view = self.hub.view();
-        let roster = view.service.as_ref().map(|service| service.identity.roster.id());
-        let terms = roster.zip(view.plans.get(&session).map(|(proposal, _)| *proposal));
-        Ok(Arrived { arrivals: self, session, key, at, terms })
+        let terms = present.map(|origin| (origin.roster, origin.proposal));
+        Ok(Arrived { arrivals: self, session, key, at, terms, first_order })
     }
 }
 
+/// The origin of figures that are read with these terms, but for how they came.
+pub(super) fn origin_of(roster: Digest, proposal: Digest, plan: &Plan, banks: &[String]) -> Origin {
+    let members = plan.declarations().has_input_by_member();
+    let members = members.then(|| Digest::of("tidewater 1 members' names", banks));
+    Origin { roster, proposal, members, arrival: Arrival::default(), is_bare: false }
+}
+
 impl Arrived {
-    /// The origin of its figures, if they are read with these terms. Bare figures were put in order
-    /// before they were sent, so the terms must not have changed since.
-    pub fn origin(&self, roster: Digest, proposal: Digest) -> Result<Origin, Problem> {
-        if self.terms.is_some_and(|terms| terms != (roster, proposal)) {
+    /// Dates the origin of its figures, unless the terms have changed since it came.
+    pub fn date(&self, origin: Origin) -> Result<Origin, Problem> {
+        if self.terms.is_some_and(|terms| terms != (origin.roster, origin.proposal)) {
             return Err(Refusal::OtherTerms(self.session.clone()).into());
         }
-        let arrival = Arrival { started: self.arrivals.started.0, at: self.at };
-        Ok(Origin { roster, proposal, arrival, is_bare: false })
+        Ok(Origin { arrival: Arrival { started: self.arrivals.started.0, at: self.at }, ..origin })
+    }
+
+    /// Bare figures were put in order before their first try, so that order must still hold.
+    pub fn check_order(&self, origin: &Origin) -> Result<(), Problem> {
+        let has_moved = origin.is_bare && self.first_order.is_some_and(|it| it != origin.order());
+        if has_moved { Err(Refusal::other_order().into()) } else { Ok(()) }
     }
 
     /// Forgets when its key came: the engine has the key, or what came with it was no book.

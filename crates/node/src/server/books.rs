@@ -113,13 +113,19 @@ pub(super) async fn submit(
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Submitted>), Problem> {
     let terms = reading_terms(&hub, &session).await?;
-    let origin = arrived.origin(terms.roster, terms.proposal)?;
+    let origin = arrived.date(super::arrivals::origin_of(
+        terms.roster,
+        terms.proposal,
+        &terms.plan,
+        &terms.banks,
+    ))?;
     let read = read(&hub, &session, terms, options, &headers, body).await;
     if read.as_ref().is_err_and(|problem| problem.code == Code::Invalid) {
         arrived.forget();
     }
     let Read { book, sketch, is_bare } = read?;
     let origin = Origin { is_bare, ..origin };
+    arrived.check_order(&origin)?;
     let found = BookCheck::of(&book);
     let key = arrived.key.clone();
     crate::upgrade::interrupted::outdate(&hub, &session).await?;

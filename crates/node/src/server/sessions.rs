@@ -62,6 +62,7 @@ pub(super) async fn approve(
             roster,
             proposal: preview.proposal,
             arrival: Default::default(),
+            members: None,
             is_bare: false,
         };
         interrupted::refile(&hub, old, preview.name.clone(), origin).await?;

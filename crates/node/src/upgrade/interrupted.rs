@@ -13,7 +13,7 @@ use crate::{
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Disk, DiskError, Table};
-use tidewater_program::{MEMBER_AXES, declarations};
+use tidewater_program::declarations;
 use tidewater_protocol::{Origin, Proposal, inheritance::Unfinished, name_digest};
 
 /// By the digest of the session's name, until its fate is settled.
@@ -40,9 +40,8 @@ pub(crate) fn warning(hub: &Hub, old: &str) -> Result<String, Problem> {
 /// The saved figures, unless they go by the positions of members that may have changed since.
 fn figures(disk: &mut dyn Disk, name: &str) -> Option<Vec<i128>> {
     let name = name_digest(name);
-    let inputs = declarations(&PROPOSALS.get(disk, &name)?.job.source).ok()?.inputs;
-    let mut axes = inputs.iter().flat_map(|input| &input.array.axes);
-    let is_by_member = axes.any(|axis| MEMBER_AXES.contains(&axis.as_str()));
+    let is_by_member =
+        declarations(&PROPOSALS.get(disk, &name)?.job.source).ok()?.has_input_by_member();
     let has_moved = is_by_member && only_members(&TERMS.get(disk, &())?).is_none();
     FIGURES.get(disk, &name).filter(|_| !has_moved)
 }
@@ -146,8 +145,13 @@ async fn resume(hub: &Arc<Hub>, name: &str) -> Result<(), Problem> {
         return Ok(());
     }
     let roster = roster.id();
-    let origin =
-        Origin { roster, proposal: session.proposal, arrival: Default::default(), is_bare: false };
+    let origin = Origin {
+        roster,
+        proposal: session.proposal,
+        arrival: Default::default(),
+        members: None,
+        is_bare: false,
+    };
     proposals::approve_for_order(hub, proposal).await?;
     file(hub, name.to_owned(), figures, origin).await
 }

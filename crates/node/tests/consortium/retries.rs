@@ -133,6 +133,8 @@ fn a_book_is_filed_under_no_other_terms_and_its_job_can_file_again() {
     client.approve(&clearing("night", CATALOGUE)).unwrap();
     slow.ends_with(409, "changed while the book was being read");
     assert_refused(bare(), "the order of other terms");
+    let retry = client.submit("night", &Book::Figures(vec![0, 0, 800]), Some("slow"));
+    assert_refused(retry, "the order of other terms");
 
     client.approve(&clearing("night", REORDERED)).unwrap();
     let first = submit(bank, "job", 100).unwrap();
@@ -188,4 +190,25 @@ fn a_client_gets_no_receipt_for_a_version_that_a_lost_disk_gave_out_again() {
     let bank = &consortium.banks[0];
     assert_eq!(fate(bank, &submit(bank, "other", 200).unwrap()).version, lost.version);
     assert_eq!(code(bank.client().wait_submitted("night", &lost, Duration::ZERO)), Code::NotFound);
+}
+
+#[test]
+fn bare_figures_by_member_are_not_filed_again_for_other_members() {
+    let mut consortium = Consortium::found(4);
+    let source =
+        "input owes[peer]: integer in 0 .. 1000  output owed[peer]: integer = sum(owes, bank)";
+    let program = Program::Custom { source: TextFile::new("owes.tw", source), tables: Vec::new() };
+    consortium.banks[0]
+        .client()
+        .approve(&SessionRequest { program, ..clearing("night", "") })
+        .unwrap();
+    let bare = |bank: &Bank| {
+        bank.ready();
+        bank.client().submit("night", &Book::Figures(vec![0, 0, 500, 7]), Some("bare"))
+    };
+    bare(&consortium.banks[0]).unwrap();
+    consortium.rotate(2);
+    bare(&consortium.banks[0]).unwrap();
+    consortium.replace(1, "newcomer");
+    assert_refused(bare(&consortium.banks[0]), "the order of other terms");
 }

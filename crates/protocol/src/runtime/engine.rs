@@ -228,7 +228,13 @@ impl Engine {
     /// order in which they come.
     pub fn origin(&self, proposal: Digest) -> crate::Origin {
         let roster = self.shared.identity.roster.id();
-        crate::Origin { roster, proposal, arrival: Default::default(), is_bare: false }
+        crate::Origin {
+            roster,
+            proposal,
+            arrival: Default::default(),
+            members: None,
+            is_bare: false,
+        }
     }
 
     /// Puts what the next roster's engine goes on from in the tables that outlive rosters.

@@ -313,7 +313,7 @@ impl Filings {
         let id = entry.id();
         let figures = Some(Hasher::new(cx, &self.name).figures(id, &values));
         self.saved.trail.mark(Some((version, id)), key.as_deref());
-        self.saved.trail.set_last(LastWord { id, terms: short(proposal), figures });
+        self.saved.trail.set_last(LastWord { id, terms: short(origin.order()), figures });
         self.saved.entries.push(entry);
         let seed = cx.fresh("tidewater 1 submission", &(proposal, version, &values));
         FIGURES.put(cx.disk, &self.key(), &Figures { seed, values });

@@ -62,17 +62,13 @@ impl Filings {
         if let Some(last) = self.saved.trail.last().filter(|last| last.id == id)
             && self.standing(cx).is_none()
         {
-            let has_terms = last.terms == short(offer.origin.proposal);
+            let has_terms = last.terms == short(offer.origin.order());
             let hash = Hasher::new(cx, &self.name).figures(id, &offer.figures);
             if has_terms && last.figures.is_some_and(|figures| figures != hash) {
                 return Err(other_figures());
             }
             if offer.origin.is_bare && !has_terms {
-                return Err(Refusal::Conflict(
-                    "this key's figures were in the order of other terms; put them in the order of \
-                     the present ones, and give them a new key"
-                        .into(),
-                ));
+                return Err(Refusal::other_order());
             }
             return self.file(cx, offer);
         }
@@ -149,5 +145,16 @@ impl Filings {
             self.save(cx.disk);
         }
         Ok(())
+    }
+}
+
+impl Refusal {
+    /// The refusal of bare figures whose key was first used under other terms or members.
+    pub fn other_order() -> Self {
+        Self::Conflict(
+            "this key's figures were in the order of other terms; put them in the order of the \
+             present ones, and give them a new key"
+                .into(),
+        )
     }
 }
