@@ -9,6 +9,7 @@ use super::{
     find::{graver, no_carrier, patiently},
     folder::Trace,
 };
+use crate::filing::Offered;
 use std::time::{Duration, UNIX_EPOCH};
 use tidewater_base::{Digest, fresh_entropy};
 use tidewater_protocol::{Cutoff, filers::Unsealed};
@@ -30,7 +31,16 @@ pub struct Unnamed<'a> {
 impl Filer {
     /// The night that is due, unless the book may be meant for another.
     pub fn find_due(&self, via: &[Carrier], book: Unnamed) -> Result<Night, FilingError> {
-        let (name, is_one_of_several) = match self.agenda(via).and_then(|open| choose(&open)) {
+        let mut offered = Vec::new();
+        let agenda = self.agenda(via, &mut offered);
+        // Without a quorum's word, the listeners' offers show which night a repeat would be meant for.
+        if agenda.is_err()
+            && let Some(name) = likeliest(&offered)
+            && self.rule_out_others(Some(name), book).is_ok()
+        {
+            self.note_as_due(name)?;
+        }
+        let (name, is_one_of_several) = match agenda.and_then(|open| choose(&open)) {
             Ok(chosen) => chosen,
             // A repeat that was told to wait would end up in the next night.
             Err(cause @ FilingError::NoNight(_)) => {
@@ -50,9 +60,15 @@ impl Filer {
     }
 
     /// The nights that fit the pins and take this filer's books, from the first carrier that proves it.
-    fn agenda(&self, via: &[Carrier]) -> Result<Vec<Unsealed>, FilingError> {
-        let at = |carrier: &Carrier| {
-            let (roster, _) = self.offer_of(carrier)?;
+    /// What the carriers offer on the way is added to `offered`.
+    fn agenda(
+        &self,
+        via: &[Carrier],
+        offered: &mut Vec<Offered>,
+    ) -> Result<Vec<Unsealed>, FilingError> {
+        let mut at = |carrier: &Carrier| {
+            let (roster, nights) = self.offer_of(carrier)?;
+            offered.extend(nights);
             let challenge = Digest(fresh_entropy());
             let answer = patiently(|| Ok(carrier.agenda(self.secrets(), challenge)?))?;
             let agenda = &answer.statement;
@@ -118,6 +134,14 @@ impl Filer {
         let counted = self.kept_receipt(&night)?.map(|receipt| receipt.statement.seat.book);
         Ok((!packets.is_empty()).then(|| packets.iter().any(|it| Some(it.digest()) == counted)))
     }
+}
+
+/// The open night with the earliest cut-off, if that is near enough to be due.
+fn likeliest(offered: &[Offered]) -> Option<&str> {
+    let open = offered.iter().filter(|night| night.is_open);
+    let timed = open.filter_map(|it| Some((it.cutoff_unix_s?, &it.opened.statement.session[..])));
+    let (cutoff, name) = timed.min()?;
+    (cutoff < tidewater_clock::unix().as_secs() + HORIZON_S).then_some(name)
 }
 
 /// The night that is due, and whether others are too. One that is late or extended comes first.

@@ -265,6 +265,60 @@ fn a_member_that_holds_a_late_night_does_not_hide_it() {
 }
 
 #[test]
+fn a_member_that_holds_a_night_of_other_filers_still_signs_agendas() {
+    let mut market = Market::open();
+    let bank = &mut market.consortium.banks[0];
+    bank.stop();
+    let config = Config { hold: ["other-1".into()].into(), ..bank.folder.config().unwrap() };
+    bank.folder.set_config(&config).unwrap();
+    bank.start();
+    bank.ready();
+    market.approve("other-1", None);
+    market.filers.push(market.new_filer("newcomer"));
+    market.approve("night-today", Some(now() + HOUR_S));
+    for bank in 0..4 {
+        let via = market.via(bank);
+        eventually("it has the terms", || market.filers[0].find(&via, "night-today").is_ok());
+    }
+    await_due(&market.filers[3], &market.via(0), "night-today");
+    market.consortium.banks[3].stop();
+    await_due(&market.filers[3], &market.via(1), "night-today");
+}
+
+#[test]
+fn a_run_that_reaches_no_quorum_is_not_repeated_into_the_next_night() {
+    let market = Market::open();
+    let [first, second, _] = &market.filers[..] else { unreachable!() };
+    market.approve("night-today", Some(now() + HOUR_S));
+    market.approve("night-tomorrow", Some(now() + 23 * HOUR_S));
+    // It offers these nights, and brings no agenda.
+    let alone = |names: &[&str]| {
+        for name in names {
+            eventually("it is open", || market.filers[2].find(&market.via(0), name).is_ok());
+        }
+        let kept = Vec::from_iter(names.iter().map(|name| kept_offer(&market.filers[2], name)));
+        let terms = [json!({ "roster": kept[0]["roster"], "succession": null })];
+        let nights = Vec::from_iter(kept.iter().map(|it| &it["offered"]));
+        let offer = json!({ "terms": terms, "nights": nights });
+        [liar(move |_| offer.clone())]
+    };
+    let fails = |filer: &Filer, via: [Carrier; 1]| {
+        let failure = filer.find_due(&via, Unnamed { replace: false, read: &|_| None }).err();
+        assert!(matches!(failure, Some(FilingError::Carrier(_))), "{failure:?}");
+    };
+    fails(first, alone(&["night-tomorrow", "night-today"]));
+    market.consortium.running().for_each(|it| drop(it.client().cancel("night-today")));
+    let client = market.consortium.banks[1].client();
+    eventually("it is gone", || !matches!(client.session("night-today"), Ok(Progress::Running(_))));
+    // A further failure does not cover the first one's trace.
+    fails(first, alone(&["night-tomorrow"]));
+    await_due(first, &market.via(1), "name the night with --session; the last run filed nothing");
+
+    fails(second, alone(&["night-tomorrow"]));
+    await_due(second, &market.via(2), "night-tomorrow");
+}
+
+#[test]
 fn a_late_night_whose_register_lacks_a_filer_is_not_due_for_it() {
     let mut market = Market::open();
     market.approve("night-today", Some(now() + 3));

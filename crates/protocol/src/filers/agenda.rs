@@ -9,13 +9,19 @@ use std::collections::BTreeMap;
 pub(crate) type Carriers = BTreeMap<SessionId, Carrier>;
 
 /// This member's answer. It leaves a session out only if it has the register, and that lacks the key.
-pub(super) fn agenda(ledger: &Ledger, carriers: &Carriers, inquiry: Inquiry) -> Agenda {
+/// Members differ in which registers they have, so all of them also sign the whole list.
+pub(super) fn agenda(
+    ledger: &Ledger,
+    carriers: &Carriers,
+    inquiry: Inquiry,
+    is_whole: bool,
+) -> Agenda {
     let Inquiry { filer, challenge } = inquiry;
     let may_take = |session: &&Session| {
         let form = carriers.get(&session.id).and_then(|carrier| carrier.form.as_ref());
         session.terms.filers.is_some()
             && !session.is_sealed()
-            && form.is_none_or(|form| form.entry(filer, None).is_ok())
+            && (is_whole || form.is_none_or(|form| form.entry(filer, None).is_ok()))
     };
     let sessions = ledger.sessions.values().filter(may_take).map(|session| Unsealed {
         session: session.terms.name.clone(),

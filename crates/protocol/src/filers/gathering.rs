@@ -13,10 +13,16 @@ use crate::{
 use std::collections::{BTreeMap, VecDeque};
 use tidewater_base::{Digest, PublicKey};
 
+/// An answer that has a fallback gets one part in so many of the patience. A filer asks for longer.
+const FIRST_TRY: u32 = 8;
+
 /// What a filer asks.
 pub(super) trait Asked: Copy {
     /// Each has one place in a line, however often its filer asks.
     type Whose: Copy + Ord;
+
+    /// Whether there is a second answer, for when no quorum signs the first.
+    const HAS_FALLBACK: bool = false;
 
     fn whose(&self) -> Self::Whose;
 
@@ -38,6 +44,8 @@ impl Asked for Question {
 
 impl Asked for Inquiry {
     type Whose = PublicKey;
+
+    const HAS_FALLBACK: bool = true;
 
     fn whose(&self) -> PublicKey {
         self.filer
@@ -62,6 +70,7 @@ struct Gathering {
     /// What the signatures answer.
     request: Option<Request>,
     signatures: Signatures,
+    first_try: Timer,
     patience: Timer,
 }
 
@@ -86,11 +95,11 @@ impl<Q: Asked> Line<Q> {
     }
 
     /// Returns what a quorum has newly signed. `answer` gives this member's own answer to a question,
-    /// if it has one, and the request for the others' signatures on that.
+    /// if it has one, and the request for the others' signatures on that. It is told whether to fall back.
     pub fn advance<S: Statement>(
         &mut self,
         cx: &mut Cx,
-        mut answer: impl FnMut(&mut View, Q) -> Option<(Request, S)>,
+        mut answer: impl FnMut(&mut View, Q, bool) -> Option<(Request, S)>,
     ) -> Vec<Attested<S>> {
         let at_once = cx.limits.tuning.receipts_at_once;
         self.admit(cx.ledger, at_once);
@@ -98,7 +107,11 @@ impl<Q: Asked> Line<Q> {
         let mut signed = Vec::new();
         for (whose, mut gathering) in std::mem::take(&mut self.served) {
             let question = self.questions.remove(&whose).expect("it is kept while it is served");
-            let Some((request, statement)) = answer(&mut cx.view(), question) else { continue };
+            let falls_back = Q::HAS_FALLBACK
+                && cx.after(&mut gathering.first_try, cx.wait(Wait::Receipt) / FIRST_TRY);
+            let Some((request, statement)) = answer(&mut cx.view(), question, falls_back) else {
+                continue;
+            };
             // The patience runs on, or a filer could keep its place by asking anew.
             if gathering.request != Some(request) {
                 gathering.request = Some(request);

@@ -83,17 +83,17 @@ impl Receipts {
         let archived = &mut self.archived;
         archived.0.retain(|kept, _| results.latest().any(|(place, _)| place == *kept));
 
-        self.gathered.extend(self.for_receipts.advance(cx, |view, question| {
+        self.gathered.extend(self.for_receipts.advance(cx, |view, question, _| {
             let filed = archived.filed(view, results, question)?;
             let Question { proposal, seat, .. } = question;
             Some((Request::Receipt { proposal, seat, book: filed.seat.book }, filed))
         }));
-        self.confirmed.extend(self.for_confirmations.advance(cx, |view, question| {
+        self.confirmed.extend(self.for_confirmations.advance(cx, |view, question, _| {
             let (_, current) = archived.current(view, results, question)?;
             Some((Request::Confirmation(question, current.digest()), current))
         }));
-        self.agendas.extend(self.for_agendas.advance(cx, |view, inquiry| {
-            let agenda = agenda(view.ledger, carriers, inquiry);
+        self.agendas.extend(self.for_agendas.advance(cx, |view, inquiry, falls_back| {
+            let agenda = agenda(view.ledger, carriers, inquiry, falls_back);
             Some((Request::Agenda(inquiry, agenda.digest()), agenda))
         }));
     }
@@ -143,7 +143,8 @@ impl Receipts {
                 own.map(|(_, current)| current.digest()).filter(|own| *own == claimed)
             }
             Request::Agenda(inquiry, claimed) => {
-                Some(agenda(view.ledger, carriers, inquiry).digest()).filter(|own| *own == claimed)
+                let own = |is_whole| agenda(view.ledger, carriers, inquiry, is_whole).digest();
+                [false, true].into_iter().map(own).find(|own| *own == claimed)
             }
         };
         statement.map(|digest| view.sign(digest)).into()

@@ -19,7 +19,7 @@ fn questions_about_finished_nights_leave_half_of_the_places_to_open_ones() {
         }
         let mut served = BTreeSet::new();
         station.turn(&rig.bench, |cx, _| {
-            line.advance(cx, |_, question| {
+            line.advance(cx, |_, question, _| {
                 served.insert(question);
                 let Question { proposal, seat: position, challenge } = question;
                 let current =
