@@ -183,6 +183,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | --- | --- |
 | [audit-readers-take-any-memory](bugs/audit-readers-take-any-memory.md) | Readers of the audit log took any amount of memory |
 | [books-answers-of-two-moments](bugs/books-answers-of-two-moments.md) | `submit --no-wait` made up its state, and `receipt` could save two versions' files |
+| [books-bare-figures-retried-in-another-order](bugs/books-bare-figures-retried-in-another-order.md) | A keyed retry filed bare figures under other members, or other terms |
 | [books-repeat-refused-as-unlike](bugs/books-repeat-refused-as-unlike.md) | The repeat of an accepted book was refused as unlike the last |
 | [clients-1-book-filed-under-other-catalogue](bugs/clients-1-book-filed-under-other-catalogue.md) | A book was filed under another catalogue than it was read with |
 | [clients-2-stopped-draft-overtakes-correction](bugs/clients-2-stopped-draft-overtakes-correction.md) | A draft that was stopped with Ctrl-C overtook its correction |
@@ -212,6 +213,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [core-5-last-book-is-not-dealt-again](bugs/core-5-last-book-is-not-dealt-again.md) | A bank's 64th book was not dealt again after a restart |
 | [core-6-reordered-copies-count-as-loss](bugs/core-6-reordered-copies-count-as-loss.md) | A millisecond of reordering counted as heavy loss |
 | [core-lost-disks-use-up-repairs](bugs/core-lost-disks-use-up-repairs.md) | Disks lost in turn used up the ration of repairs |
+| [core-no-room-for-the-first-sealed-night](bugs/core-no-room-for-the-first-sealed-night.md) | A node with memory for one night never worked for a sealed night that its bank had not approved |
 | [core-one-lost-disk-remakes-the-stock](bugs/core-one-lost-disk-remakes-the-stock.md) | One lost disk on narrow links had the finished stock thrown away, up to four times |
 | [core-open-nights-slow-every-later-one](bugs/core-open-nights-slow-every-later-one.md) | Nights that one bank kept open slowed every later night |
 | [core-repaired-shares-were-acked](bugs/core-repaired-shares-were-acked.md) | A cheat's victim acked its repaired shares, so the cheat went free, and the victim later halted |
@@ -251,6 +253,16 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [files-18-grouped-workbook-quadratic](bugs/files-18-grouped-workbook-quadratic.md) | A grouped workbook took quadratic time |
 | [files-19-name-value-row-is-zero](bugs/files-19-name-value-row-is-zero.md) | A single figure saved as `name,value` counted as zero |
 | [files-20-refusal-quotes-amounts](bugs/files-20-refusal-quotes-amounts.md) | A refusal quoted amounts |
+| [files-catalogue-with-a-log-was-refused](bugs/files-catalogue-with-a-log-was-refused.md) | `check` refused a catalogue with a log of changes, and its advice did not work |
+| [files-class-turned-off-sides](bugs/files-class-turned-off-sides.md) | A name with `class` and one third value turned off the check for sides |
+| [files-page-missed-a-cancelled-night](bugs/files-page-missed-a-cancelled-night.md) | The page stayed green where the bank had voted to cancel, and judged the last night by its prefix |
+| [files-pence-were-added-to-pounds](bugs/files-pence-were-added-to-pounds.md) | `GBp` was added to `GBP` |
+| [files-plain-books-were-refused](bugs/files-plain-books-were-refused.md) | The new checks refused plain books |
+| [files-python-changed-exact-values](bugs/files-python-changed-exact-values.md) | Python changed an exact float32, and a moment in another zone picked the wrong day |
+| [files-sheet-with-a-group-column-was-dropped](bugs/files-sheet-with-a-group-column-was-dropped.md) | A further sheet was dropped if it had a column `group`, or began in column B |
+| [files-usual-subtotals-were-added](bugs/files-usual-subtotals-were-added.md) | The usual layouts of subtotals were still added |
+| [files-where-midnight-kept-every-snapshot](bugs/files-where-midnight-kept-every-snapshot.md) | `--where` with a time of midnight kept every snapshot of the day |
+| [files-where-took-codes-for-dates](bugs/files-where-took-codes-for-dates.md) | `--where` took codes for dates, and `2.0` for `2` |
 | [holidays-refused-after-the-followed-member-left](bugs/holidays-refused-after-the-followed-member-left.md) | An order's holidays could not be changed once the followed member had left |
 | [keys-read-only-keys-stop-the-node](bugs/keys-read-only-keys-stop-the-node.md) | With a read-only `keys/`, a rotation ended the node at every start |
 | [keys-renamed-key-is-never-erased](bugs/keys-renamed-key-is-never-erased.md) | A retired key was never erased if its file had another name |
@@ -318,8 +330,11 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [rosters-13-orders-run-a-night-twice](bugs/rosters-13-orders-run-a-night-twice.md) | Standing orders ran one night twice across a change of roster |
 | [rosters-14-chosen-roster-skips-nights](bugs/rosters-14-chosen-roster-skips-nights.md) | A night was skipped if a chosen roster was still waiting at its cut-off |
 | [rosters-K30-overlapping-nights-starve-a-change](bugs/rosters-K30-overlapping-nights-starve-a-change.md) | Overlapping nights put a change of roster off until its approvals lapsed |
+| [rosters-backup-before-upgrade-ignores-history](bugs/rosters-backup-before-upgrade-ignores-history.md) | A backup from before the upgrade did not follow the folder's history |
 | [rosters-held-night-shuts-filers-out](bugs/rosters-held-night-shuts-filers-out.md) | A night that a change of roster held back ran without its filers |
+| [rosters-leaver-fails-doctor](bugs/rosters-leaver-fails-doctor.md) | A leaver's `doctor` called its folder unsound |
 | [rosters-moved-members-pass-for-stayers](bugs/rosters-moved-members-pass-for-stayers.md) | Members that moved to new folders passed for stayers, and one dead member ended the consortium |
+| [rosters-recalled-name-opens](bugs/rosters-recalled-name-opens.md) | The ledger let a recalled name open |
 | [saving-replaces-the-log](bugs/saving-replaces-the-log.md) | Saving to `/dev/stdout` replaced the log that a job appended to |
 | [sheet-under-a-title-left-out](bugs/sheet-under-a-title-left-out.md) | A table that went on in a second sheet under a title lost those rows |
 | [subtotal-row-added](bugs/subtotal-row-added.md) | A subtotal that repeated its cell was added |
@@ -339,3 +354,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [verify-believes-unsigned-succession](bugs/verify-believes-unsigned-succession.md) | `verify --history` believed an unsigned succession, and called a genuine result late |
 | [verify-passes-without-private-table](bugs/verify-passes-without-private-table.md) | `verify` passed a folder whose private table had been deleted |
 | [verify-private-result-fails-its-roster](bugs/verify-private-result-fails-its-roster.md) | A genuine result with a private table failed under its own roster, if it was saved after a change |
+| [words-backup-revives-word-across-rosters](bugs/words-backup-revives-word-across-rosters.md) | After a change of roster, a backup cast a vote or an approval that its bank had taken back |
+| [words-order-promises-cancelled-night](bugs/words-order-promises-cancelled-night.md) | An order passed over a cancelled night while every tool said that it would approve it |
+| [words-order-takes-cancel-back](bugs/words-order-takes-cancel-back.md) | At a change of roster, a standing order took a cancellation back |
+| [words-restored-node-drops-cancel-vote](bugs/words-restored-node-drops-cancel-vote.md) | A restored node did not learn its vote to cancel, and a change of roster dropped the vote |
