@@ -5,4 +5,4 @@
 - **Cause.** Under the name of a scale, any third value excused the whole column. The phrases and flags were unknown.
 - **Fix.** A scale excuses only its own steps: initials, and under names such as `tenor` also long and short. The phrases and flags are known.
 - **Tests.** `sides_are_known_in_phrases_flags_and_classes`.
-- **Cost.** More books need `--negate` or `--ignore`. Sides are still known from lists of words, so others remain unseen, as does a flag that is set in every row.
+- **Cost.** More books need `--negate` or `--ignore`. Sides are still known from lists of words, so others remain unseen, as does a flag such as `is_long` that is false in every row.

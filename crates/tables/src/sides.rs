@@ -73,15 +73,17 @@ fn is_spelled(word: &str) -> bool {
     word.len() > 1 && word != "-1"
 }
 
+/// The side that a column such as `is_short` or `sell_flag` marks.
+fn flagged_side(name: &str) -> Option<&'static str> {
+    let words = words(name);
+    let words: Vec<_> = words.iter().map(String::as_str).collect();
+    let (["is", word] | [word, "flag" | "ind" | "indicator"]) = words[..] else { return None };
+    ["long", "short", "buy", "sell"].into_iter().find(|side| *side == word)
+}
+
 /// Whether a column of this name holds sides, whatever they are called.
 fn names_sides(name: &str) -> bool {
     let mut words = words(name);
-    if let ["is", side] | [side, "flag" | "ind" | "indicator"] =
-        words.iter().map(String::as_str).collect::<Vec<_>>()[..]
-        && ["long", "short", "buy", "sell"].contains(&side)
-    {
-        return true;
-    }
     let endings = ["ind", "indicator", "flag", "code", "cd", "type"];
     words.pop_if(|last| endings.contains(&&**last));
     let whole = words.concat();
@@ -93,6 +95,7 @@ fn names_sides(name: &str) -> bool {
     let is_named_pair =
         |pair: &[&str; 2]| is_pair(pair) && (is_spelled(pair[0]) || words.len() == 2);
     words.last().is_some_and(|last| ["side", "direction", "sign"].contains(&&**last))
+        || flagged_side(name).is_some()
         || whole == "cdtdbt"
         || PAIRS.iter().any(is_named_pair)
 }

@@ -1,6 +1,6 @@
 //! Notices a column of sides whose amounts do not carry their signs.
 
-use super::{NEGATIVE, PAIRS, is_spelled, is_spelled_as, names_sides, side};
+use super::{NEGATIVE, PAIRS, flagged_side, is_spelled, is_spelled_as, names_sides, side};
 use crate::{
     Error,
     mixture::names::{is_missing, words},
@@ -136,7 +136,10 @@ impl Suspect {
         if is_scale && !self.is_named && column.has_other_steps() {
             return Ok(());
         }
-        let Some((word, offset)) = column.unsigned(self.is_named) else { return Ok(()) };
+        let flags_shorts = flagged_side(name).is_some_and(|side| NEGATIVE.contains(&side));
+        let Some((word, offset)) = column.unsigned(self.is_named, flags_shorts) else {
+            return Ok(());
+        };
         // With columns out of place, another value could be an amount.
         let word = side(word).unwrap_or("SIDE");
         let cause = format!(
@@ -168,7 +171,7 @@ impl Column {
     }
 
     /// A side that may have to be negated, and where in the latest file that shows.
-    fn unsigned(&self, is_named: bool) -> Option<(&str, usize)> {
+    fn unsigned(&self, is_named: bool, flags_shorts: bool) -> Option<(&str, usize)> {
         let all = self.others + self.values.iter().map(|value| value.rows).sum::<u64>();
         let is_pair = |[a, b]: &&[&str; 2]| {
             let is_clear = is_named || is_spelled(a) || 2 * (self.rows(a) + self.rows(b)) > all;
@@ -181,7 +184,8 @@ impl Column {
             let is_sign = is_named && ["s", "-1"].contains(&word);
             let starts =
                 |own: &&str| word.get(..own.len()).is_some_and(|s| s.eq_ignore_ascii_case(own));
-            is_sign || (NEGATIVE.iter().any(starts) && is_sure)
+            let is_set = ["true", "yes", "y", "1"].iter().any(|set| set.eq_ignore_ascii_case(word));
+            is_sign || (flags_shorts && is_set) || (NEGATIVE.iter().any(starts) && is_sure)
         };
         // An `S` beside an `H` is a debit.
         let is_paired = |word: &str| !is_spelled(word) && pairs.iter().any(|p| p.contains(&word));

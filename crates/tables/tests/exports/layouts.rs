@@ -53,6 +53,9 @@ fn sides_are_known_in_phrases_flags_and_classes() {
         refused(book(name, rows), "", &["gives sides"]);
         gives(book(name, &rows.replace(":8", ":-8").replace(":5", ":0")), "", "1.00");
     }
+    refused(book("is_short", "True:9|True:8"), "", &["gives sides"]);
+    gives(book("is_short", "True:9|True:8"), "negate is_short=True", "-17.00");
+    gives(book("is_short", "False:9|False:8"), "", "17.00");
     gives(book("x", "Buy Protection:9|Sell Protection:8"), "negate x=Sell Protection", "1.00");
 }
 
