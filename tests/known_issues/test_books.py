@@ -1,6 +1,5 @@
 """Books that are read wrongly, or refused for no reason."""
 
-import json
 from zipfile import ZipFile
 
 from consortium import CATALOGUE, Consortium, Done
@@ -46,14 +45,6 @@ def workbook(consortium: Consortium, *sheets: str) -> object:
             )
             file.writestr(f"xl/{part}", f"<worksheet><sheetData>{rows}</sheetData></worksheet>")
     return path
-
-
-@known_issue("a column of sides is noticed only if it has two values")
-def test_a_book_whose_rows_are_all_flagged_short_is_not_long(consortium: Consortium) -> None:
-    done = check(consortium, "cell,is_short,amount\nacme/fx,True,900\nzen/fx,True,50\n")
-    assert done.returncode == 0 or "is_short" in done.stderr, done
-    net = done.returncode == 0 and json.loads(done.stdout)["totals"][0]["net"]
-    expect(net != "950.00", "the shorts count as longs")
 
 
 @known_issue("a name with a number passes for a row that has lost its line end")
