@@ -172,8 +172,8 @@ class Consortium:
         self.nodes.append(Node(self.root / folder, self.binary))
         return self.nodes[-1]
 
-    def add(self, name: str, folder: str | None = None) -> Node:
-        node, at = self.adopt(folder or name), self.free_address()
+    def add(self, name: str) -> Node:
+        node, at = self.adopt(name), self.free_address()
         node.ok("init", "--name", name, "--address", at, "--listen", at, "--api", at)
         node.configure(compute_threads="2")
         return node

@@ -1,5 +1,6 @@
 """Books that are read wrongly, or refused for no reason."""
 
+import json
 from zipfile import ZipFile
 
 from consortium import CATALOGUE, Consortium, Done
@@ -62,3 +63,11 @@ def test_check_reads_a_catalogue_beside_a_list_of_groups(consortium: Consortium)
     job = ["--catalogue", workbook(consortium, CATALOGUE, "group,name,size\nacme,Acme plc,3\n")]
     runs = [check(consortium, book, *job, *more) for more in [[], ["--sheet", "s0"]]]
     expect(any(done.returncode == 0 for done in runs), runs[1].stderr)
+
+
+@known_issue("a flag that is false in every row is not taken for a side")
+def test_a_book_with_no_row_flagged_long_is_not_long(consortium: Consortium) -> None:
+    done = check(consortium, "cell,is_long,amount\nacme/fx,False,900\nzen/fx,False,50\n")
+    assert done.returncode == 0 or "is_long" in done.stderr, done
+    net = done.returncode == 0 and json.loads(done.stdout)["totals"][0]["net"]
+    expect(net != "950.00", "the shorts count as longs")

@@ -6,7 +6,7 @@ import subprocess
 import time
 
 from consortium import Consortium, soon, utc
-from expected import expect, known_issue, racing
+from expected import expect, known_issue
 
 
 @known_issue("only polls are cut short")
@@ -22,7 +22,7 @@ def test_submit_keeps_its_timeout_when_the_node_hangs(consortium: Consortium) ->
     expect(ended, "a timeout of 3 s has not ended the command after 40 s")
 
 
-@known_issue("the first node of the roster's last member is never displaced", race=True)
+@known_issue("a peer tells only a node that it turns away", race=True)
 def test_both_nodes_with_one_key_are_told(consortium: Consortium) -> None:
     dogwood = consortium.found()[-1]
     twin = consortium.adopt("twin")
@@ -30,9 +30,11 @@ def test_both_nodes_with_one_key_are_told(consortium: Consortium) -> None:
     address = f'"{consortium.free_address()}"'
     twin.configure(listen=address, api=address)
     twin.start()
-    with racing():
-        assert soon(lambda: twin.json("status")["twin_seen_by"], 90)
-    expect(soon(lambda: dogwood.json("status")["twin_seen_by"], 20), "only the twin is told")
+
+    def untold() -> list[str]:
+        return [n.folder.name for n in [dogwood, twin] if not n.json("status")["twin_seen_by"]]
+
+    expect(soon(lambda: not untold(), 100), f"not told: {untold()}")
 
 
 @known_issue("nothing limits the nights that one bank's books keep open")

@@ -36,33 +36,24 @@ def test_a_bank_that_was_removed_while_away_gets_its_last_result(consortium: Con
     expect(fetched, "its book counted, and it has no result")
 
 
-@known_issue("a member with a new folder counts as a holder of old results", race=True)
+@known_issue("a member that has lost its disk counts as a holder of old results", race=True)
 def test_an_old_result_that_only_a_dead_member_has_holds_no_newer_one_back(
     consortium: Consortium,
 ) -> None:
     alder, birch, cedar, dogwood = nodes = consortium.found()
     alder.kill()
     consortium.night("monday", nodes[1:])
-    elm, new_birch = consortium.add("elm"), consortium.add("birch", "new-birch")
-    change = ["--replace", new_birch.card, "--remove", "dogwood", "--add", elm.card]
-    roster = consortium.propose(cedar, *change)
-    for node in [elm, new_birch]:
-        node.ok("join", *roster)
-        node.start()
-    each(lambda node: node.ok("roster", "approve", *roster), nodes[1:])
-    assert soon(lambda: "handover certified" in cedar.log.read_text(), 120, step=0.002)
-    cedar.kill()
+    *_, elm = consortium.replace(dogwood, "elm", nodes[1:])
+    history = consortium.root / "history.json"
+    birch.ok("roster", "history", "--out", history)
+    each(Node.kill, [cedar, dogwood])
+    birch.lose_disk()
 
     with racing():
-        history = consortium.root / "history.json"
-        soon(lambda: birch.json("status")["handover"]["stage"] == "left", 30)
-        birch.ok("roster", "history", "--out", history)
+        birch.start()
         alder.start()
-        if not soon(lambda: alder.json("status")["roster"] == roster[-1], 10):
-            alder.ok("roster", "follow", history)
-        each(Node.kill, [birch, dogwood])
-
-        live = [alder, new_birch, elm]
+        alder.ok("roster", "follow", history)
+        live = [alder, birch, elm]
         consortium.open("tuesday", live)
         consortium.file("tuesday", live)
         each(lambda node: node.answer("cutoff", "tuesday"), live)
