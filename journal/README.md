@@ -232,6 +232,8 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [filers-10-stuck-filers-hold-up-new-night](bugs/filers-10-stuck-filers-hold-up-new-night.md) | Filers that asked about a finished night held up the next night's receipts |
 | [filers-11-never-files-again](bugs/filers-11-never-files-again.md) | On a thin link, or with a rotten packet, `filer submit` failed however often it was run |
 | [filers-failed-read-taken-for-absence](bugs/filers-failed-read-taken-for-absence.md) | A filer took a file that it could not read for one that was not there |
+| [filers-held-night-blocks-agendas](bugs/filers-held-night-blocks-agendas.md) | A member that held another night signed no agenda |
+| [filers-no-agenda-leaves-no-trace](bugs/filers-no-agenda-leaves-no-trace.md) | A run that reached no quorum left no trace, and its retry filed in the next night |
 | [filers-spool-fills-the-disk](bugs/filers-spool-fills-the-disk.md) | Honest filers' packets filled a member's disk, and stopped its node |
 | [files-1-first-row-thousands](bugs/files-1-first-row-thousands.md) | An unquoted 1,234.50 in the first row was read as 1 |
 | [files-2-lost-line-ends-nil-return](bugs/files-2-lost-line-ends-nil-return.md) | A book without line ends counted as a nil return |
@@ -270,6 +272,26 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [keys-store-outage-ends-the-node](bugs/keys-store-outage-ends-the-node.md) | An outage of the secret store ended a running node that held the key it needed |
 | [liars-1-filers-starved-by-stock](bugs/liars-1-filers-starved-by-stock.md) | After a large stock no filer got a receipt, and its book was left out |
 | [old-backup-overwrites-the-roster](bugs/old-backup-overwrites-the-roster.md) | An old backup overwrote the folder's roster, and the node never caught up |
+| [open-clients-21-bad-tls-key-not-reported](bugs/open-clients-21-bad-tls-key-not-reported.md) | A TLS key that no longer fits is not reported, and the next start fails |
+| [open-clients-K18-port-taken-while-down](bugs/open-clients-K18-port-taken-while-down.md) | Another local user takes a stopped node's port, and gets the token and a book |
+| [open-clients-K21-file-token-finds-gross](bugs/open-clients-K21-file-token-finds-gross.md) | A token that may only `file` finds last night's gross |
+| [open-file-token-tests-guesses](bugs/open-file-token-tests-guesses.md) | A token that may only `file` can find a sealed bid |
+| [open-filer-repeat-after-a-long-extension](bugs/open-filer-repeat-after-a-long-extension.md) | After an extension of over 12 hours, a filer's repeat goes to the next night |
+| [open-fine-bins-get-no-warning](bugs/open-fine-bins-get-no-warning.md) | Approval gives no warning for fine bins, or a `when` with one holder |
+| [open-holidays-at-once](bugs/open-holidays-at-once.md) | Of two changes of holidays at once, one is lost |
+| [open-keyed-repeat-fails-after-a-change](bugs/open-keyed-repeat-fails-after-a-change.md) | The keyed repeat of a corrected draft fails once the roster has changed |
+| [open-keys-lost-with-disk-and-roster](bugs/open-keys-lost-with-disk-and-roster.md) | A lost disk and a change of roster let a draft's retry undo its correction |
+| [open-old-report-keeps-a-wrong-cure](bugs/open-old-report-keeps-a-wrong-cure.md) | A report of 0.2.0 still calls another series' breach cured |
+| [open-one-cancel-vote-hides-a-receipt](bugs/open-one-cancel-vote-hides-a-receipt.md) | With one vote to cancel and one member down, a filer is told that it has no receipt yet |
+| [open-operator-13-going-back-leaves-figures](bugs/open-operator-13-going-back-leaves-figures.md) | Going back leaves the open night's book on the disk |
+| [open-outdated-table-fails-schedule-list](bugs/open-outdated-table-fails-schedule-list.md) | One order with an outdated table over `bank` makes `schedule list` fail |
+| [open-restored-order-heeds-an-old-catalogue](bugs/open-restored-order-heeds-an-old-catalogue.md) | A restored order brings an old limit back, if the bank had returned to an earlier catalogue |
+| [open-result-out-races-the-result](bugs/open-result-out-races-the-result.md) | `result --out` without `--wait` can save a good night with no tables |
+| [open-second-night-fills-the-disk](bugs/open-second-night-fills-the-disk.md) | A second night fills a disk that has room for one |
+| [open-slow-preview-blocks-schedule-set](bugs/open-slow-preview-blocks-schedule-set.md) | One slow preview keeps `schedule set` waiting |
+| [open-spool-too-small-beside-open-nights](bugs/open-spool-too-small-beside-open-nights.md) | With several nights open on a small disk, filers wait |
+| [open-status-quotes-limits](bugs/open-status-quotes-limits.md) | The status quotes a proposal's cells and limits to a token without rights |
+| [open-upgrade-backup-brings-old-limits](bugs/open-upgrade-backup-brings-old-limits.md) | The backup that is taken at the upgrade brings old limits back |
 | [operator-1-slow-fetch-gives-up-results](bugs/operator-1-slow-fetch-gives-up-results.md) | A restored node gave up every old result if one took over a minute to fetch |
 | [operator-2-late-upgrader-locked-out](bugs/operator-2-late-upgrader-locked-out.md) | A bank that upgraded after the others was locked out of tonight's session |
 | [operator-3-wrong-private-output-after-upgrade](bugs/operator-3-wrong-private-output-after-upgrade.md) | A private output of the second release could be unpadded wrongly, every time |
