@@ -67,6 +67,9 @@ pub struct Check {
     session: Option<String>,
     #[command(flatten)]
     job: JobArgs,
+    /// The sheet of the catalogue's or the tables' workbook
+    #[arg(long, value_name = "NAME", conflicts_with = "session", help_heading = READING)]
+    catalogue_sheet: Option<String>,
     #[command(flatten)]
     members: Members,
 }
@@ -83,7 +86,7 @@ impl Check {
             }
             (None, _) => {
                 let banks = self.members.names(context)?;
-                let plan = self.job.plan(&banks, &Format::default())?;
+                let plan = self.job.plan(&banks, &Format::of_sheet(self.catalogue_sheet))?;
                 BookCheck::of(&read_book(&plan, &banks, &files)?)
             }
         };

@@ -119,6 +119,11 @@ pub struct Format {
 }
 
 impl Format {
+    /// No options but a workbook's sheet.
+    pub fn of_sheet(sheet: Option<String>) -> Self {
+        Self { sheet, ..Self::default() }
+    }
+
     /// Loads a file.
     pub fn open(&self, path: &Path) -> Result<Source> {
         let mut reading = Reading {

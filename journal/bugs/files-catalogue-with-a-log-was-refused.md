@@ -3,6 +3,6 @@
 - **Found by** a model acting as a tester of this round's fixes.
 - **How it showed.** The refusal advised `--sheet`, which in `check` is the book's.
 - **Cause.** Any row of two words and a number fitted the catalogue.
-- **Fix.** A dated row is no row of a table without dates, and the refusal also advises to hide the sheet, which works everywhere. This is a partial fix: a cover or a list of groups in the catalogue's shape is still refused, and `check` has no `--sheet` for the catalogue.
-- **Tests.** `a_catalogue_may_have_a_log_but_no_further_rows`.
-- **Cost.** A further sheet of rows that all have a date for a label is not noticed if the first sheet has none.
+- **Fix.** `check --catalogue-sheet` names the catalogue's sheet, and a sheet that is plainly a log is passed over. The first attempt, which passed over any dated row, [lost rows](files-dated-sheet-taken-for-a-log.md).
+- **Tests.** `a_catalogue_may_have_a_log_but_no_further_rows`, and `test_check_reads_a_catalogue_beside_a_list_of_groups`.
+- **Cost.** One more option.

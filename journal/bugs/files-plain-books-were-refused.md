@@ -5,4 +5,4 @@
 - **Cause.** Each looked like a pair of sides, a subtotal or several dates.
 - **Fix.** A blank beside longs is no side, `Total Return` is no total, and a column of remarks marks no sum of one row. More names are known as scales, codes and a trade's own dates.
 - **Tests.** `plain_books_need_no_option`.
-- **Cost.** A ledger that marks its longs and leaves its shorts blank is added up, as it was in 0.2.0. Under other names such columns still need `--ignore`, and a nil return still may not have a column `dv01_usd`.
+- **Cost.** Under other names such columns still need `--ignore`. The rule for blanks [gave wrong sums, and was taken back](files-blank-beside-longs.md).

@@ -1,10 +1,8 @@
 """Books that are read wrongly, or refused for no reason."""
 
-import json
 from zipfile import ZipFile
 
 from consortium import CATALOGUE, Consortium, Done
-from expected import expect, known_issue
 
 SCHEMAS = "http://schemas.openxmlformats.org"
 RELATIONS = f"{SCHEMAS}/officeDocument/2006/relationships"
@@ -48,26 +46,9 @@ def workbook(consortium: Consortium, *sheets: str) -> object:
     return path
 
 
-@known_issue("a name with a number passes for a row that has lost its line end")
-def test_a_nil_return_may_have_a_number_in_a_columns_name(consortium: Consortium) -> None:
-    assert check(consortium, "cell,amount,delta_usd\n").returncode == 0
-    done = check(consortium, "cell,amount,dv01_usd\n")
-    expect(done.returncode == 0, done.stderr)
-
-
-@known_issue("`check` has no option that names the catalogue's sheet")
 def test_check_reads_a_catalogue_beside_a_list_of_groups(consortium: Consortium) -> None:
     book = "cell,amount\nacme/fx,1\n"
-    alone = check(consortium, book, "--catalogue", workbook(consortium, CATALOGUE))
-    assert alone.returncode == 0, alone
     job = ["--catalogue", workbook(consortium, CATALOGUE, "group,name,size\nacme,Acme plc,3\n")]
-    runs = [check(consortium, book, *job, *more) for more in [[], ["--sheet", "s0"]]]
-    expect(any(done.returncode == 0 for done in runs), runs[1].stderr)
-
-
-@known_issue("a flag that is false in every row is not taken for a side")
-def test_a_book_with_no_row_flagged_long_is_not_long(consortium: Consortium) -> None:
-    done = check(consortium, "cell,is_long,amount\nacme/fx,False,900\nzen/fx,False,50\n")
-    assert done.returncode == 0 or "is_long" in done.stderr, done
-    net = done.returncode == 0 and json.loads(done.stdout)["totals"][0]["net"]
-    expect(net != "950.00", "the shorts count as longs")
+    assert "hide this sheet" in check(consortium, book, *job).stderr
+    done = check(consortium, book, *job, "--catalogue-sheet", "s0")
+    assert done.returncode == 0, done

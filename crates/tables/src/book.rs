@@ -136,8 +136,12 @@ fn check_nil_return(sheet: &Sheet, keys: &Keys, notices: u64) -> Result<(), Erro
     let is_name = |field: &str| {
         // As in `Label1`. More digits, or some without a name, may be an amount.
         let digits = field.matches(char::is_numeric).count();
-        let mut words = field.split(|c: char| !c.is_alphabetic());
-        let is_numbered = field.starts_with(char::is_alphabetic) && !words.any(is_currency);
+        let has_currency = |text: &str| text.split(|c: char| !c.is_alphabetic()).any(is_currency);
+        let is_word = |text: &str| text.starts_with(char::is_alphabetic) && !has_currency(text);
+        // `dv01_usd` is a name, but `USD 12` is not.
+        let parts = field.split(|c: char| !c.is_alphanumeric());
+        let is_numbered =
+            is_word(field) || parts.filter(|part| part.contains(char::is_numeric)).all(is_word);
         let is_label = !field.is_empty() && keys.has_label(field);
         !is_label
             && !field.contains(char::is_control)

@@ -4,7 +4,7 @@ use crate::{
     Error,
     decimal::is_number,
     job::{columns, map_columns},
-    mixture::days::Moment,
+    mixture::names::names_dates,
     register,
     rows::Rows,
     sheet::{SEPARATORS, Sheet, Text, find},
@@ -95,20 +95,6 @@ impl Public<'_> {
         })
     }
 
-    fn has_date(&self, rows: &Rows, shift: isize) -> bool {
-        self.fields(rows, shift).flatten().filter_map(Moment::of).any(|day| !day.may_be_code)
-    }
-
-    fn has_dates(&self) -> bool {
-        let mut rows = self.sheet.rows();
-        while rows.next_record() == Ok(true) {
-            if self.has_date(&rows, 0) {
-                return true;
-            }
-        }
-        false
-    }
-
     /// Public tables make their own labels, so only its shape tells a row from a title.
     fn fits(&self, rows: &Rows, shift: isize) -> bool {
         let mut fields = self.fields(rows, shift);
@@ -153,18 +139,26 @@ pub(crate) fn check_public(declared: &Declarations, texts: &[Text]) -> Result<()
             }
             // A list of an axis's labels is spare where a table over the axis gives them.
             let is_list = declared.axes.iter().any(|axis| other.is_list_of(&axis.name));
-            if !is_list {
-                // A dated row belongs to a log of changes, unless the table has dates too.
-                let undated: Vec<_> = own.iter().filter(|table| !table.has_dates()).collect();
-                let goes_on = |rows: &Rows, shift| {
-                    fits(rows, shift) && !undated.iter().any(|table| table.has_date(rows, shift))
-                };
+            if !is_list && !is_log(other, sheet) {
                 let shift = other.margin() as isize - text.margin() as isize;
-                check_unread(sheet, other, |rows| goes_on(rows, 0) || goes_on(rows, shift))?;
+                check_unread(sheet, other, |rows| fits(rows, 0) || fits(rows, shift))?;
             }
         }
     }
     Ok(())
+}
+
+/// Whether a sheet's own header says that it lists dates, and shares no name with the table's.
+fn is_log(other: &Text, table: &Sheet) -> bool {
+    let continued = table.continued_in(other);
+    let mut rows = continued.rows();
+    let has_row = rows.next_record() == Ok(true);
+    let mut names = (0..rows.width()).map(|at| rows.at(at)).filter(|name| !name.is_empty());
+    let is_own = |name| !table.has(name) && !name.contains(char::is_numeric);
+    has_row
+        && !table.fields.iter().any(|name| names_dates(name))
+        && names.clone().all(is_own)
+        && names.any(names_dates)
 }
 
 /// The tables that are read. One that is missing is refused where it is read.

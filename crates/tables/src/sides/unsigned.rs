@@ -3,6 +3,7 @@
 use super::{NEGATIVE, PAIRS, flagged_side, is_spelled, is_spelled_as, names_sides, side};
 use crate::{
     Error,
+    filter::is_same_word,
     mixture::names::{is_missing, words},
     rows::Rows,
     sheet::{Sheet, fold},
@@ -34,6 +35,12 @@ fn side_of_phrase(field: &str) -> Option<&'static str> {
             _ => ENDINGS.contains(&&*rest).then_some(word),
         }
     })
+}
+
+/// Whether a flag's value says yes. A mark such as `X` does.
+fn is_set(value: &str) -> bool {
+    let is_unset = ["false", "f", "no", "n", "0"].iter().any(|unset| is_same_word(value, unset));
+    !is_unset && !is_missing(value)
 }
 
 /// The columns that an input's files have had so far, by their names.
@@ -136,12 +143,11 @@ impl Suspect {
         if is_scale && !self.is_named && column.has_other_steps() {
             return Ok(());
         }
-        let flags_shorts = flagged_side(name).is_some_and(|side| NEGATIVE.contains(&side));
-        let Some((word, offset)) = column.unsigned(self.is_named, flags_shorts) else {
+        let Some((word, offset)) = column.unsigned(self.is_named, flagged_side(name)) else {
             return Ok(());
         };
         // With columns out of place, another value could be an amount.
-        let word = side(word).unwrap_or("SIDE");
+        let word = side(word).unwrap_or(if word.is_empty() { "" } else { "SIDE" });
         let cause = format!(
             "the column {name:?} gives sides and the amounts' signs do not follow them, so opposite \
              positions would be added; name the negative side, as in --negate '{name}={word}', or \
@@ -171,7 +177,7 @@ impl Column {
     }
 
     /// A side that may have to be negated, and where in the latest file that shows.
-    fn unsigned(&self, is_named: bool, flags_shorts: bool) -> Option<(&str, usize)> {
+    fn unsigned(&self, is_named: bool, flagged: Option<&str>) -> Option<(&str, usize)> {
         let all = self.others + self.values.iter().map(|value| value.rows).sum::<u64>();
         let is_pair = |[a, b]: &&[&str; 2]| {
             let is_clear = is_named || is_spelled(a) || 2 * (self.rows(a) + self.rows(b)) > all;
@@ -184,8 +190,8 @@ impl Column {
             let is_sign = is_named && ["s", "-1"].contains(&word);
             let starts =
                 |own: &&str| word.get(..own.len()).is_some_and(|s| s.eq_ignore_ascii_case(own));
-            let is_set = ["true", "yes", "y", "1"].iter().any(|set| set.eq_ignore_ascii_case(word));
-            is_sign || (flags_shorts && is_set) || (NEGATIVE.iter().any(starts) && is_sure)
+            let is_flagged = flagged.is_some_and(|side| is_set(word) == NEGATIVE.contains(&side));
+            is_sign || is_flagged || (NEGATIVE.iter().any(starts) && is_sure)
         };
         // An `S` beside an `H` is a debit.
         let is_paired = |word: &str| !is_spelled(word) && pairs.iter().any(|p| p.contains(&word));
@@ -213,11 +219,7 @@ impl Column {
         let others = || words.iter().copied().filter(|word| !word.eq_ignore_ascii_case(first));
         let is_known = |word: &&str| side(word).is_some() && self.has_signs(first, word);
         let second = others().find(is_known).or_else(|| others().next())?;
-        // A ledger that marks only one side marks the shorts, so beside longs a blank is cash or a fee.
-        let is_long = |own: &Value| {
-            own.side.map_or(is_missing(&own.text), |side| ["long", "buy", "bought"].contains(&side))
-        };
-        (!is_one_side(0) && !is_one_side(1) && !self.values.iter().all(is_long))
-            .then_some([first, second])
+        let pair = if is_spelled_as(second, 0) { [second, first] } else { [first, second] };
+        (!is_one_side(0) && !is_one_side(1)).then_some(pair)
     }
 }

@@ -60,6 +60,26 @@ fn sides_are_known_in_phrases_flags_and_classes() {
 }
 
 #[test]
+fn a_flag_that_says_short_in_every_row_is_a_side() {
+    for (name, value) in [("is_long", "False"), ("buy_flag", "0.0"), ("is_short", "X")] {
+        let text = book(name, &format!("{value}:9|{value}:8"));
+        refused(&*text, "", &["gives sides"]);
+        gives(&*text, &format!("negate {name}={value}"), "-17.00");
+        gives(book(name, &format!("{value}:-9|{value}:-8")), "", "-17.00");
+    }
+}
+
+#[test]
+fn a_blank_beside_longs_may_be_a_short_or_cash() {
+    for rows in ["Long:9|Long:1|:8", "Buy:10|:4|:4"] {
+        refused(book("side", rows), "", &["gives sides", "--negate 'side='", "--ignore 'side'"]);
+        gives(book("side", rows), "negate side=", "2.00");
+        gives(book("side", rows), "ignore side", "18.00");
+    }
+    refused(book("side", "Long:9|NULL:8"), "", &["gives sides"]);
+}
+
+#[test]
 fn pence_are_not_pounds() {
     refused(book("ccy", "GBP:9|GBp:8"), "", &["several currencies"]);
     gives(book("ccy", "GBP:9|gbp:8"), "", "17.00");
@@ -90,8 +110,10 @@ fn subtotals_are_known_wherever_they_stand() {
 #[test]
 fn plain_books_need_no_option() {
     for (name, rows) in [
-        ("side", "Long:400|Long:100|:400"),
-        ("side", "Long:450|N/A:450"),
+        ("side", "Long:900|:0"),
+        ("side", "Long:1000|:-100"),
+        ("is_long", "True:450|True:450"),
+        ("is_short", ":450|:450"),
         ("product", "Swap:450|Total Return Swap:450"),
         ("comment", "x:450|NULL:450"),
         ("region", "EU:450|All:450"),
@@ -126,7 +148,13 @@ fn a_catalogue_may_have_a_log_but_no_further_rows() {
         read_catalogue(&Source::new("c", workbook), Disclosure::Cells).map(drop)
     };
     assert_eq!(read("date,author,version\n2030-01-31,Ann,3\n"), Ok(()));
-    for rows in ["zenith/fx,zenith,5\n", ",zenith/fx,zenith,5\n"] {
+    for rows in [
+        "zenith/fx,zenith,5\n",
+        ",zenith/fx,zenith,5\n",
+        "2030-01-31,zenith,5\n",
+        "date,group,limit\n2030-01-31,zenith,5\n",
+        "date/fx,zenith,5\n",
+    ] {
         assert!(read(rows).is_err_and(|error| error.cause.contains("hide this sheet")), "{rows}");
     }
 }

@@ -47,7 +47,9 @@ fn a_nil_return_is_a_bare_header() {
     }
     refused("cell,amount\n\nORA-01555: snapshot too old\n", "", &["only a notice"]);
     refused("\"cell\",\"amount\",\"no", "", &["not closed"]);
-    for nil in ["cell,amount", "Exposures\ncell,amount,Label1,Bucket 2,\n\n,,\n"] {
+    for nil in
+        ["cell,amount", "cell,amount,dv01_usd\n", "Exposures\ncell,amount,Label1,Bucket 2,\n\n,,\n"]
+    {
         gives(nil, "", "0.00");
     }
     gives("cell,USD 2030\n", "column amount=USD 2030", "0.00");
