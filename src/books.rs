@@ -15,7 +15,7 @@ use std::{
 };
 use tidewater_base::{Digest, fresh_entropy};
 use tidewater_node::api::{Book, BookCheck, Submission, SubmissionState, TextFile};
-use tidewater_protocol::Receipt;
+use tidewater_protocol::{MADE_UP_KEY, Receipt};
 use tidewater_tables::{Readers, Source, Totals, read_book};
 
 /// A book's files, and how to read them.
@@ -128,7 +128,7 @@ impl Submit {
     pub fn run(self, context: &Context) -> Result<()> {
         let name = &self.session;
         // This command's own retries must not undo a correction either.
-        let key = self.key.unwrap_or_else(|| Digest(fresh_entropy()).to_string());
+        let key = self.key.unwrap_or_else(|| format!("{MADE_UP_KEY}{}", Digest(fresh_entropy())));
         let key = Some(&*key);
         let submitted = match &self.book.open()?[..] {
             [file] => context.ask(|node| node.submit_csv(name, file, key))?,

@@ -46,7 +46,6 @@ def expect_the_correction_to_count(consortium: Consortium, nodes: list[Node]) ->
     assert "3222.00" in cells
 
 
-@known_issue("the log has hashes of the keys, under the bank's secret of that time")
 def test_keys_outlast_a_lost_disk_and_a_new_secret(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     correct_a_draft_before_the_night_opens(consortium, nodes)
@@ -57,7 +56,6 @@ def test_keys_outlast_a_lost_disk_and_a_new_secret(consortium: Consortium) -> No
     expect_the_correction_to_count(consortium, nodes)
 
 
-@known_issue("only the bank's own disk carries its keys to the next roster")
 def test_keys_outlast_a_change_of_roster_while_the_disk_is_lost(consortium: Consortium) -> None:
     alder, birch, *_ = nodes = consortium.found()
     correct_a_draft_before_the_night_opens(consortium, nodes)
@@ -67,6 +65,37 @@ def test_keys_outlast_a_change_of_roster_while_the_disk_is_lost(consortium: Cons
     alder.ok("roster", "wait", roster)
     alder.ready()
     expect_the_correction_to_count(consortium, nodes)
+
+
+def test_keys_outlast_a_cancelled_approval_and_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    correct_a_draft_before_the_night_opens(consortium, nodes)
+    alder.ok("cancel", "night")
+    consortium.night("later", nodes)
+    alder.lose_disk()
+    start([alder])
+    expect_the_correction_to_count(consortium, nodes)
+
+
+def test_a_node_that_cannot_read_its_keys_back_takes_only_new_books(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    correct_a_draft_before_the_night_opens(consortium, nodes)
+    alder.ok("cancel", "night")
+    consortium.rotate(alder, nodes)
+    alder.lose_disk()
+    start([alder])
+    consortium.open("night", nodes, [*consortium.clearing, "--disclose", "cells"])
+    assert "without a key" in alder.answer(*submit(consortium, "final")).stderr
+    consortium.file("night", [alder], consortium.book("222.00"))
+    assert alder.answer(*submit(consortium, "draft")).returncode == 4
+
+    alder.lose_disk()
+    start([alder])
+    consortium.open("night", [alder], [*consortium.clearing, "--disclose", "cells"])
+    assert alder.answer(*submit(consortium, "draft")).returncode == 4
+    consortium.file("night", nodes[1:], consortium.book("1000.00"))
+    consortium.finish("night", nodes)
+    assert "3222.00" in nodes[1].ok("result", "night", "--table", "cells")
 
 
 @known_issue("under a later roster only the counted figures are taken for a repeat")

@@ -1,9 +1,9 @@
-//! A change of roster, with the sessions' names that it uses up.
+//! A change of roster, with the sessions' names that it uses up and the banks' notes for themselves.
 
 use crate::{Attested, Statement, Succession, Transfer};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
-use tidewater_base::{Digest, codec};
+use tidewater_base::{Digest, Party, codec};
 
 /// A short digest of a session's name, so that all of a roster's fit one message.
 ///
@@ -47,15 +47,19 @@ pub struct Bequest {
     /// three releases signed every change.
     #[serde(default)]
     pub names: Option<Arc<UsedNames>>,
+    /// What each of the old members had posted of its submissions to names that are still free,
+    /// encoded. Only that member reads it, if it has lost its disk.
+    #[serde(default)]
+    pub trails: BTreeMap<Party, Vec<u8>>,
 }
 
 impl Statement for Bequest {
     const DOMAIN: &'static str = "tidewater 1 bequest";
 
     fn digest(&self) -> Digest {
-        match self.names {
-            Some(_) => Digest::of(Self::DOMAIN, self),
-            None => Transfer { successor: self.successor, last: self.last }.digest(),
+        match self.names.is_none() && self.trails.is_empty() {
+            true => Transfer { successor: self.successor, last: self.last }.digest(),
+            false => Digest::of(Self::DOMAIN, self),
         }
     }
 }
@@ -63,6 +67,7 @@ impl Statement for Bequest {
 impl From<Succession> for Attested<Bequest> {
     fn from(Succession { format, roster, statement, signatures }: Succession) -> Self {
         let Transfer { successor, last } = statement;
-        Self { format, roster, statement: Bequest { successor, last, names: None }, signatures }
+        let statement = Bequest { successor, last, names: None, trails: BTreeMap::new() };
+        Self { format, roster, statement, signatures }
     }
 }

@@ -49,7 +49,10 @@ impl<'a> Arbitrary<'a> {
             None if self.below(5) == 0 => {
                 let mark = avss::Mark { filed: Some((1, self.number())), key: Some(self.number()) };
                 let marks = vec![mark; self.below(2 * tidewater_protocol::MAX_MARKS)];
-                Vote::Trail(self.name(), avss::Trail { serial: self.number(), marks, last: None })
+                Vote::Trail(
+                    self.name(),
+                    avss::Trail { serial: self.number(), marks, ..Default::default() },
+                )
             }
             None => match self.below(4) {
                 0 => Vote::Session(session::Vote::Approve(self.terms(), self.number())),

@@ -84,6 +84,8 @@ pub struct Term {
     pub last: Option<Digest>,
     /// How to unpad its results, if another release made them.
     pub unpad: Option<Unpad>,
+    /// This bank's trails in the transfer that ended the roster, if it had any.
+    pub trails: Option<Vec<u8>>,
 }
 
 impl Term {
@@ -214,6 +216,9 @@ impl Origin {
         Digest::of("tidewater 1 order of figures", &(self.proposal, self.members))
     }
 }
+
+/// A key that starts with this was made up for one run of a client, so no earlier run has used it.
+pub const MADE_UP_KEY: &str = "made-up:";
 
 /// When a request first came to a node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

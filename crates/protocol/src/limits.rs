@@ -21,6 +21,8 @@ pub const MAX_SUBMISSIONS: u32 = 64;
 pub const MAX_KEYS: usize = 4096;
 /// The submissions and keys that the ledger keeps for one bank in one session.
 pub const MAX_MARKS: usize = 2 * MAX_SUBMISSIONS as usize;
+/// The banks' trails in one transfer, in bytes. Each bank has an equal part.
+pub(crate) const MAX_BEQUEATHED: usize = 128 << 10;
 /// The largest encoded proposal or outcome.
 pub const MAX_DOCUMENT: usize = 256 << 20;
 /// The disk losses that one party may log in one session, and its repairs of one input.
@@ -264,7 +266,7 @@ impl Limits {
     pub(crate) fn rules(&self) -> impl Serialize {
         let lengths = (MAX_NAME, MAX_NAMES, MAX_TERMS, MAX_SECTIONS, MAX_DOCUMENT);
         let caps = (MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION, CHECKPOINT_IDS, LAPSE);
-        (self, lengths, caps, (MAX_KEYS, MAX_MARKS, MAX_IDLE_WORDS))
+        (self, lengths, caps, (MAX_KEYS, MAX_MARKS, MAX_BEQUEATHED, MAX_IDLE_WORDS))
     }
 
     /// Sizes at which a few hundred multiplications need several lots, steps and checkpoints, and

@@ -216,7 +216,7 @@ class Client:
         """
         path = f"{_session(session)}/submissions"
         # This call's own retries must not undo a correction either.
-        headers = {"Idempotency-Key": uuid.uuid4().hex if key is None else key}
+        headers = {"Idempotency-Key": f"made-up:{uuid.uuid4().hex}" if key is None else key}
         saved = self._send_book(path, (book, *more), reading, rejects, headers)
         version = saved["version"]
 

@@ -23,7 +23,8 @@ pub(super) fn terms(hub: &Hub, present: &Identity) -> Result<Vec<Term>, Error> {
             // The next upgrade says which release this roster served under.
             let upgrade = lineage[at + 1..].iter().find_map(|later| later.roster.step());
             let unpad = upgrade.and_then(|upgrade| tidewater_upgrade::unpad(upgrade.from));
-            past.push(Term { roster, me, secrets, last, unpad });
+            let trails = next.succession.as_ref().and_then(|it| it.statement.trails.get(&me));
+            past.push(Term { roster, me, secrets, last, unpad, trails: trails.cloned() });
         }
     }
     Ok(past)

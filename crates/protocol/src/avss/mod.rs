@@ -42,6 +42,7 @@ mod trails;
 
 pub use rules::Motion;
 pub use state::{Fault, Grounds, LastWord, Mark, Slot, Trail};
+pub(crate) use trails::EarlierTrails;
 
 use crate::{DealingId, LotId, Urgency};
 use bytes::Bytes;

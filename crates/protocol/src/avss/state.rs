@@ -230,10 +230,18 @@ pub struct Repairs {
 pub struct Trail {
     /// A higher one replaces a lower one.
     pub serial: u64,
+    /// Drawn anew with each mark. A disk that has had this stamp knows all that the trail stands for.
+    pub stamp: u64,
+    /// Tells which of the bank's secrets the hashes are keyed by.
+    pub keyed_by: u64,
     /// The submissions and their keys, in no order.
     pub marks: Vec<Mark<u64>>,
+    /// Whether the bank has used keys that are not among the marks.
+    pub lacks_keys: bool,
     /// The submission that is the bank's last word.
     pub last: Option<LastWord>,
+    /// When the request for that first reached the node.
+    pub arrival: crate::Arrival,
 }
 
 /// A submission, with one of its keys.

@@ -27,8 +27,8 @@ impl Ledger {
         let mut env = Env { committee, limits, record: &mut self.record };
         self.sessions.values_mut().for_each(|session| session.settle(&mut env, with_books));
         self.open_lots(committee, limits);
+        self.drop_trails();
         self.settle_membership(committee);
-        self.drop_trails(committee.all());
         rejected
     }
 
@@ -46,9 +46,7 @@ impl Ledger {
         *allowance = allowance.checked_sub(1).ok_or(Rejected::Rationed)?;
         let vote = Vote::decode(vote).ok_or(Rejected::Undecodable)?;
         // These look at what every party has approved.
-        let is_renewed =
-            matches!(&vote, Vote::Trail(name, _) if self.trail(name, author).is_some());
-        if !matches!(vote, Vote::In(..)) && !is_renewed {
+        if !matches!(vote, Vote::In(..) | Vote::Trail(..)) {
             *allowance = allowance.saturating_sub(committee.n);
         }
         match vote {

@@ -181,7 +181,12 @@ impl Membership {
     pub fn transfer(ledger: &Ledger, results: &Results) -> Option<Bequest> {
         let successor = ledger.successor.filter(|_| results.count() == ledger.record.sealed)?;
         let names = Some(ledger.used_names().into());
-        Some(Bequest { successor, last: results.last_digest(), names })
+        Some(Bequest {
+            successor,
+            last: results.last_digest(),
+            names,
+            trails: ledger.bequeathed_trails(),
+        })
     }
 
     pub fn status(&self, ledger: &Ledger, committee: Committee) -> Option<Handover> {

@@ -377,7 +377,10 @@ impl Conduct for Engine {
                 io.asking.link_reset(peer);
             }
             Input::Means(means) => self.tasks.desk.set_means(means),
-            Input::Past(terms) => self.tasks.results.set_past(disk, terms),
+            Input::Past(terms) => {
+                self.tasks.desk.earlier_trails = crate::avss::EarlierTrails::of(&terms);
+                self.tasks.results.set_past(disk, terms)
+            }
             Input::UsedNames(names) => self.tasks.desk.endings.inherit(names),
             Input::Carried(words) => self.carried = Some(words),
             Input::Damaged(place) => {

@@ -1,7 +1,9 @@
 //! Which submission is a bank's last word, whatever is retried and whatever its disk has lost.
 
 use crate::*;
-use tidewater_protocol::{Arrival, Command, MAX_MARKS, MAX_SUBMISSIONS, Origin, Refusal, Reply};
+use tidewater_protocol::{
+    Arrival, Command, MADE_UP_KEY, MAX_MARKS, MAX_SUBMISSIONS, Origin, Refusal, Reply,
+};
 use tidewater_sim::Traffic;
 
 /// It is corrupt only so that the checkers leave its books to each test.
@@ -122,6 +124,26 @@ fn many_repeats_push_no_submission_out_of_the_log() -> Outcome {
     assert_eq!(world.ledger().trail(&Scenario::name(0), BANK).unwrap().marks.len(), MAX_MARKS);
     come_back(&mut world, Loss::Empty)?;
     assert_conflict(submit(&mut world, "draft", 1), "a later submission");
+    // The first repeats' keys are gone, so any unknown key may be one of them.
+    assert_conflict(submit(&mut world, "0", 2), "without a key");
+    assert_eq!(file(&mut world, &format!("{MADE_UP_KEY}1"), 3)?, last + 1);
+    assert_conflict(submit(&mut world, "0", 2), "without a key");
+    Ok(())
+}
+
+#[test]
+fn a_request_that_is_older_than_a_lost_disks_last_book_does_not_replace_it() -> Outcome {
+    let mut world = filed()?;
+    let own = origin(&world);
+    let at = |started, at| Origin {
+        arrival: Arrival { started: seconds(started), at: seconds(at) },
+        ..own
+    };
+    assert_eq!(submit_from(&mut world, "final", 2, at(500, 600)), Ok(Reply::Submitted(2)));
+    world.run_for(seconds(10))?;
+    come_back(&mut world, Loss::Empty)?;
+    assert_conflict(submit_from(&mut world, "draft", 1, at(700, 590)), "a later submission");
+    assert_eq!(submit_from(&mut world, "later", 3, at(700, 610)), Ok(Reply::Submitted(3)));
     Ok(())
 }
 

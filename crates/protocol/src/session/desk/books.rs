@@ -24,7 +24,7 @@ impl Desk {
         if let Some(closure) = self.closure(cx, &name) {
             let me = cx.me;
             let counted = results.accepted_input(&mut cx.view(), &name, me).map(|(_, input)| input);
-            return Filings::load(cx.disk, &name).repeat_when_closed(cx, &offer, counted, closure);
+            return Filings::load(cx.disk, &name).repeat_when_closed(&offer, counted, closure);
         }
         let session = cx.ledger.session_named(&name);
         let terms = self.orders.approvals.get(&name);
@@ -53,15 +53,19 @@ impl Desk {
             let checked = plan.check_figures(&offer.figures);
             checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
         }
+        filings.learn(cx, &self.earlier_trails);
         filings.submit(cx, offer)
     }
 
     pub(super) fn follow_books(&mut self, cx: &mut Cx, results: &Results) {
-        self.filings.values_mut().for_each(|filings| filings.advance(cx, results));
-        // A restored node may not approve a session again before the roster ends.
+        for filings in self.filings.values_mut() {
+            filings.learn(cx, &self.earlier_trails);
+            filings.advance(cx, results);
+        }
+        // A restored node may not approve a session again before its secret changes.
         for (name, trails) in &cx.ledger.record.trails {
             if cx.thorough && trails.contains_key(&cx.me) && !self.filings.contains_key(name) {
-                Filings::load(cx.disk, name).learn(cx);
+                Filings::load(cx.disk, name).learn(cx, &self.earlier_trails);
             }
         }
         for session in cx.ledger.sessions.values().filter(|session| !session.is_sealed()) {

@@ -13,7 +13,10 @@ pub(crate) use cutoffs::has_reached_cutoff;
 
 use super::carried::Timing;
 use super::{Stance, Word, filing::Filings, names::Endings, results::Results, room::Room};
-use crate::{Ending, Means, Refusal, SessionId, Terms, ledger::Session, runtime::context::Cx};
+use crate::{
+    Ending, Means, Refusal, SessionId, Terms, avss::EarlierTrails, ledger::Session,
+    runtime::context::Cx,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Disk, Table};
@@ -50,6 +53,7 @@ pub(crate) struct Desk {
     pub orders: Orders,
     pub endings: Endings,
     filings: BTreeMap<String, Filings>,
+    pub earlier_trails: EarlierTrails,
     means: Means,
     pub room: Room,
     /// Whether this party can afford each open session whose plan it has.
@@ -69,6 +73,7 @@ impl Desk {
             orders,
             endings: Endings::load(disk),
             filings,
+            earlier_trails: EarlierTrails::default(),
             means: Means::default(),
             room: Room::load(disk),
             affords: BTreeMap::new(),

@@ -12,7 +12,7 @@ use super::{
 use crate::{
     Acceptance, Label, MAX_SUBMISSIONS, Origin, Posting, Purpose, Receipt, Refusal, Submission,
     Vote,
-    avss::{LastWord, Trail},
+    avss::{EarlierTrails, LastWord, Trail},
     ledger::{Dealing, Session},
     runtime::context::Cx,
 };
@@ -152,8 +152,8 @@ impl SavedSubmission {
 pub(crate) struct Filings {
     name: String,
     saved: Saved,
-    /// The serial of the ledger's trail, when that was last taken in.
-    learnt: u64,
+    /// The serial and the stamp of the trail that was last taken in.
+    learnt: Option<(u64, u64)>,
     /// The trail that the ledger should have, once that is worked out.
     for_log: Option<Trail>,
     /// The newest entry was submitted to this incarnation, so it is the bank's last word.
@@ -169,7 +169,7 @@ impl Filings {
         Self {
             name: name.to_owned(),
             saved: ENTRIES.get(disk, &key).or_else(|| CARRIED.get(disk, &key)).unwrap_or_default(),
-            learnt: 0,
+            learnt: None,
             for_log: None,
             fresh: false,
             signatures: Signatures::default(),
@@ -246,15 +246,16 @@ impl Filings {
         input.is_some() && !self.saved.entries.iter().any(knows)
     }
 
-    /// Takes in what the ledger's trail has and this disk lacks.
-    pub fn learn(&mut self, cx: &mut Cx) {
-        let logged = cx.ledger.trail(&self.name, cx.me);
-        let Some(logged) = logged.filter(|logged| logged.serial != self.learnt) else { return };
-        self.learnt = logged.serial;
-        if self.for_log(cx) == logged {
+    /// Takes in what the bank's newest trail has and this disk lacks. Each trail stands for all before it.
+    pub fn learn(&mut self, cx: &mut Cx, earlier: &EarlierTrails) {
+        let logged = cx.ledger.trail(&self.name, cx.me).or_else(|| earlier.get(&self.name));
+        let Some(logged) = logged.filter(|it| self.learnt != Some((it.serial, it.stamp))) else {
+            return;
+        };
+        self.learnt = Some((logged.serial, logged.stamp));
+        if !self.saved.trail.merge(cx, &self.name, logged, self.fresh) {
             return;
         }
-        self.saved.trail.merge(Hasher::new(cx, &self.name), logged, self.fresh);
         self.save(cx.disk);
         if self.newest().is_some_and(|entry| !self.saved.trail.is_last(entry.id())) {
             self.conclude(cx.disk, SubmissionState::Replaced);
@@ -312,7 +313,7 @@ impl Filings {
         };
         let id = entry.id();
         let figures = Some(Hasher::new(cx, &self.name).figures(id, &values));
-        self.saved.trail.mark(Some((version, id)), key.as_deref());
+        self.saved.trail.mark(cx, Some((version, id)), key.as_deref());
         self.saved.trail.set_last(LastWord { id, terms: short(origin.order()), figures });
         self.saved.entries.push(entry);
         let seed = cx.fresh("tidewater 1 submission", &(proposal, version, &values));
@@ -357,7 +358,6 @@ impl Filings {
 
     /// Follows the newest submission to its receipt or its refusal.
     pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
-        self.learn(cx);
         self.post_trail(cx);
         self.erase_outdated_figures(cx);
         let Some(entry) =

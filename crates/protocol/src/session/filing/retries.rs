@@ -28,6 +28,15 @@ fn overtaken() -> Refusal {
     )
 }
 
+fn unknown_order() -> Refusal {
+    Refusal::Conflict(
+        "this node has lost some of the bank's keys for this session with its disk, so it cannot \
+         tell a correction from the retry of a draft, and nothing was filed; if this is the final \
+         book, submit it without a key"
+            .into(),
+    )
+}
+
 impl Filings {
     /// Takes a book that was read with the terms in force, and returns its version.
     pub fn submit(&mut self, cx: &mut Cx, offer: Offer) -> Result<u32, Refusal> {
@@ -36,14 +45,16 @@ impl Filings {
                 "a submission's key may have at most {MAX_KEY} bytes"
             )));
         }
-        self.learn(cx);
-        if let Some(Mark { filed, .. }) = self.marked(cx, &offer) {
+        if let Some(Mark { filed, .. }) = self.marked(&offer) {
             return self.retry(cx, filed.ok_or_else(overtaken)?.1, offer);
         }
         let arrival = offer.origin.arrival;
         let repeated = self.standing(cx).filter(|entry| entry.is_book_of(&offer));
         let filed = repeated.map(|entry| (entry.number, entry.id()));
         let version = match filed {
+            None if self.saved.trail.may_have_lost(offer.key.as_deref(), arrival) => {
+                return Err(unknown_order());
+            }
             None if !self.saved.trail.has_overtaken(arrival) => self.file(cx, offer)?,
             // The key is kept, or its retry could undo a correction.
             _ => {
@@ -82,13 +93,12 @@ impl Filings {
     /// The version that a book repeats, in a session that takes no more. `counted` is its input.
     pub fn repeat_when_closed(
         &self,
-        cx: &Cx,
         offer: &Offer,
         counted: Option<Digest>,
         closure: Refusal,
     ) -> Result<u32, Refusal> {
         use SubmissionState::{Accepted, Interrupted, Withdrawn};
-        let entry = match self.marked(cx, offer) {
+        let entry = match self.marked(offer) {
             _ if matches!(closure, Refusal::Ended(..)) => None,
             Some(mark) => {
                 let entry = mark.filed.and_then(|(_, id)| self.entry(id));
@@ -106,8 +116,8 @@ impl Filings {
         entry.map(|entry| entry.number).ok_or(closure)
     }
 
-    fn marked(&self, cx: &Cx, offer: &Offer) -> Option<Mark<()>> {
-        self.saved.trail.find(Hasher::new(cx, &self.name), offer.key.as_ref()?)
+    fn marked(&self, offer: &Offer) -> Option<Mark<()>> {
+        self.saved.trail.find(offer.key.as_ref()?)
     }
 
     fn entry(&self, id: u64) -> Option<&SavedSubmission> {
@@ -141,7 +151,7 @@ impl Filings {
                     "a session takes at most {MAX_KEYS} keys from one bank; give repeats one key"
                 )));
             }
-            self.saved.trail.mark(filed, key);
+            self.saved.trail.mark(cx, filed, key);
             self.save(cx.disk);
         }
         Ok(())

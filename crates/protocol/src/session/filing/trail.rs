@@ -1,10 +1,12 @@
 //! The order of a bank's submissions to one name, and the keys that its clients gave them.
 //!
 //! A retry must be known for one even by a node that has lost its disk. So the bank posts its
-//! [`Trail`] to the log, ahead of each dealing, and a node reads back what its disk lacks.
+//! [`Trail`] to the log, ahead of each dealing, and a node reads back what its disk lacks. A transfer
+//! takes the trails on to later rosters. A node that cannot read all keys back knows that, and takes
+//! no key that might be one of them.
 
 use crate::{
-    Arrival, MAX_MARKS,
+    Arrival, MADE_UP_KEY, MAX_MARKS,
     avss::{LastWord, Mark, Trail},
     runtime::context::Cx,
 };
@@ -16,22 +18,26 @@ use tidewater_base::Digest;
 enum Key {
     /// The digest of one that a client gave. It can be hashed again once the bank has a new secret.
     Given(Digest),
-    /// The hash of one that only the ledger had.
-    Logged(u64),
+    /// The hash of one that only a posted trail had, and what made it.
+    Logged(Hasher, u64),
 }
 
 /// The whole of a bank's trail, as its own disk has it.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct OwnTrail {
     serial: u64,
+    /// Those of all the trails that this disk has made or taken in. The last is its own.
+    stamps: Vec<u64>,
     marks: Vec<Mark<Key>>,
+    /// Whether the bank has used keys that this disk could not read back.
+    lacks_keys: bool,
     last: Option<LastWord>,
     /// When the request for the last word first reached the node.
     arrival: Arrival,
 }
 
 /// Makes the hashes in one name's trail.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct Hasher([u8; 32]);
 
 impl Hasher {
@@ -39,15 +45,20 @@ impl Hasher {
         Self(cx.identity.secrets.derive("tidewater 1 trail", name))
     }
 
-    fn key(self, key: Key) -> u64 {
+    fn id(self) -> u64 {
+        short(Digest::of("tidewater 1 trail's hasher", &self.0))
+    }
+
+    /// A key's hash, unless there is only its hash under another secret.
+    fn key(self, key: Key) -> Option<u64> {
         match key {
-            Key::Given(digest) => short(Digest::of("tidewater 1 trail's key", &(self.0, digest))),
-            Key::Logged(hash) => hash,
+            Key::Given(key) => Some(short(Digest::of("tidewater 1 trail's key", &(self.0, key)))),
+            Key::Logged(hasher, hash) => (hasher == self).then_some(hash),
         }
     }
 
     fn mark(self, mark: &Mark<Key>) -> Mark<u64> {
-        Mark { filed: mark.filed, key: mark.key.map(|key| self.key(key)) }
+        Mark { filed: mark.filed, key: mark.key.and_then(|key| self.key(key)) }
     }
 
     /// It covers the id, so that equal books have unequal hashes.
@@ -87,11 +98,21 @@ impl OwnTrail {
         self.marks.iter().filter_map(|mark| Some(mark.filed?.0)).max().unwrap_or(0)
     }
 
+    /// Whether a key that is not [found](Self::find) may have been used all the same. A made-up one
+    /// has not, if it was first sent since the node started.
+    pub fn may_have_lost(&self, key: Option<&str>, arrival: Arrival) -> bool {
+        let is_new = |key: &str| key.starts_with(MADE_UP_KEY) && arrival.at >= arrival.started;
+        self.lacks_keys && key.is_some_and(|key| !is_new(key))
+    }
+
     /// The newest submission with this key.
-    pub fn find(&self, hasher: Hasher, key: &str) -> Option<Mark<()>> {
+    pub fn find(&self, key: &str) -> Option<Mark<()>> {
         let key = given(key);
-        let names = [key, Key::Logged(hasher.key(key))];
-        let named = self.marks.iter().filter(|mark| mark.key.is_some_and(|it| names.contains(&it)));
+        let is_it = |own| match own {
+            Key::Given(_) => own == key,
+            Key::Logged(hasher, hash) => hasher.key(key) == Some(hash),
+        };
+        let named = self.marks.iter().filter(|mark| mark.key.is_some_and(is_it));
         let newest = named
             .map(|mark| mark.filed)
             .max_by_key(|filed| filed.map(|(version, id)| (self.is_last(id), version)));
@@ -99,9 +120,15 @@ impl OwnTrail {
     }
 
     /// Notes a submission, or a further key of one.
-    pub fn mark(&mut self, filed: Option<(u32, u64)>, key: Option<&str>) {
+    pub fn mark(&mut self, cx: &Cx, filed: Option<(u32, u64)>, key: Option<&str>) {
         self.marks.push(Mark { filed, key: key.map(given) });
+        self.stamp(cx);
+    }
+
+    fn stamp(&mut self, cx: &Cx) {
         self.serial = self.serial.saturating_add(1);
+        let fresh = cx.fresh("tidewater 1 trail's stamp", &(&self.marks, self.stamps.last()));
+        self.stamps.push(short(Digest(fresh.expose())));
     }
 
     pub fn set_last(&mut self, last: LastWord) {
@@ -121,20 +148,37 @@ impl OwnTrail {
         }
     }
 
-    /// Takes in what the ledger has. A last word that this disk has never heard of is newer than
-    /// its own, unless that was `fresh`: given since the node started.
-    pub fn merge(&mut self, hasher: Hasher, logged: &Trail, fresh: bool) {
-        let known: BTreeSet<_> = self.marks.iter().map(|mark| hasher.mark(mark)).collect();
+    /// Takes in a posted trail, and says whether that changed anything. A last word that this disk has
+    /// never heard of is newer than its own, unless that was `fresh`: given since the node started.
+    pub fn merge(&mut self, cx: &Cx, name: &str, logged: &Trail, fresh: bool) -> bool {
+        if self.stamps.contains(&logged.stamp) {
+            let is_behind =
+                self.serial <= logged.serial && self.stamps.last() != Some(&logged.stamp);
+            if is_behind {
+                self.serial = logged.serial.saturating_add(1);
+            }
+            return is_behind;
+        }
+        let hasher = Hasher::new(cx, name);
+        let mut known: BTreeSet<_> = self.marks.iter().map(|mark| hasher.mark(mark)).collect();
         let is_known = |id| known.iter().any(|mark| mark.filed.is_some_and(|(_, own)| own == id));
-        if !fresh && logged.last.is_some_and(|last| !is_known(last.id)) {
-            self.last = logged.last;
+        // A trail that was cut down to its stamp may stand for any last word.
+        if !fresh && logged.last.map_or(logged.lacks_keys, |last| !is_known(last.id)) {
+            (self.last, self.arrival) = (logged.last, logged.arrival);
         }
-        let lost = logged.marks.iter().filter(|mark| !known.contains(mark));
-        self.marks.extend(lost.map(|it| Mark { filed: it.filed, key: it.key.map(Key::Logged) }));
+        self.lacks_keys |= logged.lacks_keys;
+        for mark in &logged.marks {
+            let key = mark.key.filter(|_| logged.keyed_by == hasher.id());
+            self.lacks_keys |= key != mark.key;
+            if known.insert(Mark { key, ..*mark }) {
+                let key = key.map(|hash| Key::Logged(hasher, hash));
+                self.marks.push(Mark { filed: mark.filed, key });
+            }
+        }
         self.serial = self.serial.max(logged.serial);
-        if self.serial == logged.serial && self.for_log(hasher) != *logged {
-            self.serial = self.serial.saturating_add(1);
-        }
+        self.stamps.push(logged.stamp);
+        self.stamp(cx);
+        true
     }
 
     /// The part that fits in the ledger: each submission's first key, and the newest other keys.
@@ -148,7 +192,16 @@ impl OwnTrail {
         ranked.sort_by_key(|(rank, _)| *rank);
         ranked.truncate(MAX_MARKS);
         ranked.sort_by_key(|(Reverse((_, at)), _)| *at);
-        let marks = ranked.iter().map(|(_, mark)| hasher.mark(mark)).collect();
-        Trail { serial: self.serial, marks, last: self.last }
+        let marks: Vec<_> = ranked.iter().map(|(_, mark)| hasher.mark(mark)).collect();
+        let keys = marks.iter().filter(|mark| mark.key.is_some()).count();
+        Trail {
+            serial: self.serial,
+            stamp: self.stamps.last().copied().unwrap_or_default(),
+            keyed_by: hasher.id(),
+            marks,
+            lacks_keys: self.lacks_keys || keys < self.key_count(),
+            last: self.last,
+            arrival: self.arrival,
+        }
     }
 }

@@ -62,7 +62,14 @@ impl Results {
         }
         Self {
             chain: Chain::load(disk, roster.id()),
-            term: Term { roster, me, secrets: Some(secrets), last: None, unpad: None },
+            term: Term {
+                roster,
+                me,
+                secrets: Some(secrets),
+                last: None,
+                unpad: None,
+                trails: None,
+            },
             signing: Signing::default(),
             past: Vec::new(),
             earlier,

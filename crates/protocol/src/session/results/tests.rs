@@ -26,7 +26,14 @@ impl Absentee {
         cards[remaining..].iter_mut().for_each(|card| card.name += "-gone");
         let roster = Arc::new(Roster::new("earlier", None, cards).unwrap());
         let first = Place { roster: roster.id(), sequence: 0 };
-        let term = Term { roster, me: 0, secrets: None, last: Some(Digest([7; 32])), unpad: None };
+        let term = Term {
+            roster,
+            me: 0,
+            secrets: None,
+            last: Some(Digest([7; 32])),
+            unpad: None,
+            trails: None,
+        };
         let mut results = Results::load(&mut station.disk, &bench.members[0]);
         results.set_past(&mut station.disk, vec![term]);
         Self { bench, station, results, first }
