@@ -5,4 +5,4 @@
 - **Cause.** A change waits for every night with a receipt, and there always was one.
 - **Fix.** While a quorum's votes stand, a timed night does not open if its cut-off is later than that of every night in the way. Nothing is held while one of those is overdue or manual, or a liar's one book would stop all nights.
 - **Test.** `overlapping_nights_do_not_put_a_handover_off`, `no_night_waits_for_a_handover_that_has_no_end_in_sight`.
-- **Cost.** A held night opens late, and a book that was submitted for it must be submitted again. If every night is late and the next gets a receipt meanwhile, the change still waits, until one is on time or cancelled.
+- **Cost.** A held night opens late, and a book that was submitted for it must be submitted again. Late, manual and filers' nights [were left open at first](rosters-filer-puts-a-change-off.md).

@@ -10,4 +10,4 @@
 
 **Test.** `a_night_with_filers_opens_in_time_although_a_handover_waits`.
 
-**Costs and misses.** Overlapping nights with filers can put a change off again. That costs time, where this cost a filer its place in a certified result.
+**Costs and misses.** Overlapping nights with filers could [put a change off again](rosters-filer-puts-a-change-off.md). The fix for that postpones them after one round, and gives their filers the time back.

@@ -4,23 +4,6 @@ from consortium import Consortium, Node, each, soon, start
 from expected import expect, known_issue, racing
 
 
-@known_issue("a change waits for every night with a receipt, also one that opened later")
-def test_overlapping_manual_nights_do_not_put_a_change_off(consortium: Consortium) -> None:
-    alder, *_ = nodes = consortium.found()
-    consortium.open("night-0", nodes)
-    consortium.file("night-0", nodes)
-    alder.ok("rotate-key")
-    roster = consortium.propose(alder, "--replace", alder.card)
-    each(lambda node: node.ok("roster", "approve", *roster), nodes)
-
-    for night in range(1, 4):
-        consortium.open(f"night-{night}", nodes)
-        consortium.file(f"night-{night}", nodes)
-        consortium.finish(f"night-{night - 1}", nodes)
-    changed = soon(lambda: alder.json("status")["roster"] == roster[-1], 20)
-    expect(changed, "three nights have ended, and the change still waits")
-
-
 @known_issue("members serve no results to a bank that has left")
 def test_a_bank_that_was_removed_while_away_gets_its_last_result(consortium: Consortium) -> None:
     *stayers, dogwood = nodes = consortium.found()

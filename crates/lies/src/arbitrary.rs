@@ -168,6 +168,7 @@ impl<'a> Arbitrary<'a> {
                 2 => session::Motion::Cancel(session::Stance(self.number() as u32)),
                 3 => session::Motion::Close(session.closing.cutoff),
                 4 => session::Motion::Extend(self.number()),
+                5 if session.waivers.is_some() => session::Motion::Waive,
                 _ => session::Motion::Seal(session.closing.cutoff),
             }),
             7 if self.flip() => Motion::Preprocessing(preprocessing::Motion::Foul(lot)),

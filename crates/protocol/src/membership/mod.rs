@@ -11,6 +11,7 @@
 //! while it is linked to a quorum of the successor. A quorum of votes includes an honest one that
 //! stays. The transfer holds only the digest of the last verdict, the used names and the trails.
 
+mod postponement;
 mod rules;
 mod state;
 mod task;

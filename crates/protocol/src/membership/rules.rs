@@ -1,7 +1,7 @@
 //! The choice of a successor roster in the ledger.
 
 use super::Approval;
-use crate::{Cutoff, Ledger, Rejected, Terms, ledger::Session, limits::LAPSE};
+use crate::{Ledger, Rejected, ledger::Session, limits::LAPSE};
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Committee, Party};
 
@@ -34,24 +34,6 @@ impl Ledger {
         open.filter(move |session| {
             session.has_receipts() || (session.is_extended() && !session.is_overdue(committee))
         })
-    }
-
-    /// Whether a session on these terms must wait for the next roster, as its first receipt would
-    /// put off a handover that a quorum wants. Overlapping nights could do that for ever.
-    ///
-    /// It waits only for sessions that are on time for an earlier cut-off. Otherwise one liar's book
-    /// would stop all nights. One with filers never waits: it might open only at its cut-off, and
-    /// then waits for the members' books alone.
-    pub(crate) fn postpones(&self, committee: Committee, terms: &Terms) -> bool {
-        let (Cutoff::At(time), None) = (terms.cutoff, &terms.filers) else { return false };
-        let ends_before = |session: &Session| {
-            matches!(session.closing.cutoff, Cutoff::At(end) if end < time)
-                && !session.is_overdue(committee)
-        };
-        let mut awaited = self.sessions_awaited(committee).peekable();
-        self.handovers.choice(committee).is_some()
-            && awaited.peek().is_some()
-            && awaited.all(ends_before)
     }
 
     /// Lets approvals lapse, and chooses the successor if it is time to.

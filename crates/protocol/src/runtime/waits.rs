@@ -132,6 +132,11 @@ waits! {
     /// For the remaining books of a late session, once a quorum has filed. What held up those banks
     /// has probably held up the rest.
     Latecomers = 300.0;
+    /// The most that a session stays open for its filers because a handover held it back.
+    Amends = 900.0;
+    /// After its cut-off, before a session without a quorum of books stops holding later ones back
+    /// for a handover. The next day's filers then still have half a day.
+    Forgotten = 43200.0;
     /// For this party's own evaluation, which is usually about to finish, before it fetches an outcome
     /// that the ledger has fixed. A certified one it fetches at once.
     OwnOutcome = 0.5;

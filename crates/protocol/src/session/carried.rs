@@ -21,4 +21,6 @@ pub(super) struct Timing {
     pub cutoff: Option<Cutoff>,
     /// The later cut-off that it has asked for.
     pub extension: Option<u64>,
+    /// When a handover began to keep it from its filers, in seconds since the Unix epoch.
+    pub held_since: Option<u64>,
 }

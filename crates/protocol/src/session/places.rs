@@ -10,7 +10,7 @@ use crate::{
     ledger::{Attempt, Env, Ledger, Record, Session, SessionPhase},
 };
 use std::cmp::Reverse;
-use tidewater_base::{Committee, Roster};
+use tidewater_base::{Committee, PartySet, Roster};
 
 impl Session {
     pub(crate) fn has_books(&self, committee: Committee) -> bool {
@@ -64,7 +64,8 @@ impl Ledger {
                 by.len() >= committee.quorum() && !self.postpones(committee, terms)
             })
         {
-            let session = Session::new(roster, &mut self.record, terms.clone());
+            let mut session = Session::new(roster, &mut self.record, terms.clone());
+            session.waivers = self.wants_handover(committee).then(PartySet::default);
             self.take_name(&session.terms.name);
             self.sessions.insert(session.id, session);
         }

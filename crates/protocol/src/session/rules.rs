@@ -53,6 +53,8 @@ pub enum Motion {
     Extend(u64),
     /// The author has saved the outcome with this digest, and would sign it.
     Computed(Digest),
+    /// A handover waits for the session, and later sessions should not.
+    Waive,
 }
 
 impl Session {
@@ -88,6 +90,7 @@ impl Session {
                 self.cancels.take(author, stance)?;
             }
             Motion::Computed(outcome) => self.note_computed(env.committee, author, outcome)?,
+            Motion::Waive => self.waive(env.committee, author)?,
             Motion::Done => {
                 self.done.insert(author);
             }

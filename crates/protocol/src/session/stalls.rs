@@ -88,7 +88,8 @@ impl Outlook<'_> {
         let committee = self.committee;
         let ledger = self.ledger;
         let filed: PartySet = session.accepted().map(|input| input.dealer).collect();
-        let cutoff = self.desk.times(&session.terms.name).due.filter(|_| phase == Phase::Open);
+        let times = self.desk.times(&session.terms.name);
+        let cutoff = times.due.filter(|_| phase == Phase::Open);
         let is_queued = (ledger.sessions.values()).any(|other| {
             other.is_sealed() && other.sequence() < session.sequence() && other.done.is_empty()
         });
@@ -97,6 +98,10 @@ impl Outlook<'_> {
             Phase::Open if cutoff.is_some() && filed.len() < committee.quorum() => {
                 ("fewer than a quorum of banks have filed", committee.all() - filed)
             }
+            Phase::Open if cutoff.is_some() && times.awaits_filers => (
+                "a change of roster held it back, so it gives its filers more time",
+                PartySet::default(),
+            ),
             Phase::Open if cutoff.is_some() && session.closing.is_late => (
                 "it is late, and gives the remaining banks five minutes to file",
                 committee.all() - filed,

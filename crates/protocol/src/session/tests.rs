@@ -274,24 +274,107 @@ fn overlapping_nights_do_not_put_a_handover_off() {
     assert!(!bench.ledger.names.contains("later"));
 }
 
-#[test]
-fn a_night_with_filers_opens_in_time_although_a_handover_waits() {
-    let mut bench = handing_over(5);
-    let filers = Some(crate::filers::FilerTerms {
+fn open_with_filers(bench: &mut Bench, name: &str, cutoff: Cutoff) {
+    let filers = crate::filers::FilerTerms {
         seats: 1,
         sections: Vec::new(),
         totals: Vec::new(),
         method: Default::default(),
-    });
-    let plain = bench.session().terms.clone();
-    let terms = Terms {
-        name: "market".into(),
-        cutoff: Cutoff::At(13),
-        filers: filers.map(Box::new),
-        ..plain
     };
+    let plain = bench.session().terms.clone();
+    let terms = Terms { name: name.into(), cutoff, filers: Some(filers.into()), ..plain };
     bench.commit((0..5).map(|author| (author, Vote::Approve(terms.clone(), 0).into())));
+}
+
+#[test]
+fn a_night_with_filers_opens_in_time_although_a_handover_waits() {
+    let mut bench = handing_over(5);
+    open_with_filers(&mut bench, "market", Cutoff::At(13));
     assert!(is_open(&bench, "market") && !is_open(&bench, "later"));
+}
+
+fn vote_for_successor_for_long(bench: &mut Bench) {
+    let approval = Some(Approval { successor: SUCCESSOR, until: membership::LAPSE });
+    bench.commit((0..5).map(|author| (author, membership::Vote { serial: 0, approval }.into())));
+}
+
+/// Each night gets a receipt as soon as it opens, and its other books only after the next is approved.
+#[test]
+fn no_receipts_put_a_handover_off_from_night_to_night() {
+    for approve in [open, open_with_filers] {
+        for (is_manual, is_late) in [(true, false), (true, true), (false, false), (false, true)] {
+            let cutoff = |day| if is_manual { Cutoff::Manual } else { Cutoff::At(day) };
+            let mut bench = Bench::open(0);
+            approve(&mut bench, "day-0", cutoff(0));
+            file(&mut bench, "day-0", 6..7);
+            vote_for_successor_for_long(&mut bench);
+            for day in 0..2 {
+                let [today, next] = [day, day + 1].map(|day| format!("day-{day}"));
+                if bench.ledger.successor.is_some() {
+                    break;
+                }
+                if is_late {
+                    cast_in(&mut bench, &today, 0..5, Motion::Seal(cutoff(day)));
+                }
+                approve(&mut bench, &next, cutoff(day + 1));
+                if is_open(&bench, &next) {
+                    file(&mut bench, &next, 6..7);
+                }
+                file(&mut bench, &today, 0..4);
+                cast_in(&mut bench, &today, 0..5, Motion::Close(cutoff(day)));
+                cast_in(&mut bench, &today, 0..5, Motion::Seal(cutoff(day)));
+                assert_eq!(bench.ledger.session_named(&today).unwrap().accepted().count(), 5);
+            }
+            assert_eq!(bench.ledger.successor, Some(SUCCESSOR), "{is_manual} {is_late}");
+            assert!(bench.ledger.ended.is_empty());
+        }
+    }
+}
+
+/// A handover that was put off by "stuck", which has one book and is past this cut-off.
+fn put_off(cutoff: Cutoff) -> Bench {
+    let mut bench = Bench::open(0);
+    open(&mut bench, "first", Cutoff::Manual);
+    file(&mut bench, "first", 0..5);
+    vote_for_successor_for_long(&mut bench);
+    open(&mut bench, "stuck", cutoff);
+    file(&mut bench, "stuck", 6..7);
+    cast_in(&mut bench, "stuck", 0..5, Motion::Seal(cutoff));
+    cast_in(&mut bench, "first", 0..5, Motion::Seal(Cutoff::Manual));
+    bench
+}
+
+#[test]
+fn it_takes_t_plus_one_to_let_a_night_pass_one_that_put_a_handover_off() {
+    let mut bench = put_off(NOON);
+    open(&mut bench, "earlier", Cutoff::At(11));
+    open(&mut bench, "later", Cutoff::At(13));
+    assert!(is_open(&bench, "earlier"));
+    cast_in(&mut bench, "stuck", 5..7, Motion::Waive);
+    assert!(!is_open(&bench, "later"));
+    cast_in(&mut bench, "stuck", 0..1, Motion::Waive);
+    assert!(is_open(&bench, "later") && bench.ledger.successor.is_none());
+}
+
+#[test]
+fn a_member_waives_the_wait_at_the_nights_own_cut_off_or_after_half_a_day() {
+    for (cutoff, limit) in [(100, 100), (86_400, 12 + 43_200)] {
+        let mut bench = put_off(NOON);
+        bench.limits.tuning.grace = std::time::Duration::from_secs(1);
+        open(&mut bench, "later", Cutoff::At(cutoff));
+        let station = &mut Station::new(&bench, 0);
+        let mut desk = Desk::load(&mut station.disk);
+        let terms = bench.ledger.approvals[0].0.clone();
+        desk.orders.approvals.insert(terms.name.clone(), terms);
+        for now in [limit - 1, limit] {
+            station.turn(&bench, |cx, _| {
+                cx.clock.unix = std::time::Duration::from_secs(now);
+                desk.follow_held(cx);
+            });
+            assert_eq!(station.order(&mut bench).len(), usize::from(now == limit));
+        }
+        assert_eq!(bench.ledger.session_named("stuck").unwrap().waivers, Some(set([0])));
+    }
 }
 
 #[test]

@@ -24,10 +24,15 @@ pub(crate) fn has_reached_cutoff(cx: &mut Cx, session: &Session) -> bool {
 }
 
 impl Desk {
-    fn timing(&self, terms: &Terms) -> Timing {
+    pub(super) fn timing(&self, terms: &Terms) -> Timing {
         let proposal = terms.proposal;
         let said = self.orders.timings.get(&terms.name).filter(|own| own.proposal == proposal);
-        said.copied().unwrap_or(Timing { proposal, cutoff: None, extension: None })
+        said.copied().unwrap_or(Timing {
+            proposal,
+            cutoff: None,
+            extension: None,
+            held_since: None,
+        })
     }
 
     /// The cut-off in force of a session that is open, or that the bank has approved, with its words so far.
@@ -101,14 +106,16 @@ impl Desk {
         let has_come = self.has_come(cx, &session.terms, closing.cutoff);
         // A disk may have lost the bank's word, which stands all the same.
         let is_due = has_come || (has_voted && closing.cutoff == Cutoff::Manual);
+        let mut times = self.times(name).next(cx.now(), is_due);
+        times.awaits_filers = !has_voted && self.owes_filers_time(cx, session, &mut times);
         match (is_due, has_voted) {
+            (true, false) if times.awaits_filers => {}
             (true, false) => cx.motion(session, Motion::Seal(closing.cutoff)),
             // A wrong clock cast it. Passing errors at different banks must not add up to a quorum.
             (false, true) => cx.motion(session, Motion::Unseal(closing.cutoff)),
             (true, true) | (false, false) => {}
         }
 
-        let mut times = self.times(name).next(cx.now(), is_due);
         let has_waited = if closing.is_late && session.has_books(cx.committee) {
             cx.after(&mut times.latecomers, cx.wait(Wait::Latecomers))
         } else {
@@ -123,7 +130,7 @@ impl Desk {
     }
 
     /// Whether a cut-off has come for this bank. There is another turn when a timed one does.
-    fn has_come(&self, cx: &mut Cx, terms: &Terms, cutoff: Cutoff) -> bool {
+    pub(super) fn has_come(&self, cx: &mut Cx, terms: &Terms, cutoff: Cutoff) -> bool {
         let Cutoff::At(time) = cutoff else {
             return self.timing(terms).cutoff == Some(cutoff);
         };

@@ -4,6 +4,7 @@ mod books;
 mod carried;
 mod commands;
 mod cutoffs;
+mod held;
 mod times;
 mod votes;
 mod weighing;

@@ -12,6 +12,10 @@ pub(crate) struct Times {
     pub due: Option<Duration>,
     /// Runs while it is late, and has a quorum of books.
     pub(super) latecomers: Timer,
+    /// Runs from its opening, if a handover held it back.
+    pub(super) amends: Timer,
+    /// Whether it stays open for its filers until then.
+    pub awaits_filers: bool,
 }
 
 impl Times {

@@ -15,6 +15,7 @@ impl Desk {
         self.follow_words(cx);
         self.follow_cancellations(cx);
         self.follow_cutoffs(cx);
+        self.follow_held(cx);
         self.follow_stances(cx);
         self.follow_books(cx, results);
     }

@@ -1,0 +1,73 @@
+//! The bank's part in a session that a handover holds back: it ends a wait that has no end in sight,
+//! and gives filers the time that they lost.
+
+use super::{Desk, ORDERS, times::Times};
+use crate::{
+    Cutoff, Terms,
+    ledger::Session,
+    runtime::{context::Cx, waits::Wait},
+    session::{Motion, carried::Timing},
+};
+use std::time::Duration;
+
+impl Desk {
+    /// Follows the bank's approvals whose sessions are held back.
+    pub(in crate::session) fn follow_held(&mut self, cx: &mut Cx) {
+        let approvals = self.orders.approvals.values();
+        let held = approvals.filter(|own| cx.ledger.holds_back(cx.committee, own));
+        for terms in Vec::from_iter(held.cloned()) {
+            self.waive_for(cx, &terms);
+            let timing = self.timing(&terms);
+            if terms.filers.is_some() && timing.held_since.is_none() {
+                let held_since = Some(cx.clock.unix.as_secs());
+                self.orders.timings.insert(terms.name, Timing { held_since, ..timing });
+                ORDERS.put(cx.disk, &(), &self.orders);
+            }
+        }
+        // Once they have had their time, a restart must not give it to them again.
+        for name in cx.ledger.sessions.values().map(|session| &session.terms.name) {
+            if !self.times(name).awaits_filers
+                && self.orders.timings.get_mut(name).and_then(|own| own.held_since.take()).is_some()
+            {
+                ORDERS.put(cx.disk, &(), &self.orders);
+            }
+        }
+    }
+
+    /// Votes that nothing wait for a session in the way which would make this one miss its cut-off.
+    /// One that is not overdue at a later, timed cut-off is about to be sealed.
+    fn waive_for(&self, cx: &mut Cx, terms: &Terms) {
+        let has_come = self.has_come(cx, terms, terms.cutoff);
+        for session in cx.ledger.sessions_awaited(cx.committee) {
+            if session.waivers.is_none_or(|by| by.contains(cx.me)) {
+                continue;
+            }
+            let is_overdue = session.is_overdue(cx.committee);
+            let is_forgotten = match session.closing.cutoff {
+                Cutoff::At(time) if is_overdue => {
+                    let end = time.saturating_add(cx.wait(Wait::Forgotten).as_secs());
+                    self.has_come(cx, &session.terms, Cutoff::At(end))
+                }
+                _ => false,
+            };
+            if is_forgotten || (has_come && (is_overdue || terms.cutoff == Cutoff::Manual)) {
+                cx.motion(session, Motion::Waive);
+            }
+        }
+    }
+
+    /// Whether a session that was held back must stay open for its filers. They get as long as it
+    /// was held, up to a limit. Its approvers include t+1 honest members, without whom it cannot seal.
+    pub(super) fn owes_filers_time(
+        &self,
+        cx: &mut Cx,
+        session: &Session,
+        times: &mut Times,
+    ) -> bool {
+        let held = self.timing(&session.terms).held_since.zip(session.terms.filers.as_ref());
+        let Some((since, filers)) = held else { return false };
+        let lost = cx.clock.unix.saturating_sub(Duration::from_secs(since));
+        !cx.after(&mut times.amends, lost.min(cx.wait(Wait::Amends)))
+            && session.filers.seats.len() < filers.seats as usize
+    }
+}
