@@ -68,7 +68,7 @@ pub struct Submit {
     /// A member's listener, such as `https://filers.alder.example:7402`; give several
     #[arg(long, value_name = "URL", required = true)]
     via: Vec<String>,
-    /// The session's name [default: the one that is due within 24 hours, or is late]
+    /// The session's name [default: the one that is due, if no other can be meant]
     #[arg(long)]
     session: Option<String>,
     /// Replace a book that counts already

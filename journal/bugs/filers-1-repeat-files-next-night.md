@@ -1,5 +1,7 @@
 # A repeated `filer submit` filed its book in the next night
 
+[A later fix](filers-repeat-after-a-long-extension.md) replaced this one.
+
 **Found by** a model acting as a tester. Monday was late and Tuesday open. A run without `--session` timed out and said "run this again". Monday sealed, and the
 repeat put the same book in Tuesday. With `--replace`, Monday's correction replaced Tuesday's book.
 

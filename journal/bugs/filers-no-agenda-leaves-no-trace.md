@@ -1,5 +1,7 @@
 # A run that reached no quorum left no trace, and its retry filed in the next night
 
+[A later fix](filers-repeat-after-a-long-extension.md) replaced this one.
+
 **Found by** a model acting as a tester of this round's fixes. Two members were down over Monday's cut-off. The filer reached the other two and exited 3. The members returned, Monday sealed, and the retry filed Monday's book in Tuesday.
 
 **Cause.** The folder noted a night as due only after a quorum's agenda had come.

@@ -58,7 +58,8 @@ pub struct Current {
     pub open_until: Option<Cutoff>,
 }
 
-/// Every session that takes a filer's books, in answer to its challenge. So no member can hide one.
+/// Every session that takes a filer's books, and those that last did, in answer to its challenge. So no
+/// member can hide one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Agenda {
     /// The filer's key.
@@ -66,18 +67,20 @@ pub struct Agenda {
     /// What the filer chose at random, just before it asked.
     pub challenge: Digest,
     /// The unsealed sessions with filers, but for those whose registers are known to lack the key.
-    pub sessions: Vec<Unsealed>,
+    pub open: Vec<Listed>,
+    /// This roster's last sessions with filers to be sealed or cancelled, in that order.
+    pub closed: Vec<Listed>,
+    /// Whether others may have closed before those, under this roster or an earlier one.
+    pub has_older: bool,
 }
 
 /// A session in an [`Agenda`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unsealed {
+pub struct Listed {
     /// Its name.
     pub session: String,
     /// The cut-off in its terms.
     pub cutoff: Cutoff,
-    /// The same with any extension.
-    pub open_until: Cutoff,
 }
 
 impl Statement for Agenda {

@@ -13,7 +13,7 @@ mod proposal;
 mod statement;
 
 pub use bequest::{Bequest, NameTag, Usage, UsedNames};
-pub use filer::{Agenda, Confirmation, Current, Filed, FilerReceipt, Opened, Seat, Unsealed};
+pub use filer::{Agenda, Confirmation, Current, Filed, FilerReceipt, Listed, Opened, Seat};
 pub use input::{Label, Posting};
 pub use job::Job;
 pub use outcome::{Outcome, Output, OwnRows, Status};

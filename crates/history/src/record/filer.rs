@@ -83,17 +83,18 @@ impl Filer<'_> {
     fn needs_no_name(&self, night: usize) -> bool {
         let plan = self.run.plan;
         let journal = self.patron.journal();
-        let could_be_due = |other: &usize| {
-            let has_filers = !plan.filers(*other).is_empty();
-            plan.calendar.is_timed(*other) && has_filers && !journal.nights[*other].over
+        let with_filers = (0..plan.load.nights).filter(|other| !plan.filers(*other).is_empty());
+        let (earlier, later): (Vec<_>, Vec<_>) = with_filers.partition(|other| *other < night);
+        let is_done = |other: &usize| {
+            let known = &journal.nights[*other];
+            known.over && known.filers_receipted.contains_key(&self.index)
         };
-        let was_missed = |other: &usize| {
-            let has_receipt = journal.nights[*other].filers_receipted.contains_key(&self.index);
-            *other < night && plan.filers(*other).contains(&self.index) && !has_receipt
-        };
+        let era = plan.calendar.era(night);
+        let is_alone = plan.load.overlap == 1 && plan.calendar.parked.is_empty();
         plan.calendar.late.contains(&night)
-            && !plan.calendar.late.iter().any(was_missed)
-            && (0..plan.load.nights).filter(could_be_due).eq([night])
+            && earlier.iter().all(is_done)
+            && earlier.last().map_or(0, |last| plan.calendar.era(*last)) == era
+            && (is_alone || earlier.is_empty() && later == [night])
     }
 
     fn file(&mut self, night: usize, book: usize) -> Result<()> {

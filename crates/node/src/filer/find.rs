@@ -8,7 +8,7 @@ use std::{
     collections::VecDeque,
     sync::Arc,
     thread,
-    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+    time::{Duration, Instant},
 };
 use tidewater_base::{Digest, Roster, codec};
 use tidewater_protocol::{Limits, Proposal, filers::Form};
@@ -63,7 +63,7 @@ impl Filer {
     }
 
     /// The folder's files get no more trust than a listener, as they may be another folder's.
-    fn night_if_kept(&self, session: &str) -> Result<Option<Night>, FilingError> {
+    pub(super) fn night_if_kept(&self, session: &str) -> Result<Option<Night>, FilingError> {
         let Some(Kept { roster, offered }) = self.kept(session)? else { return Ok(None) };
         let path = self.night_path(session).join(PROPOSAL);
         let Some(proposal) = read_if_there(&path)? else { return Ok(None) };
@@ -85,12 +85,6 @@ impl Filer {
         let parse =
             |text: Vec<u8>| serde_json::from_slice(&text).map_err(|it| Error::file(&path, it));
         read_if_there(&path)?.map(parse).transpose()
-    }
-
-    /// The cut-off in the terms of a night that it has found before, if that is timed.
-    pub(super) fn kept_cutoff(&self, session: &str) -> Result<Option<SystemTime>, Error> {
-        let cutoff = self.kept(session)?.and_then(|kept| kept.offered.cutoff_unix_s);
-        Ok(cutoff.and_then(|time| UNIX_EPOCH.checked_add(Duration::from_secs(time))))
     }
 
     /// The roster in service, and the nights in a carrier's offer whose names fit the pins.

@@ -5,24 +5,22 @@
 //! | `filer.key` | Its secret key. |
 //! | `filer.json` | Its [`Pins`]. |
 //! | `rosters/` | Each roster that it has followed the pinned one to. |
-//! | `nights/<session>/` | The night's terms, each packet that it made with its label's salt, and its receipt. An empty `due` shows that a run without a name took this night. |
+//! | `nights/<session>/` | The night's terms, each packet that it made with its label's salt, and its receipt. |
 
 use crate::{
     Error,
     api::FORMAT,
-    files::{Versioned, exists, folders_in, read_json, write_json, write_text},
+    files::{Versioned, exists, folders_in, read_json, write_json},
     filing::{PacketFile, encode},
     folder::{private_folder, read_key, write_key},
     names::is_plain_name,
 };
 use serde::{Deserialize, Serialize};
 use std::{
-    cmp::Reverse,
     fs::{self, File, TryLockError},
     io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::SystemTime,
 };
 use tidewater_base::{Digest, Secrets, fresh_entropy};
 use tidewater_protocol::filers::{Form, Packet};
@@ -30,7 +28,6 @@ use tidewater_protocol::filers::{Form, Packet};
 const KEY: &str = "filer.key";
 const PINS: &str = "filer.json";
 const NIGHTS: &str = "nights";
-const DUE: &str = "due";
 
 /// What a filer trusts. None of it may come from a listener.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,14 +65,6 @@ pub(super) struct Made {
     pub packet: Packet,
     /// It opens the packet's label.
     pub salt: Digest,
-}
-
-/// A night that the filer has set out to file for.
-pub(super) struct Trace {
-    pub session: String,
-    /// When it made its last packet for it, or else last took it for the one that is due.
-    pub at: SystemTime,
-    pub has_packet: bool,
 }
 
 impl Filer {
@@ -149,28 +138,15 @@ impl Filer {
         Ok(count)
     }
 
-    /// Notes that a run without a name takes this night.
-    pub(super) fn note_as_due(&self, session: &str) -> Result<(), Error> {
-        write_text(&self.night_path(session).join(DUE), "")
-    }
-
-    /// The nights that it has set out to file for, the latest first.
-    pub(super) fn traces(&self) -> Result<Vec<Trace>, Error> {
+    /// The nights for which it keeps a packet.
+    pub(super) fn nights_with_packets(&self) -> Result<Vec<String>, Error> {
         let nights = self.path.join(NIGHTS);
         let folders = if exists(&nights)? { folders_in(&nights)? } else { Vec::new() };
-        let mut traces = Vec::new();
+        let mut sessions = Vec::new();
         for session in folders.iter().filter_map(|folder| folder.file_name()?.to_str()) {
-            let newest = self.count_packets(session)?.checked_sub(1);
-            let due = || self.night_path(session).join(DUE);
-            let path = newest.map_or_else(due, |number| self.packet_path(session, number));
-            if exists(&path)? {
-                let at = path.metadata().and_then(|it| it.modified());
-                let at = at.map_err(|cause| Error::file(&path, cause))?;
-                traces.push(Trace { session: session.into(), at, has_packet: newest.is_some() });
-            }
+            sessions.extend((self.count_packets(session)? > 0).then(|| session.into()));
         }
-        traces.sort_by_key(|trace| Reverse(trace.at));
-        Ok(traces)
+        Ok(sessions)
     }
 
     /// The packets for a session, oldest first. An earlier roster's of that name are left out.

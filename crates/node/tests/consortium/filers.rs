@@ -76,6 +76,18 @@ impl Market {
         [Carrier::new(&format!("http://{}", self.address(bank)), None).unwrap()]
     }
 
+    /// Starts a bank, after stopping it if it runs, so that it does no work for a night.
+    pub fn hold(&mut self, bank: Party, night: &str) {
+        let bank = &mut self.consortium.banks[bank];
+        if bank.node.is_some() {
+            bank.stop();
+        }
+        let config = Config { hold: [night.into()].into(), ..bank.folder.config().unwrap() };
+        bank.folder.set_config(&config).unwrap();
+        bank.start();
+        bank.client().wait_status(Readiness::Active, WAIT).unwrap();
+    }
+
     /// The night, once this bank's listener has it. The last filer asks, to spare the others' rations.
     pub fn night_at(&self, bank: Party) -> Night {
         let filer = &self.filers[2];

@@ -3,36 +3,23 @@
 
 use crate::{
     filers::{Market, NIGHT},
-    filers_nights::{BOOK, HOUR_S, kept_offer, liar, now, submit},
+    filers_nights::{BOOK, kept_offer, liar, submit},
     harness::*,
 };
 use serde_json::json;
 use std::{
-    fs::{self, File},
+    fs,
     os::unix::fs::symlink,
     thread,
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Duration, Instant},
 };
 use tidewater_node::{
     api::*,
-    filer::{Carrier, Filer, FilingError, Pins, Unnamed, Wishes},
+    filer::{FilingError, Pins, Wishes},
 };
 
-/// The night that a book goes to without a name, or else why it must be named.
-fn meant(filer: &Filer, via: &[Carrier], figures: [i128; 3], replace: bool) -> String {
-    let start = Instant::now();
-    loop {
-        match filer.find_due(via, Unnamed { replace, read: &|_| Some(figures.into()) }) {
-            Ok(night) => return night.name().into(),
-            Err(FilingError::Ambiguous(cause)) => return cause,
-            Err(cause) => assert!(start.elapsed() < WAIT, "{cause}"),
-        }
-        thread::sleep(Duration::from_secs(1));
-    }
-}
-
 /// Makes a packet and leaves it unsent, as the listener claims to take it.
-fn draft(market: &Market, seat: usize, figures: [i128; 3]) {
+pub fn draft(market: &Market, seat: usize, figures: [i128; 3]) {
     let roster = market.consortium.roster.id();
     let swallows = liar(move |_| json!({ "roster": roster, "is_held": false }));
     let filer = &market.filers[seat];
@@ -40,37 +27,6 @@ fn draft(market: &Market, seat: usize, figures: [i128; 3]) {
     let wishes = Wishes { replace: true, gives_up: Some(&|| true), watches: None };
     let cause = filer.file(&night, &[swallows], &figures, wishes).unwrap_err().to_string();
     assert!(cause.ends_with("run this again with --session night-1"), "{cause}");
-}
-
-#[test]
-fn a_repeat_or_a_correction_without_a_name_never_goes_to_the_next_night() {
-    const SENT: &str = "these very figures were sent for night-1";
-    const OTHER: [i128; 3] = [0, 222, 0];
-    let market = Market::open();
-    let [counted, late, _] = &market.filers[..] else { unreachable!() };
-    submit(counted, &market.via(0)).unwrap();
-    draft(&market, 1, BOOK);
-    market.finish();
-    assert_eq!(meant(counted, &market.via(0), BOOK, false), SENT, "it must not wait for the next");
-
-    market.approve("night-2", Some(now() + HOUR_S));
-    eventually("it is open", || market.filers[2].find(&market.via(1), "night-2").is_ok());
-    assert_eq!(meant(counted, &market.via(1), BOOK, false), SENT);
-    let correction = meant(counted, &market.via(2), OTHER, true);
-    assert_eq!(correction, "the correction may be meant for night-1");
-    assert_eq!(meant(counted, &market.via(3), OTHER, false), "night-2");
-
-    // A day later the same figures are the next night's, unless they never got their receipt.
-    for filer in [counted, late] {
-        let packet = File::open(filer.receipt_path(NIGHT).with_file_name("0.packet")).unwrap();
-        packet
-            .set_modified(UNIX_EPOCH + tidewater_clock::unix() - Duration::from_secs(24 * HOUR_S))
-            .unwrap();
-    }
-    assert_eq!(meant(counted, &market.via(0), BOOK, false), "night-2");
-    assert_eq!(meant(late, &market.via(1), BOOK, false), SENT);
-    assert_eq!(meant(late, &market.via(2), OTHER, false), "night-2");
-    assert_eq!(meant(late, &market.via(3), BOOK, false), SENT);
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod carried;
 mod filers;
 mod filers_nights;
 mod filers_repeats;
+mod filers_unnamed;
 mod folders;
 mod guards;
 mod handover;

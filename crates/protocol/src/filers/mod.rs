@@ -22,7 +22,7 @@
 //! | `misgivings` | Notes the sessions that this member has voted to end |
 //! | `unfinished` | Notes the sessions that an upgrade must not interrupt |
 
-mod agenda;
+pub(crate) mod agenda;
 pub(crate) mod carrier;
 mod cutter;
 pub(crate) mod debts;
@@ -48,7 +48,7 @@ pub use receipts::Counter;
 pub use rules::{Barred, Motion};
 pub use state::FilerTerms;
 pub use tidewater_evidence::{
-    Agenda, Confirmation, Current, Filed, FilerReceipt, Opened, Seat, Unsealed,
+    Agenda, Confirmation, Current, Filed, FilerReceipt, Listed, Opened, Seat,
 };
 
 use crate::SessionId;

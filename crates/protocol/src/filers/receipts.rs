@@ -93,7 +93,7 @@ impl Receipts {
             Some((Request::Confirmation(question, current.digest()), current))
         }));
         self.agendas.extend(self.for_agendas.advance(cx, |view, inquiry, falls_back| {
-            let agenda = agenda(view.ledger, carriers, inquiry, falls_back);
+            let agenda = agenda(view, carriers, inquiry, falls_back);
             Some((Request::Agenda(inquiry, agenda.digest()), agenda))
         }));
     }
@@ -143,7 +143,7 @@ impl Receipts {
                 own.map(|(_, current)| current.digest()).filter(|own| *own == claimed)
             }
             Request::Agenda(inquiry, claimed) => {
-                let own = |is_whole| agenda(view.ledger, carriers, inquiry, is_whole).digest();
+                let own = |is_whole| agenda(view, carriers, inquiry, is_whole).digest();
                 [false, true].into_iter().map(own).find(|own| *own == claimed)
             }
         };

@@ -1,7 +1,7 @@
 //! What the ledger keeps beyond any one session, and lends to each session's rules.
 
 use super::Ration;
-use crate::{Id, IdMark, Limits, avss::Trail, preprocessing::Spoilage};
+use crate::{Id, IdMark, Limits, avss::Trail, filers::agenda::Closed, preprocessing::Spoilage};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
@@ -19,6 +19,8 @@ pub struct Record {
     pub false_complainers: BTreeMap<Party, Digest>,
     /// The keys of filers that were proven to cheat.
     pub struck: BTreeSet<PublicKey>,
+    /// The sessions that last took filers' books.
+    pub closed_to_filers: Closed,
     /// Dealers whose last dealing was not complete in time. Lots do not wait for them.
     pub late_dealers: PartySet,
     /// Kings whose last slice was not ready in time. Lots do not wait for them.

@@ -115,6 +115,7 @@ impl Session {
         }
         self.enter_phase(SessionPhase::Sealed(env.record.sealed));
         env.record.sealed += 1;
+        env.record.closed_to_filers.note(&self.terms);
         let late: Vec<_> = self.filings.values().filter_map(|filing| filing.pending).collect();
         late.into_iter().for_each(|id| self.remove_dealing(id));
         let contributors: PartySet = self.accepted().map(|input| input.dealer).collect();
@@ -157,6 +158,7 @@ impl Ledger {
     pub(crate) fn end_sessions(&mut self, committee: Committee) {
         for (_, session) in self.sessions.extract_if(.., |_, session| session.is_over(committee)) {
             if !session.is_sealed() {
+                self.record.closed_to_filers.note(&session.terms);
                 self.ended.insert(session.terms.name, Ending::Cancelled);
             }
         }
