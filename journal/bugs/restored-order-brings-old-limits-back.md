@@ -1,5 +1,7 @@
 # A restored order brought old limits back
 
+This fix has been [replaced](restored-order-heeds-an-old-catalogue.md).
+
 - **Found by** a model acting as a tester, on real processes.
 - **How it showed.** The followed bank was restored from a backup that was older than a cut in a limit. Its order proposed the old catalogue as soon as the node was active, the followers took it, and a breach was certified as none.
 - **Cause.** An order that follows nobody offered its job however old it was, and before the node had fetched the nights that it had missed.

@@ -46,23 +46,6 @@ class Timetable:
         expect(not is_approved(), "the order has proposed the old limit")
 
 
-@known_issue("an order passes any night on tables that it has once heeded", race=True)
-def test_a_restored_order_does_not_bring_back_a_limit_that_was_put_back(
-    consortium: Consortium,
-) -> None:
-    timetable = Timetable(consortium)
-    alder = timetable.nodes[0]
-    timetable.run(3, 100)
-    timetable.set(alder, 1000)
-    timetable.run(2, 1000)
-    alder.back_up()
-    start([alder])
-    timetable.set(alder, 100)
-    timetable.run(1, 100)
-    timetable.expect_the_backups_order_to_wait(alder)
-
-
-@known_issue("an earlier release's order takes the first night that it meets as known", race=True)
 @pytest.mark.usefixtures("old_release")
 def test_an_order_from_before_the_upgrade_does_not_bring_back_an_old_limit(
     consortium: Consortium,

@@ -2,7 +2,10 @@
 
 use crate::{Attested, Statement, Succession, Transfer};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 use tidewater_base::{Digest, Party, codec};
 
 /// A short digest of a session's name, so that all of a roster's fit one message.
@@ -36,7 +39,22 @@ pub enum Usage {
 /// Names that no later session may have.
 pub type UsedNames = BTreeMap<NameTag, Usage>;
 
-/// A [`Transfer`], and the names that were used up under the old roster.
+/// A short digest that tells one of a bank's standing orders from its others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OrderTag(#[serde(with = "codec::hex_array")] [u8; 8]);
+
+impl OrderTag {
+    /// The tag of whatever sets an order apart.
+    pub fn of(order: &impl Serialize) -> Self {
+        let digest = Digest::of("tidewater 1 order tag", order);
+        Self(std::array::from_fn(|at| digest.0[at]))
+    }
+}
+
+/// A bank's standing orders.
+pub type OrderTags = BTreeSet<OrderTag>;
+
+/// A [`Transfer`], and what the old roster's ledger leaves to the new.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bequest {
     /// The fingerprint of the new roster.
@@ -51,13 +69,16 @@ pub struct Bequest {
     /// encoded. Only that member reads it, if it has lost its disk.
     #[serde(default)]
     pub trails: BTreeMap<Party, Vec<u8>>,
+    /// The standing orders of each bank that changed them under the old roster. A plain transfer has none.
+    #[serde(default)]
+    pub orders: Arc<BTreeMap<String, OrderTags>>,
 }
 
 impl Statement for Bequest {
     const DOMAIN: &'static str = "tidewater 1 bequest";
 
     fn digest(&self) -> Digest {
-        match self.names.is_none() && self.trails.is_empty() {
+        match self.names.is_none() && self.trails.is_empty() && self.orders.is_empty() {
             true => Transfer { successor: self.successor, last: self.last }.digest(),
             false => Digest::of(Self::DOMAIN, self),
         }
@@ -67,7 +88,8 @@ impl Statement for Bequest {
 impl From<Succession> for Attested<Bequest> {
     fn from(Succession { format, roster, statement, signatures }: Succession) -> Self {
         let Transfer { successor, last } = statement;
-        let statement = Bequest { successor, last, names: None, trails: BTreeMap::new() };
+        let (trails, orders) = (BTreeMap::new(), Arc::default());
+        let statement = Bequest { successor, last, names: None, trails, orders };
         Self { format, roster, statement, signatures }
     }
 }

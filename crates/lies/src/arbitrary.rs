@@ -12,8 +12,8 @@ use tidewater_algebra::{
 };
 use tidewater_base::{Digest, Identity, Party, PartySet, PublicKey, codec};
 use tidewater_protocol::{
-    Batch, Checkpoint, Cutoff, Id, Ledger, Message, Motion, Part, Purpose, Request, SessionId,
-    Terms, Topic, Urgency, Vote,
+    Batch, Checkpoint, Cutoff, Id, Ledger, Message, Motion, OrderTag, Part, Purpose, Request,
+    SessionId, Terms, Topic, Urgency, Vote,
     archive::Place,
     avss::{self, Slot},
     dispersal,
@@ -56,6 +56,10 @@ impl<'a> Arbitrary<'a> {
             }
             None => match self.below(4) {
                 0 => Vote::Session(session::Vote::Approve(self.terms(), self.number())),
+                1 if self.below(3) == 0 => Vote::Orders(session::Edition {
+                    serial: self.number(),
+                    orders: (0..self.below(12)).map(|at| OrderTag::of(&at)).collect(),
+                }),
                 1 if self.flip() => Vote::Session(session::Vote::Shed(self.name())),
                 1 => Vote::Session(session::Vote::Cancel(self.name(), self.number())),
                 2 => Vote::Session(session::Vote::Recall(

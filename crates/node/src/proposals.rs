@@ -2,9 +2,8 @@
 
 use crate::{
     api::{Code, Cost, Preview, Problem, Program},
-    hub::{Hub, View, blocking},
+    hub::{Hub, View},
     names::check_name,
-    standing::heeded::note_by_hand,
 };
 use std::sync::Arc;
 use tidewater_base::Digest;
@@ -113,15 +112,8 @@ fn describe(proposal: &Proposal, plan: &Plan) -> Preview {
     }
 }
 
-/// Approves a proposal at the bank's own word.
-pub(crate) async fn approve(hub: &Arc<Hub>, proposal: Proposal) -> Result<(), Problem> {
-    approve_for_order(hub, proposal.clone()).await?;
-    let hub = hub.clone();
-    blocking(move || note_by_hand(&hub, &proposal)).await
-}
-
 /// Approves a proposal, unless an earlier roster used its name.
-pub(crate) async fn approve_for_order(hub: &Hub, proposal: Proposal) -> Result<(), Problem> {
+pub(crate) async fn approve(hub: &Hub, proposal: Proposal) -> Result<(), Problem> {
     let view = hub.view();
     let service = view.service()?;
     let name = proposal.name.clone();

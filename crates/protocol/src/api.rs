@@ -66,6 +66,9 @@ pub enum Input {
     Confirm(Question),
     /// A filer asks which sessions take its books. The answer comes likewise.
     Inquire(Inquiry),
+    /// The bank's standing orders, for the ledger of the roster with this fingerprint. The driver repeats
+    /// this until the status shows an edition of that serial.
+    Orders(Digest, crate::session::Edition),
 }
 
 /// Takes a bank's pads, which have this seed, off its private outputs.

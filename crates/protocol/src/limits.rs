@@ -15,6 +15,8 @@ pub const MAX_APPROVALS: usize = 16;
 pub(crate) const MAX_IDLE_WORDS: usize = 32;
 /// The sessions that may have stock at once. Others are parked, or wait to open.
 pub const MAX_SESSIONS: usize = 8;
+/// The standing orders of one bank. Each may have a session open that wants stock.
+pub const MAX_ORDERS: usize = MAX_SESSIONS;
 /// The inputs that one bank may deal to one session, corrections included.
 pub const MAX_SUBMISSIONS: u32 = 64;
 /// The keys that one bank's clients may give the repeats of its books in one session.
@@ -266,7 +268,7 @@ impl Limits {
     pub(crate) fn rules(&self) -> impl Serialize {
         let lengths = (MAX_NAME, MAX_NAMES, MAX_TERMS, MAX_SECTIONS, MAX_DOCUMENT);
         let caps = (MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION, CHECKPOINT_IDS, LAPSE);
-        (self, lengths, caps, (MAX_KEYS, MAX_MARKS, MAX_BEQUEATHED, MAX_IDLE_WORDS))
+        (self, lengths, caps, (MAX_KEYS, MAX_MARKS, MAX_BEQUEATHED, MAX_IDLE_WORDS, MAX_ORDERS))
     }
 
     /// Sizes at which a few hundred multiplications need several lots, steps and checkpoints, and

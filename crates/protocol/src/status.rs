@@ -24,6 +24,8 @@ pub struct Status {
     pub delivered: Vec<String>,
     /// Every proposal that some member has approved, and that has not opened.
     pub approvals: Vec<Unopened>,
+    /// This bank's standing orders, if it has changed them under this roster.
+    pub edition: Option<crate::session::Edition>,
     /// The sessions that it has seen end before their seals, under any roster.
     pub ended: BTreeMap<String, Ending>,
     /// The names that earlier rosters used.

@@ -20,6 +20,8 @@ pub enum Vote {
     Inherit(inheritance::Vote),
     /// The author's submissions to this name so far.
     Trail(String, avss::Trail),
+    /// The author's standing orders.
+    Orders(session::Edition),
 }
 
 /// A vote within a session, by the protocol whose rules count it.

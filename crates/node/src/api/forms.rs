@@ -87,6 +87,8 @@ pub(crate) struct Transfer {
     names: Option<std::collections::BTreeMap<String, String>>,
     /// By an old member's place: bytes from which it reads its submissions' keys back after a lost disk.
     trails: Option<std::collections::BTreeMap<String, Vec<u32>>>,
+    /// The tags of the standing orders of each bank that changed them under the old roster.
+    orders: Option<std::collections::BTreeMap<String, Vec<String>>>,
 }
 
 /// A result as scaled integers, which may not fit a float.

@@ -82,11 +82,16 @@ impl RunningRoster {
         uploads.into_iter().for_each(|upload| service.tell(Input::Upload(upload.into())));
         service.tell(Input::Past(past::terms(hub, &service.identity)?));
         let successions = hub.archive.terms()?.into_iter().filter_map(|term| term.succession);
-        let names = successions.filter_map(|signed| signed.statement.names);
+        let successions = Vec::from_iter(successions.map(|signed| signed.statement));
+        let orders = successions.iter().rev().find_map(|it| it.orders.get(service.bank())).cloned();
+        let names = successions.into_iter().filter_map(|it| it.names);
         service.tell(Input::UsedNames(names.flat_map(Arc::unwrap_or_clone).collect()));
         service.tell(Input::Means(hub.means(&service.identity.roster)));
         service.tell(Input::Carried(hub.archive.carried()?));
-        hub.update(|view| view.service = Some(service.clone()));
+        hub.update(|view| {
+            view.service = Some(service.clone());
+            view.orders.inherited = orders.map(Arc::new);
+        });
 
         let filter = host.hooks.log_filter.as_mut().map(|make| make(&service.identity));
         let shared = service.clone();

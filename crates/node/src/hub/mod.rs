@@ -33,6 +33,8 @@ pub(crate) struct Hub {
     pub audit: Arc<AuditLog>,
     pub changes: Arc<Changes>,
     pub recent: Recent,
+    /// Held while a standing order is set, first in the log and then on the disk.
+    pub ordering: tokio::sync::Mutex<()>,
     writing: Mutex<()>,
     view: watch::Sender<View>,
     /// Set once, when the node must stop.
@@ -61,6 +63,7 @@ impl Hub {
             recent: Recent::default(),
             folder,
             archive,
+            ordering: Default::default(),
             writing: Mutex::default(),
             view,
             end,

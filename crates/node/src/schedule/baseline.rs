@@ -36,24 +36,6 @@ impl Standing {
         view.results.iter().filter(move |it| *it.name < *name && self.is_of_series(&it.name))
     }
 
-    /// Notes what this order is set against: last night's job, those of the sessions that are under
-    /// way, and that of the order that it replaces.
-    pub(crate) fn note_jobs_in_use(
-        &self,
-        hub: &Hub,
-        earlier: Option<&Self>,
-    ) -> Result<(), Problem> {
-        // After every date, so that a night which has opened ahead of its cut-off counts too.
-        let end = format!("{}-~", self.timetable.prefix);
-        let last = before(hub, self, &end).unwrap_or_default();
-        let mut jobs: Vec<_> = last.map(|last| last.job).into_iter().collect();
-        jobs.extend(earlier.map(|order| order.job.clone()));
-        for session in hub.view().engine.sessions.iter().filter(|it| self.is_of_series(&it.name)) {
-            jobs.extend(stored(hub, session.proposal)?.map(|proposal| proposal.job));
-        }
-        hub.transact(|disk| self.set_against(disk, jobs.iter().map(Arc::as_ref)))
-    }
-
     /// The last of those that ran.
     pub(super) fn night_before<'a>(&self, view: &'a View, name: &str) -> Option<&'a ResultSummary> {
         let ran = self.results_before(view, name).filter(|result| !result.abandoned);

@@ -53,7 +53,7 @@ pub(super) enum ApprovalStage {
 /// Where an order gets its tables.
 #[derive(Clone, Copy)]
 pub(super) enum OrderRole {
-    /// From its own job, whose terms have this digest, unless that may be out of date.
+    /// From its own job, whose terms have this digest, unless the order is outdated.
     Proposer(Option<Digest>),
     /// From another member, whose offer this is.
     Follower(Option<OfferedTerms>),

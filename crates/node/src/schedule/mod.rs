@@ -1,16 +1,19 @@
 //! What approves each session of the standing orders.
 //!
 //! `night` attends to one session. It has `scales` weigh the members' offers against the `baseline`,
-//! by the rule in `changes`, and takes the one that `choice` picks.
+//! by the rule in `changes`, and takes the one that `choice` picks. `record` keeps the log's list of the
+//! orders.
 
 mod baseline;
 mod changes;
 mod choice;
 mod night;
+mod record;
 mod scales;
 mod status;
 
 pub(crate) use baseline::job_of;
+pub(crate) use record::{clear, set};
 
 use crate::{
     api::{Problem, Scheduled},
@@ -25,9 +28,12 @@ use tidewater_protocol::Phase;
 /// How long after its cut-off a bank that was away still joins by itself a night that has not opened.
 const LATEST_JOIN_S: u64 = 7 * 86_400;
 const PAUSE: Duration = Duration::from_secs(1);
+pub(crate) const OUTDATED: &str = "the bank has replaced or cleared this order, which a restore may \
+    have brought back; set it again. Until then it only joins others, and falls back on last \
+    night's tables";
 
 /// Durably replaces or ends the order of a prefix, as `change` says. It sees all the present orders.
-pub(crate) async fn change(
+async fn change(
     hub: &Arc<Hub>,
     prefix: String,
     change: impl FnOnce(&View) -> Result<Option<Arc<Standing>>, Problem> + Send + 'static,
@@ -70,18 +76,23 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
     let mut nights = BTreeMap::<String, DueSession>::new();
     let mut last_saved = BTreeMap::new();
     loop {
-        let view = hub.view();
+        let view = record::settled_view(&hub).await;
         let now_s = unix_ms() / 1000;
         let mut earlier = std::mem::take(&mut nights);
         let mut remarks = BTreeMap::new();
         for order in view.orders.all.values() {
             save_last_night(&hub, order, now_s, &mut last_saved).await;
+            let is_current = !view.is_outdated(order);
             for due in due_sessions(&view, order, now_s) {
                 let name = due.name.clone();
                 let known = earlier.remove(&name).filter(|night| night.is_of(order));
                 let mut night = known.unwrap_or_else(|| DueSession::new(order.clone(), due));
-                remarks.insert(name.clone(), night.attend(&hub, now_s).await);
+                remarks.insert(name.clone(), night.attend(&hub, now_s, is_current).await);
                 nights.insert(name, night);
+            }
+            if !is_current {
+                let remark = Remark { note: None, error: Some(OUTDATED.into()) };
+                remarks.insert(order.upcoming(&view, now_s).name, remark);
             }
         }
         publish(&hub, &view, remarks);

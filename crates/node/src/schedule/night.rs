@@ -55,10 +55,11 @@ impl DueSession {
         Arc::ptr_eq(&self.order, order)
     }
 
-    pub async fn attend(&mut self, hub: &Arc<Hub>, now_s: u64) -> Remark {
+    /// An outdated order only joins others, and falls back.
+    pub async fn attend(&mut self, hub: &Arc<Hub>, now_s: u64, is_current: bool) -> Remark {
         let is_paused = self.refusal.as_ref().is_some_and(|(at, _)| at.elapsed() < RETRY);
         if !is_paused {
-            match self.advance(hub, now_s).await {
+            match self.advance(hub, now_s, is_current).await {
                 Err(problem) if problem.code != Code::Unavailable => {
                     self.refusal = Some((Instant::now(), problem.message));
                 }
@@ -71,7 +72,12 @@ impl DueSession {
         Remark { note: None, error: self.refusal.as_ref().map(|(_, cause)| cause.clone()) }
     }
 
-    async fn advance(&mut self, hub: &Arc<Hub>, now_s: u64) -> Result<Remark, Problem> {
+    async fn advance(
+        &mut self,
+        hub: &Arc<Hub>,
+        now_s: u64,
+        is_current: bool,
+    ) -> Result<Remark, Problem> {
         let scales = self.scales(hub).await?;
         let view = hub.view();
         if let Some(digest) = terms::opened(&view, &self.night.name) {
@@ -99,18 +105,14 @@ impl DueSession {
             offers.push(OfferedTerms { digest, by, has_quorum, kind });
         }
 
-        let is_new = self.began.elapsed() < PATIENCE;
-        let is_patient = is_new && is_fetching;
+        let is_patient = is_fetching && self.began.elapsed() < PATIENCE;
         let is_sure = scales.is_sure && view.engine.caught_up && !is_patient;
-        // Earlier nights may yet show that the order is a backup's. They cannot hold it up for good.
-        let is_waiting = !scales.is_informed && (is_new || stage == ApprovalStage::Early);
-        let is_current = !is_waiting && scales.overtaken_by.is_none();
         let situation = Situation {
             committee,
             role: match self.followed() {
-                Some(_) => {
-                    OrderRole::Follower(offers.iter().copied().find(|it| is_followed(it.by)))
-                }
+                Some(_) => OrderRole::Follower(
+                    offers.iter().copied().find(|it| is_current && is_followed(it.by)),
+                ),
                 None => OrderRole::Proposer(is_current.then_some(scales.own.digest)),
             },
             stage,
@@ -214,7 +216,7 @@ impl DueSession {
         if let Some(made) = &self.scales
             && made.last == last
             && made.roster == roster
-            && made.scales.is_informed
+            && made.scales.is_sure
         {
             return Ok(made.scales.clone());
         }
@@ -259,7 +261,7 @@ impl DueSession {
             return Ok(());
         }
         let earlier = view.session(session).filter(|own| own.approved).map(|own| own.proposal);
-        proposals::approve_for_order(hub, terms.proposal.clone()).await?;
+        proposals::approve(hub, terms.proposal.clone()).await?;
         let mut detail = format!("{session} on the terms {}", terms.digest);
         if is_fallback {
             tracing::warn!(session, "the standing order fell back on last night's tables");
@@ -305,14 +307,7 @@ impl DueSession {
                 }
                 _ => Remark::default(),
             },
-            (None, OrderRole::Proposer(Some(_))) => Remark::default(),
-            (None, OrderRole::Proposer(None)) => match &scales.overtaken_by {
-                Some(night) => error(format!(
-                    "{night} ran on tables that are newer than this order, as after a restore; \
-                     set it again; otherwise, {or_else}"
-                )),
-                None => note("it waits for the results of earlier nights".into()),
-            },
+            (None, OrderRole::Proposer(_)) => Remark::default(),
             (None, OrderRole::Follower(None)) => {
                 let leader = self.followed().expect("a follower follows a member");
                 note(format!("it waits for {leader} to propose terms; {or_else}"))

@@ -10,7 +10,7 @@ use crate::{
 use std::sync::Arc;
 use tidewater_base::Digest;
 use tidewater_program::Job;
-use tidewater_protocol::{Lack, Missing, Proposal};
+use tidewater_protocol::Proposal;
 
 /// What an order holds other terms against.
 pub(super) struct Scales {
@@ -20,10 +20,6 @@ pub(super) struct Scales {
     pub is_sure: bool,
     /// Whether the bank has no last night, and may have joined after the others had one.
     pub is_newcomer: bool,
-    /// Whether the node knew of all earlier nights. One that has just started may not.
-    pub is_informed: bool,
-    /// The night that shows the order's job to be older than the consortium's, if one does.
-    pub overtaken_by: Option<String>,
     /// The jobs that this bank has vouched for itself.
     vouched: Vec<Arc<Job>>,
     banks: Vec<String>,
@@ -62,15 +58,6 @@ impl Scales {
         let now_s = unix_ms() / 1000;
         let is_outdated =
             last.as_ref().is_some_and(|it| !order.is_newer_than(&it.name, it.cutoff_unix_s, now_s));
-        let is_behind = |lack: &Lack| matches!(lack.what, Missing::Log | Missing::Results);
-        let is_informed = is_sure && view.engine.active && !view.engine.lacks.iter().any(is_behind);
-        let overtaken_by = match &last {
-            Some(last) if !follows && !order.has_heeded(hub, &last.job)? => {
-                let is_older = order.set_unix_ms / 1000 <= last.cutoff_unix_s;
-                (is_older && last.job != order.job).then(|| last.name.clone())
-            }
-            _ => None,
-        };
         let mut vouched = Vec::new();
         if !(follows && is_outdated) {
             vouched.push(order.job.clone());
@@ -87,17 +74,8 @@ impl Scales {
         let fallback =
             Weighed { proposal: fallback, digest, kind: OfferKind::Fallback, objection: None };
         let percent = order.timetable.max_change_percent.unwrap_or(DEFAULT_MAX_CHANGE_PERCENT);
-        let mut scales = Self {
-            own: fallback.clone(),
-            fallback,
-            is_sure,
-            is_newcomer,
-            is_informed,
-            overtaken_by,
-            vouched,
-            banks,
-            percent,
-        };
+        let mut scales =
+            Self { own: fallback.clone(), fallback, is_sure, is_newcomer, vouched, banks, percent };
         scales.own = scales.weigh(own);
         Ok(scales)
     }

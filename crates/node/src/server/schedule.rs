@@ -8,7 +8,7 @@ use crate::{
     api::*,
     hub::{Hub, View, blocking, parsing, unix_ms},
     proposals,
-    schedule::{change, job_of},
+    schedule::{self, OUTDATED, job_of},
     standing::Standing,
     terms,
 };
@@ -20,10 +20,9 @@ use axum::{
 use bytes::Bytes;
 use serde::Deserialize;
 use std::{sync::Arc, time::Duration};
+use tidewater_protocol::MAX_ORDERS;
 use utoipa::IntoParams;
 
-/// Each order may have a session open, and only this many have stock at a time.
-const MAX_ORDERS: usize = 8;
 /// How long setting an order waits for it to approve a session that is due.
 const ATTENDANCE: Duration = Duration::from_secs(20);
 
@@ -76,31 +75,17 @@ pub(super) async fn schedule(
 
 /// Set the standing order of a prefix. It applies to sessions that this bank has not yet approved.
 #[utoipa::path(put, path = "/v1/schedule", request_body = ScheduleRequest,
-    responses((status = OK, body = Schedule, description = "The order is on disk.")))]
+    responses((status = OK, body = Schedule, description = "The order is in the log, and on disk.")))]
 pub(super) async fn set_schedule(
     State(hub): State<Arc<Hub>>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Schedule>), Problem> {
     hub.view().service.as_ref().map_or(Ok(()), |service| service.check_membership())?;
     let own = hub.clone();
-    let order = Arc::new(parsing(move || read_order(&own, &body)).await?);
+    let (order, source) = parsing(move || read_order(&own, &body)).await?;
     let prefix = order.timetable.prefix.clone();
     let earlier = hub.view().orders.all.get(&prefix).cloned();
-    let (own, new) = (hub.clone(), order.clone());
-    change(&hub, prefix.clone(), move |view| {
-        let others = view.orders.all.keys().filter(|other| **other != new.timetable.prefix);
-        if others.count() >= MAX_ORDERS {
-            let cause = format!("a bank has at most {MAX_ORDERS} standing orders; clear one");
-            return Err(Problem::new(Code::Conflict, cause));
-        }
-        // An order that only gets another timetable says nothing of today's tables.
-        let earlier = view.orders.all.get(&new.timetable.prefix).map(Arc::as_ref);
-        if earlier.is_none_or(|earlier| earlier.set_unix_ms != new.set_unix_ms) {
-            new.note_jobs_in_use(&own, earlier)?;
-        }
-        Ok(Some(new))
-    })
-    .await?;
+    let order = schedule::set(&hub, move |view, now_ms| source.apply(&order, view, now_ms)).await?;
     crate::mandate::note(format_args!("the order for {prefix}"));
     if let Some(earlier) = earlier {
         replace_early_approvals(&hub, earlier, order.clone()).await?;
@@ -115,7 +100,40 @@ pub(super) async fn set_schedule(
     Ok((detail(format_args!("from {name}, on the terms {proposal}")), Json(schedule)))
 }
 
-fn read_order(hub: &Hub, body: &Bytes) -> Result<Standing, Problem> {
+/// Where a new order's job comes from.
+#[derive(Clone, Copy)]
+enum JobSource {
+    Request,
+    /// The order that it replaces, or else the last night.
+    Kept,
+}
+
+impl JobSource {
+    /// The order as it is to stand, in place of any other of its prefix.
+    fn apply(self, order: &Standing, view: &View, now_ms: u64) -> Result<Standing, Problem> {
+        let conflict = |cause: String| Err(Problem::new(Code::Conflict, cause));
+        let earlier = view.orders.all.get(&order.timetable.prefix).map(Arc::as_ref);
+        if earlier.is_none() && view.orders.all.len() >= MAX_ORDERS {
+            return conflict(format!("a bank has at most {MAX_ORDERS} standing orders; clear one"));
+        }
+        let current = earlier.filter(|earlier| !view.is_outdated(earlier));
+        let order = order.clone().set_at(now_ms, current);
+        match self {
+            Self::Request => Ok(order),
+            Self::Kept if earlier.is_some_and(|earlier| earlier.job != order.job) => {
+                conflict("the order got another job meanwhile; try again".into())
+            }
+            Self::Kept
+                if earlier.is_some() && current.is_none() && order.timetable.follow.is_none() =>
+            {
+                conflict(OUTDATED.into())
+            }
+            Self::Kept => Ok(order.without_own_job(current)),
+        }
+    }
+}
+
+fn read_order(hub: &Hub, body: &Bytes) -> Result<(Standing, JobSource), Problem> {
     let ScheduleRequest { timetable, program, cold } = parse(body)?;
     let view = hub.view();
     let service = view.service()?;
@@ -138,8 +156,7 @@ fn read_order(hub: &Hub, body: &Bytes) -> Result<Standing, Problem> {
     let night = order.proposal(&order.next(unix_ms() / 1000));
     let means = hub.means(&service.identity.roster);
     proposals::check_means(&night, &banks, &means).map_err(blame)?;
-    let order = order.set_at(unix_ms(), earlier);
-    Ok(if is_own_job { order } else { order.without_own_job(earlier) })
+    Ok((order, if is_own_job { JobSource::Request } else { JobSource::Kept }))
 }
 
 /// Gives the new terms to unopened sessions that the earlier order approved, and that are not due.
@@ -163,7 +180,7 @@ async fn replace_early_approvals(
     });
     for proposal in replacements.await? {
         // If the session has opened meanwhile, the answer names it as unchanged.
-        drop(proposals::approve_for_order(hub, proposal).await);
+        drop(proposals::approve(hub, proposal).await);
     }
     Ok(())
 }
@@ -187,7 +204,7 @@ pub(super) async fn clear_schedule(
         };
     };
     let prefix = order.timetable.prefix.clone();
-    change(&hub, prefix.clone(), |_| Ok(None)).await?;
+    schedule::clear(&hub, &order).await?;
     Ok((detail(format_args!("the order for {prefix}")), StatusCode::NO_CONTENT))
 }
 

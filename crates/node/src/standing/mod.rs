@@ -1,7 +1,6 @@
 //! A standing order, and the sessions that it stands for.
 
 mod calendar;
-pub(crate) mod heeded;
 pub(crate) mod store;
 
 use crate::{
@@ -12,7 +11,7 @@ use calendar::Calendar;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 use tidewater_program::Job;
-use tidewater_protocol::{Cutoff, Proposal};
+use tidewater_protocol::{Cutoff, OrderTag, OrderTags, Proposal};
 
 /// How many cancelled sessions an order remembers. That covers a week of hourly cut-offs.
 const MAX_SKIPPED: usize = 256;
@@ -26,6 +25,8 @@ pub(crate) type StandingOrders = BTreeMap<String, Arc<Standing>>;
 #[derive(Clone, Default)]
 pub(crate) struct OrdersView {
     pub all: Arc<StandingOrders>,
+    /// The bank's orders by the last transfer that lists any of its own.
+    pub inherited: Option<Arc<OrderTags>>,
     /// The orders as they were when their sessions were last attended to.
     pub attended: Arc<StandingOrders>,
     /// By the name of the session.
@@ -98,6 +99,11 @@ impl Standing {
         let due_s = self.named(name).map_or(usual_s, |night| night.approval_unix_s.max(usual_s));
         // A job that was given while the clock ran ahead must not count for all that time.
         (due_s..=now_unix_s + CLOCK_SLACK_S).contains(&(self.set_unix_ms / 1000))
+    }
+
+    /// What the log knows this order by. It leaves out the job, which changes only with the times.
+    pub fn tag(&self) -> OrderTag {
+        OrderTag::of(&(&self.timetable, self.cold, self.set_unix_ms, self.since_unix_ms))
     }
 
     /// The same order, also passing over the session of this name.

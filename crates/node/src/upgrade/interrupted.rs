@@ -152,7 +152,7 @@ async fn resume(hub: &Arc<Hub>, name: &str) -> Result<(), Problem> {
         members: None,
         is_bare: false,
     };
-    proposals::approve_for_order(hub, proposal).await?;
+    proposals::approve(hub, proposal).await?;
     file(hub, name.to_owned(), figures, origin).await
 }
 

@@ -34,24 +34,124 @@ fn start_when_due(bank: &mut Bank, cutoff: u64) {
     bank.ready();
 }
 
+/// Asserts that the bank's order does not propose its night, which is due, and says why.
+fn assert_is_held(bank: &Bank) {
+    eventually("the order says why it waits", || {
+        assert_eq!(approved(bank), None);
+        let error = bank.client().status().unwrap().scheduled.unwrap().error;
+        error.is_some_and(|it| it.contains("set it again"))
+    });
+    assert_eq!(approved(bank), None);
+}
+
+/// Gives the first bank an order with a limit of 1000, backs it up, and cuts the limit to 100.
+fn back_up_and_cut(consortium: &mut Consortium) -> (tempfile::TempDir, u64) {
+    let leader = &mut consortium.banks[0];
+    let cutoff = set_ahead(leader, &limit(1000));
+    let backup = leader.back_up();
+    leader.client().set_schedule(&order(cutoff, &limit(100), None)).unwrap();
+    (backup, cutoff)
+}
+
+/// Restores the first bank once the night with this cut-off is due.
+fn restore_when_due(consortium: &mut Consortium, backup: &tempfile::TempDir, cutoff: u64) {
+    let leader = &mut consortium.banks[0];
+    leader.stop();
+    eventually("the night is due", || now() >= cutoff - 600);
+    leader.restore(backup);
+}
+
 #[test]
 fn an_order_from_before_the_catalogue_changed_waits_to_be_set_again() {
     let mut consortium = Consortium::found(4);
-    consortium.night(&clearing("night-2020-01-01", &limit(1000)), "");
-    let cutoff = set_ahead(&consortium.banks[0], &limit(1000));
-    // To its disk this is the same as a backup that is restored after that night.
-    consortium.banks[0].stop();
+    consortium.night(&clearing("night-2020-01-01", &limit(100)), "");
+    let (backup, cutoff) = back_up_and_cut(&mut consortium);
+    // The nights' tables have come back to those that the backup knows.
     consortium.night(&clearing("night-2020-01-02", &limit(100)), "");
-    let leader = &mut consortium.banks[0];
-    start_when_due(leader, cutoff);
-    eventually("the order says why it waits", || {
-        assert_eq!(approved(leader), None);
-        let error = leader.client().status().unwrap().scheduled.unwrap().error;
-        error.is_some_and(|it| it.contains("night-2020-01-02") && it.contains("set it again"))
-    });
+    restore_when_due(&mut consortium, &backup, cutoff);
+    let leader = &consortium.banks[0];
+    assert_is_held(leader);
+    // A change of the timetable alone says nothing for the backup's catalogue.
+    let program = Program::Order("night".into());
+    let amended = ScheduleRequest { program, ..order(cutoff, "", None) };
+    assert_eq!(code(leader.client().set_schedule(&amended)), Code::Conflict);
     // Even the same file is then the bank's newest word.
     leader.client().set_schedule(&order(cutoff, &limit(1000), None)).unwrap();
     eventually("the approval", || approved(leader) == Some(limit(1000)));
+}
+
+#[test]
+fn an_order_waits_after_a_restore_even_if_its_successor_never_ran() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("night-2020-01-01", &limit(1000)), "");
+    let (backup, cutoff) = back_up_and_cut(&mut consortium);
+    restore_when_due(&mut consortium, &backup, cutoff);
+    assert_is_held(&consortium.banks[0]);
+}
+
+#[test]
+fn a_cleared_order_stays_so_after_a_restore() {
+    let mut consortium = Consortium::found(4);
+    let cutoff = set_ahead(&consortium.banks[0], &limit(1000));
+    let backup = consortium.banks[0].back_up();
+    consortium.banks[0].client().clear_schedule().unwrap();
+    restore_when_due(&mut consortium, &backup, cutoff);
+    assert_is_held(&consortium.banks[0]);
+}
+
+#[test]
+fn a_backup_with_the_banks_newest_order_goes_on() {
+    let mut consortium = Consortium::found(4);
+    let cutoff = set_ahead(&consortium.banks[0], &limit(1000));
+    let backup = consortium.banks[0].back_up();
+    restore_when_due(&mut consortium, &backup, cutoff);
+    eventually("the approval", || approved(&consortium.banks[0]) == Some(limit(1000)));
+}
+
+#[test]
+fn changes_of_roster_that_a_bank_misses_neither_stop_its_order_nor_revive_its_backups() {
+    let mut consortium = Consortium::found(4);
+    let leader = &mut consortium.banks[0];
+    // No night is due while this test runs.
+    let cutoff = now() + 7200;
+    leader.client().set_schedule(&order(cutoff, &limit(1000), None)).unwrap();
+    let old = leader.back_up();
+    leader.client().set_schedule(&order(cutoff, &limit(100), None)).unwrap();
+    let newest = leader.back_up();
+    leader.stop();
+    consortium.rotate(1);
+    consortium.rotate(2);
+    let roster = consortium.banks[1].client().status().unwrap().roster;
+    let leader = &mut consortium.banks[0];
+    let restore = |leader: &mut Bank, backup| {
+        leader.restore(backup);
+        eventually("it follows", || {
+            leader
+                .client()
+                .status()
+                .is_ok_and(|it| it.roster == roster && it.readiness == Readiness::CaughtUp)
+        });
+    };
+    restore(leader, &newest);
+    // Only an order that stands can be amended.
+    let program = Program::Order("night".into());
+    let amended = ScheduleRequest { program, ..order(cutoff, "", None) };
+    leader.client().set_schedule(&amended).unwrap();
+    restore(leader, &old);
+    assert_is_held(leader);
+}
+
+#[test]
+fn an_order_that_the_log_has_not_taken_is_not_confirmed() {
+    let mut consortium = Consortium::found(4);
+    consortium.banks[2..].iter_mut().for_each(Bank::stop);
+    let client = consortium.banks[0].client();
+    let request = order(now() + 7200, &limit(100), None);
+    assert_eq!(code(client.set_schedule(&request)), Code::Unavailable);
+    assert!(client.schedule().unwrap().is_none());
+    consortium.banks[2].start();
+    eventually("the retry", || client.set_schedule(&request).is_ok());
+    assert_eq!(client.status().unwrap().scheduled.unwrap().error, None);
 }
 
 #[test]
@@ -138,20 +238,4 @@ fn an_order_knows_of_a_night_that_the_bank_had_approved_and_that_had_yet_to_open
         assert_eq!(leader.client().status().unwrap().scheduled.unwrap().error, None);
         approved(leader) == Some(limit(1000))
     });
-}
-
-/// A known issue: no night has run on the lost order's catalogue, so nothing shows that there was one.
-#[test]
-#[should_panic(expected = "the backup's catalogue is proposed")]
-fn an_order_waits_after_a_restore_even_if_its_successor_never_ran() {
-    let mut consortium = Consortium::found(4);
-    consortium.night(&clearing("night-2020-01-01", &limit(1000)), "");
-    let leader = &mut consortium.banks[0];
-    let cutoff = set_ahead(leader, &limit(1000));
-    let backup = leader.back_up();
-    leader.client().set_schedule(&order(cutoff, &limit(100), None)).unwrap();
-    leader.restore(&backup);
-    let is_held = || leader.client().status().unwrap().scheduled.unwrap().error.is_some();
-    eventually("the order acts", || is_held() || approved(leader).is_some());
-    assert!(is_held(), "the backup's catalogue is proposed");
 }

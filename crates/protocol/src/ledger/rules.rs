@@ -54,6 +54,7 @@ impl Ledger {
             Vote::Membership(vote) => self.apply_membership(author, vote),
             Vote::Inherit(vote) => self.heritage.apply(roster, author, vote),
             Vote::Trail(name, trail) => self.post_trail(author, name, trail),
+            Vote::Orders(edition) => self.take_edition(author, edition),
             Vote::In(id, motion) => {
                 let session = self.sessions.get_mut(&id).ok_or(Rejected::NoSession)?;
                 let mut env = Env { committee, limits, record: &mut self.record };

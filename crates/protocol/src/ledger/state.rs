@@ -2,13 +2,15 @@
 
 use super::{Record, Session};
 use crate::{
-    Ending, NameTag, SessionId, Terms, Usage, UsedNames, inheritance::Heritage, membership,
-    session::Words,
+    Ending, NameTag, SessionId, Terms, Usage, UsedNames,
+    inheritance::Heritage,
+    membership,
+    session::{Edition, Words},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Committee, Digest, PartySet, codec};
+use tidewater_base::{Committee, Digest, Party, PartySet, codec};
 
 /// The version of the snapshot format.
 const FORMAT: u32 = 2;
@@ -20,6 +22,8 @@ pub struct Ledger {
     pub approvals: Vec<(Terms, PartySet)>,
     /// By bank: its last approval or withdrawal of each name.
     pub words: Vec<Words>,
+    /// The standing orders of each bank that has changed them under this roster.
+    pub editions: BTreeMap<Party, Edition>,
     /// The name of every session that has opened.
     pub names: BTreeSet<String>,
     /// Those that ended before their seals.
@@ -46,6 +50,7 @@ impl Ledger {
         Self {
             approvals: Vec::new(),
             words: vec![Words::default(); committee.n],
+            editions: BTreeMap::new(),
             names: BTreeSet::new(),
             ended: BTreeMap::new(),
             recalls: BTreeMap::new(),

@@ -9,7 +9,8 @@
 //! **Departures.** The next machine is made ready before this one stops. The ledger does not check
 //! that: a member votes only once its node has seen the successor's charter, and one that stays only
 //! while it is linked to a quorum of the successor. A quorum of votes includes an honest one that
-//! stays. The transfer holds only the digest of the last verdict, the used names and the trails.
+//! stays. The transfer holds only the digest of the last verdict, the used names, the trails and the
+//! tags of the banks' standing orders.
 
 mod postponement;
 mod rules;

@@ -170,7 +170,9 @@ impl Membership {
     }
 
     fn certify(&mut self, cx: &mut Cx, results: &Results) {
-        let Some(transfer) = Self::transfer(cx.ledger, results) else { return };
+        let Some(transfer) = Self::transfer(&cx.identity.roster, cx.ledger, results) else {
+            return;
+        };
         let succession = self.signatures.collect(cx, Request::Transfer.into(), transfer);
         if let Some(succession) = succession {
             self.enter(cx.disk, MembershipPhase::Certified(succession));
@@ -178,7 +180,11 @@ impl Membership {
     }
 
     /// What this party signs, once nothing is left to deliver under its roster.
-    pub fn transfer(ledger: &Ledger, results: &Results) -> Option<Bequest> {
+    pub fn transfer(
+        roster: &tidewater_base::Roster,
+        ledger: &Ledger,
+        results: &Results,
+    ) -> Option<Bequest> {
         let successor = ledger.successor.filter(|_| results.count() == ledger.record.sealed)?;
         let names = Some(ledger.used_names().into());
         Some(Bequest {
@@ -186,6 +192,7 @@ impl Membership {
             last: results.last_digest(),
             names,
             trails: ledger.bequeathed_trails(),
+            orders: ledger.orders_by_bank(roster).into(),
         })
     }
 

@@ -397,6 +397,15 @@ impl Conduct for Engine {
             Input::SeekReceipt { proposal, seat } => self.tasks.receipts.seek(proposal, seat),
             Input::Inquire(inquiry) => self.tasks.receipts.inquire(inquiry),
             Input::Confirm(question) => self.tasks.receipts.confirm(question),
+            Input::Orders(roster, edition) => {
+                let EngineState { active, identity, ledger, .. } = &self.shared;
+                let is_due = *active && roster == identity.roster.id();
+                if is_due && ledger.admit_edition(identity.me, &edition).is_ok() {
+                    self.shared
+                        .cx(clock, disk, &Links::default())
+                        .vote(crate::Vote::Orders(edition));
+                }
+            }
             Input::Seek(proposal) => self.tasks.proposals.seek(proposal),
             Input::LinkDown(peer) => {
                 self.lose_link(clock, peer);

@@ -44,6 +44,7 @@ impl Engine {
                 .map(|verdict| verdict.session.clone())
                 .collect(),
             approvals: self.approvals(),
+            edition: ledger.editions.get(&self.shared.identity.me).cloned(),
             ended: tasks.desk.endings.known.clone(),
             earlier_names: tasks.desk.endings.earlier.clone(),
             awaited: tasks.results.awaited(),

@@ -122,7 +122,8 @@ impl Tasks {
                 self.receipts.serve(view, &self.results, &self.carriers, *request)
             }
             Request::Membership(membership::Request::Transfer) => {
-                let transfer = Membership::transfer(view.ledger, &self.results);
+                let transfer =
+                    Membership::transfer(&view.identity.roster, view.ledger, &self.results);
                 transfer.map(|transfer| view.sign(transfer.digest())).into()
             }
             Request::Inheritance => match &self.heir {
