@@ -342,6 +342,8 @@ pub(crate) struct Transfer {
     pub last: String,
     #[serde(default)]
     pub names: Option<std::collections::BTreeMap<String, String>>,
+    #[serde(default)]
+    pub trails: std::collections::BTreeMap<String, Vec<u8>>,
 }
 
 pub(crate) fn history_path(records: &Path, bank: usize) -> PathBuf {
