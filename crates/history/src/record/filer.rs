@@ -41,7 +41,7 @@ enum Outcome {
 }
 
 pub(super) fn work<'a>(run: &'a Run<'a>, patron: &'a Bank<'a>, index: usize) -> Result<()> {
-    let mut filer = Filer { run, patron, index, attempts: 0 };
+    let mut filer = Filer { run, patron, index, attempts: 0, must_name: Vec::new() };
     while !run.has_ended() {
         let nights = patron.journal().open_nights();
         for night in nights {
@@ -63,6 +63,8 @@ struct Filer<'a> {
     patron: &'a Bank<'a>,
     index: usize,
     attempts: usize,
+    /// The nights whose corrections were refused without a name.
+    must_name: Vec<usize>,
 }
 
 impl Filer<'_> {
@@ -79,7 +81,7 @@ impl Filer<'_> {
         (is_open && !is_early && may_file && book <= self.index % 2).then_some(book)
     }
 
-    /// Whether the night is late, and no other could be taken for the one that its first book is for.
+    /// Whether the night is late, and no other could be taken for the one that its book is for.
     fn needs_no_name(&self, night: usize) -> bool {
         let plan = self.run.plan;
         let journal = self.patron.journal();
@@ -104,7 +106,8 @@ impl Filer<'_> {
         // Each attempt begins at another carrier, so the same packet comes by several.
         let carriers = banks.iter().cycle().skip(self.attempts).take(CARRIERS.min(banks.len()));
         let mut command = self.command(night, book, carriers.map(|bank| bank.index))?;
-        if book > 0 || !self.needs_no_name(night) {
+        let is_unnamed = self.needs_no_name(night) && !self.must_name.contains(&night);
+        if !is_unnamed {
             command.args(["--session", &night_name(night)]);
         }
         if !self.patron.journal().nights[night].filers_sent.contains(&(filer, book)) {
@@ -112,6 +115,11 @@ impl Filer<'_> {
         }
         self.patron.note(match self.submit(command)? {
             Outcome::Receipt(receipt) => Event::FilerReceipted { night, filer, book, receipt },
+            // The correction could be that of another recent night.
+            Outcome::Refusal { closed: false, .. } if is_unnamed && book > 0 => {
+                self.must_name.push(night);
+                return Ok(());
+            }
             Outcome::Refusal { closed, message } => {
                 Event::FilerRefused { night, filer, closed, message }
             }
