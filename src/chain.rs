@@ -3,7 +3,7 @@
 //! Each verdict names the one before it, and each change of roster names the old roster's last.
 
 use crate::{context::Context, failure::Kind, result_folder::EVIDENCE};
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use serde_json::json;
 use std::{
     collections::BTreeMap,
@@ -34,7 +34,8 @@ impl ChainLink {
 pub fn results_under(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let mut results = Vec::new();
     for path in paths {
-        if !path.is_dir() || path.join(EVIDENCE).exists() {
+        let unreadable = || format!("cannot read {}", path.display());
+        if !path.is_dir() || path.join(EVIDENCE).try_exists().with_context(unreadable)? {
             results.push(path.clone());
             continue;
         }

@@ -4,7 +4,7 @@ use crate::{
     context::{Context, names},
     failure::Kind,
 };
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use clap::Args;
 use std::path::{Path, PathBuf};
 use tidewater_base::{MAX_PARTIES, MIN_PARTIES};
@@ -196,7 +196,9 @@ impl Members {
     /// Their names.
     pub fn names(&self, context: &Context) -> Result<Vec<String>> {
         let folder = context.folder();
-        if self.banks.is_none() && folder.roster_path().exists() {
+        let path = folder.roster_path();
+        let unreadable = || format!("cannot read {}", path.display());
+        if self.banks.is_none() && path.try_exists().with_context(unreadable)? {
             return Ok(names(&folder.roster()?));
         }
         Ok(tidewater_tables::bank_names(self.banks.map_or(MIN_PARTIES, usize::from)))

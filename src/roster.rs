@@ -5,7 +5,7 @@ use crate::{
     failure::Kind,
     founding,
 };
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use std::{
@@ -176,7 +176,8 @@ fn save(
     if let Some(old) = predecessor {
         check_stayers(old, &roster).map_err(|cause| Kind::Invalid.because(cause))?;
     }
-    if out.exists() && !read_roster(out).is_ok_and(|there| there.id() == roster.id()) {
+    let is_taken = out.try_exists().with_context(|| format!("cannot read {}", out.display()))?;
+    if is_taken && !read_roster(out).is_ok_and(|there| there.id() == roster.id()) {
         // It could be the roster in service, or the only copy of an old one.
         return Err(Kind::Invalid.because(format!("{} exists; name a new file", out.display())));
     }

@@ -52,3 +52,16 @@ def test_check_reads_a_catalogue_beside_a_list_of_groups(consortium: Consortium)
     assert "hide this sheet" in check(consortium, book, *job).stderr
     done = check(consortium, book, *job, "--catalogue-sheet", "s0")
     assert done.returncode == 0, done
+
+
+def test_a_file_that_cannot_be_looked_at_is_not_taken_for_absent(consortium: Consortium) -> None:
+    alder = consortium.adopt("alder")
+    alder.folder.mkdir()
+    for name in ["roster.json", "evidence.json"]:
+        (alder.folder / name).symlink_to(name)
+    assert "cannot read" in check(consortium, "cell,amount\n").stderr
+    roster = consortium.root / "roster.json"
+    cards = [consortium.add(name).card for name in ["birch", "cedar", "dogwood", "elm"]]
+    alder.ok("roster", "new", "--name", "test", "--out", roster, *cards)
+    chain = alder.run("verify", "--roster", roster, "--chain", alder.folder)
+    assert f"cannot read {alder.folder}:" in chain.stderr
