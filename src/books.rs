@@ -5,11 +5,12 @@ use crate::{
     failure::Kind,
     job::{BookFormat, Format, JobArgs, Members, READING},
 };
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use clap::Args;
 use serde_json::json;
 use std::{
     fs,
+    io::ErrorKind,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -130,11 +131,13 @@ impl Submit {
         // This command's own retries must not undo a correction either.
         let key = self.key.unwrap_or_else(|| format!("{MADE_UP_KEY}{}", Digest(fresh_entropy())));
         let key = Some(&*key);
-        let submitted = match &self.book.open()?[..] {
-            [file] => context.ask(|node| node.submit_csv(name, file, key))?,
+        let files = self.book.open()?;
+        let limit = self.patience.for_sending(files.iter().map(|file| file.bytes.len()).sum());
+        let submitted = match &files[..] {
+            [file] => context.ask(|node| node.clone().within(limit).submit_csv(name, file, key))?,
             files => {
                 let book = as_book(files);
-                context.ask(|node| node.submit(name, &book, key))?
+                context.ask(|node| node.clone().within(limit).submit(name, &book, key))?
             }
         };
         self.book.save_rejects(&submitted.book)?;
@@ -149,7 +152,7 @@ impl Submit {
         let mut text = conclude(name, &submission)?;
         let Submission { version, state, later, receipt, .. } = submission;
         if let Some((path, receipt)) = self.receipt.zip(receipt.as_ref()) {
-            if later.is_some() && holds_later_receipt(&path, receipt) {
+            if later.is_some() && holds_later_receipt(&path, receipt)? {
                 text += &format!(" {} keeps the later receipt.", path.display());
             } else {
                 write_json(&path, receipt)?;
@@ -167,12 +170,19 @@ impl Submit {
 }
 
 /// Whether a file has the receipt of a correction of this one's book.
-fn holds_later_receipt(path: &Path, receipt: &Receipt) -> bool {
-    let bytes = path.is_file().then(|| fs::read(path).ok()).flatten().unwrap_or_default();
-    serde_json::from_slice(&bytes).is_ok_and(|Receipt { statement: saved, .. }| {
-        let own = &receipt.statement;
-        (saved.proposal, saved.bank) == (own.proposal, own.bank) && saved.version > own.version
-    })
+fn holds_later_receipt(path: &Path, receipt: &Receipt) -> Result<bool> {
+    // A pipe is not read.
+    let bytes =
+        match fs::metadata(path).and_then(|it| it.is_file().then(|| fs::read(path)).transpose()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+    Ok(serde_json::from_slice(&bytes.unwrap_or_default()).is_ok_and(
+        |Receipt { statement: saved, .. }| {
+            let own = &receipt.statement;
+            (saved.proposal, saved.bank) == (own.proposal, own.bank) && saved.version > own.version
+        },
+    ))
 }
 
 /// Says where a submission stands.

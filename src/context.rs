@@ -21,7 +21,7 @@ use tidewater_tables::{Readers, Source, save};
 const CATCH_UP: Duration = Duration::from_secs(30);
 /// The longest single poll, and so how stale a progress line can be.
 const POLL: Duration = Duration::from_secs(1);
-/// How long after a timeout the answer to a poll is still awaited.
+/// How long after a timeout an answer is still awaited.
 const LAST_ANSWER: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -59,6 +59,12 @@ impl Patience {
     /// How long to wait.
     pub fn duration(&self) -> Duration {
         self.timeout.map_or(Duration::MAX, |s| Duration::from_secs(s.into()))
+    }
+
+    /// How long a request with so many bytes may take. It has a second more for each MiB, so that a
+    /// short timeout does not keep a large book from being filed.
+    pub fn for_sending(&self, bytes: usize) -> Duration {
+        self.duration().saturating_add(LAST_ANSWER + Duration::from_secs(bytes as u64 >> 20))
     }
 }
 
@@ -108,16 +114,7 @@ impl Context {
         goal: &str,
         mut poll: impl FnMut(&Client, Duration) -> Result<Option<T>>,
     ) -> Result<T> {
-        self.repeat(patience, goal, |node, left| {
-            let limit = left.saturating_add(LAST_ANSWER);
-            let began = Instant::now();
-            let answer = poll(&node.within(limit), left.min(POLL));
-            if answer.is_err() && began.elapsed() >= limit {
-                let message = format!("still waiting for {goal}, and the node does not answer");
-                return Err(Kind::Timeout.because(message));
-            }
-            answer
-        })
+        self.repeat(patience, goal, |node, left| poll(&node, left.min(POLL)))
     }
 
     /// `attempt` is given the time that is left.
@@ -132,8 +129,13 @@ impl Context {
         let mut warned = false;
         loop {
             let left = timeout.saturating_sub(start.elapsed());
-            match self.client().and_then(|client| attempt(client, left)) {
+            let (limit, began) = (left.saturating_add(LAST_ANSWER), Instant::now());
+            match self.client().and_then(|client| attempt(client.within(limit), left)) {
                 Ok(Some(value)) => return Ok(value),
+                Err(_) if began.elapsed() >= limit => {
+                    let message = format!("still waiting for {goal}, and the node does not answer");
+                    return Err(Kind::Timeout.because(message));
+                }
                 Ok(None) if left.is_zero() => {
                     let message = format!("still waiting for {goal}; `tidewater status` says why");
                     return Err(Kind::Timeout.because(message));

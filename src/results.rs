@@ -107,11 +107,12 @@ fn save(reader: &ResultReader, name: &str, folder: &Path) -> Result<Overview> {
     let mut parts = Vec::new();
     let mut add =
         |name: &str, bytes, readers| parts.push(Part { name: name.into(), bytes, readers });
+    // Once there is a certificate, an overview that is not found is gone, and not still to come.
+    let certificate = pretty(&reader.ask(|node| node.certificate(name))?)?;
     let overview = match reader.ask(|node| node.overview(name)) {
         Err(error) if !is_gone(&error) => return Err(error),
         overview => overview,
     };
-    let certificate = pretty(&reader.ask(|node| node.certificate(name))?)?;
     // First, so that a folder that is made for private tables is private too.
     let mut padded = None;
     if overview.as_ref().is_ok_and(|overview| !overview.private_tables.is_empty()) {

@@ -6,6 +6,6 @@
 
 **Cause.** The fix for [operator-9](operator-9-private-table-silently-empty.md) refuses private tables, and the command fetches everything first.
 
-**Fix.** It saves the rest, and then exits 4. Python's `save_result` still saves nothing in this case.
+**Fix.** It saves the rest, and then exits 4. A later tester found that Python's `save_result` still saved nothing, and it now does the same.
 
-**Test.** None in the repository. The tester's script now holds.
+**Test.** `test_both_clients_save_the_public_tables_without_the_key_of_their_day`.

@@ -5,11 +5,13 @@ import signal
 import subprocess
 import time
 
+import pytest
 from consortium import Consortium, soon, utc
 from expected import expect, known_issue
 
+from tidewater import Client, UnavailableError
 
-@known_issue("only polls are cut short")
+
 def test_submit_keeps_its_timeout_when_the_node_hangs(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     consortium.open("monday", nodes)
@@ -20,6 +22,11 @@ def test_submit_keeps_its_timeout_when_the_node_hangs(consortium: Consortium) ->
         ended = soon(lambda: job.poll() is not None, 40)
         job.kill()
     expect(ended, "a timeout of 3 s has not ended the command after 40 s")
+
+    began = time.monotonic()
+    with pytest.raises(UnavailableError):
+        Client.from_folder(alder.folder).submit("monday", consortium.book("1.00"), timeout=3)
+    assert time.monotonic() - began < 40
 
 
 @known_issue("a peer tells only a node that it turns away", race=True)

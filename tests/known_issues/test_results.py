@@ -16,8 +16,7 @@ private output own.rest[bank]: integer = sum(x, bank) - x
 """
 
 
-@known_issue("`save_result` gives up when the private table is refused")
-def test_python_saves_the_public_tables_without_the_key_of_their_day(
+def test_both_clients_save_the_public_tables_without_the_key_of_their_day(
     consortium: Consortium,
 ) -> None:
     alder, *_ = nodes = consortium.found()
@@ -31,10 +30,14 @@ def test_python_saves_the_public_tables_without_the_key_of_their_day(
 
     with pytest.raises(RefusedError):
         Client.from_folder(alder.folder).save_result("monday", consortium.root / "monday")
-    expect((consortium.root / "monday" / "all.csv").exists(), "nothing is saved")
+    saved = alder.answer("result", "monday", "--out", consortium.root / "again")
+    assert saved.returncode == 4, saved
+    assert "but the private tables" in saved.stderr
+    for folder in ["monday", "again"]:
+        files = sorted(path.name for path in (consortium.root / folder).iterdir())
+        assert files == ["all.csv", "certificate.json", "contributors.csv", "evidence.json"]
 
 
-@known_issue("`result --out` asks for the certificate after the overview")
 def test_a_night_that_ends_during_the_command_is_not_saved_without_tables(
     consortium: Consortium,
 ) -> None:

@@ -15,7 +15,7 @@ from urllib.parse import quote, urlencode
 
 from ._errors import CatalogueWarning, InvalidError, RefusedError
 from ._files import BookReading, Data, load
-from ._http import Line, persist, safe_address
+from ._http import Line, safe_address
 from ._jobs import Job, describe_job
 from ._saving import Part, StrPath, replace_result, save
 from ._values import Report, Result, Submission, Totals, read_report, read_table, read_totals
@@ -217,7 +217,7 @@ class Client:
         path = f"{_session(session)}/submissions"
         # This call's own retries must not undo a correction either.
         headers = {"Idempotency-Key": f"made-up:{uuid.uuid4().hex}" if key is None else key}
-        saved = self._send_book(path, (book, *more), reading, rejects, headers)
+        saved = self._send_book(path, (book, *more), reading, rejects, headers, timeout)
         version = saved["version"]
 
         def is_settled(answer: Json) -> bool:
@@ -323,7 +323,8 @@ class Client:
         """Saves a delivered result's tables with their evidence, which `verify` takes.
 
         They replace the files of any other session's result in the folder. Of a session that was
-        abandoned or discarded it saves what there is, and then raises `RefusedError`.
+        abandoned or discarded, or whose private tables need a key that is gone, it saves what there
+        is, and then raises `RefusedError`.
         """
         try:
             result = self._line.ask("GET", _session(session)).get("delivered")
@@ -348,12 +349,20 @@ class Client:
             message = f"the certificate is saved, but there are no tables: {refusal}"
             raise RefusedError(code, message) from None
         private = summary["private_tables"]
-        # The first file makes the folder, which is private if that file is.
-        parts = [part("private.json", "private", private=True)] if private else []
+        tables, padded = summary["tables"], None
+        try:
+            # The first file makes the folder, which is private if that file is.
+            parts = [part("private.json", "private", private=True)] if private else []
+        except RefusedError as refusal:
+            if refusal.code != "conflict":
+                raise
+            parts, tables, padded = [], [it for it in tables if it not in private], refusal
         parts.append(part("evidence.json", "evidence"))
-        for table in summary["tables"]:
+        for table in tables:
             parts.append(part(f"{table}.csv", f"tables/{quote(table)}", private=table in private))
         replace_result(Path(folder), name, [*parts, certificate])
+        if padded:
+            raise RefusedError(padded.code, f"all is saved but the private tables: {padded}")
 
     def new_token(self, name: str, *rights: Literal["read", "file", "approve"]) -> str:
         """Makes a token, in place of any with that name."""
@@ -378,7 +387,7 @@ class Client:
         return str(result["name"])
 
     def _patiently(self, path: str, timeout: float | None) -> Json:
-        return persist(lambda _: dict(self._line.ask("GET", path)), timeout)
+        return self._line.insist(lambda line, _: dict(line.ask("GET", path)), timeout)
 
     def _send_book(
         self,
@@ -387,16 +396,18 @@ class Client:
         reading: BookReading,
         rejects: StrPath | None,
         headers: Mapping[str, str],
+        timeout: float | None = None,
     ) -> Json:
         files = [load(table, reading, rejects=rejects is not None) for table in tables]
         paths = [Path(t).resolve() for t in tables if isinstance(t, str | os.PathLike)]
         if rejects is not None and Path(rejects).resolve() in paths:
             raise InvalidError("rejects would overwrite a file of the book")
+        line = self._line.within(timeout, sum(len(file.content) for file in files))
         if len(files) > 1:
-            answer = self._line.ask("POST", path, {"files": [f.as_json() for f in files]}, headers)
+            answer = line.ask("POST", path, {"files": [f.as_json() for f in files]}, headers)
         else:
             query = urlencode(files[0].as_query())
-            answer = self._line.ask("POST", f"{path}?{query}", files[0].content, headers)
+            answer = line.ask("POST", f"{path}?{query}", files[0].content, headers)
         if rejects is not None:
             save(rejects, answer.get("book", answer)["rejects"].encode(), private=True)
         return dict(answer)

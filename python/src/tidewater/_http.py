@@ -21,7 +21,7 @@ from ._errors import InvalidError, RefusedError, TidewaterError, UnavailableErro
 
 _ANSWER_S = 120.0
 _POLL_S = 10.0
-# How long after a timeout the answer to a poll is still awaited.
+# How long after a timeout an answer is still awaited.
 _LAST_ANSWER_S = 10.0
 _RETRY_S = 0.2
 # How long one request bears with a node that is catching up, or with a proxy that has lost it.
@@ -103,19 +103,35 @@ class Line:
     def poll(self, path: str, done: Callable[[Any], bool], timeout: float | None) -> Any:
         """Repeats a long poll. `path` ends where a query parameter may start."""
 
-        def attempt(left: float) -> Any:
-            line = replace(self, answer_s=min(left + _LAST_ANSWER_S, _ANSWER_S))
+        def attempt(line: Line, left: float) -> Any:
+            answer = json.loads(
+                line._send("GET", f"{path}wait_s={min(left, _POLL_S):.3f}", None, {})
+            )
+            return answer if done(answer) else None
+
+        return self.insist(attempt, timeout)
+
+    def within(self, timeout: float | None, sent: int = 0) -> Line:
+        """The same line, which gives up on a silent node soon after the timeout.
+
+        It has a second more for each MiB that is `sent`, so that a large book is still filed.
+        """
+        limit = math.inf if timeout is None else timeout + _LAST_ANSWER_S + (sent >> 20)
+        return replace(self, answer_s=min(limit, _ANSWER_S))
+
+    def insist(self, attempt: Callable[[Line, float], T | None], timeout: float | None) -> T:
+        """Like `persist`, and it keeps the timeout if the node hangs."""
+
+        def timed(left: float) -> T | None:
             began = time.monotonic()
             try:
-                content = line._send("GET", f"{path}wait_s={min(left, _POLL_S):.3f}", None, {})
+                return attempt(self.within(left), left)
             except UnavailableError as error:
                 if time.monotonic() - began < left + _LAST_ANSWER_S:
                     raise
                 raise TimeoutError(f"the node has not answered within {timeout} s") from error
-            answer = json.loads(content)
-            return answer if done(answer) else None
 
-        return persist(attempt, timeout)
+        return persist(timed, timeout)
 
     def _send(self, method: str, path: str, body: Body, extra: Mapping[str, str]) -> bytes:
         headers = {"Authorization": f"Bearer {self.token}", **extra}
