@@ -8,6 +8,8 @@
 
 **Fix.** The order of figures is the proposal and, if an input goes by member, the members' names. Both the engine and the server keep it with a key.
 
-**Test.** `bare_figures_by_member_are_not_filed_again_for_other_members` and `a_book_is_filed_under_no_other_terms_and_its_job_can_file_again`.
+At first the server kept that in memory, so a restart between two tries forgot a key's order, and its time too. Both are now on disk before the body is read.
 
-**Costs and misses.** A key that never reached the engine is kept in memory only, so a restart between the two tries forgets its order. The figures that `approve --from` files do not record the members, which matters only to a retry of the key `interrupted`.
+**Test.** `bare_figures_by_member_are_not_filed_again_for_other_members`, `a_book_is_filed_under_no_other_terms_and_its_job_can_file_again` and `a_request_that_broke_off_keeps_its_time_and_its_order_across_a_restart`.
+
+**Costs and misses.** Two more commits of the archive for each book with a key. A first try that never reached the node, or whose disk is lost, leaves no order to compare with.

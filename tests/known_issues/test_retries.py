@@ -98,7 +98,6 @@ def test_a_node_that_cannot_read_its_keys_back_takes_only_new_books(consortium: 
     assert "3222.00" in nodes[1].ok("result", "night", "--table", "cells")
 
 
-@known_issue("under a later roster only the counted figures are taken for a repeat")
 def test_a_drafts_repeat_succeeds_after_a_change_of_roster(consortium: Consortium) -> None:
     alder, birch, *_ = nodes = consortium.found()
     consortium.open("night", nodes)

@@ -11,8 +11,21 @@ use crate::{
 };
 use std::sync::Arc;
 use tidewater_base::Digest;
-use tidewater_protocol::{Command, Origin, Refusal, Reply};
+use tidewater_program::Declarations;
+use tidewater_protocol::{Arrival, Command, Origin, Refusal, Reply};
 use tidewater_tables::is_clearing;
+
+/// The origin of figures that are read with these terms and members, but for how they came.
+pub(crate) fn origin_of(
+    roster: Digest,
+    proposal: Digest,
+    program: &Declarations,
+    banks: &[String],
+) -> Origin {
+    let members = program.has_input_by_member();
+    let members = members.then(|| Digest::of("tidewater 1 members' names", banks));
+    Origin { roster, proposal, members, arrival: Arrival::default(), is_bare: false }
+}
 
 /// Files a book, keeps a copy for the report, and returns its version and its id. The book that
 /// counts may be given again after the session has closed, under whichever roster.
@@ -32,13 +45,20 @@ pub(crate) async fn submit(
             // The engine files nothing that was read under another roster, but it knows the keys.
             let repeat =
                 Command::Submit { session: session.clone(), key, figures: figures.clone(), origin };
-            match service.command(repeat).await {
+            let repeated = match service.command(repeat).await {
                 Err(problem) if matches!(problem.code, Code::Conflict | Code::Unavailable) => {
                     return Err(problem);
                 }
-                Ok(_) | Err(_) => {}
-            }
+                Ok(Reply::Submitted(version)) => Some(version),
+                Ok(Reply::Done) | Err(_) => None,
+            };
             let books = OwnBooks::of(hub, &session).await?;
+            // Only its key names a corrected book. Any other must be the one that the result names.
+            let is_corrected =
+                |own: &&Submission| Some(own.version) == repeated && own.later.is_some();
+            if let Some(draft) = books.submissions.iter().find(is_corrected) {
+                return Ok((draft.version, draft.id.clone()));
+            }
             let closed = books.explain(Refusal::Closed(session).into());
             return blocking(move || books.counted_with(&figures).ok_or(closed)).await;
         }

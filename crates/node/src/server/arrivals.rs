@@ -1,11 +1,12 @@
 //! Notes when each book's request first came, and under which terms, before its body is read.
 //!
 //! Books take different times to arrive and to be read, and a request that fails is sent again. Of
-//! two books, the one that was first sent later must win all the same.
+//! two books, the one that was first sent later must win all the same, also if the node restarts.
 
 use crate::{
     api::{AGE_HEADER, Problem},
     hub::Hub,
+    own_books::origin_of,
 };
 use axum::{
     RequestExt,
@@ -15,25 +16,23 @@ use axum::{
     response::Response,
 };
 use std::{
-    collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::Arc,
     time::{Duration, Instant},
 };
-use tidewater_base::Digest;
-use tidewater_program::Plan;
+use tidewater_base::{Digest, Disk, Table};
 use tidewater_protocol::{Arrival, Origin, Refusal};
 
 const MAX_KEY: usize = 128;
 /// Past this many keys of requests that were never filed, the oldest is forgotten.
 const MAX_UNFILED: usize = 4096;
+/// By each key's digest with the session's name, until the engine has it.
+const UNFILED: Table<Digest, FirstTry> = Table::public("unfiled-keys", 1);
 
 /// What a node's requests with books share.
 pub(super) struct Arrivals {
     hub: Arc<Hub>,
     /// When the node started, by both clocks.
     started: (Duration, Instant),
-    /// By each key's digest with the session's name, until the engine has it.
-    unfiled: Mutex<BTreeMap<Digest, FirstTry>>,
 }
 
 /// When a key first came, and the [order](Origin::order) that figures had then.
@@ -55,43 +54,52 @@ pub(super) struct Arrived {
 impl Arrivals {
     pub fn new(hub: Arc<Hub>) -> Arc<Self> {
         let started = (tidewater_clock::unix(), Instant::now());
-        Arc::new(Self { hub, started, unfiled: Mutex::default() })
+        Arc::new(Self { hub, started })
     }
 
-    fn unfiled(&self) -> MutexGuard<'_, BTreeMap<Digest, FirstTry>> {
-        self.unfiled.lock().expect("the lock is not poisoned")
-    }
-
-    fn note(self: Arc<Self>, session: String, headers: &HeaderMap) -> Result<Arrived, Problem> {
+    async fn note(
+        self: Arc<Self>,
+        session: String,
+        headers: &HeaderMap,
+    ) -> Result<Arrived, Problem> {
         let key = idempotency_key(headers)?;
         let mut at = (self.started.0 + self.started.1.elapsed()).saturating_sub(age(headers)?);
         let view = self.hub.view();
         let present = view.service.as_ref().zip(view.plans.get(&session));
         let present = present.map(|(service, (proposal, plan))| {
-            origin_of(service.identity.roster.id(), *proposal, plan, &service.banks())
+            origin_of(
+                service.identity.roster.id(),
+                *proposal,
+                plan.declarations(),
+                &service.banks(),
+            )
         });
         let mut first_order = present.map(|origin| origin.order());
         if let Some(key) = &key {
-            let mut unfiled = self.unfiled();
-            let first = unfiled.entry(digest_of(&session, key)).or_insert((at, None));
-            *first = (at.min(first.0), first.1.or(first_order));
-            (at, first_order) = *first;
-            if unfiled.len() > MAX_UNFILED
-                && let Some((&oldest, _)) = unfiled.iter().min_by_key(|(_, (at, _))| *at)
-            {
-                unfiled.remove(&oldest);
-            }
+            let key = digest_of(&session, key);
+            let save = move |disk: &mut dyn Disk| first_try(disk, key, (at, first_order));
+            (at, first_order) =
+                self.hub.with_archive(move |hub| hub.archive.transact(save)).await?;
         }
         let terms = present.map(|origin| (origin.roster, origin.proposal));
         Ok(Arrived { arrivals: self, session, key, at, terms, first_order })
     }
 }
 
-/// The origin of figures that are read with these terms, but for how they came.
-pub(super) fn origin_of(roster: Digest, proposal: Digest, plan: &Plan, banks: &[String]) -> Origin {
-    let members = plan.declarations().has_input_by_member();
-    let members = members.then(|| Digest::of("tidewater 1 members' names", banks));
-    Origin { roster, proposal, members, arrival: Arrival::default(), is_bare: false }
+/// Saves a try with a key, and returns the first.
+fn first_try(disk: &mut dyn Disk, key: Digest, (at, order): FirstTry) -> FirstTry {
+    let known = UNFILED.get(disk, &key);
+    let first = known.map_or((at, order), |known| (at.min(known.0), known.1.or(order)));
+    if known != Some(first) {
+        UNFILED.put(disk, &key, &first);
+    }
+    let keys = UNFILED.keys(disk);
+    if keys.len() > MAX_UNFILED
+        && let Some(oldest) = keys.iter().min_by_key(|key| UNFILED.get(disk, key))
+    {
+        UNFILED.remove(disk, oldest);
+    }
+    first
 }
 
 impl Arrived {
@@ -110,10 +118,11 @@ impl Arrived {
     }
 
     /// Forgets when its key came: the engine has the key, or what came with it was no book.
-    pub fn forget(&self) {
-        if let Some(key) = &self.key {
-            self.arrivals.unfiled().remove(&digest_of(&self.session, key));
-        }
+    pub async fn forget(&self) -> Result<(), Problem> {
+        let Some(key) = &self.key else { return Ok(()) };
+        let key = digest_of(&self.session, key);
+        let remove = move |disk: &mut dyn Disk| UNFILED.remove(disk, &key);
+        self.arrivals.hub.with_archive(move |hub| hub.archive.transact(remove)).await
     }
 }
 
@@ -130,7 +139,7 @@ pub(super) async fn note(
     let route = request.extensions().get().map_or("", MatchedPath::as_str);
     if request.method() == Method::POST && route == "/v1/sessions/{name}/submissions" {
         let Path(session) = request.extract_parts().await.map_err(Problem::invalid)?;
-        let arrived = arrivals.note(session, request.headers())?;
+        let arrived = arrivals.note(session, request.headers()).await?;
         request.extensions_mut().insert(arrived);
     }
     Ok(next.run(request).await)
@@ -149,3 +158,6 @@ fn age(headers: &HeaderMap) -> Result<Duration, Problem> {
     let age = age.to_str().ok().and_then(|ms| ms.parse().ok()).map(Duration::from_millis);
     age.ok_or_else(|| Problem::invalid(format_args!("{AGE_HEADER} is a whole number")))
 }
+
+#[cfg(test)]
+tidewater_golden::pin!(table(UNFILED));

@@ -113,24 +113,21 @@ pub(super) async fn submit(
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Submitted>), Problem> {
     let terms = reading_terms(&hub, &session).await?;
-    let origin = arrived.date(super::arrivals::origin_of(
-        terms.roster,
-        terms.proposal,
-        &terms.plan,
-        &terms.banks,
-    ))?;
+    let ReadingTerms { roster, proposal, plan, banks } = &terms;
+    let origin =
+        arrived.date(own_books::origin_of(*roster, *proposal, plan.declarations(), banks))?;
     let read = read(&hub, &session, terms, options, &headers, body).await;
     if read.as_ref().is_err_and(|problem| problem.code == Code::Invalid) {
-        arrived.forget();
+        arrived.forget().await?;
     }
     let Read { book, sketch, is_bare } = read?;
     let origin = Origin { is_bare, ..origin };
     arrived.check_order(&origin)?;
     let found = BookCheck::of(&book);
     let key = arrived.key.clone();
+    let (version, id) = own_books::submit(&hub, session.clone(), key, book.figures, origin).await?;
     crate::upgrade::interrupted::outdate(&hub, &session).await?;
-    let (version, id) = own_books::submit(&hub, session, key, book.figures, origin).await?;
-    arrived.forget();
+    arrived.forget().await?;
     usual::note(&hub, sketch, origin.roster, version).await?;
     Ok((detail(format_args!("version {version}")), Json(Submitted { version, id, book: found })))
 }

@@ -20,7 +20,7 @@ use axum::{
 use bytes::Bytes;
 use serde::Deserialize;
 use std::sync::Arc;
-use tidewater_protocol::{Command, Cutoff, Origin, Proposal, Refusal};
+use tidewater_protocol::{Command, Cutoff, Proposal, Refusal};
 use utoipa::IntoParams;
 
 /// A later cut-off is almost surely in milliseconds by mistake.
@@ -51,21 +51,14 @@ pub(super) async fn approve(
     Query(caution): Query<Caution>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Preview>), Problem> {
-    let roster = hub.view().service()?.identity.roster.id();
+    let service = hub.view().service()?.clone();
     let Previewed { proposal, preview, rerun_of } = propose(&hub, body).await?;
     if caution.unless_warned == Some(true) && !preview.warnings.is_empty() {
         return Ok((detail("nothing, as there were warnings"), Json(preview)));
     }
     proposals::approve(&hub, proposal).await?;
     if let Some(old) = rerun_of {
-        let origin = Origin {
-            roster,
-            proposal: preview.proposal,
-            arrival: Default::default(),
-            members: None,
-            is_bare: false,
-        };
-        interrupted::refile(&hub, old, preview.name.clone(), origin).await?;
+        interrupted::refile(&hub, &service, old, preview.name.clone(), preview.proposal).await?;
     }
     Ok((detail(format_args!("{} on the terms {}", preview.name, preview.proposal)), Json(preview)))
 }

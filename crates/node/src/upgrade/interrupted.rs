@@ -9,17 +9,28 @@ use crate::{
     fates::{FATES, Fate, Fates, fates},
     hub::{Hub, View},
     own_books, proposals,
+    service::Service,
     stored_jobs::{only_members, revived},
 };
 use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Disk, DiskError, Table};
-use tidewater_program::declarations;
-use tidewater_protocol::{Origin, Proposal, inheritance::Unfinished, name_digest};
+use tidewater_program::{Declarations, declarations};
+use tidewater_protocol::{
+    Arrival, Origin, Proposal, has_book_after, inheritance::Unfinished, name_digest,
+};
 
 /// By the digest of the session's name, until its fate is settled.
 const PROPOSALS: Table<Digest, Proposal> = Table::public("interrupted-proposal", 1);
 const FIGURES: Table<Digest, Vec<i128>> = Table::secret("interrupted-figures", 1);
 const RETRY: Duration = Duration::from_millis(250);
+/// Saved figures are older than any book that this release was given, so the engine files them over none.
+const BEFORE_THE_UPGRADE: Arrival = Arrival { started: Duration::MAX, at: Duration::ZERO };
+
+/// Saved figures, and what their program declares.
+struct SavedBook {
+    figures: Vec<i128>,
+    program: Declarations,
+}
 
 /// What approving a rerun of `old` means.
 pub(crate) fn warning(hub: &Hub, old: &str) -> Result<String, Problem> {
@@ -38,12 +49,12 @@ pub(crate) fn warning(hub: &Hub, old: &str) -> Result<String, Problem> {
 }
 
 /// The saved figures, unless they go by the positions of members that may have changed since.
-fn figures(disk: &mut dyn Disk, name: &str) -> Option<Vec<i128>> {
+fn figures(disk: &mut dyn Disk, name: &str) -> Option<SavedBook> {
     let name = name_digest(name);
-    let is_by_member =
-        declarations(&PROPOSALS.get(disk, &name)?.job.source).ok()?.has_input_by_member();
-    let has_moved = is_by_member && only_members(&TERMS.get(disk, &())?).is_none();
-    FIGURES.get(disk, &name).filter(|_| !has_moved)
+    let program = declarations(&PROPOSALS.get(disk, &name)?.job.source).ok()?;
+    let has_moved = program.has_input_by_member() && only_members(&TERMS.get(disk, &())?).is_none();
+    let figures = FIGURES.get(disk, &name).filter(|_| !has_moved)?;
+    Some(SavedBook { figures, program })
 }
 
 pub(super) fn keep(disk: &mut dyn Disk, Unfinished { proposal, figures }: Unfinished) {
@@ -80,44 +91,53 @@ pub(crate) fn terms(hub: &Hub, old: &str, new: &str) -> Result<Proposal, Problem
     Ok(Proposal { job, ..proposal })
 }
 
-/// Files the saved figures of `old` to its rerun, which this bank has just approved.
+/// Files the saved figures of `old` to its rerun, which this bank has just approved under the roster
+/// of `service`.
 pub(crate) async fn refile(
     hub: &Arc<Hub>,
+    service: &Service,
     old: String,
     new: String,
-    origin: Origin,
+    proposal: Digest,
 ) -> Result<(), Problem> {
-    let is_new = hub.view().fates.get(&old) != Some(&Fate::Rerun(new.clone()));
-    let has_own_book = is_new && has_book(hub, &new).await?;
+    // The node may have died between taking a book for the last rerun and erasing these figures.
+    let last = match hub.view().fates.get(&old) {
+        Some(Fate::Rerun(last)) => last.clone(),
+        _ => new.clone(),
+    };
+    let has_own_book = has_book(service, last).await? || has_book(service, new.clone()).await?;
     let session = new.clone();
-    let figures = hub.with_archive(move |hub| {
+    let book = hub.with_archive(move |hub| {
         if has_own_book {
             hub.archive.transact(|disk| FIGURES.remove(disk, &name_digest(&old)))?;
         }
         decide(hub, &old, Fate::Rerun(new))?;
         hub.archive.transact(|disk| figures(disk, &old))
     });
-    file(hub, session, figures.await?, origin).await
+    file(hub, service, session, proposal, book.await?).await
 }
 
 async fn file(
     hub: &Arc<Hub>,
+    service: &Service,
     session: String,
-    figures: Option<Vec<i128>>,
-    origin: Origin,
+    proposal: Digest,
+    book: Option<SavedBook>,
 ) -> Result<(), Problem> {
-    let Some(figures) = figures else { return Ok(()) };
-    // With a key, so that approving again cannot undo a correction.
+    let Some(SavedBook { figures, program }) = book else { return Ok(()) };
+    let roster = service.identity.roster.id();
+    let origin = own_books::origin_of(roster, proposal, &program, &service.banks());
+    let origin = Origin { arrival: BEFORE_THE_UPGRADE, ..origin };
+    // With a key, so that approving again makes no new version.
     own_books::submit(hub, session, Some("interrupted".into()), figures, origin).await.map(drop)
 }
 
-/// Whether the bank has given this release a book for a session.
-async fn has_book(hub: &Hub, name: &str) -> Result<bool, Problem> {
-    let (view, name) = (hub.view(), name.to_owned());
-    view.service()?.query(move |engine, disk| !engine.submissions(disk, &name).is_empty()).await
+/// Whether the bank has given this release a book of its own for a session, on whichever disk.
+async fn has_book(service: &Service, name: String) -> Result<bool, Problem> {
+    service.query(move |_, disk| has_book_after(disk, &name, BEFORE_THE_UPGRADE)).await
 }
 
-/// The bank gives a session a book of its own, so any saved figures for it are no longer its last.
+/// The bank has given a session a book of its own, so any saved figures for it are no longer its last.
 pub(crate) async fn outdate(hub: &Arc<Hub>, session: &str) -> Result<(), Problem> {
     let view = hub.view();
     let is_for_it = |(name, fate): &(&String, &Fate)| match fate {
@@ -139,21 +159,13 @@ async fn resume(hub: &Arc<Hub>, name: &str) -> Result<(), Problem> {
         move |disk: &mut dyn Disk| (PROPOSALS.get(disk, &name_digest(&old)), figures(disk, &old));
     let (proposal, figures) = hub.with_archive(|hub| hub.archive.transact(read)).await?;
     let Some((proposal, session)) = proposal.zip(view.session(name)) else { return Ok(()) };
-    let roster = &view.service()?.identity.roster;
+    let service = view.service()?;
     // Under a later roster, a quorum of newcomers may have opened a name that had run before.
-    if session.proposal != proposal.digest() || !roster.is_upgrade() {
+    if session.proposal != proposal.digest() || !service.identity.roster.is_upgrade() {
         return Ok(());
     }
-    let roster = roster.id();
-    let origin = Origin {
-        roster,
-        proposal: session.proposal,
-        arrival: Default::default(),
-        members: None,
-        is_bare: false,
-    };
     proposals::approve(hub, proposal).await?;
-    file(hub, name.to_owned(), figures, origin).await
+    file(hub, service, name.to_owned(), session.proposal, figures).await
 }
 
 /// Erases an interrupted session's figures at the bank's wish. Says whether there is such a session.

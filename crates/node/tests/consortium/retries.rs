@@ -146,6 +146,23 @@ fn a_book_is_filed_under_no_other_terms_and_its_job_can_file_again() {
 }
 
 #[test]
+fn a_request_that_broke_off_keeps_its_time_and_its_order_across_a_restart() {
+    let mut consortium = Consortium::found(4);
+    let bank = &mut consortium.banks[0];
+    bank.client().approve(&clearing("night", REORDERED)).unwrap();
+    drop(Held::book(bank, "bare", "application/json", r#"{"figures": [0, 0, 800]}"#));
+    drop(Held::book(bank, "draft", "text/csv", "cell,amount\nacme-fx,1\n"));
+    bank.stop();
+    bank.start();
+    bank.ready();
+    bank.client().approve(&clearing("night", CATALOGUE)).unwrap();
+    let retry = bank.client().submit("night", &Book::Figures(vec![0, 0, 800]), Some("bare"));
+    assert_refused(retry, "the order of other terms");
+    submit(bank, "final", 200).unwrap();
+    assert_refused(submit(bank, "draft", 1), "a later submission");
+}
+
+#[test]
 fn keys_and_versions_outlast_changes_of_roster_and_of_the_banks_own_key() {
     let mut consortium = Consortium::found(4);
     let night = clearing("night", CATALOGUE);

@@ -10,8 +10,8 @@ use super::{
     results::{Results, Signatures, pad_seed},
 };
 use crate::{
-    Acceptance, Label, MAX_SUBMISSIONS, Origin, Posting, Purpose, Receipt, Refusal, Submission,
-    Vote,
+    Acceptance, Arrival, Label, MAX_SUBMISSIONS, Origin, Posting, Purpose, Receipt, Refusal,
+    Submission, Vote,
     avss::{EarlierTrails, LastWord, Trail},
     ledger::{Dealing, Session},
     runtime::context::Cx,
@@ -29,6 +29,11 @@ const FIGURES: Table<Digest, Figures> = Table::secret("figures", 1);
 /// What tables file a session under.
 pub fn name_digest(session: &str) -> Digest {
     Digest::of("tidewater 1 session name", session)
+}
+
+/// Whether the bank's last book for a session came after a request that arrived then.
+pub fn has_book_after(disk: &mut dyn Disk, session: &str, arrival: Arrival) -> bool {
+    Filings::load(disk, session).saved.trail.has_overtaken(arrival)
 }
 
 /// A book as a client gave it.

@@ -1,0 +1,64 @@
+"""Running a night again that the upgrade from version 0.2.0 interrupted."""
+
+import pytest
+from consortium import Consortium, Node, start
+from expected import expect, known_issue
+
+pytestmark = pytest.mark.usefixtures("old_release")
+
+
+def interrupt(consortium: Consortium) -> list[Node]:
+    """A night in which the first bank has a receipt for 111.00, and the others for 1000.00."""
+    nodes = consortium.found()
+    consortium.open("night", nodes, [*consortium.clearing, "--disclose", "cells"])
+    consortium.file("night", nodes[:1], consortium.book("111.00"))
+    consortium.file("night", nodes[1:], consortium.book("1000.00"))
+    return nodes
+
+
+def rerun(name: str, nodes: list[Node]) -> None:
+    for node in nodes:
+        node.ok("approve", name, "--from", "night", "--yes")
+
+
+def test_a_refused_book_leaves_the_saved_figures(consortium: Consortium) -> None:
+    alder, *_ = interrupt(consortium)
+    consortium.upgrade()
+    rerun("again", [alder])
+    book = consortium.book("222.00")
+    refused = alder.answer("submit", "again", book, "--key", "interrupted")
+    assert "other figures" in refused.stderr
+    alder.ok("cancel", "again")
+    done = alder.answer("approve", "third", "--from", "night", "--yes")
+    assert "with the figures that this bank last gave it" in done.stderr
+
+
+def test_a_restored_node_files_no_saved_figures_over_a_later_book(consortium: Consortium) -> None:
+    alder, *others = nodes = interrupt(consortium)
+    consortium.upgrade()
+    alder.back_up()
+    start([alder])
+    rerun("again", others)
+    consortium.open("again", [alder], [*consortium.clearing, "--disclose", "cells"])
+    consortium.file("again", [alder], consortium.book("222.00"))
+    alder.lose_disk()
+    start([alder])
+    rerun("again", [alder])
+    consortium.night("other", nodes)
+    consortium.finish("again", nodes)
+    assert "3222.00" in alder.ok("result", "again", "--table", "cells")
+
+
+@known_issue("a backup is the same as a node that was stopped then")
+def test_a_backup_that_is_upgraded_at_once_files_no_corrected_draft(consortium: Consortium) -> None:
+    alder, *_ = nodes = interrupt(consortium)
+    alder.back_up()
+    start([alder])
+    consortium.file("night", [alder], consortium.book("222.00"))
+    alder.lose_disk()
+    consortium.upgrade()
+    rerun("again", nodes)
+    consortium.night("other", nodes)
+    consortium.finish("again", nodes)
+    cells = alder.ok("result", "again", "--table", "cells")
+    expect("3111.00" not in cells, "the draft counts")
