@@ -344,6 +344,8 @@ pub(crate) struct Transfer {
     pub names: Option<std::collections::BTreeMap<String, String>>,
     #[serde(default)]
     pub trails: std::collections::BTreeMap<String, Vec<u8>>,
+    #[serde(default)]
+    pub orders: std::collections::BTreeMap<String, Vec<String>>,
 }
 
 pub(crate) fn history_path(records: &Path, bank: usize) -> PathBuf {

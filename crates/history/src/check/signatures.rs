@@ -51,12 +51,15 @@ pub(super) fn verdict_digest(said: &Verdict) -> String {
 }
 
 pub(super) fn transfer_digest(said: &Transfer) -> String {
-    let Transfer { successor, last, names, trails } = said;
+    let Transfer { successor, last, names, trails, orders } = said;
     let Some(names) = names else { return digest("succession", &(bytes(successor), bytes(last))) };
     let code = |usage| USAGES.iter().position(|known| *known == usage).unwrap_or(USAGES.len());
     let names = Vec::from_iter(names.iter().map(|(tag, usage)| (bytes(tag), code(usage))));
     let by_place = trails.iter().map(|(bank, own)| (bank.parse().unwrap_or(usize::MAX), own));
-    digest("bequest", &(bytes(successor), bytes(last), Some(names), BTreeSet::from_iter(by_place)))
+    let trails = BTreeSet::from_iter(by_place);
+    let tags = |tags: &[String]| Vec::from_iter(tags.iter().map(|tag| bytes(tag)));
+    let orders = Vec::from_iter(orders.iter().map(|(bank, own)| (bank, tags(own))));
+    digest("bequest", &(bytes(successor), bytes(last), Some(names), trails, orders))
 }
 
 /// An abandoned session's outcome has no banks and no outputs.

@@ -65,21 +65,19 @@ impl Ledger {
         self.record.trails = all;
     }
 
-    /// Each bank's trails for the transfer, encoded.
+    /// Each bank's trails for the transfer, encoded. They depend on nothing that may still change.
     pub(crate) fn bequeathed_trails(&self) -> BTreeMap<Party, Vec<u8>> {
         let mut all = BTreeMap::<_, Vec<_>>::new();
         for (name, trails) in &self.record.trails {
             for (bank, trail) in trails {
-                let word = self.words[*bank].last.get(name).map(|word| word.serial);
                 // The book must be read again under the next roster, so its key may bring other figures.
                 let last = trail.last.map(|last| LastWord { figures: None, ..last });
                 let own = (NameTag::of(name), Trail { last, ..trail.clone() });
-                all.entry(*bank).or_default().push((Reverse(word), own));
+                all.entry(*bank).or_default().push(own);
             }
         }
-        let fitted = |(bank, mut own): (Party, Vec<(_, _)>)| {
-            own.sort_by_key(|(word, _)| *word);
-            let own = own.into_iter().map(|(_, own)| own).collect();
+        let fitted = |(bank, mut own): (Party, Vec<(_, Trail)>)| {
+            own.sort_by_key(|(_, trail)| Reverse(trail.arrival.at));
             (bank, codec::encode(&fit(own, MAX_BEQUEATHED / self.words.len())))
         };
         all.into_iter().map(fitted).collect()
