@@ -287,7 +287,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-outdated-table-fails-schedule-list](bugs/open-outdated-table-fails-schedule-list.md) | One order with an outdated table over `bank` makes `schedule list` fail |
 | [open-restored-order-heeds-an-old-catalogue](bugs/open-restored-order-heeds-an-old-catalogue.md) | A restored order brings an old limit back, if the bank had returned to an earlier catalogue |
 | [open-result-out-races-the-result](bugs/open-result-out-races-the-result.md) | `result --out` without `--wait` can save a good night with no tables |
-| [open-second-night-fills-the-disk](bugs/open-second-night-fills-the-disk.md) | A second night fills a disk that has room for one |
+| [core-second-night-fills-the-disk](bugs/core-second-night-fills-the-disk.md) | A second night fills a disk that has room for one |
 | [open-slow-preview-blocks-schedule-set](bugs/open-slow-preview-blocks-schedule-set.md) | One slow preview keeps `schedule set` waiting |
 | [open-spool-too-small-beside-open-nights](bugs/open-spool-too-small-beside-open-nights.md) | With several nights open on a small disk, filers wait |
 | [open-status-quotes-limits](bugs/open-status-quotes-limits.md) | The status quotes a proposal's cells and limits to a token without rights |

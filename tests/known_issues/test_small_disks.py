@@ -61,7 +61,6 @@ def test_a_carrier_with_free_disk_takes_a_crowds_books(consortium: Consortium) -
         expect(not any(statuses), f"{statuses.count(0)} of 16 have a receipt after 80 s")
 
 
-@known_issue("an approval counts no stock of a night that is past its cut-off", race=True)
 def test_a_night_that_is_approved_as_advised_fills_no_disk(consortium: Consortium) -> None:
     alder, *others = nodes = consortium.found()
     job: list[object] = ["--program", consortium.write("job.tw", LARGE)]

@@ -219,6 +219,7 @@ impl<'a> Arbitrary<'a> {
             19 => Motion::Avss(avss::Motion::Repaired(lot)),
             20 => Motion::Preprocessing(preprocessing::Motion::Blame(self.party())),
             _ if self.flip() => Motion::Session(session::Motion::Computed(self.digest())),
+            _ if self.flip() => Motion::Session(session::Motion::MakeWay),
             _ => Motion::Session(session::Motion::Done),
         })
     }

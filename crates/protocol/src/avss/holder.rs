@@ -29,6 +29,8 @@ pub(crate) struct Holder {
     losses: usize,
     /// Whether it keeps no fragments of stock, for want of [room](crate::session::room).
     pub lacks_room: bool,
+    /// The same for books.
+    pub refuses_books: bool,
 }
 
 #[derive(Default)]
@@ -69,7 +71,7 @@ impl Holder {
         if cx.changed {
             let fits = |dealing: &&Dealing| match dealing.slot() {
                 Slot::Lot(lot) => !self.lacks_room || session.preprocessing.lots[&lot].is_masks(),
-                Slot::Input(_) | Slot::Book(_) => true,
+                Slot::Input(_) | Slot::Book(_) => !self.refuses_books,
             };
             due = session.recent_dealings().filter(|it| !it.complete).filter(fits).collect();
             let mut before = std::mem::take(&mut self.consignments);

@@ -31,6 +31,8 @@ pub(crate) struct Receiver {
     /// The versions of the inputs that are in the ledger or may come next.
     versions: BTreeSet<u32>,
     mishaps: Mishaps,
+    /// Whether it saves no new book, for want of [room](crate::session::room).
+    pub refuses_books: bool,
 }
 
 /// What has gone wrong with dealings.
@@ -104,6 +106,8 @@ struct Stores<'a> {
     holdings: &'a mut Holdings,
     blobs: &'a mut Blobs,
     mishaps: &'a mut Mishaps,
+    /// Whether it seeks only what takes no disk, or has been acked.
+    is_full: bool,
 }
 
 impl Receiver {
@@ -129,7 +133,8 @@ impl Receiver {
             self.inflows
                 .retain(|slot, _| !matches!(slot, Slot::Input(v) if !self.versions.contains(v)));
         }
-        let stores = &mut Stores { holdings, blobs, mishaps: &mut self.mishaps };
+        let is_full = self.refuses_books;
+        let stores = &mut Stores { holdings, blobs, mishaps: &mut self.mishaps, is_full };
         for slot in self.versions.iter().copied().map(Slot::Input) {
             let inflow = self.inflows.entry(slot).or_default();
             receive(cx, session, &mut [(slot, inflow)], stores);
@@ -153,7 +158,7 @@ impl Receiver {
         lot: &Lot,
     ) -> bool {
         let inflow = self.inflows.entry(Slot::Lot(lot.id)).or_default();
-        let stores = &mut Stores { holdings, blobs, mishaps: &mut self.mishaps };
+        let stores = &mut Stores { holdings, blobs, mishaps: &mut self.mishaps, is_full: false };
         receive(cx, session, &mut [(Slot::Lot(lot.id), &mut *inflow)], stores);
         inflow.receptions.is_empty()
     }
@@ -240,7 +245,7 @@ impl Inflow {
         let mut due = std::mem::take(&mut self.restless);
         if self.epoch != cx.epoch {
             self.epoch = cx.epoch;
-            due = self.follow_ledger(cx, session, slot, to.holdings);
+            due = self.follow_ledger(cx, session, slot, to);
         }
         let [headers, deltas] = requests(session, slot);
         let new_headers = self.headers.collect(cx, &headers);
@@ -266,8 +271,9 @@ impl Inflow {
         cx: &mut Cx,
         session: &Session,
         slot: Slot,
-        holdings: &Holdings,
+        to: &Stores,
     ) -> PartySet {
+        let holdings = &*to.holdings;
         if self.headers.max_len == 0 {
             let shape = session.shape(cx.me, slot.purpose());
             self.headers.max_len = headers::max_len(cx.committee, &shape);
@@ -289,6 +295,7 @@ impl Inflow {
                 // crowd out those of a night that runs.
                 if session.is_next(slot, dealer)
                     && !session.is_parked()
+                    && !to.is_full
                     && !cx.ledger.record.convicts.contains_key(&dealer)
                 {
                     expected.insert(dealer);
@@ -304,6 +311,8 @@ impl Inflow {
             }
             if holdings.has_lost(cx.me, dealing) {
                 self.lost.insert(dealer);
+            } else if to.is_full && !dealing.seeded.contains(cx.me) {
+                continue;
             }
             let fresh = Reception {
                 dealing: dealing.id,

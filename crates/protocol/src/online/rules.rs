@@ -3,7 +3,7 @@
 use super::state::{Attempt, Checkpoint};
 use crate::{
     AttemptId, Limits, RATION, Rejected,
-    ledger::{Blob, BlobKind, Env, Session},
+    ledger::{Blob, BlobKind, Env, Record, Session},
 };
 use serde::{Deserialize, Serialize};
 use tidewater_base::Party;
@@ -58,10 +58,15 @@ impl Session {
         // Any other new attempt costs the adversary a conviction or a rationed loss, so they are few.
         if self.online.attempt.tainted && self.online.attempt.stalls.len() >= env.committee.quorum()
         {
-            self.remove_lots(|_| true);
-            self.blobs.retain(|_, blob| blob.kind != BlobKind::Opened);
-            self.online.attempt = Attempt::new(env.record, self.online.attempt.number + 1);
+            self.begin_attempt(env.record, self.online.attempt.number + 1);
         }
+    }
+
+    /// Drops the stock, and all that was opened with it.
+    pub(crate) fn begin_attempt(&mut self, record: &mut Record, number: u32) {
+        self.remove_lots(|_| true);
+        self.blobs.retain(|_, blob| blob.kind != BlobKind::Opened);
+        self.online.attempt = Attempt::new(record, number);
     }
 
     /// Gives up the oldest checkpoints' blobs, and the stock that only their replay would need.

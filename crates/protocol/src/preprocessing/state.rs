@@ -17,14 +17,22 @@ pub struct Preprocessing {
     pub recent_from: LotId,
     /// The attempts that a conviction or a stranded party has tainted.
     pub condemned_attempts: u32,
-    /// Whether other sessions have all the places, so that no lot of stock opens.
+    /// Whether other sessions have all the places or need its disk, so that no lot of stock opens.
     pub is_queued: bool,
+    /// Who has voted that later sessions should give their stock up for this one.
+    pub wants_way: PartySet,
 }
 
 impl Preprocessing {
     pub(crate) fn new(session: SessionId) -> Self {
         let recent_from = LotId(session.0);
-        Self { lots: BTreeMap::new(), recent_from, condemned_attempts: 0, is_queued: false }
+        Self {
+            lots: BTreeMap::new(),
+            recent_from,
+            condemned_attempts: 0,
+            is_queued: false,
+            wants_way: PartySet::default(),
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use super::{
     watch::{Headway, Losses, StallWatch},
 };
 use crate::{
-    Batch, Request, Topic,
+    Batch, DealingId, Request, Topic,
     avss::{
         self,
         dealer::Dealer,
@@ -116,6 +116,16 @@ impl NightWork {
 
     pub fn note_certificate(&mut self) {
         self.evaluation.note_certificate();
+    }
+
+    pub fn holds(&self, dealing: DealingId) -> bool {
+        self.holdings.holds(dealing)
+    }
+
+    /// Sets whether it has the disk for more books.
+    pub fn take_books(&mut self, has_disk: bool) {
+        self.receiver.refuses_books = !has_disk;
+        self.holder.refuses_books = !has_disk;
     }
 
     /// Does what can be done, and returns the outcome when it is first known. Without

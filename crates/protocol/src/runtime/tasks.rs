@@ -34,7 +34,6 @@ impl Tasks {
                 self.weigh(cx, session);
             }
         }
-        self.desk.share_room(cx, &self.proposals, &self.results);
         for session in cx.ledger.sessions.values() {
             // Work that misses a change of the ledger must neither answer nor go on, so it is dropped.
             if !self.may_work_on(session) {
@@ -42,13 +41,19 @@ impl Tasks {
                 continue;
             }
             cx.changed |= !self.works.contains_key(&session.id);
+            self.works.entry(session.id).or_insert_with(|| NightWork::new(cx, session));
+        }
+        let holds = |id, dealing| self.works.get(&id).is_some_and(|work| work.holds(dealing));
+        self.desk.share_room(cx, &self.proposals, &self.results, holds);
+        for session in cx.ledger.sessions.values() {
+            let Some(work) = self.works.get_mut(&session.id) else { continue };
             let plan = self.proposals.agreed_plan(cx.limits, &session.terms);
-            let work = self.works.entry(session.id).or_insert_with(|| NightWork::new(cx, session));
             let carrier = self.carriers.entry(session.id).or_default();
             if self.results.is_certified(session) {
                 work.note_certificate();
             }
             let has_room = self.desk.room.has(session);
+            work.take_books(self.desk.room.takes_books(session));
             let outcome =
                 work.advance(cx, session, plan, self.desk.filings(session), carrier, has_room);
             for seat in carrier.folded.drain(..) {
@@ -87,12 +92,12 @@ impl Tasks {
         }
     }
 
-    /// Erases the shares of sessions that are certified or cancelled. A quorum has signed a
+    /// Erases the shares of sessions that are certified, cancelled or abandoned. A quorum has signed a
     /// certified result, so every other party can fetch it and needs no more shares.
     fn sweep(&mut self, cx: &mut Cx) {
         let live =
             cx.ledger.sessions.values().filter(|session| !self.results.has_delivered(session));
-        let ids: Vec<_> = live.clone().map(|session| session.id).collect();
+        let ids: Vec<_> = live.clone().filter(|it| !it.is_abandoned()).map(|it| it.id).collect();
         let proposals = live
             .map(|session| &session.terms)
             .chain(self.desk.orders.approvals.values())

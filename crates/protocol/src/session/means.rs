@@ -17,7 +17,7 @@ pub struct Means {
     pub for_liars: u64,
     /// The bytes of disk that its sessions may use, if that is known.
     pub disk: Option<u64>,
-    /// The part of that which the stock of other sessions holds.
+    /// The part of that which the books and the stock of other sessions hold.
     pub stocked: u64,
     /// The sessions that it is to do no work for, whatever they cost.
     pub held: BTreeSet<String>,
@@ -46,8 +46,8 @@ impl Means {
             let left = self.disk.map(|disk| disk.saturating_sub(self.stocked));
             let (need, has) = lacks(needs.disk, left)?;
             format!(
-                "it needs about {need} MiB of disk, and the stock of open sessions leaves {has}; \
-                 free some, or approve it after their cut-offs"
+                "it needs about {need} MiB of disk, and the books and the stock of open sessions \
+                 leave {has}; free some, or approve it once they have ended"
             )
         })
     }

@@ -4,10 +4,11 @@
 //! *parked*: it has no stock, but keeps its books, takes more, and seals as soon as a quorum has
 //! filed. A parked session that is past its cut-off and has no book at all *lapses* in the end.
 //! One that has its books and finds no place is *queued*: it seals as usual, and has no stock yet.
+//! So is every session after a sealed one that has the *right of way*.
 
 use crate::{
     Cutoff, Ending, Limits, MAX_SESSIONS, SessionId,
-    ledger::{Attempt, Env, Ledger, Record, Session, SessionPhase},
+    ledger::{Env, Ledger, Session, SessionPhase},
 };
 use std::cmp::Reverse;
 use tidewater_base::{Committee, PartySet, Roster};
@@ -46,10 +47,9 @@ impl Session {
         (self.sequence().unwrap_or(u64::MAX), !self.has_books(committee), cutoff, Reverse(self.id))
     }
 
-    /// Starts a new attempt with no stock.
-    fn drop_stock(&mut self, record: &mut Record) {
-        self.remove_lots(|_| true);
-        self.online.attempt = Attempt::new(record, self.online.attempt.number);
+    /// Whether later sessions must do without stock until it has an outcome. One of t+1 is honest.
+    fn has_right_of_way(&self, committee: Committee) -> bool {
+        self.is_undecided() && self.preprocessing.wants_way.len() > committee.t()
     }
 }
 
@@ -108,6 +108,7 @@ impl Ledger {
         let mut claimants: Vec<_> = self.sessions.values_mut().collect();
         claimants.sort_by_cached_key(|session| session.rank(committee));
         let mut taken = 0;
+        let mut must_make_way = false;
         for session in claimants {
             // Only a cut-off that is still to come wins a place back, or a forgotten session would
             // make its stock anew after every night.
@@ -118,11 +119,14 @@ impl Ledger {
             };
             let has_books = session.has_books(committee);
             let stays = (has_books || is_expected) && taken < MAX_SESSIONS;
-            // A sealed session only moves up. So it loses its stock at its seal or never.
-            if session.is_running() && !stays {
-                session.drop_stock(&mut self.record);
+            // A sealed session only moves up. So it loses its stock at its seal, or at most once
+            // for each that sealed before it.
+            let is_queued = !stays || must_make_way;
+            if session.is_running() && is_queued {
+                session.begin_attempt(&mut self.record, session.online.attempt.number);
             }
-            session.preprocessing.is_queued = !stays;
+            session.preprocessing.is_queued = is_queued;
+            must_make_way |= session.has_right_of_way(committee);
             if !session.is_sealed() {
                 let is_open = stays || has_books;
                 session.enter_phase(if is_open {

@@ -1,26 +1,58 @@
 //! Which sessions this party has room for, as its disk and memory must cover them all together.
 //!
-//! It takes books in every session. Only in those that it has room for does it make stock and
-//! evaluate. Stock cannot be given back, and results are delivered in order. So whichever session
-//! seals next must fit beside the stock that is made ahead of a seal.
+//! Books cannot be given back, so it takes a session's only while that session and each one ahead of
+//! it could still run alone. Stock can, but only by the ledger's leave and at the cost of making it
+//! again. It makes stock and evaluates in the sessions that fit together. Results are delivered in
+//! order, so if the first sealed one does not fit, it votes for the later ones to make way.
 
-use super::means::Means;
-use crate::{Ledger, SessionId, Terms, ledger::Session, runtime::context::Cx};
+use super::{Motion, means::Means};
+use crate::{
+    DealingId, Ledger, SessionId, Terms,
+    ledger::Session,
+    runtime::{
+        context::{Cx, Timer},
+        waits::Wait,
+    },
+};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Committee, Digest, Disk, Table};
+use tidewater_algebra::ring::{self, Extent};
+use tidewater_base::{Committee, Digest, Disk, Party, Table};
 use tidewater_program::{Footprint, Plan};
 
 const HOLDERS: Table<(), BTreeSet<SessionId>> = Table::public("room", 1);
 
+#[derive(Default)]
 pub(crate) struct Room {
     holders: BTreeSet<SessionId>,
+    /// The sessions whose further books it has no disk for.
+    full: BTreeSet<SessionId>,
+    /// The disk that each session's books take, or are about to.
+    books: BTreeMap<SessionId, u64>,
     /// The needs of each proposal that is approved or open, once its plan is here.
     needs: BTreeMap<Digest, Footprint>,
+    /// For each session, runs from the first vote to make way for it.
+    pleas: BTreeMap<SessionId, Timer>,
+}
+
+/// The disk that a party's shares of a session's books take, counting those that `counts` holds for.
+fn disk_for_books(session: &Session, me: Party, counts: impl Fn(DealingId) -> bool) -> u64 {
+    let is_saved = |id: &DealingId| !session.avss.dealings[id].seeded.contains(me) && counts(*id);
+    // Fragments of others' shares add half, as in the plan's estimate.
+    let each = |sections: &[Vec<Extent>]| {
+        sections.iter().map(|columns| ring::bytes(columns) as u64).sum::<u64>() * 3 / 2
+    };
+    let of_filers = session.terms.filers.as_ref().map_or(0, |terms| each(&terms.sections));
+    session.input_ids().filter(is_saved).count() as u64 * each(&session.terms.sections)
+        + session.filers.dealings().filter(is_saved).count() as u64 * of_filers
 }
 
 impl Room {
     pub fn load(disk: &mut dyn Disk) -> Self {
-        Self { holders: HOLDERS.get(disk, &()).unwrap_or_default(), needs: BTreeMap::new() }
+        Self { holders: HOLDERS.get(disk, &()).unwrap_or_default(), ..Self::default() }
+    }
+
+    pub fn takes_books(&self, session: &Session) -> bool {
+        !self.full.contains(&session.id)
     }
 
     pub fn has(&self, session: &Session) -> bool {
@@ -41,12 +73,28 @@ impl Room {
         self.needs.get(&terms.proposal).copied().unwrap_or_default()
     }
 
+    /// What a session may take of the disk beyond the books that are counted for it.
+    fn to_run(&self, session: &Session) -> u64 {
+        let books = self.books.get(&session.id).copied().unwrap_or(0);
+        self.needs_of(&session.terms).disk.saturating_sub(books)
+    }
+
+    /// The disk for all books, and for the rest of what these sessions need.
+    fn disk_with<'s>(&self, running: impl IntoIterator<Item = &'s Session>) -> u64 {
+        let rest = running.into_iter().map(|session| self.to_run(session));
+        self.books.values().copied().chain(rest).fold(0, u64::saturating_add)
+    }
+
     /// The disk that is held by sessions which could seal after a new one of this name. An overdue
-    /// one is parked when that opens.
+    /// one gives its stock up, when that opens or when it needs the disk.
     pub fn ahead_of(&self, ledger: &Ledger, committee: Committee, name: &str) -> u64 {
-        let holders = self.holders.iter().filter_map(|id| ledger.sessions.get(id));
-        let lasting = holders.filter(|it| !it.is_sealed() && !it.is_overdue(committee));
-        lasting.filter(|it| it.terms.name != name).map(|it| self.needs_of(&it.terms).disk).sum()
+        let held = |session: &Session| {
+            let has_stock = self.has(session) && !session.is_overdue(committee);
+            let books = self.books.get(&session.id).copied().unwrap_or(0);
+            books + if has_stock { self.to_run(session) } else { 0 }
+        };
+        let others = ledger.sessions.values().filter(|it| !it.is_sealed() && it.terms.name != name);
+        others.map(held).fold(0, u64::saturating_add)
     }
 
     /// Gives room to the `undelivered` sessions in the ledger's order, which all parties share, for as
@@ -57,57 +105,126 @@ impl Room {
         means: &Means,
         approvals: &BTreeMap<String, Terms>,
         undelivered: &[(&Session, bool)],
+        holds: impl Fn(SessionId, DealingId) -> bool,
     ) {
         let known = undelivered.iter().map(|(it, _)| &it.terms).chain(approvals.values());
         let live: BTreeSet<_> = known.map(|terms| terms.proposal).collect();
         self.needs.retain(|proposal, _| live.contains(proposal));
+        // A disk that has filled up since the bank's approval is no reason to stop: the estimate
+        // may be high, and the quorum may need this party.
+        let disk_for = |room: &Self, session: &Session| {
+            let is_approved = approvals.get(&session.terms.name) == Some(&session.terms);
+            let least = if is_approved { room.needs_of(&session.terms).disk } else { 0 };
+            means.disk.unwrap_or(u64::MAX).max(least)
+        };
 
-        let running =
-            undelivered.iter().filter(|(it, works)| it.is_running() && (*works || self.has(it)));
-        let mut running: Vec<_> = running.map(|(session, _)| *session).collect();
-        running.sort_by_cached_key(|session| session.rank(cx.committee));
-        let first = running.first().filter(|it| it.is_sealed()).map(|it| it.id);
+        let sessions = undelivered.iter().filter(|(it, works)| *works || self.has(it));
+        let mut sessions: Vec<_> = sessions.map(|(session, _)| *session).collect();
+        sessions.sort_by_cached_key(|session| (session.is_parked(), session.rank(cx.committee)));
+        let running: Vec<_> = sessions.iter().copied().filter(|it| it.is_running()).collect();
+        let first = running.first().copied().filter(|it| it.is_sealed());
         let (mut holders, waiting): (Vec<&Session>, Vec<_>) =
             running.into_iter().partition(|it| self.has(it));
+
+        let me = cx.me;
+        let named = |session: &Session| disk_for_books(session, me, |_| true);
+        let held = |session: &Session| disk_for_books(session, me, |id| holds(session.id, id));
+        self.books = sessions.iter().map(|it| (it.id, held(it))).collect();
+        self.books.extend(holders.iter().map(|it| (it.id, named(it))));
+        let mut full = BTreeSet::new();
+        // The most that a session which is ahead still needs, and the stock that is being made.
+        let mut ahead = 0;
+        let mut taken = self.disk_with([]);
+        let stock = self.disk_with(holders.iter().copied()) - taken;
+        for session in &sessions {
+            let more = named(session) - self.books[&session.id];
+            let alone = self.to_run(session).saturating_sub(more);
+            let spare = disk_for(self, session).saturating_sub(taken);
+            let fits = more.saturating_add(alone.max(ahead).max(stock)) <= spare;
+            if more > 0 && !fits {
+                full.insert(session.id);
+                continue;
+            }
+            taken += more;
+            self.books.insert(session.id, named(session));
+            if !session.is_parked() && named(session) > 0 && alone <= spare - more {
+                ahead = ahead.max(alone);
+            }
+        }
+
         for session in waiting {
             if !self.needs.contains_key(&session.terms.proposal) {
                 continue;
             }
-            let with_it = || holders.iter().chain([&session]).map(|it| &it.terms);
-            let mut all = Footprint::default();
-            for needs in with_it().map(|terms| self.needs_of(terms)) {
-                all.memory = all.memory.saturating_add(needs.memory);
-                all.disk = all.disk.saturating_add(needs.disk);
-            }
+            let with_it = || holders.iter().copied().chain([session]);
+            let memory = with_it().map(|it| self.needs_of(&it.terms).memory);
+            let memory = memory.fold(0, u64::saturating_add);
+            let mut all =
+                Footprint { memory, disk: self.disk_with(with_it()), ..Footprint::default() };
             if !session.is_sealed() {
-                let open = undelivered.iter().filter(|(_, works)| *works).map(|(it, _)| &it.terms);
+                // It leaves disk for any other, which may seal first.
+                let is_other = |name: &String| with_it().all(|it| it.terms.name != *name);
+                let open = sessions.iter().filter(|it| is_other(&it.terms.name));
                 let unopened = approvals.values().filter(|it| !cx.ledger.names.contains(&it.name));
-                let others = open.chain(unopened);
-                let others = others.filter(|other| with_it().all(|it| it.name != other.name));
-                let largest = others.map(|terms| self.needs_of(terms).disk).max();
+                let unopened = unopened.map(|terms| self.needs_of(terms).disk);
+                let largest = open.map(|it| self.to_run(it)).chain(unopened).max();
                 all.disk = all.disk.saturating_add(largest.unwrap_or(0));
             }
-            // Every later result waits for it, so it does not wait for memory. A full disk would stop
-            // the node at every start, but the bank's approval has kept disk for it.
-            let has_disk = means.disk.is_none_or(|disk| all.disk <= disk)
-                || approvals.get(&session.terms.name) == Some(&session.terms);
-            let is_owed = first == Some(session.id) && has_disk;
-            if !is_owed && means.shortfall(&all).is_some() {
+            // Every later result waits for the first, so that does not wait for memory.
+            if first.is_some_and(|first| first.id == session.id) {
+                let disk = disk_for(self, session);
+                if all.disk > disk {
+                    if self.disk_with([session]) <= disk {
+                        ask_for_way(cx, session);
+                    }
+                    break;
+                }
+            } else if means.shortfall(&all).is_some() {
                 break;
             }
+            full.remove(&session.id);
             holders.push(session);
         }
 
-        let holders: BTreeSet<_> = holders.iter().map(|session| session.id).collect();
-        if holders != self.holders {
-            self.holders = holders;
-            cx.changed = true;
-            if self.holders.is_empty() {
-                HOLDERS.remove(cx.disk, &());
-            } else {
-                HOLDERS.put(cx.disk, &(), &self.holders);
+        self.second_pleas(cx);
+        self.settle(cx, holders.iter().map(|session| session.id).collect(), full);
+    }
+
+    /// Joins a vote to make way once the session has not ended without that. So a liar's vote alone
+    /// costs no stock, and nor does that of a member which the session can do without.
+    fn second_pleas(&mut self, cx: &mut Cx) {
+        let mut before = std::mem::take(&mut self.pleas);
+        let undecided = cx.ledger.sessions.values().filter(|it| it.is_undecided());
+        for session in undecided.filter(|it| !it.preprocessing.wants_way.is_empty()) {
+            let mut timer = before.remove(&session.id).unwrap_or_default();
+            if cx.after(&mut timer, cx.wait(Wait::MakeWay)) {
+                ask_for_way(cx, session);
             }
+            self.pleas.insert(session.id, timer);
         }
+    }
+
+    fn settle(&mut self, cx: &mut Cx, holders: BTreeSet<SessionId>, full: BTreeSet<SessionId>) {
+        if holders == self.holders && full == self.full {
+            return;
+        }
+        cx.changed = true;
+        cx.epoch += 1;
+        // Stock that was given up is erased before other stock takes its place.
+        cx.thorough |= !self.holders.is_subset(&holders);
+        self.full = full;
+        self.holders = holders;
+        if self.holders.is_empty() {
+            HOLDERS.remove(cx.disk, &());
+        } else {
+            HOLDERS.put(cx.disk, &(), &self.holders);
+        }
+    }
+}
+
+fn ask_for_way(cx: &mut Cx, session: &Session) {
+    if session.is_undecided() && !session.preprocessing.wants_way.contains(cx.me) {
+        cx.motion(session, Motion::MakeWay);
     }
 }
 

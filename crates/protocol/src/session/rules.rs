@@ -55,6 +55,8 @@ pub enum Motion {
     Computed(Digest),
     /// A handover waits for the session, and later sessions should not.
     Waive,
+    /// Later sessions should give their stock up, as some member has no disk for this one beside it.
+    MakeWay,
 }
 
 impl Session {
@@ -91,6 +93,10 @@ impl Session {
             }
             Motion::Computed(outcome) => self.note_computed(env.committee, author, outcome)?,
             Motion::Waive => self.waive(env.committee, author)?,
+            Motion::MakeWay => {
+                Rejected::WrongPhase.unless(self.is_undecided())?;
+                Rejected::Repeated.unless(self.preprocessing.wants_way.insert(author))?;
+            }
             Motion::Done => {
                 self.done.insert(author);
             }

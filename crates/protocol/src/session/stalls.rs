@@ -95,6 +95,10 @@ impl Outlook<'_> {
         });
         let abandoners = session.abandoners();
         let (reason, parties) = match phase {
+            Phase::Open | Phase::Evaluating if !self.desk.room.takes_books(session) => (
+                "this node has no disk for its books beside those of other sessions",
+                PartySet::default(),
+            ),
             Phase::Open if cutoff.is_some() && filed.len() < committee.quorum() => {
                 ("fewer than a quorum of banks have filed", committee.all() - filed)
             }
@@ -125,7 +129,7 @@ impl Outlook<'_> {
                 ("fewer than a quorum of members have signed the result", self.silent)
             }
             Phase::Evaluating if session.preprocessing.is_queued => {
-                ("earlier sessions have every place, so it has no stock yet", PartySet::default())
+                ("it has no stock yet, as earlier sessions go first", PartySet::default())
             }
             _ if session.is_running() && self.desk.room.is_short_for(session) => (
                 "this node has no memory or disk for its stock until other sessions end",

@@ -94,8 +94,8 @@ fn a_night_that_would_not_fit_beside_the_stock_of_an_open_one_is_refused() -> Ou
 }
 
 /// Party 0 holds the stock of a night that stays open. The others open a second one without its
-/// approval, and need it for that one once party 3 has died.
-fn needed_for_an_unapproved_night(means: &Means) -> Result<World, Breach> {
+/// approval.
+fn beside_an_unapproved_night(means: &Means) -> Result<World, Breach> {
     let mut scenario = crowd(2);
     scenario.nights[0].banks.iter_mut().for_each(|bank| bank.cuts_off = seconds(3600));
     scenario.nights[1].cutoff = Cutoff::At(120);
@@ -106,9 +106,13 @@ fn needed_for_an_unapproved_night(means: &Means) -> Result<World, Breach> {
     world.run_for(seconds(90))?;
     let [first, second] = [0, 1].map(|night| world.session(night).unwrap());
     assert!(has_stock_at(0, first) && !has_stock_at(0, second) && !second.is_sealed());
+    Ok(world)
+}
+
+/// They need it for that one, as party 3 dies.
+fn needed_for_an_unapproved_night(means: &Means) -> Result<World, Breach> {
+    let mut world = beside_an_unapproved_night(means)?;
     world.play([Step::Crash(set([3]))])?;
-    world.run_for(seconds(200))?;
-    assert!(!world.session(0).unwrap().is_sealed() && world.ledger().record.sealed == 1);
     Ok(world)
 }
 
@@ -117,13 +121,17 @@ fn the_first_sealed_night_gets_memory_without_the_banks_approval() -> Outcome {
     let needs = Limits::tiny().compile(&crowd(1).proposal(0), 4).unwrap().footprint();
     let means = Means { memory: Some(3 * needs.memory), ..disk_for(&crowd(1), 5) };
     let mut world = needed_for_an_unapproved_night(&means)?;
+    world.run_for(seconds(200))?;
+    assert!(!world.session(0).unwrap().is_sealed());
     assert!((0..3).all(|party| world.delivery(party, 1).is_some()), "it has no result");
     Ok(())
 }
 
 #[test]
-fn an_unapproved_night_does_not_overfill_a_disk_and_runs_once_some_is_freed() -> Outcome {
+fn a_night_that_does_not_fit_alone_runs_once_disk_is_freed() -> Outcome {
     let mut world = needed_for_an_unapproved_night(&disk_for(&crowd(1), 3))?;
+    world.tell(0, Input::Means(disk_for(&crowd(1), 1)));
+    world.run_for(seconds(200))?;
     assert!(world.session(1).is_some_and(|night| !has_stock_at(0, night)));
     world.tell(0, Input::Means(disk_for(&crowd(1), 5)));
     world.run_for(seconds(200))?;
@@ -131,10 +139,72 @@ fn an_unapproved_night_does_not_overfill_a_disk_and_runs_once_some_is_freed() ->
     Ok(())
 }
 
-/// A known issue: an open night does not give its stock up.
+fn cut_off_the_open_night(world: &mut World) {
+    let name = world.session(0).unwrap().terms.name.clone();
+    (0..3).for_each(|bank| assert!(world.command(bank, Command::CutOff(name.clone())).is_ok()));
+}
+
+/// Runs until a night's result is at three parties. Party 0 never has the stock of two nights.
+fn run_with_stock_for_one(world: &mut World, night: usize) -> Outcome {
+    world.run_until(|world| {
+        let sessions = world.ledger().sessions.values().filter(|it| it.done.is_empty());
+        assert!(sessions.filter(|it| has_stock_at(0, it)).count() <= 1, "the disk is overfilled");
+        (0..3).all(|party| world.delivery(party, night).is_some())
+    })
+}
+
 #[test]
-#[should_panic(expected = "it has no result")]
-fn the_first_sealed_night_gets_disk_without_the_banks_approval() {
-    let mut world = needed_for_an_unapproved_night(&disk_for(&crowd(1), 3)).unwrap();
-    assert!((0..3).all(|party| world.delivery(party, 1).is_some()), "it has no result");
+fn the_first_sealed_night_gets_disk_without_the_banks_approval() -> Outcome {
+    let mut world = needed_for_an_unapproved_night(&disk_for(&crowd(1), 3))?;
+    run_with_stock_for_one(&mut world, 1)?;
+    assert!(!world.session(0).unwrap().is_sealed(), "it waited for the open night");
+    cut_off_the_open_night(&mut world);
+    run_with_stock_for_one(&mut world, 0)
+}
+
+#[test]
+fn a_night_that_sealed_later_gives_its_stock_up_too() -> Outcome {
+    let mut world = needed_for_an_unapproved_night(&disk_for(&crowd(1), 3))?;
+    world.run_until(|world| world.ledger().record.sealed == 1)?;
+    cut_off_the_open_night(&mut world);
+    world.run_until(|world| world.session(0).unwrap().outcome.is_some())?;
+    assert!(world.session(1).unwrap().outcome.is_none());
+    run_with_stock_for_one(&mut world, 0)
+}
+
+#[test]
+fn no_stock_is_given_up_for_a_member_that_the_night_can_do_without() -> Outcome {
+    let mut world = beside_an_unapproved_night(&disk_for(&crowd(1), 3))?;
+    let attempt = world.session(0).unwrap().online.attempt.id;
+    world.run_until(|world| world.session(1).unwrap().preprocessing.wants_way == set([0]))?;
+    world.run_for(seconds(200))?;
+    assert!(world.delivery(0, 1).is_some());
+    assert_eq!(world.session(0).unwrap().online.attempt.id, attempt);
+    Ok(())
+}
+
+#[test]
+fn the_books_of_waiting_nights_take_only_the_disk_that_one_night_leaves() -> Outcome {
+    const NIGHTS: usize = 12;
+    let sums = Program { lanes: 1200, wide: true, ..SUMS };
+    let mut scenario = Scenario::calm(4, 1, &[sums; NIGHTS]);
+    for night in &mut scenario.nights {
+        night.follows = false;
+        for bank in &mut night.banks {
+            bank.cuts_off = seconds(600);
+        }
+    }
+    let means = disk_for(&scenario, 4);
+    let mut world = world_with(scenario, set([0]), &means);
+    world.run_for(seconds(300))?;
+    let books =
+        world.ledger().sessions.values().flat_map(|it| it.accepted().map(|book| (&it.terms, book)));
+    let books: Vec<_> = books.filter(|(_, book)| !book.seeded.contains(0)).collect();
+    let each = tidewater_algebra::ring::bytes(&books[0].0.sections.concat());
+    let taken = books.iter().filter(|(_, book)| book.acks.contains(0)).count();
+    assert!((books.len() * each) as u64 > means.disk.unwrap(), "all the books would fit");
+    assert!(taken > 0 && ((taken * each) as u64) < means.disk.unwrap() * 2 / 3, "it took {taken}");
+    world.finish()?;
+    (0..NIGHTS).for_each(|night| assert_eq!(tags(&mut world, night), [1; 4], "every book counts"));
+    Ok(())
 }

@@ -2,14 +2,21 @@
 
 use super::Desk;
 use crate::{
-    Means,
+    DealingId, Means, SessionId,
     runtime::context::Cx,
     session::{proposals::Proposals, results::Results},
 };
 
 impl Desk {
-    /// Call it once a turn, after the open sessions are weighed.
-    pub fn share_room(&mut self, cx: &mut Cx, proposals: &Proposals, results: &Results) {
+    /// Call it once a turn, after the open sessions are weighed. `holds` says whether this party
+    /// has its shares of a session's dealing.
+    pub fn share_room(
+        &mut self,
+        cx: &mut Cx,
+        proposals: &Proposals,
+        results: &Results,
+        holds: impl Fn(SessionId, DealingId) -> bool,
+    ) {
         for terms in self.orders.approvals.values() {
             if let Some(plan) = proposals.plan(terms.proposal) {
                 self.room.weigh(terms, plan);
@@ -17,7 +24,7 @@ impl Desk {
         }
         let sessions = cx.ledger.sessions.values().filter(|it| !results.has_delivered(it));
         let sessions: Vec<_> = sessions.map(|it| (it, self.why_idle(it).is_none())).collect();
-        self.room.share(cx, &self.means, &self.orders.approvals, &sessions);
+        self.room.share(cx, &self.means, &self.orders.approvals, &sessions, holds);
     }
 
     /// The means for one more session, of this name.
