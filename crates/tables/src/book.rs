@@ -11,9 +11,9 @@ use crate::{
     mixture::names::is_currency,
     rows::{Rows, ends_in_quotes},
     sheet::outside::{check_above, check_unread},
-    sheet::{Sheet, Text, check_filters, decode, find_all},
+    sheet::{Sheet, Text, check_filters, decode, find, find_all},
 };
-use std::ptr;
+use std::{ptr, slice};
 use tidewater_program::{InputDeclaration, Plan};
 
 /// A bank's input to a program, within all the program's bounds.
@@ -69,9 +69,18 @@ pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book
                 // The job's own tables have labels and numbers too, but only in their own columns.
                 let public = public_places(other);
                 let goes_on = |rows: &Rows| {
-                    let is_amount = |at| !public.contains(&at) && is_number(rows.at(at));
-                    axes > 0 && is_entry(rows, &keys, axes) && (0..rows.width()).any(is_amount)
+                    let has_amount = rows.amounts().any(|at| !public.contains(&at));
+                    axes > 0 && is_entry(rows, &keys, axes) && has_amount
                 };
+                // Its own header may have the key's columns in other places.
+                let key = &columns(&input.array)[..axes];
+                if let Ok(own) = find(slice::from_ref(*other), key) {
+                    let is_key = |at| own.places.iter().flatten().any(|place| *place == at);
+                    let is_amount = |at| !public.contains(&at) && !is_key(at);
+                    check_unread(&own, other, |rows| {
+                        axes > 0 && keys.find(rows).is_some() && rows.amounts().any(is_amount)
+                    })?;
+                }
                 if check_unread(sheet, other, goes_on)? {
                     unread_sheets.extend(other.sheet.clone());
                 }

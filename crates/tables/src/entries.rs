@@ -126,7 +126,7 @@ impl<'a> Entries<'a> {
             mixture.note(rows)?;
             count += 1;
             if let Some(position) = position {
-                subtotals.note(rows, position, amount.units, self.units[position]);
+                subtotals.note(rows, position, amount, self.entry(position));
             }
             if let Some(position) = position.filter(|_| self.sheets.len() > 1) {
                 let weight = i128::from(self.weights.hash_one(position) | 1);
@@ -164,6 +164,12 @@ impl<'a> Entries<'a> {
         &self.traits
     }
 
+    /// What an entry holds so far.
+    fn entry(&self, position: usize) -> Unrounded {
+        let rest = self.rests.get(position).copied().unwrap_or(0);
+        Unrounded { units: self.units[position], rest }
+    }
+
     fn add_row(&mut self, position: usize, amount: Unrounded, origin: Origin) -> Result<(), Error> {
         let name = &self.input.array.name;
         if self.last_rows[position] != Origin::default() {
@@ -175,8 +181,7 @@ impl<'a> Entries<'a> {
                 return Err(self.repeated(position, origin));
             }
         }
-        let rest = self.rests.get(position).copied().unwrap_or(0);
-        let old = Unrounded { units: self.units[position], rest };
+        let old = self.entry(position);
         let new = old.checked_add(amount).ok_or_else(|| self.too_large(origin))?;
         self.gross += size(new.units) - size(old.units);
         self.units[position] = new.units;

@@ -3,7 +3,7 @@
 use crate::{
     DecimalMark, decimal,
     lookalikes::look,
-    mixture::days::{Moment, is_same_day, without_time},
+    mixture::days::{Moment, is_same_day, is_same_moment, without_time},
     mixture::names::{is_currency, is_missing, names_dates, unit},
 };
 
@@ -12,6 +12,8 @@ pub(crate) struct Filter<'a> {
     pub place: usize,
     value: &'a str,
     kind: Kind<'a>,
+    /// The column is named as dates, and the value has a number.
+    is_dated: bool,
     /// The options say that a row is no part of the table if the filter cannot tell.
     pub drops_doubts: bool,
 }
@@ -55,7 +57,8 @@ impl<'a> Filter<'a> {
             Some(moment) => Kind::Day(moment),
             None => Kind::Word(look(value)),
         };
-        Self { place, value, kind, drops_doubts }
+        let is_dated = names_dates(name) && value.contains(char::is_numeric);
+        Self { place, value, kind, is_dated, drops_doubts }
     }
 
     pub fn keeps(&self, field: &str) -> bool {
@@ -71,6 +74,7 @@ impl<'a> Filter<'a> {
             Kind::Label => Verdict::Drops,
             _ if is_same_text(unit(field), unit(self.value)) => Verdict::Keeps,
             _ if is_missing(field) && !is_missing(self.value) => NO_VALUE,
+            _ if is_same_moment(self.value, field) => Verdict::Keeps,
             Kind::Day(wanted) => {
                 let Some(found) = Moment::of(field) else { return MISSPELLED };
                 match wanted.day.is(found.day) {
@@ -92,6 +96,8 @@ impl<'a> Filter<'a> {
                 }
             }
             Kind::Word(wanted) if self.may_be_meant(field, wanted) => MISSPELLED,
+            // A value that is not understood may be any day.
+            Kind::Word(_) if self.is_dated && Moment::of(field).is_some() => MISSPELLED,
             Kind::Word(_) => Verdict::Drops,
         }
     }

@@ -4,6 +4,7 @@ use crate::{
     Error, Labels, Source,
     breaches::by_group,
     cells,
+    decimal::is_number,
     keys::{Keys, new_label},
     numbers::Numbers,
     register,
@@ -238,9 +239,28 @@ fn read_param(
         }
     })?;
     if purpose == Purpose::Catalogue && name == GROUP_LIMIT {
+        check_defaults(&sheet, &keys, &found)?;
         found.iter_mut().for_each(|given| *given = given.or(Some(NO_LIMIT)));
     }
     complete(found, &sheet, &keys, name)
+}
+
+/// Refuses a group's limit that stands only where it is not read, since the default would replace it.
+fn check_defaults(sheet: &Sheet, keys: &Keys, found: &[Option<i128>]) -> Result<(), Error> {
+    let mut rows = sheet.rows();
+    while rows.next_record()? {
+        let Some(group) = keys.find(&rows).filter(|group| found[*group].is_none()) else {
+            continue;
+        };
+        if is_number(rows.field(1)) {
+            return Err(rows.error(format!(
+                "the {GROUP_LIMIT}{} stands only on a row that --where leaves out, or is merged \
+                 with such a row or with another group's; give it on one of the group's own rows",
+                keys.describe(group)
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Reads each position's value. It has one row, unless rows may repeat the same value.

@@ -46,7 +46,8 @@ struct Index<'a> {
     places: OnceCell<HashMap<&'a str, u32>>,
     /// The labels by how they look, for hints.
     looks: OnceCell<HashMap<String, &'a str>>,
-    unpadded: OnceCell<HashSet<&'a str>>,
+    /// Those that are numbers, each in its shortest spelling.
+    numbers: OnceCell<HashSet<&'a str>>,
 }
 
 impl Index<'_> {
@@ -60,20 +61,28 @@ impl Index<'_> {
         Some(place)
     }
 
-    /// Whether this is one of the labels without its leading zeros.
-    fn has_padded(&self, label: &str) -> bool {
-        let build = || {
-            let padded = self.labels.iter().filter(|own| own.starts_with('0'));
-            padded.map(|own| own.trim_start_matches('0')).collect()
-        };
-        label.bytes().all(|byte| byte.is_ascii_digit())
-            && self.unpadded.get_or_init(build).contains(label)
+    /// Whether this is the same number as one of the labels.
+    fn has_number(&self, label: &str) -> bool {
+        let build = || self.labels.iter().filter_map(|own| without_zeros(own)).collect();
+        without_zeros(label).is_some_and(|own| self.numbers.get_or_init(build).contains(own))
     }
 
     fn lookalike(&self, label: &str) -> Option<&str> {
         let build = || self.labels.iter().map(|label| (look(label), label.as_str())).collect();
         self.looks.get_or_init(build).get(&look(label)).copied()
     }
+}
+
+/// A plain number without the zeros that a spreadsheet drops, or that a column of floats adds.
+fn without_zeros(label: &str) -> Option<&str> {
+    let (whole, part) = label.split_once('.').unwrap_or((label, ""));
+    let is_plain =
+        !whole.is_empty() && whole.bytes().chain(part.bytes()).all(|b| b.is_ascii_digit());
+    let end = match part.trim_end_matches('0').len() {
+        0 => whole.len(),
+        places => whole.len() + 1 + places,
+    };
+    is_plain.then(|| label[..end].trim_start_matches('0'))
 }
 
 impl Axis<'_> {
@@ -115,11 +124,11 @@ impl Axis<'_> {
             && (!is_in_place || words.any(is_currency));
         let quoted = if plain && !may_be_amount { format!(" {label:?}") } else { String::new() };
         if let Positions::Labelled(index) = &self.positions
-            && index.has_padded(label)
+            && index.has_number(label)
         {
             return format!(
-                "unknown {name}; the catalogue has it with zeros in front, which a spreadsheet \
-                 drops from a number; store the column as text"
+                "unknown {name}; the catalogue has this number with other zeros in front or behind, \
+                 which spreadsheets and floats change; store the column as text"
             );
         }
         format!(
@@ -196,7 +205,7 @@ impl<'a> Keys<'a> {
             let is_slip = match &axis.positions {
                 Positions::Numbered(_) => false,
                 Positions::Labelled(index) => {
-                    index.lookalike(label).is_some() || index.has_padded(label)
+                    index.lookalike(label).is_some() || index.has_number(label)
                 }
             };
             !is_slip && new_label(rows, column, axis.name).is_ok()
@@ -208,12 +217,13 @@ impl<'a> Keys<'a> {
         self.axes.iter().any(|axis| axis.find(label).is_some())
     }
 
-    /// Whether a row has one of the job's own labels in a key's column, or else in any.
+    /// Whether a row has one of the job's own labels in a key's column, or else in any. There a
+    /// number is a label only beside another, which may be its amount.
     pub fn names_a_label(&self, rows: &Rows) -> bool {
         let mut axes = self.axes.iter().zip(self.first_column..);
         axes.any(|(axis, column)| {
             let known = |label: &str| !label.is_empty() && axis.find(label).is_some();
-            let named = |place| known(rows.at(place)) && !decimal::is_number(rows.at(place));
+            let named = |place| known(rows.at(place)) && rows.amounts().any(|other| other != place);
             matches!(axis.positions, Positions::Labelled(_))
                 && (known(rows.field(column)) || (0..rows.width()).any(named))
         })

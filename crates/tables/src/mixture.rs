@@ -61,6 +61,11 @@ impl Traits {
         if !shares_column && dates.is_some_and(|(a, b)| !is_same_day(a, b)) {
             return Err(refusal("date"));
         }
+        // Dates under names that are not known cannot be paired, but one of them must be common.
+        let is_common = |day| other.days().any(|own| is_same_day(own, day));
+        if self.days().next().and(other.days().next()).is_some() && !self.days().any(is_common) {
+            return Err(refusal("date"));
+        }
         let rank = |traits: &Self| date_rank(&traits.date_column).unwrap_or(usize::MAX);
         if rank(&other) < rank(self) {
             (self.date, self.date_column) = (other.date, other.date_column);
@@ -69,6 +74,10 @@ impl Traits {
         self.currency = named.max_by_key(String::len);
         self.columns.extend(other.columns);
         Ok(())
+    }
+
+    fn days(&self) -> impl Iterator<Item = &str> {
+        self.columns.values().filter(|(role, _)| *role == Role::Date).map(|(_, day)| &**day)
     }
 
     /// Whether a book has an earlier one's reporting date, given the dates noted of each.
@@ -170,6 +179,8 @@ impl<'a> Mixture<'a> {
         let unit = amounts().find_map(|name| currency_in(name));
         let is_converted = unit.is_some() || amounts().any(|name| names_the_base(name));
         let columns = sheet.unread().filter_map(|(place, name)| {
+            // Converted amounts still differ if the currency that they were converted to does.
+            let is_converted = is_converted && (unit.is_some() || !names_the_base(name));
             let named = (date_rank(name).map(|_| Role::Date))
                 .or((!is_converted && names_currencies(name)).then_some(Role::Currency));
             let may_be_dates = named.is_none() && !is_own_date(name);

@@ -7,6 +7,8 @@ use utoipa::ToSchema;
 /// How many places beyond the declared ones a number may have. A float's dust has fewer.
 pub(crate) const EXTRA_PLACES: u32 = 37;
 const UNIT: i128 = 10i128.pow(EXTRA_PLACES);
+/// The parts of a unit in [`Unrounded::fine`].
+pub(crate) const FINE: i128 = 1_000_000;
 
 /// How to round, as in the language's `divide`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -61,6 +63,12 @@ impl Unrounded {
     /// How it compares with zero.
     pub fn sign(self) -> Ordering {
         (self.units, self.rest).cmp(&(0, 0))
+    }
+
+    /// It in small parts of a unit, for comparing sums. It wraps around if it is huge.
+    pub fn fine(self) -> i128 {
+        let parts = if self.rest == 0 { 0 } else { self.rest / (UNIT / FINE) };
+        self.units.wrapping_mul(FINE).wrapping_add(parts)
     }
 
     pub fn negated(self) -> Self {

@@ -238,7 +238,13 @@ impl<'a> Rows<'a> {
 
     /// Whether any of this row's fields is a number.
     pub fn has_number(&self) -> bool {
-        (0..self.width()).any(|place| is_number(self.at(place)))
+        self.amounts().next().is_some()
+    }
+
+    /// The places of this row's numbers, and of formulas that may give one.
+    pub fn amounts(&self) -> impl Iterator<Item = usize> {
+        let is_unknown = |place| self.kind_at(place) == FieldKind::Uncalculated;
+        (0..self.width()).filter(move |place| is_number(self.at(*place)) || is_unknown(*place))
     }
 
     pub fn error(&self, cause: impl Into<String>) -> Error {

@@ -73,19 +73,19 @@ fn is_spelled(word: &str) -> bool {
     word.len() > 1 && word != "-1"
 }
 
-/// The side that a column such as `is_short` or `sell_flag` marks.
+/// The side that a column such as `is_short` or `short_sale_flag` marks. A bare `short` is one only
+/// if it holds yes or no, and no amounts.
 fn flagged_side(name: &str) -> Option<&'static str> {
-    let words = words(name);
-    let words: Vec<_> = words.iter().map(String::as_str).collect();
-    let (["is", word] | [word, "flag" | "ind" | "indicator"]) = words[..] else { return None };
-    ["long", "short", "buy", "sell"].into_iter().find(|side| *side == word)
+    let mut words = words(name);
+    words.retain(|word| !["is", "flag", "ind", "indicator", "position", "sale"].contains(&&**word));
+    ["long", "short", "buy", "sell"].into_iter().find(|side| words == [*side])
 }
 
 /// Whether a column of this name holds sides, whatever they are called.
 fn names_sides(name: &str) -> bool {
     let mut words = words(name);
-    let endings = ["ind", "indicator", "flag", "code", "cd", "type"];
-    words.pop_if(|last| endings.contains(&&**last));
+    let endings = ["ind", "indicator", "flag", "code", "cd", "type", "id"];
+    let ending = words.pop_if(|last| endings.contains(&&**last));
     let whole = words.concat();
     let has = |word: &str| words.iter().any(|own| own == word);
     let is_pair = |[a, b]: &[&str; 2]| {
@@ -95,7 +95,7 @@ fn names_sides(name: &str) -> bool {
     let is_named_pair =
         |pair: &[&str; 2]| is_pair(pair) && (is_spelled(pair[0]) || words.len() == 2);
     words.last().is_some_and(|last| ["side", "direction", "sign"].contains(&&**last))
-        || flagged_side(name).is_some()
+        || (flagged_side(name).is_some() && (has("is") || ending.is_some()))
         || whole == "cdtdbt"
         || PAIRS.iter().any(is_named_pair)
 }

@@ -3,6 +3,7 @@
 use crate::{
     Error,
     mixture::names::{is_missing, words},
+    rounding::{FINE, Unrounded},
     rows::Rows,
     sheet::Sheet,
 };
@@ -26,7 +27,10 @@ const REMARKS: [&str; 8] =
 /// How many marked rows of each kind are kept, in all columns together. A column is judged by those.
 const MAX_MARKED: usize = 1 << 18;
 
-/// Some rows of one entry.
+/// A sum that was rounded by itself is known as one if it is off by less than one part in so many.
+const NEARLY: u128 = 10_000;
+
+/// Some rows of one entry. Amounts here are [fine](Unrounded::fine).
 #[derive(Clone, Copy, Default)]
 struct Sum {
     rows: u32,
@@ -36,6 +40,13 @@ struct Sum {
 impl Sum {
     fn add(&mut self, amount: i128) {
         *self = Self { rows: self.rows + 1, amount: self.amount.wrapping_add(amount) };
+    }
+
+    /// Whether a row's amount is this sum, but for a float's dust or the rounding of its rows.
+    fn is(self, amount: i128) -> bool {
+        let (off, rows) = (self.amount.abs_diff(amount), u128::from(self.rows));
+        let rounding = (rows * FINE.unsigned_abs() / 2).min(amount.unsigned_abs() / NEARLY);
+        off <= rows || (rows > 1 && off <= rounding)
     }
 }
 
@@ -91,19 +102,23 @@ impl Marks {
 
     /// Where the first sum is, unless the mark is that of positions, as a firm's name or a blank may be.
     fn first_sum(&self, whole: impl Fn(usize) -> Sum, is_remark: bool) -> Option<usize> {
-        let mut unmarked = HashMap::new();
+        let mut marked = HashMap::<_, Sum>::new();
         for Marked { row, .. } in &self.marked {
-            let rest = unmarked.entry(row.position).or_insert_with(|| whole(row.position));
-            *rest = Sum { rows: rest.rows - 1, amount: rest.amount.wrapping_sub(row.amount) };
+            marked.entry(row.position).or_default().add(row.amount);
         }
         let (mut first, mut is_telling) = (None, false);
         let (mut of_several, mut of_one, mut misses) = (0, 0, 0);
         for own in &self.marked {
             // The earlier rows may be marked too, and a blank among blanks says nothing.
             let earlier = if own.is_telling { own.row.earlier } else { Sum::default() };
-            let sums = [own.above, own.below, earlier, unmarked[&own.row.position]];
-            let equal = sums.iter().filter(|sum| sum.amount == own.row.amount);
-            match equal.map(|sum| sum.rows).max() {
+            let (all, marked) = (whole(own.row.position), marked[&own.row.position]);
+            let amount = all.amount.wrapping_sub(marked.amount);
+            let unmarked = Sum { rows: all.rows - marked.rows, amount };
+            let sums = [own.above, own.below, earlier, unmarked];
+            let equal = sums.into_iter().filter(|sum| sum.is(own.row.amount));
+            // Sums by desk may stand anywhere, but together they are the whole entry.
+            let together = unmarked.rows > marked.rows && unmarked.is(marked.amount);
+            match equal.chain(together.then_some(unmarked)).map(|sum| sum.rows).max() {
                 None => {
                     misses += 1;
                     continue;
@@ -115,7 +130,7 @@ impl Marks {
             is_telling |= own.is_telling;
         }
         let repeats = misses == 0 && (is_telling || (of_one > 1 && !is_remark));
-        first.filter(|_| of_several > misses || repeats)
+        first.filter(|_| of_several >= misses.max(1) || repeats)
     }
 }
 
@@ -149,9 +164,15 @@ fn is_total(text: &str) -> bool {
 
 /// A total return swap is a product.
 fn names_a_total(field: &str) -> bool {
-    field.contains(' ')
-        && field.split(' ').any(is_total)
-        && !field.to_ascii_lowercase().contains("total return")
+    field.contains([' ', '_'])
+        && field.split([' ', '_']).any(is_total)
+        && !field.to_ascii_lowercase().replace('_', " ").contains("total return")
+}
+
+/// As in `All`, `(All)` or `All desks`.
+fn says_all(field: &str) -> bool {
+    let word = field.split(' ').next().unwrap_or_default();
+    ["all", "(all)"].iter().any(|all| all.eq_ignore_ascii_case(word))
 }
 
 impl<'a> Subtotals<'a> {
@@ -166,9 +187,10 @@ impl<'a> Subtotals<'a> {
     }
 
     /// `entry` is what the row's entry holds so far, with the rows of earlier files.
-    pub fn note(&mut self, rows: &Rows, position: usize, amount: i128, entry: i128) {
+    pub fn note(&mut self, rows: &Rows, position: usize, amount: Unrounded, entry: Unrounded) {
         let Some(room) = MAX_MARKED.checked_div(self.columns.len()) else { return };
-        let earlier = Sum { rows: self.counts[position], amount: entry };
+        let amount = amount.fine();
+        let earlier = Sum { rows: self.counts[position], amount: entry.fine() };
         let row = Row { offset: rows.offset, position, amount, earlier };
         self.counts[position] += 1;
         self.amounts[position] = self.amounts[position].wrapping_add(amount);
@@ -179,7 +201,7 @@ impl<'a> Subtotals<'a> {
                 continue;
             }
             column.has_details = true;
-            let is_all = ["all", "(all)"].iter().any(|all| all.eq_ignore_ascii_case(field));
+            let is_all = says_all(field);
             column.named.note(&row, (is_all || names_a_total(field)).then_some(!is_all), room);
             // A database marks its sums with NULL.
             let is_null = !column.is_remark && field.eq_ignore_ascii_case("null");

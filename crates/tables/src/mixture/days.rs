@@ -184,6 +184,13 @@ pub(crate) fn is_same_day(a: &str, b: &str) -> bool {
     let (day, other) = (without_time(a), without_time(b));
     day.eq_ignore_ascii_case(other)
         || Moment::of(a).zip(Moment::of(b)).is_some_and(|(a, b)| a.day.is(b.day) == Some(true))
+        || is_same_moment(a, b)
+}
+
+/// Whether two times with their offsets are one, although their clocks or days may differ.
+pub(crate) fn is_same_moment(a: &str, b: &str) -> bool {
+    let moment = |text: &str| text.parse::<jiff::Timestamp>().ok();
+    a.contains(':') && moment(a).is_some_and(|own| moment(b) == Some(own))
 }
 
 /// The text before the time of a date that is not understood, as in `31 janv. 2030 17:00`.

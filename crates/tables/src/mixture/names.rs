@@ -19,17 +19,19 @@ const OWN_DATES: &str = "trad deal exec order book entry enter input captur crea
     end effect incept issu origin fix reset coupon accru call put break roll next last prev first \
     final near far spot forward fwd open confirm clear review rating birth invoice purchas acqui \
     contract cashflow posting tenor bucket label valuta handel laufzeit fällig faellig échéance echeance vencim";
-const OWN_WORDS: [&str; 15] = [
-    "mty", "ex", "sort", "sortcode", "version", "eff", "stl", "id", "no", "nr", "number", "code",
-    "ref", "mat", "exp",
-];
+const OWN_WORDS: [&str; 9] =
+    ["mty", "ex", "sort", "sortcode", "version", "eff", "stl", "mat", "exp"];
+/// Words that make a number no date, unless the name says that it stands for one, as `date_id` does.
+const IDS: [&str; 6] = ["id", "no", "nr", "number", "code", "ref"];
 /// What exports write where a value is missing.
 const MISSING: [&str; 12] =
     ["", "-", "?", "null", "(null)", "<null>", "\\N", "nan", "nat", "n/a", "n.a.", "<na>"];
 
 /// How surely a name is that of the reporting date, if it is one. The surest has 0.
 pub(crate) fn date_rank(name: &str) -> Option<usize> {
-    let whole = words(name).concat();
+    let mut words = words(name);
+    words.pop_if(|last| ["id", "key"].contains(&&**last));
+    let whole = words.concat();
     let mut stems = DATE_ENDINGS.iter().filter_map(|ending| whole.strip_suffix(ending));
     let rank = |stem: &str| DATES.split(' ').position(|date| date == stem);
     let bare = BARE_DATES.split(' ').find(|date| *date == whole);
@@ -47,12 +49,14 @@ pub(crate) fn is_own_date(name: &str) -> bool {
     let is_own = |word: &String| {
         let stem = DATE_ENDINGS.iter().find_map(|ending| word.strip_suffix(ending));
         OWN_WORDS.contains(&stem.unwrap_or(word))
+            || (IDS.contains(&&**word) && !names_dates(name))
             || OWN_DATES.split(' ').any(|own| word.starts_with(own))
     };
     // `period_end` and `trading_day` are the whole book's.
     let is_general = |word: &String| {
         ["as", "asof", "cob", "eod", "period", "month", "quarter", "day", "reporting", "snapshot"]
             .contains(&&**word)
+            || word == "business"
     };
     words.iter().any(is_own) && !words.iter().any(is_general)
 }

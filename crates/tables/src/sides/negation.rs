@@ -20,6 +20,8 @@ pub(super) struct Negation<'a> {
     /// How many more of those rows are positive than negative, and their sum.
     surplus: i64,
     sum: i128,
+    /// How many of the other rows are positive, and how many negative.
+    others: [u64; 2],
     /// Where the first row is that has nothing in the column.
     blank: Option<usize>,
     /// Whether any row has a side that is known to be the opposite one.
@@ -53,6 +55,7 @@ impl<'a> Negation<'a> {
             self.sum = self.sum.saturating_add(amount.units);
             return Ok(amount.negated());
         }
+        self.others[usize::from(amount.sign() == Ordering::Less)] += 1;
         let differ = |a, b| is_spelled_as(a, 0) && is_spelled_as(b, 1);
         let is_flag = |[a, b]: &[&str; 2]| {
             [(a, b), (b, a)]
@@ -113,6 +116,10 @@ impl<'a> Negation<'a> {
         if let Some(offset) = self.matched.filter(|_| self.surplus < 0 || self.sum < 0) {
             let cause = format!("the {value:?} rows are negative already; leave out --negate");
             return Some((offset, cause));
+        }
+        if let Some(offset) = self.matched.filter(|_| self.others[1] > 2 * self.others[0]) {
+            let cause = "the other side's rows are negative, so both would be; leave out --negate";
+            return Some((offset, cause.into()));
         }
         if let Some(offset) = self.akin {
             let cause = format!("this row's side is not quite {value:?}; spell them alike");

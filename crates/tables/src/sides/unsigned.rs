@@ -82,6 +82,7 @@ pub(super) struct Suspect {
     is_named: bool,
     is_grade: bool,
     is_term: bool,
+    is_flag: bool,
     /// `position` may hold sizes or ids, but a side in it is one whatever else it holds.
     is_position: bool,
     column: Column,
@@ -95,6 +96,7 @@ impl Suspect {
             is_named: names_sides(name),
             is_grade: is_among(&GRADES),
             is_term: is_among(&TERMS),
+            is_flag: flagged_side(name).is_some(),
             is_position: fold(name) == "position",
             column: Column::default(),
         }
@@ -105,6 +107,8 @@ impl Suspect {
             rows.check_calculated(self.place)?;
         }
         let field = rows.at(self.place);
+        let says = |word: &&str| word.eq_ignore_ascii_case(field);
+        self.is_named |= self.is_flag && ["true", "false", "yes", "no", "y", "n"].iter().any(says);
         let side = side(field).or_else(|| side_of_phrase(field));
         let Column { values, others } = &mut self.column;
         if side.is_none() && !self.is_named {
@@ -143,7 +147,8 @@ impl Suspect {
         if is_scale && !self.is_named && column.has_other_steps() {
             return Ok(());
         }
-        let Some((word, offset)) = column.unsigned(self.is_named, flagged_side(name)) else {
+        let flagged = flagged_side(name).filter(|_| self.is_named);
+        let Some((word, offset)) = column.unsigned(self.is_named, flagged) else {
             return Ok(());
         };
         // With columns out of place, another value could be an amount.

@@ -2,7 +2,7 @@
 
 use crate::{columns::book, support::*, workbooks::written};
 use tidewater_program::library::Disclosure;
-use tidewater_tables::{Source, read_catalogue};
+use tidewater_tables::{Source, read_book, read_catalogue};
 
 #[test]
 fn midnight_in_a_filter_is_a_time() {
@@ -49,6 +49,10 @@ fn sides_are_known_in_phrases_flags_and_classes() {
         ("x", "Net Long:9|Net Short:8"),
         ("is_short", "False:9|True:8"),
         ("short_flag", "0:9|1:8"),
+        ("short", "N:9|Y:8"),
+        ("is_short_position", "False:9|True:8"),
+        ("short_sale_flag", "N:9|Y:8"),
+        ("side_id", "1:9|2:8"),
     ] {
         refused(book(name, rows), "", &["gives sides"]);
         gives(book(name, &rows.replace(":8", ":-8").replace(":5", ":0")), "", "1.00");
@@ -113,6 +117,9 @@ fn plain_books_need_no_option() {
         ("side", "Long:900|:0"),
         ("side", "Long:1000|:-100"),
         ("is_long", "True:450|True:450"),
+        ("short", "0:450|1:400|30:50"),
+        ("short_position", "-1:450|20:450"),
+        ("is_short_term", "Y:450|N:450"),
         ("is_short", ":450|:450"),
         ("product", "Swap:450|Total Return Swap:450"),
         ("comment", "x:450|NULL:450"),
@@ -157,4 +164,125 @@ fn a_catalogue_may_have_a_log_but_no_further_rows() {
     ] {
         assert!(read(rows).is_err_and(|error| error.cause.contains("hide this sheet")), "{rows}");
     }
+}
+
+#[test]
+fn a_subtotal_is_known_although_parts_of_a_cent_carry() {
+    let book = |rows: &str| {
+        let rows: String = rows.split('|').map(|row| format!("acme/fx,{row}\n")).collect();
+        format!("cell,trade,amount\n{rows}")
+    };
+    for rows in [
+        "a,100.1262|b,200.1273|,300.2535",
+        "a,0.1262|b,0.1273|All,0.2535",
+        "a,0.1|b,0.2|,0.30000000000000004",
+        "a,100.13|b,200.13|,300.25",
+        "a,100|b,200|,300|,7",
+        "a,100|b,200|All desks,300",
+        "a,100|b,200|FX_Total,300",
+        "a,100|b,7|c,200|d,8|,300|,15",
+    ] {
+        refused(book(rows), "round half_even", &["row of totals"]);
+    }
+    gives(book("a,0.01|b,0.02|,0.04"), "", "0.07");
+    gives(book("a,100.10|b,200.10|,300.25"), "", "600.45");
+    gives(book("a,450|TOTAL_RETURN_SWAP,450"), "", "900.00");
+}
+
+#[test]
+fn amounts_in_two_reporting_currencies_do_not_add_up() {
+    let book = |amount, name, second| {
+        format!("cell,{amount},ccy,{name}\nacme/fx,900,EUR,USD\nacme/fx,1,GBP,{second}\n")
+    };
+    for (amount, name) in [("reporting_amount", "reporting_currency"), ("amount_base", "base_ccy")]
+    {
+        let options = format!("column amount={amount}");
+        refused(book(amount, name, "JPY"), &options, &[name, "several currencies"]);
+        gives(book(amount, name, "USD"), &options, "901.00");
+    }
+    gives(book("amount_usd", "base_ccy", "JPY"), "column amount=amount_usd", "901.00");
+}
+
+#[test]
+fn the_id_of_a_date_is_a_date() {
+    let days = "20300130:800|20300131:900";
+    for name in
+        ["business_date_id", "ReportDateID", "date_id", "DT_REF", "date_code", "last_business_date"]
+    {
+        refused(book(name, days), "", &["several dates"]);
+        gives(book(name, days), &format!("where {name}=20300131"), "900.00");
+    }
+    for name in ["id", "trade_date_id", "order_no"] {
+        gives(book(name, days), "", "1700.00");
+    }
+}
+
+#[test]
+fn a_moment_is_the_same_in_every_zone() {
+    let rows = "2030-01-31 17:00:00-05:00:100|2030-02-01 07:00:00+09:00:200|2030-01-30T22:00:00Z:4";
+    gives(book("as_of", rows), "where as_of=2030-01-31 17:00:00-05:00", "300.00");
+}
+
+#[test]
+fn a_groups_limit_is_not_lost_with_a_row_that_is_left_out() {
+    let read = |last: &str| {
+        let text =
+            format!("cell,group,limit,group_limit,status\na,g,1,600,old\nb,g,9,{last},live\n");
+        let job = read_catalogue(&file("c", text, "where status=live"), Disclosure::Cells);
+        job.map(|job| job.params["group_limit"][0]).map_err(|error| error.cause)
+    };
+    assert_eq!(read("5"), Ok(500));
+    assert!(read("").unwrap_err().contains("the group's own rows"));
+}
+
+#[test]
+fn numbered_and_joined_cells_are_known_anywhere_on_a_further_sheet() {
+    let plan = catalogue("cell,group,limit\n1001,g,5\n1002,g,5\n").unwrap();
+    let with = |second| totals(&plan, written(&["cell,amount\n1001,100\n", second]), "");
+    for second in ["desk,cell,Amount USD\nd,1002,200\n", "d,1002,200\n"] {
+        assert!(with(second).unwrap_err().cause.contains("hide this sheet"), "{second}");
+    }
+    assert_eq!(with("rows,1002\n").unwrap().net, "100.00");
+    let joined = ["name,risk,amount\nacme,fx,100\n", "desk,risk,name,USD\nd,rates,acme,200\n"];
+    refused(written(&joined), "column cell=name+risk", &["hide this sheet"]);
+    refused(
+        written(&["cell,amount\nacme/fx,1\n", "acme/rates,=2*100\n"]),
+        "",
+        &["hide this sheet"],
+    );
+}
+
+#[test]
+fn a_known_number_in_another_spelling_is_not_set_aside() {
+    let plan = catalogue("cell,group,limit\n1001,g,5\n1.10,g,5\n").unwrap();
+    let with =
+        |cell| totals(&plan, format!("cell,amount\n1001,1\n{cell},2\n"), "unknown set-aside");
+    for cell in ["1001.0", "01001", "1.1"] {
+        assert!(with(cell).unwrap_err().cause.contains("store the column as text"), "{cell}");
+    }
+    assert_eq!(with("10010").unwrap().net, "1.00");
+}
+
+#[test]
+fn negate_does_not_make_both_sides_negative() {
+    refused(book("side", "DR:-9|CR:8"), "negate side=CR", &["both would be"]);
+    gives(book("side", "DR:-9|DR:20|CR:8"), "negate side=CR", "3.00");
+}
+
+#[test]
+fn a_date_that_is_not_understood_drops_no_day() {
+    for value in ["31012030", "31 janv. 2030", "2030-01"] {
+        let text = book("as_of", &format!("{value}:900|2030-01-31:8"));
+        refused(text, &format!("where as_of={value}"), &["cannot tell"]);
+    }
+}
+
+#[test]
+fn files_of_two_days_do_not_add_up_whatever_their_dates_are_called() {
+    let read = |day: &str| {
+        let books = [book("as_of", "2030-01-31:9"), book("ledger_date", &format!("{day}:8"))];
+        read_book(&catalogue(CATALOGUE).unwrap(), &[], &books.map(|text| file("f", text, "")))
+    };
+    assert!(read("2030-01-30").is_err_and(|error| error.cause.contains("another date")));
+    assert_eq!(read("31/01/2030").unwrap().totals[0].net, "17.00");
 }

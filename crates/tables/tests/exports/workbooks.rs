@@ -121,6 +121,14 @@ fn a_merged_label_holds_for_all_its_rows_and_a_merged_amount_is_refused() {
     });
     let job = read_catalogue(&Source::new("c", saved([grouped])), Disclosure::Cells).unwrap();
     assert_eq!((&job.maps["group_of"], &job.params["group_limit"]), (&vec![0, 0], &vec![700]));
+
+    let shared = sheet(&["cell", "limit", "group", "group_limit"], |sheet| {
+        amounts([1.0, 2.0])(sheet)?;
+        sheet.write_column(1, 2, ["acme", "zenith"])?;
+        sheet.merge_range(1, 3, 2, 3, "7", &plain).map(drop)
+    });
+    let read = read_catalogue(&Source::new("c", saved([shared])), Disclosure::Cells);
+    assert!(read.unwrap_err().cause.contains("the group's own rows"));
 }
 
 #[test]
@@ -164,6 +172,9 @@ pub fn written(sheets: &[&str]) -> Vec<u8> {
             for (column, field) in (0..).zip(line.split(',')) {
                 match field.parse::<f64>() {
                     Ok(number) => sheet.write(row, column, number).unwrap(),
+                    Err(_) if field.starts_with('=') => {
+                        sheet.write(row, column, Formula::new(field)).unwrap()
+                    }
                     Err(_) => sheet.write(row, column, field).unwrap(),
                 };
             }
