@@ -1,20 +1,40 @@
 """What a bank lacks after it has lost `data/`."""
 
-from consortium import Consortium, start
+from consortium import Consortium, Node, soon, start
 from expected import expect, known_issue
 
 
-@known_issue("only the bank's own node keeps its receipts")
-def test_a_receipt_outlasts_a_lost_disk(consortium: Consortium) -> None:
-    alder, *_ = nodes = consortium.found()
+def has_receipt(node: Node, night: str) -> bool:
+    return node.answer("receipt", night).returncode == 0
+
+
+def test_receipts_outlast_lost_disks_in_turn(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    nights = ["monday", "tuesday"]
+    for night in nights:
+        consortium.night(night, nodes)
+
+    for node in [alder, birch]:
+        before = [node.json("receipt", night)["receipt"]["statement"] for night in nights]
+        node.lose_disk()
+        start([node])
+        assert soon(lambda it=node: all(has_receipt(it, night) for night in nights), 60)
+        assert [node.json("receipt", night)["receipt"]["statement"] for night in nights] == before
+        node.ok("receipt", "monday", "--out", consortium.root / "receipt.json")
+        node.ok("verify", consortium.root / "receipt.json")
+
+
+@known_issue("only the roster of a night can sign its receipts")
+def test_a_receipt_outlasts_a_change_of_roster_and_a_lost_disk(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
     consortium.night("monday", nodes)
-    alder.ok("receipt", "monday")
+    consortium.rotate(birch, nodes)
+    assert has_receipt(alder, "monday")
 
     alder.lose_disk()
     start([alder])
     alder.ok("result", "monday", "--wait")
-    receipt = alder.answer("receipt", "monday")
-    expect(receipt.returncode == 0, receipt.stderr)
+    expect(soon(lambda: has_receipt(alder, "monday"), 10), "the receipt is lost")
 
 
 @known_issue("only the bank's own node knows the size of its last book")

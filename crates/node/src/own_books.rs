@@ -191,6 +191,16 @@ impl OwnBooks {
         self.submissions.iter().find(|submission| counted.is_named_by(submission))
     }
 
+    /// The book that counts, by a receipt that the others have given back. It is in no list, as a
+    /// client may still wait for another book of that version.
+    fn regained(&self) -> Option<Submission> {
+        let receipt = self.counted.as_ref()?.regained.clone()?;
+        Some(
+            (receipt.statement.version, tidewater_protocol::Submission::Accepted { receipt })
+                .into(),
+        )
+    }
+
     /// The version and the id of the book that counts, if it has these figures.
     fn counted_with(&self, figures: &[i128]) -> Option<(u32, Option<String>)> {
         let counted = self.counted.as_ref().filter(|counted| counted.has(figures))?;
@@ -216,7 +226,7 @@ impl OwnBooks {
             let is_known = view.session(name).is_some() || !view.engine.caught_up;
             return Err(if is_known { Refusal::CatchingUp.into() } else { view.missing(name) });
         }
-        let counted = self.receipted().cloned();
+        let counted = self.receipted().cloned().or_else(|| self.regained());
         let is_later =
             |last: &&Submission| last.receipt.is_none() && last.state != SubmissionState::Replaced;
         let later = self.submissions.last().filter(is_later).cloned();

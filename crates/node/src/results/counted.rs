@@ -7,8 +7,8 @@ use crate::{
 };
 use tidewater_base::Digest;
 use tidewater_protocol::{
-    Label,
-    archive::{OPENINGS, Opening},
+    Label, Receipt,
+    archive::{OPENINGS, Opening, REGAINED},
 };
 
 /// The input of this bank's that counts.
@@ -16,6 +16,8 @@ pub(crate) struct Counted {
     input: Digest,
     /// What opens its commitment, unless this disk has lost that.
     pub opening: Option<Opening>,
+    /// Its receipt, if the others have given that back.
+    pub regained: Option<Receipt>,
 }
 
 impl Counted {
@@ -35,7 +37,8 @@ impl Counted {
     /// The input with this digest.
     pub fn read(hub: &Hub, input: Digest) -> Result<Self, Problem> {
         let opening = hub.transact(|disk| OPENINGS.salvage(disk, &input))?;
-        Ok(Self { input, opening })
+        let regained = hub.transact(|disk| REGAINED.salvage(disk, &input))?;
+        Ok(Self { input, opening, regained })
     }
 
     /// Whether the input is known to have these figures.

@@ -33,17 +33,21 @@ fn a_restored_node_does_not_vouch_for_a_book_that_was_corrected() {
     consortium.running().for_each(|bank| drop(bank.file("night", "acme-fx,100\n")));
     let backup = consortium.banks[3].back_up();
     consortium.banks[3].file("night", "acme-fx,777\n");
+    let signed = |bank: &Bank| bank.client().own_book("night").unwrap().counted?.receipt;
+    let correction = signed(&consortium.banks[3]).unwrap();
     let assert_lost = |bank: &Bank| {
-        let own = bank.client().own_book("night").unwrap();
-        assert!(own.counts && own.counted.is_none() && own.note.contains("receipt is lost"));
         assert_eq!(bank.client().submissions("night").unwrap()[0].state, SubmissionState::Replaced);
         assert_eq!(code(bank.client().book_proof("night")), Code::NotFound);
     };
     consortium.banks[3].restore(&backup);
+    let own = consortium.banks[3].client().own_book("night").unwrap();
+    assert!(own.counts && own.counted.is_none() && own.note.contains("receipt is lost"));
     assert_lost(&consortium.banks[3]);
     consortium.finish("night");
     consortium.banks[3].restore(&backup);
     let restored = &consortium.banks[3];
+    eventually("the correction's receipt", || signed(restored).is_some());
+    assert_eq!(signed(restored).unwrap().statement, correction.statement);
     assert_lost(restored);
     assert_eq!(own_position(restored, "night"), None);
     for rows in ["acme-fx,100\n", "acme-fx,777\n"] {

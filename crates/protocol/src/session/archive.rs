@@ -4,7 +4,7 @@
 //! those before it. It must then commit their new entries before, and their removals after, the
 //! engine's other changes.
 
-use crate::{Certificate, Ending, Posting, Proposal};
+use crate::{Certificate, Ending, Posting, Proposal, Receipt};
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Disk, Key, Party, SECRET_PREFIX, Table};
 use tidewater_evidence::{Outcome, OwnRows};
@@ -30,6 +30,8 @@ pub const NEEDS_KEY: Table<Place, ()> = Table::public("archive/needs-key", 1);
 pub const LISTING: Table<u64, Listed> = Table::public("archive/listing", 1);
 /// What opens the label of each of this bank's dealt inputs, by the input's digest.
 pub const OPENINGS: Table<Digest, Opening> = Table::public("archive/opening", 1);
+/// The receipts that the others have signed again after a lost disk, by the digests of their inputs.
+pub const REGAINED: Table<Digest, Receipt> = Table::public("archive/regained", 1);
 /// The sessions that ended before their seals, by the digests of their names.
 pub const ENDED: Table<Digest, (String, Ending)> = Table::public("archive/ended", 1);
 
@@ -141,5 +143,6 @@ tidewater_golden::pin!(
     table(NEEDS_KEY),
     table(LISTING),
     table(OPENINGS),
+    table(REGAINED),
     table(ENDED)
 );

@@ -18,6 +18,7 @@ pub(crate) mod desk;
 mod editions;
 mod ending;
 pub(crate) mod filing;
+mod lost_receipts;
 pub(crate) mod means;
 mod names;
 mod places;
@@ -83,6 +84,8 @@ pub enum Request {
         /// How many there are.
         count: u8,
     },
+    /// The version of the asker's input to the result at this place, and a signature on its acceptance.
+    LostReceipt(u64),
 }
 
 impl Request {

@@ -13,7 +13,10 @@ mod words;
 pub(crate) use cutoffs::has_reached_cutoff;
 
 use super::carried::Timing;
-use super::{Stance, Word, filing::Filings, names::Endings, results::Results, room::Room};
+use super::{
+    Stance, Word, filing::Filings, lost_receipts::LostReceipts, names::Endings, results::Results,
+    room::Room,
+};
 use crate::{
     Ending, Means, Refusal, SessionId, Terms, avss::EarlierTrails, ledger::Session,
     runtime::context::Cx,
@@ -55,6 +58,7 @@ pub(crate) struct Desk {
     pub endings: Endings,
     filings: BTreeMap<String, Filings>,
     pub earlier_trails: EarlierTrails,
+    lost_receipts: LostReceipts,
     means: Means,
     pub room: Room,
     /// Whether this party can afford each open session whose plan it has.
@@ -75,6 +79,7 @@ impl Desk {
             endings: Endings::load(disk),
             filings,
             earlier_trails: EarlierTrails::default(),
+            lost_receipts: LostReceipts::default(),
             means: Means::default(),
             room: Room::load(disk),
             affords: BTreeMap::new(),

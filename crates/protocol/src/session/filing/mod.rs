@@ -223,6 +223,13 @@ impl Filings {
         self.saved.entries.last().is_some_and(|entry| entry.state == SubmissionState::Dealing)
     }
 
+    /// Whether it has the receipt of this input.
+    pub fn has_receipt_of(&self, input: Digest) -> bool {
+        self.saved.entries.iter().any(|entry| {
+            matches!(&entry.state, SubmissionState::Accepted(own) if own.statement.input == input)
+        })
+    }
+
     pub fn report(&self) -> Vec<(u32, Submission)> {
         self.saved.entries.iter().map(SavedSubmission::report).collect()
     }

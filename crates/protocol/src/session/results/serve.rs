@@ -43,6 +43,7 @@ impl Results {
                 let place = (sequence < self.count()).then(|| self.chain.place(sequence));
                 place.and_then(|place| CERTIFICATES.get_bytes(view.disk, &place)).into()
             }
+            Request::LostReceipt(sequence) => self.sign_lost_receipt(view, sequence, asker),
             Request::Signature(sequence) => self.signature(view, sequence).into(),
             Request::Abandonment(sequence) => {
                 self.abandonment(view, sequence).map(|verdict| view.sign(verdict)).into()
