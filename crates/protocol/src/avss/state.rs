@@ -3,6 +3,7 @@
 use crate::{BlobId, DealingId, LotId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tidewater_base::{Committee, Digest, Party, PartySet};
 use tidewater_sharing::dealing::Reveal;
 
@@ -241,7 +242,9 @@ pub struct Trail {
     /// The submission that is the bank's last word.
     pub last: Option<LastWord>,
     /// When the request for that first reached the node.
-    pub arrival: crate::Arrival,
+    pub arrived: Duration,
+    /// When that node had started.
+    pub started: Duration,
 }
 
 /// A submission, with one of its keys.

@@ -77,7 +77,7 @@ impl Ledger {
             }
         }
         let fitted = |(bank, mut own): (Party, Vec<(_, Trail)>)| {
-            own.sort_by_key(|(_, trail)| Reverse(trail.arrival.at));
+            own.sort_by_key(|(_, trail)| Reverse(trail.arrived));
             (bank, codec::encode(&fit(own, MAX_BEQUEATHED / self.words.len())))
         };
         all.into_iter().map(fitted).collect()

@@ -164,7 +164,8 @@ impl OwnTrail {
         let is_known = |id| known.iter().any(|mark| mark.filed.is_some_and(|(_, own)| own == id));
         // A trail that was cut down to its stamp may stand for any last word.
         if !fresh && logged.last.map_or(logged.lacks_keys, |last| !is_known(last.id)) {
-            (self.last, self.arrival) = (logged.last, logged.arrival);
+            self.last = logged.last;
+            self.arrival = Arrival { started: logged.started, at: logged.arrived };
         }
         self.lacks_keys |= logged.lacks_keys;
         for mark in &logged.marks {
@@ -201,7 +202,8 @@ impl OwnTrail {
             marks,
             lacks_keys: self.lacks_keys || keys < self.key_count(),
             last: self.last,
-            arrival: self.arrival,
+            arrived: self.arrival.at,
+            started: self.arrival.started,
         }
     }
 }
