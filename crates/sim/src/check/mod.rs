@@ -22,7 +22,8 @@ use tidewater_log::Event;
 use tidewater_protocol::{Message, Offence, Request, SHARES, Status, Vote};
 
 /// What a finished party may still have on its engine's disk.
-const LASTING: [&str; 5] = ["archive/", "desk@", "filing/", "reputation@", "membership@"];
+const LASTING: [&str; 6] =
+    ["archive/", "desk@", "filing/", "reputation@", "membership@", "input-versions/"];
 
 /// What Tidewater promises to honest parties.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
