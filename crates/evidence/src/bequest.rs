@@ -39,6 +39,24 @@ pub enum Usage {
 /// Names that no later session may have.
 pub type UsedNames = BTreeMap<NameTag, Usage>;
 
+/// A bank's last word on a name that is still free.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedWord {
+    /// The number of its last approval or withdrawal, or 0 if it has only voted to cancel.
+    pub serial: u64,
+    /// Whether it has withdrawn its approval, or votes to cancel.
+    pub cancels: bool,
+}
+
+/// What a roster's log had of one bank's words.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedWords {
+    /// The newest.
+    pub last: BTreeMap<NameTag, LoggedWord>,
+    /// Any other word whose number is below this may have been taken back.
+    pub floor: u64,
+}
+
 /// A short digest that tells one of a bank's standing orders from its others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OrderTag(#[serde(with = "codec::hex_array")] [u8; 8]);
@@ -72,16 +90,23 @@ pub struct Bequest {
     /// The standing orders of each bank that changed them under the old roster. A plain transfer has none.
     #[serde(default)]
     pub orders: Arc<BTreeMap<String, OrderTags>>,
+    /// By member of the old roster. A plain transfer has none.
+    #[serde(default)]
+    pub words: Arc<Vec<LoggedWords>>,
 }
 
 impl Statement for Bequest {
     const DOMAIN: &'static str = "tidewater 1 bequest";
 
     fn digest(&self) -> Digest {
-        match self.names.is_none() && self.trails.is_empty() && self.orders.is_empty() {
-            true => Transfer { successor: self.successor, last: self.last }.digest(),
-            false => Digest::of(Self::DOMAIN, self),
+        if self.names.is_none()
+            && self.trails.is_empty()
+            && self.orders.is_empty()
+            && self.words.is_empty()
+        {
+            return Transfer { successor: self.successor, last: self.last }.digest();
         }
+        Digest::of(Self::DOMAIN, self)
     }
 }
 
@@ -89,7 +114,8 @@ impl From<Succession> for Attested<Bequest> {
     fn from(Succession { format, roster, statement, signatures }: Succession) -> Self {
         let Transfer { successor, last } = statement;
         let (trails, orders) = (BTreeMap::new(), Arc::default());
-        let statement = Bequest { successor, last, names: None, trails, orders };
+        let statement =
+            Bequest { successor, last, names: None, trails, orders, words: Arc::default() };
         Self { format, roster, statement, signatures }
     }
 }

@@ -12,7 +12,9 @@ mod outcome;
 mod proposal;
 mod statement;
 
-pub use bequest::{Bequest, NameTag, OrderTag, OrderTags, Usage, UsedNames};
+pub use bequest::{
+    Bequest, LoggedWord, LoggedWords, NameTag, OrderTag, OrderTags, Usage, UsedNames,
+};
 pub use filer::{Agenda, Confirmation, Current, Filed, FilerReceipt, Listed, Opened, Seat};
 pub use input::{Label, Posting};
 pub use job::Job;

@@ -81,9 +81,9 @@ pub use session::{
 };
 pub use status::*;
 pub use tidewater_evidence::{
-    Acceptance, Attested, Bequest, Certificate, Cutoff, Invalid, Label, NameTag, OrderTag,
-    OrderTags, Posting, Proposal, Receipt, Statement, Succession, Transfer, Usage, UsedNames,
-    Verdict,
+    Acceptance, Attested, Bequest, Certificate, Cutoff, Invalid, Label, LoggedWord, LoggedWords,
+    NameTag, OrderTag, OrderTags, Posting, Proposal, Receipt, Statement, Succession, Transfer,
+    Usage, UsedNames, Verdict,
 };
 pub use vote::*;
 

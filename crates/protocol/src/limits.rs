@@ -34,7 +34,9 @@ pub(crate) const MAX_SECTIONS: usize = 4;
 /// The ids after an attempt's own that name its checkpoints' blobs before they are in the ledger.
 pub(crate) const CHECKPOINT_IDS: u64 = 1 << 20;
 /// The names that one roster may use up. Its transfer lists them, and a message must hold two transfers.
-pub const MAX_NAMES: usize = 40_000;
+pub const MAX_NAMES: usize = 25_000;
+/// The most words in a transfer, which all banks share evenly.
+pub(crate) const MAX_LOGGED_WORDS: usize = 4800;
 /// An approval of a roster lapses after this many sealed sessions. Otherwise liars could complete
 /// the quorum of a plan that was dropped long ago.
 pub const LAPSE: u64 = 30;
@@ -268,7 +270,8 @@ impl Limits {
     pub(crate) fn rules(&self) -> impl Serialize {
         let lengths = (MAX_NAME, MAX_NAMES, MAX_TERMS, MAX_SECTIONS, MAX_DOCUMENT);
         let caps = (MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION, CHECKPOINT_IDS, LAPSE);
-        (self, lengths, caps, (MAX_KEYS, MAX_MARKS, MAX_BEQUEATHED, MAX_IDLE_WORDS, MAX_ORDERS))
+        let kept = (MAX_KEYS, MAX_MARKS, MAX_BEQUEATHED, MAX_IDLE_WORDS, MAX_LOGGED_WORDS);
+        (self, lengths, caps, kept, MAX_ORDERS)
     }
 
     /// Sizes at which a few hundred multiplications need several lots, steps and checkpoints, and

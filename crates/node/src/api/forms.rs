@@ -89,6 +89,26 @@ pub(crate) struct Transfer {
     trails: Option<std::collections::BTreeMap<String, Vec<u32>>>,
     /// The tags of the standing orders of each bank that changed them under the old roster.
     orders: Option<std::collections::BTreeMap<String, Vec<String>>>,
+    /// For each member of the old roster, if there are `names`.
+    words: Option<Vec<LoggedWords>>,
+}
+
+/// What a roster's log had of one bank's approvals and withdrawals, which the bank numbers.
+#[derive(ToSchema)]
+pub(crate) struct LoggedWords {
+    /// The newest, by the tag of each name that is still free.
+    last: std::collections::BTreeMap<String, LoggedWord>,
+    /// Any other word whose number is below this may have been taken back.
+    floor: u64,
+}
+
+/// A bank's last word on a name.
+#[derive(ToSchema)]
+pub(crate) struct LoggedWord {
+    /// Its number, or 0 if the bank has only voted to cancel.
+    serial: u64,
+    /// Whether the bank has withdrawn its approval, or votes to cancel.
+    cancels: bool,
 }
 
 /// A result as scaled integers, which may not fit a float.

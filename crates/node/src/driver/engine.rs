@@ -21,7 +21,9 @@ use std::{
 };
 use tidewater_base::{Disk, DiskError, Identity, fresh_entropy};
 use tidewater_net::Permit;
-use tidewater_protocol::{Clock, Conduct, Effects, Engine, Input, Limits, Message, Refusal, Reply};
+use tidewater_protocol::{
+    Bequest, Clock, Conduct, Effects, Engine, Input, Limits, Message, Refusal, Reply,
+};
 use tidewater_store::{Durable, WriteBehind};
 
 /// The status is published at most this often, since a busy engine takes thousands of turns a second.
@@ -69,11 +71,12 @@ impl EngineSeat {
     }
 
     /// Keeps the receipts and the bank's words of a roster that ends. Its results are in the archive already.
-    pub fn retire(mut self, hub: &Hub) -> Result<(), DiskError> {
+    pub fn retire(mut self, hub: &Hub, transfer: &Bequest) -> Result<(), DiskError> {
+        let earlier = hub.archive.carried()?;
         self.conduct.engine().retire(&mut self.disk);
-        let words = self.conduct.engine().to_carry(&mut self.disk);
+        let words = self.conduct.engine().to_carry(&mut self.disk, earlier, transfer);
         self.disk.commit_new_entries()?;
-        words.map_or(Ok(()), |words| hub.archive.set_carried(words))
+        hub.archive.set_carried(words)
     }
 
     fn clock(&self) -> Clock {
@@ -163,7 +166,9 @@ impl EngineSeat {
         let names = &engine.ledger().names;
         let known = hub.view().opened;
         let opened = if names.len() == known.len() { known } else { names.clone().into() };
-        let declined = engine.declined().into();
+        let approved = status.sessions.iter().filter(|own| own.approved).map(|own| &own.name);
+        let declined =
+            hub.view().declined_earlier.updated(approved, engine.declined().iter()).into();
         move || {
             logs::changes(&service.identity.roster, &hub.view().engine, &status);
             hub.update(|view| {

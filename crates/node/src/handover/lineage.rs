@@ -10,7 +10,7 @@ use crate::{
     archive::ACCUSATIONS,
     driver::EngineSeat,
     files,
-    hub::{Approved, Hub},
+    hub::{Approved, Declined, Hub},
     upgrade::Trial,
 };
 use std::{fs, sync::Arc};
@@ -172,6 +172,8 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
     if let Some(next) = next.clone().filter(|_| identity.is_none())
         && !files::exists(&folder.store_path(current.id()))?
     {
+        // No engine checks its words against what the bank said there.
+        hub.archive.set_carried(Vec::new())?;
         hub.archive.set_terms(&[&lineage.terms[..], &[next]].concat())?;
         return settle(hub, trial);
     }
@@ -208,7 +210,10 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
     let lists =
         |next: &Term| next.succession.as_ref().is_some_and(|it| it.statement.names.is_some());
     let unlisted = lineage.past().filter(|(_, next)| !lists(next)).map(|(roster, _)| roster.id());
+    let bank = identity.as_ref().map(|own| &current.cards()[own.me].name);
+    let declined = bank.map(|bank| Declined::listed(&lineage.terms, bank));
     hub.update(|view| {
+        view.declined_earlier = declined.unwrap_or_default().into();
         view.unlisted = Arc::new(unlisted.collect());
         view.successor = successor;
         view.awaits_transfer = lineage.awaits_transfer();
@@ -243,10 +248,10 @@ fn later_terms(folder: &Folder, terms: &[Term]) -> Vec<Term> {
 
 /// Keeps what outlives the stopped engine's roster, and commits to the next term.
 pub(super) fn switch(hub: &Hub, old: Digest, seat: EngineSeat, next: Term) -> Result<(), Error> {
-    seat.retire(hub)?;
+    let transfer = &next.succession.as_ref().expect("only a proven term is switched to").statement;
+    seat.retire(hub, transfer)?;
     // Only now is it sure that no other roster that was founded here will ever serve.
-    let chosen = next.succession.as_ref().map(|signed| signed.statement.successor);
-    erase_stores(hub, |store| store != old && Some(store) != chosen)?;
+    erase_stores(hub, |store| store != old && store != transfer.successor)?;
     let mut terms = hub.archive.terms()?;
     terms.push(next);
     Ok(hub.archive.set_terms(&terms)?)

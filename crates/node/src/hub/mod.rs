@@ -1,8 +1,10 @@
 //! What the node's threads, its schedule and its API share.
 
+mod declined;
 pub(crate) mod lanes;
 mod view;
 
+pub(crate) use declined::Declined;
 pub(crate) use tidewater_clock::unix_ms;
 pub(crate) use view::{Approved, View};
 

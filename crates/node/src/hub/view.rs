@@ -1,5 +1,6 @@
 //! The node's state as its API, its schedule and its supervisor see it.
 
+use super::Declined;
 use crate::{
     api::{ApiCertificate, Code, Problem, ResultSummary, Term},
     fates::{Fate, Fates},
@@ -26,8 +27,9 @@ pub(crate) struct View {
     pub plans: Arc<BTreeMap<String, (Digest, Plan)>>,
     /// The names of all sessions that have opened under this roster.
     pub opened: Arc<BTreeSet<String>>,
-    /// The names that this bank has cancelled. An order that is restored or set again does not know them.
-    pub declined: Arc<BTreeSet<String>>,
+    pub declined: Arc<Declined>,
+    /// Those of them that the transfers list.
+    pub declined_earlier: Arc<Declined>,
     /// In the order in which they arrived here.
     pub results: Arc<Vec<ResultSummary>>,
     /// The fingerprints of the rosters that this node knows of, oldest first.

@@ -86,7 +86,9 @@ fn a_bank_that_missed_a_cancellation_and_a_handover_does_not_bring_the_session_b
         sessions.filter(|own| own.approved).map(|own| own.name).collect::<Vec<_>>()
     };
     let approve = |name| consortium.banks[3].client().approve(&clearing(name, CATALOGUE));
-    approve("waiting").unwrap();
+    eventually("the approval of what the handover ended", || {
+        approved().contains(&"waiting".into())
+    });
     // The bank's vote on the third may not have left its node, so that name may still be free.
     assert!(refusal(approve("receipted")).message.contains("a quorum cancelled it"));
     assert_eq!(approved(), ["waiting"]);

@@ -38,6 +38,9 @@ fn a_name_stays_used_when_no_member_that_saw_it_is_left() {
     }
     let mut terms = consortium.banks[0].client().rosters().unwrap();
     verify_lineage(&terms).unwrap();
+    let mut wordless = terms.clone();
+    wordless[1].succession.as_mut().unwrap().statement.words = Default::default();
+    assert!(verify_lineage(&wordless).is_err(), "a member could hide the words");
     terms[1].succession.as_mut().unwrap().statement.names = None;
     assert!(verify_lineage(&terms).is_err(), "a member could hide the names");
 }
@@ -58,20 +61,36 @@ fn names_from_before_an_upgrade_stay_used_too() {
     assert_used(&consortium.banks[3], "monday", "cancelled");
 }
 
-/// Its node cannot tell its disk from a backup, so it needs the bank's word again.
 #[test]
-fn a_bank_that_missed_two_changes_approves_again() {
+fn an_approval_crosses_two_changes_that_its_bank_missed() {
     let mut consortium = Consortium::found(4);
-    let request = clearing("monday", CATALOGUE);
-    open(&consortium, &request);
+    open(&consortium, &clearing("monday", CATALOGUE));
     consortium.banks[3].stop();
     consortium.rotate(0);
     consortium.rotate(0);
     consortium.banks[3].start();
     consortium.await_switch(&consortium.roster.clone());
-    assert!(sessions(&consortium.banks[3]).iter().all(|own| !own.approved));
-    consortium.banks[3].client().approve(&request).unwrap();
     consortium.banks[3].file("monday", "acme-fx,1\n");
+}
+
+#[test]
+fn a_vote_to_cancel_crosses_a_change_that_its_bank_missed_although_the_backup_lacks_it() {
+    let mut consortium = Consortium::found(4);
+    open(&consortium, &clearing("monday", CATALOGUE));
+    let backup = consortium.banks[3].back_up();
+    consortium.banks[3].client().cancel("monday").unwrap();
+    flush(&consortium, "before");
+    consortium.banks[3].stop();
+    consortium.rotate(0);
+    consortium.banks[3].restore(&backup);
+    consortium.await_switch(&consortium.roster.clone());
+    for bank in &consortium.banks[..2] {
+        bank.reach("monday", Milestone::Open);
+        bank.client().cancel("monday").unwrap();
+    }
+    eventually("the cancellation", || {
+        sessions(&consortium.banks[2]).iter().all(|own| own.name != "monday")
+    });
 }
 
 #[test]
@@ -114,10 +133,6 @@ fn more_open_nights_cross_a_change_than_may_await_a_quorum() {
     consortium.rotate(0);
     consortium.banks[2].start();
     consortium.await_switch(&consortium.roster.clone());
-    for request in requests.iter().rev() {
-        consortium.banks[2].client().approve(request).unwrap();
-        consortium.banks[2].reach(&request.name, Milestone::Open);
-    }
     for bank in &consortium.banks[..3] {
         let is_back = |session: &&Session| session.approved && session.phase == Phase::Open;
         eventually("they open again", || sessions(bank).iter().filter(is_back).count() == nights);

@@ -223,6 +223,34 @@ fn an_order_that_is_set_again_says_that_it_passes_over_a_cancelled_night() {
 }
 
 #[test]
+fn an_order_takes_no_cancellation_back_after_a_missed_change() {
+    for is_restored in [false, true] {
+        let mut consortium = Consortium::found(4);
+        let request = order(now() + 590, &limit(1000), None);
+        let backup = consortium.banks[0].back_up();
+        let client = consortium.banks[0].client();
+        client.set_schedule(&request).unwrap();
+        let proposals = |bank: &Bank| bank.client().status().unwrap().proposals;
+        eventually("the approval is ordered", || !proposals(&consortium.banks[1]).is_empty());
+        let name = client.status().unwrap().scheduled.unwrap().name;
+        client.cancel(&name).unwrap();
+        eventually("the withdrawal is ordered", || proposals(&consortium.banks[1]).is_empty());
+        consortium.banks[0].stop();
+        consortium.rotate(1);
+        match is_restored {
+            true => consortium.banks[0].restore(&backup),
+            false => consortium.banks[0].start(),
+        }
+        consortium.await_switch(&consortium.roster.clone());
+        let client = consortium.banks[0].client();
+        client.set_schedule(&request).unwrap();
+        assert!(client.status().unwrap().scheduled.unwrap().name > name);
+        consortium.night(&clearing("meanwhile", CATALOGUE), "acme-fx,1\n");
+        assert!(proposals(&consortium.banks[1]).is_empty());
+    }
+}
+
+#[test]
 fn an_order_knows_of_a_night_that_the_bank_had_approved_and_that_had_yet_to_open() {
     let mut consortium = Consortium::found(4);
     let cutoff_unix_s = Some(now() + 3600);

@@ -2,14 +2,17 @@
 
 use super::{Record, Session};
 use crate::{
-    Ending, NameTag, SessionId, Terms, Usage, UsedNames,
+    Ending, LoggedWords, NameTag, SessionId, Terms, Usage, UsedNames,
     inheritance::Heritage,
     membership,
     session::{Edition, Words},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 use tidewater_base::{Committee, Digest, Party, PartySet, codec};
 
 /// The version of the snapshot format.
@@ -40,6 +43,8 @@ pub struct Ledger {
     pub handovers: membership::Approvals,
     /// The successor that a quorum chose. No session opens after that.
     pub successor: Option<Digest>,
+    /// What the transfer to it says of each bank's words, once the last session has ended.
+    pub last_words: Option<Arc<Vec<LoggedWords>>>,
     /// What the members brought with them, if the roster is an upgrade.
     pub heritage: Heritage,
 }
@@ -59,6 +64,7 @@ impl Ledger {
             record: Record { dealers: committee.n, ..Record::default() },
             handovers: Default::default(),
             successor: None,
+            last_words: None,
             heritage: Heritage::default(),
         }
     }

@@ -9,9 +9,10 @@
 //! **Departures.** The next machine is made ready before this one stops. The ledger does not check
 //! that: a member votes only once its node has seen the successor's charter, and one that stays only
 //! while it is linked to a quorum of the successor. A quorum of votes includes an honest one that
-//! stays. The transfer holds only the digest of the last verdict, the used names, the trails and the
-//! tags of the banks' standing orders.
+//! stays. The transfer holds only the digest of the last verdict, the used names, the trails, the
+//! tags of the banks' standing orders and the numbers of their last words.
 
+mod last_words;
 mod postponement;
 mod rules;
 mod state;

@@ -36,11 +36,15 @@ impl Ledger {
         })
     }
 
-    /// Lets approvals lapse, and chooses the successor if it is time to.
     pub(crate) fn settle_membership(&mut self, committee: Committee) {
-        if self.successor.is_some() {
-            return;
+        if self.successor.is_none() {
+            self.choose(committee);
         }
+        self.fix_last_words();
+    }
+
+    /// Lets approvals lapse, and chooses the successor if it is time to.
+    fn choose(&mut self, committee: Committee) {
         for (_, approval) in self.handovers.0.values_mut() {
             approval.take_if(|own| own.until <= self.record.sealed);
         }
@@ -52,6 +56,9 @@ impl Ledger {
         for (_, session) in self.sessions.extract_if(.., |_, open| !open.is_sealed()) {
             // It has promised nothing, and may open again under the successor.
             self.names.remove(&session.terms.name);
+            for bank in session.cancels.voters().iter() {
+                self.words[bank].opposed.insert(session.terms.name.clone());
+            }
         }
     }
 }

@@ -186,6 +186,7 @@ impl Membership {
         results: &Results,
     ) -> Option<Bequest> {
         let successor = ledger.successor.filter(|_| results.count() == ledger.record.sealed)?;
+        let words = ledger.last_words.clone()?;
         let names = Some(ledger.used_names().into());
         Some(Bequest {
             successor,
@@ -193,6 +194,7 @@ impl Membership {
             names,
             trails: ledger.bequeathed_trails(),
             orders: ledger.orders_by_bank(roster).into(),
+            words,
         })
     }
 

@@ -197,16 +197,24 @@ impl Engine {
         self.tasks.proposals.plan(self.tasks.desk.orders.approvals.get(session)?.proposal).cloned()
     }
 
-    /// The bank's words on the sessions that this roster may not have run. There are none if this
-    /// engine never took those of the roster before it over, which then still stand.
+    /// The bank's words on the sessions that this roster may not have run, given those that it was left and
+    /// the transfer that ends it.
     ///
-    /// Only the log shows whether a disk is a backup, whose words the bank may have taken back. So an
-    /// engine that has not caught up since its start gives an empty list, which ends them all.
-    pub fn to_carry(&self, disk: &mut dyn Disk) -> Option<Vec<Carried>> {
-        if !self.shared.active {
-            return Some(Vec::new());
+    /// Only the log shows whether a disk is a backup, whose words the bank may have taken back. An
+    /// engine that has not caught up since its start goes by what the transfer says of them.
+    pub fn to_carry(
+        &self,
+        disk: &mut dyn Disk,
+        earlier: Vec<Carried>,
+        transfer: &crate::Bequest,
+    ) -> Vec<Carried> {
+        let (desk, ledger) = (&self.tasks.desk, self.ledger());
+        if self.shared.active {
+            let is_free = |name: &str| ledger.successor.is_none() || !ledger.names.contains(name);
+            return desk.to_carry(disk, is_free);
         }
-        self.tasks.desk.to_carry(disk, self.ledger())
+        let Some(logged) = transfer.words.get(self.shared.identity.me) else { return Vec::new() };
+        desk.to_carry_unread(disk, earlier, logged)
     }
 
     /// The names on which the bank's last word is `cancel`: a withdrawal, or a vote against an open session.

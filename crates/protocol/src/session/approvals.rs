@@ -26,7 +26,10 @@ impl Ledger {
         Rejected::Malformed.unless(name.len() <= MAX_NAME)?;
         Rejected::NameTaken.unless(self.takes_words_on(name))?;
         Rejected::Repeated.unless(self.words[author].admits(name, word))?;
-        self.words[author].last.insert(name.to_owned(), word);
+        let words = &mut self.words[author];
+        if words.last.insert(name.to_owned(), word) != Some(word) {
+            words.opposed.remove(name);
+        }
         Ok(())
     }
 

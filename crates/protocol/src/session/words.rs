@@ -4,7 +4,7 @@
 //! is older learns that its own word no longer stands, and does not say it again.
 
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::Digest;
 
 /// An approval or a withdrawal.
@@ -23,6 +23,8 @@ pub struct Words {
     pub last: BTreeMap<String, Word>,
     /// A word below this that is not in `last` has been dropped for room, or overtaken by one that was.
     pub floor: u64,
+    /// The sessions that it voted to cancel and that a handover then dropped, until its next word on each.
+    pub opposed: BTreeSet<String>,
 }
 
 impl Words {

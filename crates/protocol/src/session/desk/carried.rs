@@ -1,11 +1,11 @@
 //! The bank's words on sessions that a roster did not run, which stand under the next.
 //!
 //! The desk takes them over once, before its first command or vote, so they override nothing that the
-//! bank says later. Figures are not carried, and nor is any word that may be a backup's.
+//! bank says later. Figures are not carried, and nor is a backup's word that the log has outdated.
 
 use super::{Desk, ORDERS};
 use crate::{
-    Carried, Ledger,
+    Carried, LoggedWords, NameTag,
     runtime::context::Cx,
     session::{Stance, archive::PROPOSALS, proposals::Proposals},
 };
@@ -13,13 +13,11 @@ use std::collections::BTreeSet;
 use tidewater_base::Disk;
 
 impl Desk {
-    /// The words for the next roster, unless those for this one were never taken over and so still stand.
-    /// The ledger must have been current.
-    pub fn to_carry(&self, disk: &mut dyn Disk, ledger: &Ledger) -> Option<Vec<Carried>> {
-        let orders = Some(&self.orders).filter(|orders| orders.has_taken_over)?;
+    /// The words for the next roster. The ledger must have been current, or else see [`Self::to_carry_unread`].
+    pub fn to_carry(&self, disk: &mut dyn Disk, is_free: impl Fn(&str) -> bool) -> Vec<Carried> {
+        let orders = &self.orders;
         let names =
             orders.approvals.keys().chain(orders.timings.keys()).chain(orders.cancels.keys());
-        let is_free = |name: &&String| ledger.successor.is_none() || !ledger.names.contains(*name);
         let words = |name: &String| Carried {
             name: name.clone(),
             approval: orders
@@ -29,7 +27,36 @@ impl Desk {
             timing: orders.timings.get(name).copied(),
             cancels: self.cancels(name),
         };
-        Some(BTreeSet::from_iter(names.filter(is_free)).into_iter().map(words).collect())
+        BTreeSet::from_iter(names.filter(|name| is_free(name))).into_iter().map(words).collect()
+    }
+
+    /// The same from a disk that may be a backup: those that are as new as the log's last.
+    /// The words from `earlier` rosters still stand if they were never taken over, and are older than any here.
+    pub fn to_carry_unread(
+        &self,
+        disk: &mut dyn Disk,
+        earlier: Vec<Carried>,
+        logged: &LoggedWords,
+    ) -> Vec<Carried> {
+        let all = if self.orders.has_taken_over { self.to_carry(disk, |_| true) } else { earlier };
+        let if_current = |own: Carried| {
+            let serial = self.orders.words.get(&own.name).map_or(0, |word| word.serial);
+            match logged.last.get(&NameTag::of(&own.name)) {
+                None => (serial >= logged.floor).then_some(own),
+                Some(last) if serial > last.serial => Some(own),
+                // A vote to cancel an open session has no number of its own.
+                Some(last) if serial == last.serial => {
+                    Some(Carried { cancels: own.cancels || last.cancels, ..own })
+                }
+                Some(last) => last.cancels.then_some(Carried {
+                    approval: None,
+                    timing: None,
+                    cancels: true,
+                    ..own
+                }),
+            }
+        };
+        all.into_iter().filter_map(if_current).collect()
     }
 
     /// Says again what the bank said under earlier rosters. The ledger must be current.

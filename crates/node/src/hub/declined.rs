@@ -1,0 +1,43 @@
+//! The names that this bank has cancelled. An order that is restored or set again does not know them.
+
+use crate::api::Term;
+use std::collections::BTreeSet;
+use tidewater_protocol::NameTag;
+
+#[derive(Clone, Default)]
+pub(crate) struct Declined(BTreeSet<NameTag>);
+
+impl Declined {
+    /// Those that the transfers list for a bank. Its disk may be older than its word, or lost.
+    pub fn listed(terms: &[Term], bank: &str) -> Self {
+        let mut names = BTreeSet::new();
+        for [old, next] in terms.array_windows() {
+            let party = old.roster.members.iter().position(|card| card.name == bank);
+            let signed = party.zip(next.succession.as_ref());
+            let words = signed.and_then(|(party, signed)| signed.statement.words.get(party));
+            for (name, word) in words.iter().flat_map(|words| &words.last) {
+                if word.cancels {
+                    names.insert(*name);
+                } else {
+                    names.remove(name);
+                }
+            }
+        }
+        Self(names)
+    }
+
+    /// These, as the bank's words under the roster in service have changed them.
+    pub fn updated<'a>(
+        &self,
+        approved: impl Iterator<Item = &'a String>,
+        cancelled: impl Iterator<Item = &'a String>,
+    ) -> Self {
+        let mut names = &self.0 - &approved.map(|name| NameTag::of(name)).collect();
+        names.extend(cancelled.map(|name| NameTag::of(name)));
+        Self(names)
+    }
+
+    pub fn contains(&self, name: &str) -> bool {
+        self.0.contains(&NameTag::of(name))
+    }
+}
