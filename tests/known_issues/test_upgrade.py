@@ -27,7 +27,6 @@ def test_an_upgrade_that_can_still_be_undone_copies_no_book(consortium: Consorti
     expect(not holds(copy, book), "going back would leave the open night's book on the disk")
 
 
-@known_issue("no succession lists the sessions that an upgrade interrupted")
 def test_newcomers_cannot_use_an_interrupted_sessions_name(consortium: Consortium) -> None:
     alder, *founders = members = consortium.unpack("third-netting")
     start(members)
@@ -36,5 +35,5 @@ def test_newcomers_cannot_use_an_interrupted_sessions_name(consortium: Consortiu
     approve = ["approve", "open", *consortium.clearing, "--yes"]
     assert "interrupted" in alder.answer(*approve).stderr
 
-    refused = [node.answer(*approve).returncode != 0 for node in members[1:]]
-    expect(any(refused), "a quorum has approved the name again")
+    for node in members[1:]:
+        assert "interrupted by the upgrade" in node.answer(*approve).stderr

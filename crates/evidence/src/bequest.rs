@@ -34,6 +34,8 @@ pub enum Usage {
     Lapsed,
     /// A change of roster ended it, under a release before the fourth.
     GivenUp,
+    /// An upgrade interrupted it.
+    Interrupted,
 }
 
 /// Names that no later session may have.

@@ -41,6 +41,8 @@ pub enum Input {
     Past(Vec<Term>),
     /// The names that the transfers before this roster list. It comes before any event from the log.
     UsedNames(UsedNames),
+    /// The names of the sessions that an upgrade interrupted at this bank, likewise.
+    Interrupted(Vec<String>),
     /// What the bank had said when the last roster ended, from [`Engine::to_carry`](crate::Engine::to_carry).
     /// It comes before any event from the log, at every start, and is taken over once.
     Carried(Vec<Carried>),

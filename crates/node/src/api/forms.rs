@@ -82,8 +82,8 @@ pub(crate) struct Transfer {
     successor: String,
     /// The digest of the old roster's last verdict, or its fingerprint if it has none.
     last: String,
-    /// By the tag of each name that the old roster used: `sealed`, `cancelled`, `lapsed` or
-    /// `given-up`. An upgrade has none, and neither has a change under a release before 0.3.0.
+    /// By the tag of each name that the old roster used: `sealed`, `cancelled`, `lapsed`, `given-up`
+    /// or `interrupted`. An upgrade has none, and neither has a change under a release before 0.3.0.
     names: Option<std::collections::BTreeMap<String, String>>,
     /// By an old member's place: bytes from which it reads its submissions' keys back after a lost disk.
     trails: Option<std::collections::BTreeMap<String, Vec<u32>>>,

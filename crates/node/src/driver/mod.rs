@@ -86,6 +86,7 @@ impl RunningRoster {
         let orders = successions.iter().rev().find_map(|it| it.orders.get(service.bank())).cloned();
         let names = successions.into_iter().filter_map(|it| it.names);
         service.tell(Input::UsedNames(names.flat_map(Arc::unwrap_or_clone).collect()));
+        service.tell(Input::Interrupted(hub.view().fates.keys().cloned().collect()));
         service.tell(Input::Means(hub.means(&service.identity.roster)));
         service.tell(Input::Carried(hub.archive.carried()?));
         hub.update(|view| {

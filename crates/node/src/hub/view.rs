@@ -132,7 +132,10 @@ impl View {
 
     /// The refusal for a name that an interrupted session has used up.
     pub fn interruption(&self, name: &str) -> Option<Problem> {
-        let advice = match self.fates.get(name).filter(|_| !self.has_run(name))? {
+        let is_listed =
+            self.engine.earlier_names.get(&NameTag::of(name)) == Some(&Usage::Interrupted);
+        let fate = self.fates.get(name).or(is_listed.then_some(&Fate::Settled));
+        let advice = match fate.filter(|_| !self.has_run(name))? {
             _ if !self.engine.active || !self.engine.awaited.is_empty() => {
                 return Some(Refusal::CatchingUp.into());
             }

@@ -80,10 +80,10 @@ pub(crate) fn terms(hub: &Hub, old: &str, new: &str) -> Result<Proposal, Problem
         return Err(Problem::new(Code::Conflict, message));
     }
     // A third run would be one more to compare, so the second must have been given up.
-    let is_free = match &view.fates[old] {
-        Fate::Waiting => true,
-        Fate::Rerun(other) => other == new || view.session(other).is_none(),
-        Fate::Settled => false,
+    let is_free = match view.fates.get(old) {
+        Some(Fate::Waiting) => true,
+        Some(Fate::Rerun(other)) => other == new || view.session(other).is_none(),
+        Some(Fate::Settled) | None => false,
     };
     let proposal = hub.transact(|disk| PROPOSALS.get(disk, &name_digest(old)))?;
     let proposal = proposal.filter(|_| is_free && refusal.code == Code::Closed).ok_or(refusal)?;
@@ -170,7 +170,8 @@ async fn resume(hub: &Arc<Hub>, name: &str) -> Result<(), Problem> {
 
 /// Erases an interrupted session's figures at the bank's wish. Says whether there is such a session.
 pub(crate) async fn discard(hub: &Arc<Hub>, name: String) -> Result<bool, Problem> {
-    match hub.view().interruption(&name) {
+    let view = hub.view();
+    match view.interruption(&name).filter(|_| view.fates.contains_key(&name)) {
         Some(refusal) if refusal.code != Code::Closed => Err(refusal),
         Some(_) => {
             crate::mandate::exercise().await?;

@@ -390,6 +390,7 @@ impl Conduct for Engine {
                 self.tasks.results.set_past(disk, terms)
             }
             Input::UsedNames(names) => self.tasks.desk.endings.inherit(names),
+            Input::Interrupted(names) => self.tasks.desk.endings.interrupted.extend(names),
             Input::Carried(words) => self.carried = Some(words),
             Input::Damaged(place) => {
                 self.tasks.results.note_damage(disk, &mut self.tasks.proposals, place)

@@ -22,10 +22,10 @@ pub enum Ending {
 }
 
 impl Ending {
-    /// How the session that used a name ended, unless it was sealed.
+    /// How the session that used a name ended, unless it was sealed or interrupted.
     pub fn of(usage: Usage) -> Option<Self> {
         match usage {
-            Usage::Sealed => None,
+            Usage::Sealed | Usage::Interrupted => None,
             Usage::Cancelled => Some(Self::Cancelled),
             Usage::Lapsed => Some(Self::Lapsed),
             Usage::GivenUp => Some(Self::GivenUp),

@@ -4,12 +4,15 @@
 //! its first command or vote, and approves none of them.
 //!
 //! An upgrade reads no ledger, so its transfer lists none, and neither do those of earlier releases.
-//! Members *recall* such names in the log, from their results and from the endings that they have
-//! archived. The ledger takes a name on the word of t+1, and the next transfer lists it.
+//! Members *recall* such names in the log, from their results, the endings that they have archived and the
+//! sessions that the upgrade interrupted. The ledger takes a name on the word of t+1, and the next transfer lists it.
 
 use super::{Ending, Vote, archive::ENDED, filing::name_digest, results::Results};
 use crate::{Ledger, Limits, MAX_NAMES, NameTag, Rejected, Usage, UsedNames, runtime::context::Cx};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 use tidewater_base::{Committee, Disk, Party};
 
 impl Ledger {
@@ -77,8 +80,11 @@ pub(crate) struct Endings {
     pub known: BTreeMap<String, Ending>,
     /// The names that the transfers list, and that the ledger has recalled.
     pub earlier: Arc<UsedNames>,
-    /// The others that it knows of: those that ended, and those with results.
-    unrecalled: Option<[Vec<(NameTag, Usage)>; 2]>,
+    /// The sessions that this bank had approved, and had no result of, at an upgrade. If one had opened,
+    /// t+1 honest members have it here, and they would refuse it in any case.
+    pub interrupted: BTreeSet<String>,
+    /// The others that it knows of: those that ended, those with results, and the interrupted ones.
+    unrecalled: Option<[Vec<(NameTag, Usage)>; 3]>,
     /// How many endings the ledger had when they were last archived. It never drops one.
     archived: usize,
     /// The same for the recalled names, when they were last added to `earlier`.
@@ -130,13 +136,20 @@ impl Endings {
 
     /// All members go in one order, so that their votes meet although each has room for few. The
     /// newest results come first, as the oldest may have too few witnesses left, and then keep their room.
-    fn to_recall(&self, cx: &Cx, results: &Results) -> [Vec<(NameTag, Usage)>; 2] {
+    fn to_recall(&self, cx: &Cx, results: &Results) -> [Vec<(NameTag, Usage)>; 3] {
         let ended = self.known.iter().filter(|(name, _)| !cx.ledger.names.contains(*name));
         let listed = results.listing().iter().rev();
         let sealed = listed.filter(|listed| listed.place.roster != cx.identity.roster.id());
+        let has_ended = |name: &String| {
+            cx.ledger.names.contains(name)
+                || self.known.contains_key(name)
+                || results.listing().iter().any(|listed| listed.name == *name)
+        };
+        let interrupted = self.interrupted.iter().rev().filter(|name| !has_ended(name));
         [
             ended.rev().map(|(name, ending)| (NameTag::of(name), (*ending).into())).collect(),
             sealed.map(|listed| (NameTag::of(&listed.name), Usage::Sealed)).collect(),
+            interrupted.map(|name| (NameTag::of(name), Usage::Interrupted)).collect(),
         ]
     }
 
@@ -146,7 +159,7 @@ impl Endings {
         lists.iter_mut().for_each(|list| list.retain(|(name, _)| !self.earlier.contains_key(name)));
         let most = cx.limits.recalls_at_once;
         let is_logged = |used| ledger.recalls.get(used).is_some_and(|by| by.contains(me));
-        let next = lists.iter().flat_map(|list| list.iter().take(most / 2));
+        let next = lists.iter().flat_map(|list| list.iter().take(most.div_ceil(3)));
         for &(name, usage) in
             next.filter(|used| !is_logged(*used)).take(ledger.room_for_recalls(me, most))
         {
