@@ -3,7 +3,7 @@
 use super::{Folder, private_folder};
 use crate::{
     Error,
-    api::{FORMAT, Term},
+    api::FORMAT,
     files::{self, Versioned},
     secrets::{self, KEY_PREFIX, parse_key, read_secret},
 };
@@ -22,7 +22,9 @@ impl Folder {
     /// With a `key_command`, the new key is the last that it prints, and no key is written.
     pub fn new_key(&self, name: &str, address: &str) -> Result<Card, Error> {
         let secrets = match self.fetch_keys()?.pop() {
-            Some(last) if self.is_newest(&last) || self.has_served(&last)? => {
+            Some(last)
+                if self.is_newest(&last) || self.have_served(&[last.card(name, address)])? =>
+            {
                 let cause = "the last key that its key_command prints is on the bank's card, or \
                              has served before. Have it print a new one after that";
                 return Err(Error::file(self.config_path(), cause));
@@ -65,10 +67,9 @@ impl Folder {
         };
         // The command runs again only for a rotation's key, so a running node outlasts its store.
         let may_need_newest = || {
-            let is_this = |term: &Term| term.roster.roster().is_ok_and(|it| it.id() == roster.id());
             place(&keys).is_none()
                 && !keys.iter().any(|key| self.is_newest(key))
-                && !self.history().is_ok_and(|terms| terms.iter().any(is_this))
+                && !self.have_served(roster.cards()).unwrap_or(false)
         };
         if fetched.is_none() || may_need_newest() {
             keys.extend(fetched.insert(self.fetch_keys()?).iter().cloned());
@@ -93,11 +94,11 @@ impl Folder {
         Ok(keys)
     }
 
-    /// Whether this key is in a roster that the node has known.
-    fn has_served(&self, secrets: &Secrets) -> Result<bool, Error> {
-        let key = secrets.card("", "").signing_key;
-        let mut cards = self.history()?.into_iter().flat_map(|term| term.roster.members);
-        Ok(cards.any(|card| card.signing_key == key))
+    /// Whether each of these cards' keys is in a roster that the node has known.
+    fn have_served(&self, cards: &[Card]) -> Result<bool, Error> {
+        let known =
+            Vec::from_iter(self.history()?.into_iter().flat_map(|term| term.roster.members));
+        Ok(cards.iter().all(|card| known.iter().any(|old| old.signing_key == card.signing_key)))
     }
 
     /// Whether this is the key of `card.json`.
