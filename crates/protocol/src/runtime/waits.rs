@@ -143,11 +143,6 @@ waits! {
     /// For this party's own evaluation, which is usually about to finish, before it fetches an outcome
     /// that the ledger has fixed. A certified one it fetches at once.
     OwnOutcome = 0.5;
-    /// With no more of an earlier roster's next result, before newer ones are shown ahead of it, if
-    /// at most t members may have it. They may all be dead.
-    PastResult = 60.0;
-    /// The same if more may have it. Only copies that are damaged everywhere use this wait up.
-    SureResult = 3600.0;
     /// With no more of a result from the members that may have it, before turning to the next one.
     /// Also between two searches for the results that were passed over like that.
     Discarded = 60.0;

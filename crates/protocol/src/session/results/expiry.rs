@@ -4,7 +4,7 @@
 //! disk must then not wait for ever for what nobody has. So it asks what each peer keeps, and stops
 //! counting on those that claim a result and send none of it.
 
-use super::prospect::{Headway, Vigil};
+use super::headway::{Headway, Vigil};
 use crate::{
     runtime::{
         context::{Cx, Timer},

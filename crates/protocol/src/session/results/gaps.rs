@@ -3,7 +3,7 @@
 //! Only the bank's own choice discards a result. One that is damaged, or that no peer would serve in
 //! time, is sought for as long as it is missing: in passes, each of which asks the peers afresh.
 
-use super::{expiry::Horizons, pads::save_own_rows, prospect::Headway};
+use super::{expiry::Horizons, headway::Headway, pads::save_own_rows};
 use crate::{
     Term, Verdict,
     runtime::{

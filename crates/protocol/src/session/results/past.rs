@@ -1,6 +1,6 @@
 //! The results of earlier rosters: fetching them, and holding newer ones back for them.
 
-use super::{Results, chain::Chain, prospect::Prospect};
+use super::{Results, chain::Chain};
 use crate::{
     Certificate, Ledger, MAX_SESSIONS, Term, Verdict,
     runtime::context::Cx,
@@ -106,13 +106,10 @@ impl Results {
             if let Some(last) = term.last.filter(|last| !chain.reaches(*last)) {
                 chain.catch_up(cx, term, proposals, |chain| chain.last_digest() != last);
             }
-            let prospect = match term.last {
-                None => Prospect::Coming,
-                Some(last) if chain.reaches(last) => Prospect::Complete,
-                Some(_) => chain.prospect(cx, term, proposals),
-            };
+            let is_whole = term.last.is_some_and(|last| chain.reaches(last));
+            let is_coming = term.last.is_none() || (!is_whole && chain.expects_more(cx, term));
             let roster = term.roster.id();
-            if prospect != Prospect::Lost {
+            if is_whole || is_coming {
                 self.lost.remove(&roster);
             } else if !self.lost.contains(&roster) {
                 tracing::warn!(%roster, "no member has the remaining results of an earlier roster");
@@ -121,7 +118,7 @@ impl Results {
             if !is_held {
                 self.listing.extend(cx.disk, chain);
             }
-            is_held |= prospect == Prospect::Coming;
+            is_held |= is_coming;
         }
         if !is_held {
             self.listing.extend(cx.disk, &self.chain);

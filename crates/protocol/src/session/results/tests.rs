@@ -56,19 +56,13 @@ impl Absentee {
 
 #[test]
 fn newer_results_wait_while_an_honest_member_may_have_an_older_one() {
-    let mut absentee = Absentee::new(5);
-    assert!(absentee.holds_back_at(0));
-    absentee.hear_that_they_lack_it(1..4);
-    assert!(absentee.holds_back_at(1) && absentee.holds_back_at(1_000_000));
-}
-
-#[test]
-fn the_wait_for_an_older_result_ends_if_too_few_members_remain() {
-    let mut absentee = Absentee::new(4);
-    assert!(absentee.holds_back_at(0) && absentee.holds_back_at(1000));
-    absentee.hear_that_they_lack_it(1..2);
-    assert!(!absentee.holds_back_at(1001), "the other two may be dead");
-    assert_eq!(absentee.results.awaited(), [absentee.first.roster]);
+    for remaining in 2..=7 {
+        let mut absentee = Absentee::new(remaining);
+        assert!(absentee.holds_back_at(0));
+        absentee.hear_that_they_lack_it(1..remaining - 1);
+        assert!(absentee.holds_back_at(1) && absentee.holds_back_at(1_000_000), "{remaining}");
+        assert_eq!(absentee.results.awaited(), [absentee.first.roster]);
+    }
 }
 
 #[test]

@@ -1,12 +1,8 @@
-//! Whether newer results should wait for the next one of an earlier roster.
-//!
-//! While 2t+1 of its members remain, one of them will serve it. After several changes of roster too
-//! many may have left, and then the wait must end. But it must not end because a link is slow:
-//! results would then be delivered out of order.
+//! Whether the fetching of a result moves. A peer is given up as its source only if it does not.
 
 use crate::{
     Verdict,
-    runtime::{context::Cx, waits::Wait},
+    runtime::context::Cx,
     session::{
         Request,
         archive::{OUTCOMES, Place},
@@ -18,18 +14,6 @@ use std::time::Duration;
 /// A transfer counts as moving whenever it has grown by this much. A liar cannot then keep the wait
 /// alive with a trickle, nor for more steps than a document has.
 const STEP_BYTES: usize = 1 << 20;
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Prospect {
-    /// Every result of the roster is here.
-    Complete,
-    /// The next one is on its way.
-    Coming,
-    /// Some member may have it, and has long sent nothing.
-    Doubtful,
-    /// Every remaining member has said that it lacks it, or none remains.
-    Lost,
-}
 
 /// How far the fetching of a roster's results has come.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,13 +56,5 @@ impl Vigil {
             cx.wake_at(deadline);
         }
         deadline <= cx.now()
-    }
-
-    /// The prospect of a result that this many members may have.
-    pub fn prospect(&mut self, cx: &mut Cx, headway: Headway, sources: usize) -> Prospect {
-        // Of more than t, one is honest, and will serve the result or say that it lacks it.
-        let wait = if sources > cx.committee.t() { Wait::SureResult } else { Wait::PastResult };
-        let has_lapsed = self.has_lapsed(cx, headway, cx.wait(wait));
-        if has_lapsed { Prospect::Doubtful } else { Prospect::Coming }
     }
 }
