@@ -106,6 +106,31 @@ fn a_table_over_the_members_outlasts_a_new_key_and_not_a_new_member() {
 }
 
 #[test]
+fn an_approval_by_hand_of_a_table_over_the_members_crosses_a_new_key_and_not_a_new_member() {
+    let mut consortium = Consortium::found(4);
+    let old_rows = "bank-000,100\nbank-001,50000\nbank-002,200\nbank-003,9000\n";
+    let request = |rows: &str| SessionRequest { program: limits(rows), ..clearing("monday", "") };
+    consortium.approve(&request(old_rows));
+    consortium.rotate(3);
+    consortium.running().for_each(|bank| drop(bank.reach("monday", Milestone::Open)));
+
+    replace_a_member(&mut consortium);
+    consortium.night(&clearing("meanwhile", CATALOGUE), "acme-fx,1\n");
+    for client in consortium.running().map(Bank::client) {
+        assert_eq!(code(client.session("monday")), Code::NotFound);
+        assert!(client.status().unwrap().proposals.is_empty());
+    }
+    consortium.approve(&request(&old_rows.replace("bank-001", "bank-004")));
+    for client in consortium.running().map(Bank::client) {
+        let sent = client.submit("monday", &Book::Figures(vec![5000]), None).unwrap();
+        client.wait_submission("monday", sent.version, WAIT).unwrap().receipt.unwrap();
+    }
+    consortium.finish("monday");
+    let table = consortium.banks[0].table("monday", "all");
+    assert_eq!(table, "bank,over\nbank-000,1\nbank-002,1\nbank-003,0\nbank-004,0\n");
+}
+
+#[test]
 fn an_order_does_not_approve_a_table_that_was_given_for_other_members() {
     let mut consortium = Consortium::found(4);
     let rows = "bank-000,100\nbank-001,50000\nbank-002,200\nbank-003,9000\n";

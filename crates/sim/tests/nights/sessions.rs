@@ -115,8 +115,8 @@ fn a_healthy_timed_night_is_sealed_on_time_and_reports_no_stall() -> Outcome {
     Ok(())
 }
 
-#[test]
-fn a_quorum_abandons_a_session_that_cannot_finish_and_the_next_one_runs() -> Outcome {
+/// Parties 0 and 1 have voted to abandon the first night, and party 0 has just been restarted.
+fn one_vote_short() -> Result<World, Breach> {
     let mut world = World::new(Scenario::calm(4, 1, &[PRODUCTS, SUMS]));
     await_receipts(&mut world, set([0]))?;
     assert_eq!(session(&world, 0, 0).unwrap().phase, Phase::Open);
@@ -130,13 +130,24 @@ fn a_quorum_abandons_a_session_that_cannot_finish_and_the_next_one_runs() -> Out
     world.run_until(|world| reason(world, 2, 0).is_some())?;
     let (why, waiting_for) = reason(&world, 2, 0).unwrap();
     assert!(why.contains("voted to abandon") && waiting_for == [2, 3]);
-    // The next night is promised to count party 0 only if that is back when the night begins.
-    world.play([Step::Crash(set([0])), Step::Restart(set([0])), Step::Joined(0)])?;
-    abandon(&mut world, 2, false).unwrap();
-    world.finish()?;
-    assert!((0..4).all(|party| is_abandoned(&mut world, party)));
-    assert_eq!(tags(&mut world, 1), [1; 4]);
-    assert!(world.accused().is_empty());
+    world.play([Step::Crash(set([0])), Step::Restart(set([0]))])?;
+    Ok(world)
+}
+
+#[test]
+fn a_quorum_abandons_a_session_that_cannot_finish_and_the_next_one_runs() -> Outcome {
+    for has_joined in [false, true] {
+        let mut world = one_vote_short()?;
+        world.play(has_joined.then_some(Step::Joined(0)))?;
+        assert_eq!(world.status(0).is_some_and(|status| status.active), has_joined);
+        abandon(&mut world, 2, false).unwrap();
+        world.finish()?;
+        assert!((0..4).all(|party| is_abandoned(&mut world, party)));
+        // A party that is still starting may miss the next cut-off, and then has no receipt.
+        let counts = has_joined || world.receipted(0, 1).is_some();
+        assert_eq!(tags(&mut world, 1), [counts.into(), 1, 1, 1]);
+        assert!(world.accused().is_empty());
+    }
     Ok(())
 }
 
