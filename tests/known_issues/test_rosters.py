@@ -1,6 +1,6 @@
 """Changes of roster."""
 
-from consortium import Consortium, Node, each, soon, start
+from consortium import Consortium, Node, each, soon
 from expected import expect, known_issue, racing
 
 
@@ -43,32 +43,3 @@ def test_an_old_result_that_only_a_dead_member_has_holds_no_newer_one_back(
         elm.ok("result", "tuesday", "--wait")
     result = alder.run("result", "tuesday", "--wait", "--timeout", 100)
     expect(result.returncode == 0, result.stderr)
-
-
-@known_issue("no change waits for absentees, and newcomers get no old results", race=True)
-def test_results_keep_their_order_for_a_bank_that_missed_two_changes(
-    consortium: Consortium,
-) -> None:
-    alder, birch, cedar, dogwood = nodes = consortium.found()
-    consortium.open("first", nodes)
-    consortium.file("first", nodes)
-    alder.kill()
-    consortium.finish("first", nodes[1:])
-    _, elm, fir = consortium.replace(cedar, "fir", consortium.replace(dogwood, "elm", nodes[1:]))
-    history = consortium.root / "history.json"
-    birch.ok("roster", "history", "--out", history)
-    each(Node.kill, [birch, cedar, dogwood])
-
-    def delivered() -> list[str]:
-        return [result["name"] for result in alder.json("results")]
-
-    alder.start()
-    alder.ok("roster", "follow", history)
-    live = [alder, elm, fir]
-    consortium.open("second", live)
-    consortium.file("second", live)
-    each(lambda node: node.answer("cutoff", "second"), live)
-    soon(lambda: "second" in delivered(), 100)
-    start([birch])
-    assert soon(lambda: len(delivered()) == 2, 120)
-    expect(delivered() == ["first", "second"], f"it lists {delivered()}")

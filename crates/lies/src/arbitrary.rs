@@ -66,6 +66,7 @@ impl<'a> Arbitrary<'a> {
                     tidewater_protocol::NameTag::of(&self.name()),
                     tidewater_protocol::Usage::Cancelled,
                 )),
+                _ if self.identity.roster.predecessor().is_some() && self.flip() => Vote::CaughtUp,
                 _ => Vote::Membership(membership::Vote {
                     serial: 0,
                     approval: Some(membership::Approval {

@@ -22,6 +22,8 @@ pub enum Vote {
     Trail(String, avss::Trail),
     /// The author's standing orders.
     Orders(session::Edition),
+    /// The author has the results of earlier rosters, or has approved a successor without them.
+    CaughtUp,
 }
 
 /// A vote within a session, by the protocol whose rules count it.

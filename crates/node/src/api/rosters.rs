@@ -36,6 +36,7 @@ pub struct HandoverStatus {
 #[serde(rename_all = "kebab-case")]
 pub enum HandoverStage {
     /// This bank has approved it, and a quorum of its members has yet to run and make its key.
+    /// Or a member has yet to fetch old results, of whose holders too few would stay.
     Founding,
     /// This bank has voted for it, and awaits a quorum or the open sessions.
     Proposed,

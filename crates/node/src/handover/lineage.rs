@@ -210,10 +210,14 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
     let lists =
         |next: &Term| next.succession.as_ref().is_some_and(|it| it.statement.names.is_some());
     let unlisted = lineage.past().filter(|(_, next)| !lists(next)).map(|(roster, _)| roster.id());
+    let with_results = lineage.past().filter(|(roster, next)| {
+        next.succession.as_ref().is_none_or(|it| it.statement.last != roster.id())
+    });
     let bank = identity.as_ref().map(|own| &current.cards()[own.me].name);
     let declined = bank.map(|bank| Declined::listed(&lineage.terms, bank));
     hub.update(|view| {
         view.declined_earlier = declined.unwrap_or_default().into();
+        view.with_results = Arc::new(with_results.map(|(roster, _)| roster.clone()).collect());
         view.unlisted = Arc::new(unlisted.collect());
         view.successor = successor;
         view.awaits_transfer = lineage.awaits_transfer();

@@ -1,5 +1,6 @@
 //! What an operator says about the next roster, and is told of it.
 
+use super::absentees::absentees;
 use crate::{
     api::{
         HandoverStage, HandoverStatus, Problem, RosterChange, Term, check_stayers, verify_lineage,
@@ -113,7 +114,7 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
         return Some(status);
     }
     let handover = view.engine.handover.as_ref()?;
-    let names = |roster: &Roster, parties: PartySet| {
+    let names = |roster: &Roster, parties: PartySet| -> Vec<String> {
         parties.iter().map(|party| roster.cards()[party].name.clone()).collect()
     };
     status.successor = handover.successor;
@@ -124,6 +125,11 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
                 names(&next.roster, next.waiting_for() | next.absent(current, &service.network))
             });
             status.waiting_for = absent.unwrap_or_default();
+            if let Some(next) = view.approved(handover.successor) {
+                status.waiting_for.extend(names(current, absentees(view, current, &next.roster)));
+                status.waiting_for.sort();
+                status.waiting_for.dedup();
+            }
             HandoverStage::Founding
         }
         HandoverPhase::Proposed if handover.votes.len() < current.committee().quorum() => {

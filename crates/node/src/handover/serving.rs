@@ -1,6 +1,6 @@
 //! One roster's term: it follows the engine and the peers until there is a successor to switch to.
 
-use super::{lineage::Lineage, orders::proven, retired, state::NodeState};
+use super::{absentees::absentees, lineage::Lineage, orders::proven, retired, state::NodeState};
 use crate::{
     Error,
     api::{Term, stayers},
@@ -222,8 +222,12 @@ impl ServingRoster {
             next.absent(self.lineage.current(), &self.service().network).len()
                 <= next.roster.committee().t()
         });
+        let strands_none =
+            |next: &Approved| absentees(view, self.lineage.current(), &next.roster).is_empty();
+        let is_ready =
+            is_founded && is_running && view.approved(own.successor).is_some_and(strands_none);
         let command = match own.stage {
-            HandoverPhase::Founding if is_founded && is_running => Command::Founded(own.successor),
+            HandoverPhase::Founding if is_ready => Command::Founded(own.successor),
             HandoverPhase::Proposed if !is_running => Command::Unready(own.successor),
             _ => return,
         };

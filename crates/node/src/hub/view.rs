@@ -36,6 +36,8 @@ pub(crate) struct View {
     pub rosters: Arc<Vec<Digest>>,
     /// The earlier ones whose transfers list no names.
     pub unlisted: Arc<Vec<Digest>>,
+    /// The earlier ones that have results.
+    pub with_results: Arc<Vec<Arc<Roster>>>,
     /// A result in brief, with its index.
     pub last_brief: Option<(u64, Arc<Brief>)>,
     pub orders: OrdersView,

@@ -445,6 +445,35 @@ fn results_that_no_member_has_hold_up_neither_new_ones_nor_the_erasure_of_a_key(
 }
 
 #[test]
+fn no_change_takes_away_the_holders_of_a_result_that_an_absent_member_lacks() {
+    let mut consortium = Consortium::found(4);
+    consortium.banks[0].stop();
+    consortium.night(&clearing("first", CATALOGUE), "acme-fx,1\n");
+    consortium.replace(3, "bank-004");
+    consortium.rotate(1);
+
+    let mut cards = consortium.roster.cards().to_vec();
+    cards.remove(2);
+    let new = consortium.admit(cards);
+    consortium.banks[4].start();
+    (1..4).for_each(|bank| consortium.approve_at(bank, &new));
+    let joining = consortium.banks[4].client().wait_status(Readiness::Joining, WAIT).unwrap();
+    assert_eq!(joining.readiness, Readiness::Joining);
+    let newcomer = consortium.banks.remove(4);
+    consortium.night(&clearing("second", CATALOGUE), "acme-fx,1\n");
+    for bank in consortium.running() {
+        let waiting = handover(bank).expect("the old roster serves");
+        assert_eq!(waiting.stage, HandoverStage::Founding);
+        assert!(waiting.waiting_for.contains(&"bank-000".into()));
+    }
+
+    consortium.banks[0].start();
+    let _leaver = std::mem::replace(&mut consortium.banks[2], newcomer);
+    consortium.await_switch(&new);
+    assert_eq!(results(&consortium.banks[0]), ["first", "second"]);
+}
+
+#[test]
 fn rosters_change_under_random_stops_with_one_member_dead() {
     let mut consortium = Consortium::found(4);
     let mut dice = ChaCha8Rng::seed_from_u64(1);

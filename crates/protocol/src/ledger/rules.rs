@@ -55,6 +55,7 @@ impl Ledger {
             Vote::Inherit(vote) => self.heritage.apply(roster, author, vote),
             Vote::Trail(name, trail) => self.post_trail(author, name, trail),
             Vote::Orders(edition) => self.take_edition(author, edition),
+            Vote::CaughtUp => Rejected::Repeated.unless(self.caught_up.insert(author)),
             Vote::In(id, motion) => {
                 let session = self.sessions.get_mut(&id).ok_or(Rejected::NoSession)?;
                 let mut env = Env { committee, limits, record: &mut self.record };

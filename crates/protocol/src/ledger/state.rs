@@ -41,6 +41,8 @@ pub struct Ledger {
     pub record: Record,
     /// Each party's approval of a successor roster.
     pub handovers: membership::Approvals,
+    /// Who needs no other member to stay for the results of earlier rosters.
+    pub caught_up: PartySet,
     /// The successor that a quorum chose. No session opens after that.
     pub successor: Option<Digest>,
     /// What the transfer to it says of each bank's words, once the last session has ended.
@@ -63,6 +65,7 @@ impl Ledger {
             sessions: BTreeMap::new(),
             record: Record { dealers: committee.n, ..Record::default() },
             handovers: Default::default(),
+            caught_up: PartySet::default(),
             successor: None,
             last_words: None,
             heritage: Heritage::default(),

@@ -59,6 +59,8 @@ pub struct Handover {
     pub stage: HandoverPhase,
     /// The parties whose votes for it stand.
     pub votes: PartySet,
+    /// The parties that may still need other members for the results of earlier rosters.
+    pub behind: PartySet,
     /// The open sessions that it waits for.
     pub sessions: Vec<String>,
 }

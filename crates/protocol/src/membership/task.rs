@@ -124,6 +124,13 @@ impl Membership {
     }
 
     pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
+        // One that waits for a dead holder must be able to have that replaced.
+        if cx.identity.roster.predecessor().is_some()
+            && !cx.ledger.caught_up.contains(cx.me)
+            && (results.awaited().is_empty() || self.approved().is_some())
+        {
+            cx.vote(crate::Vote::CaughtUp);
+        }
         let (next, logged) = cx.ledger.handovers.of(cx.me);
         let serials = self.state.serials;
         // The last command set aside the numbers just below `serials`, and the ledger has taken all
@@ -212,7 +219,9 @@ impl Membership {
             (MembershipPhase::Content, None) => return None,
         };
         let sessions = ledger.sessions_awaited(committee).map(|it| it.terms.name.clone()).collect();
-        Some(Handover { successor, stage, votes: ledger.handovers.voters(successor), sessions })
+        let votes = ledger.handovers.voters(successor);
+        let behind = committee.all() - ledger.caught_up;
+        Some(Handover { successor, stage, votes, behind, sessions })
     }
 }
 
