@@ -346,6 +346,20 @@ pub(crate) struct Transfer {
     pub trails: std::collections::BTreeMap<String, Vec<u8>>,
     #[serde(default)]
     pub orders: std::collections::BTreeMap<String, Vec<String>>,
+    #[serde(default)]
+    pub words: Vec<Words>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Words {
+    pub last: std::collections::BTreeMap<String, Word>,
+    pub floor: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Word {
+    pub serial: u64,
+    pub cancels: bool,
 }
 
 pub(crate) fn history_path(records: &Path, bank: usize) -> PathBuf {

@@ -16,7 +16,7 @@ use tidewater_oracle::Column;
 pub(super) const STATUSES: [&str; 3] = ["counted", "out-of-range", "absent"];
 
 /// What a succession says of a name, likewise.
-const USAGES: [&str; 4] = ["sealed", "cancelled", "lapsed", "given-up"];
+const USAGES: [&str; 5] = ["sealed", "cancelled", "lapsed", "given-up", "interrupted"];
 
 /// A digest in hex.
 fn digest(domain: &str, value: &impl Serialize) -> String {
@@ -51,7 +51,7 @@ pub(super) fn verdict_digest(said: &Verdict) -> String {
 }
 
 pub(super) fn transfer_digest(said: &Transfer) -> String {
-    let Transfer { successor, last, names, trails, orders } = said;
+    let Transfer { successor, last, names, trails, orders, words } = said;
     let Some(names) = names else { return digest("succession", &(bytes(successor), bytes(last))) };
     let code = |usage| USAGES.iter().position(|known| *known == usage).unwrap_or(USAGES.len());
     let names = Vec::from_iter(names.iter().map(|(tag, usage)| (bytes(tag), code(usage))));
@@ -59,7 +59,10 @@ pub(super) fn transfer_digest(said: &Transfer) -> String {
     let trails = BTreeSet::from_iter(by_place);
     let tags = |tags: &[String]| Vec::from_iter(tags.iter().map(|tag| bytes(tag)));
     let orders = Vec::from_iter(orders.iter().map(|(bank, own)| (bank, tags(own))));
-    digest("bequest", &(bytes(successor), bytes(last), Some(names), trails, orders))
+    let words = Vec::from_iter(words.iter().map(|own| {
+        (Vec::from_iter(own.last.iter().map(|(tag, word)| (bytes(tag), word))), own.floor)
+    }));
+    digest("bequest", &(bytes(successor), bytes(last), Some(names), trails, orders, words))
 }
 
 /// An abandoned session's outcome has no banks and no outputs.

@@ -449,7 +449,7 @@ fn no_change_takes_away_the_holders_of_a_result_that_an_absent_member_lacks() {
     let mut consortium = Consortium::found(4);
     consortium.banks[0].stop();
     consortium.night(&clearing("first", CATALOGUE), "acme-fx,1\n");
-    consortium.replace(3, "bank-004");
+    consortium.replace(3, "bank-003b");
     consortium.rotate(1);
 
     let mut cards = consortium.roster.cards().to_vec();
