@@ -177,6 +177,13 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         hub.archive.set_terms(&[&lineage.terms[..], &[next]].concat())?;
         return settle(hub, trial);
     }
+    let is_ahead = is_ahead(&written, &lineage);
+    // Without the history it starts from `roster.json`, as an empty disk does, and keeps its results.
+    if is_ahead && identity.is_none() && folder.identity().is_ok() {
+        hub.archive.set_carried(Vec::new())?;
+        hub.archive.set_terms(&[Term { roster: RosterFile::from(&written), succession: None }])?;
+        return settle(hub, trial);
+    }
     // A backup from before a handover follows it again, if the key of its day is still here.
     let may_be_later =
         written.predecessor().is_some() && written.name() == current.name() && identity.is_some();
@@ -194,7 +201,7 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         erase_stores(hub, |store| lineage.past().any(|(roster, _)| roster.id() == store))?;
     }
     // The earlier release could not read them.
-    if !trial.is_on() && !lineage.is_behind {
+    if !trial.is_on() && !lineage.is_behind && !is_ahead {
         if written.id() != current.id() {
             folder.set_roster(current)?;
         }
@@ -225,6 +232,19 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         view.old_liars = old_liars.unwrap_or_default().into();
     });
     Ok((lineage, identity))
+}
+
+/// Whether `roster.json` may come after the whole lineage, as it does beside an old backup of `data/`.
+/// An upgrade that was given up, or the change that it followed, does not.
+fn is_ahead(written: &Roster, lineage: &Lineage) -> bool {
+    let current = lineage.current();
+    written.name() == current.name()
+        && written.id() != current.id()
+        && !written.is_upgrade()
+        && written.predecessor().is_some()
+        && lineage
+            .past()
+            .all(|(old, _)| ![Some(written.id()), written.predecessor()].contains(&Some(old.id())))
 }
 
 /// Whether the archive has only a roster that this bank joined, that was never handed over to as far as

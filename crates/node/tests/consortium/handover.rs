@@ -320,6 +320,30 @@ fn a_backup_follows_the_folders_history_when_no_member_of_its_roster_is_left() {
 }
 
 #[test]
+fn a_backup_from_before_two_rotations_needs_no_history() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("first", CATALOGUE), "acme-fx,1\n");
+    let backup = consortium.banks[0].back_up();
+    let folder = consortium.banks[0].folder.path().to_owned();
+    let old_key = fs::read_dir(folder.join("keys")).unwrap().next().unwrap().unwrap().path();
+    let secret = fs::read(&old_key).unwrap();
+    let mode = fs::metadata(&old_key).unwrap().permissions();
+    consortium.rotate(0);
+    consortium.night(&clearing("second", CATALOGUE), "acme-fx,1\n");
+    consortium.rotate(0);
+    eventually("the old keys are erased", || keys(&consortium.banks[0]) == 1);
+    consortium.banks[0].stop();
+    fs::remove_file(folder.join("history.json")).unwrap();
+    fs::write(&old_key, secret).unwrap();
+    fs::set_permissions(&old_key, mode).unwrap();
+    consortium.banks[0].restore(&backup);
+    consortium.await_switch(&consortium.roster.clone());
+    assert_eq!(results(&consortium.banks[0]), ["first", "second"]);
+    assert_eq!(consortium.banks[0].client().rosters().unwrap().len(), 3);
+    assert_eq!(consortium.banks[0].client().submissions("first").unwrap().len(), 1);
+}
+
+#[test]
 fn a_bank_that_has_rejoined_restores_a_backup_from_its_first_membership() {
     let mut consortium = Consortium::found(5);
     let backup = consortium.banks[4].back_up();
