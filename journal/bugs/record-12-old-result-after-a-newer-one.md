@@ -8,9 +8,9 @@
 
 **Fix.** 2t+1 members must now stay in each change. While that many of an old roster remain, no timer ends the wait for its next result. If some have discarded that result and the rest may be dead, it is passed over in its place, so the order holds.
 
-**Test.** `newer_results_wait_while_an_honest_member_may_have_an_older_one`. It used to assert that the wait ends, which it now does only in `the_wait_for_an_older_result_ends_if_too_few_members_remain`.
+**Test.** `newer_results_wait_while_an_honest_member_may_have_an_older_one`. It used to assert that the wait ends.
 
-**Costs and misses.** A bank that is away for several changes, until fewer than 2t+1 of its old peers remain, can still get an old result late or never. Newcomers may not hold results from before their time.
+**Costs and misses.** A bank that is away for several changes, until fewer than 2t+1 of its old peers remain, could still get an old result late or never. That was [fixed later](rosters-absentee-loses-results-in-steps.md). Newcomers may not hold results from before their time.
 
 A tester of this fix made it wait without end: one stayer had come back with a new key and an empty folder, and the only other holder was dead. That is two faults among four, and
 it looks exactly like one liar beside a slow holder, where going on would break the order. So the wait stays. By the code it ends when the holder returns, or once it is replaced.

@@ -10,4 +10,4 @@
 
 **Test.** `a_later_roster_that_opens_an_interrupted_name_gets_no_saved_book`.
 
-**Costs and misses.** The name itself can still be used by a quorum that never knew it, as no succession lists interrupted sessions.
+**Costs and misses.** The name itself was [barred later](upgrade-interrupted-name-opens-again.md).

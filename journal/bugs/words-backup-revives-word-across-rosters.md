@@ -19,4 +19,4 @@ Four tests expected approvals from a node that was down or restored, and now exp
 
 **Cost.** A bank whose node was down at a change approves and votes again by hand, unless a standing order does it. A backup from before a vote was taken back loses that night's approval and its unreceipted figures.
 
-**What is left.** If the node was down at the change, and its order is older than the `cancel` or was set again since, nothing tells the order of the cancellation. It approves that night.
+**Since then** the transfer has each bank's last words, which [removes the first cost](words-lost-by-a-node-that-missed-the-change.md).

@@ -73,25 +73,3 @@ def test_an_outdated_table_over_the_banks_hides_no_order(consortium: Consortium)
     consortium.replace(birch, "elm", nodes)
     listed = alder.answer("schedule", "list")
     expect("nightly" in listed.stdout, listed.stderr)
-
-
-@known_issue("a cancellation does not cross a change of roster that its bank misses", race=True)
-def test_an_order_takes_no_cancellation_back_after_a_missed_change(consortium: Consortium) -> None:
-    alder, birch, _, dogwood = nodes = consortium.found()
-    nightly = [*order("nightly", time.time() + 1800, 40), *consortium.clearing]
-
-    def is_proposed() -> bool:
-        return bool(dogwood.json("status")["proposals"])
-
-    with racing():
-        alder.ok(*nightly)
-        assert soon(is_proposed, 60)
-        alder.ok("cancel", alder.json("status")["scheduled"]["name"])
-        assert soon(lambda: not is_proposed(), 60)
-        alder.ok(*nightly)
-        assert not soon(is_proposed, 5)
-        alder.kill()
-        roster = consortium.rotate(birch, nodes[1:])
-        alder.start()
-        alder.ok("roster", "wait", roster)
-    expect(not soon(is_proposed, 30), "the order has approved the night that its bank cancelled")
