@@ -1,8 +1,9 @@
 //! The API's Unix socket in the bank's folder.
 //!
-//! Any local user can listen on a free TCP port, and would be sent the token and a book while the
-//! node is down. Only the folder's owner can make this socket, so whoever answers on it is the node.
+//! Any local user can listen on a free TCP port, while the node is down. Only
+//! the folder's owner can make this socket, so whoever answers on it is the node.
 
+use socket2::Socket;
 use std::{
     fs::File,
     io::{self, Read, Write},
@@ -40,16 +41,23 @@ impl Connector for Dialler {
         _: Option<()>,
     ) -> Result<Option<SocketTransport>, ureq::Error> {
         let stream = reach(&self.0, |path| UnixStream::connect(path))?;
-        let input = to.config.input_buffer_size();
-        let output = to.config.output_buffer_size();
-        Ok(Some(SocketTransport { stream, buffers: LazyBuffers::new(input, output) }))
+        Ok(Some(SocketTransport::new(stream.into(), to)))
     }
 }
 
+/// A connection within this host, for one request.
 #[derive(Debug)]
 pub(crate) struct SocketTransport {
-    stream: UnixStream,
+    stream: Socket,
     buffers: LazyBuffers,
+}
+
+impl SocketTransport {
+    pub fn new(stream: Socket, to: &ConnectionDetails) -> Self {
+        let buffers =
+            LazyBuffers::new(to.config.input_buffer_size(), to.config.output_buffer_size());
+        Self { stream, buffers }
+    }
 }
 
 impl Transport for SocketTransport {
@@ -75,7 +83,7 @@ impl Transport for SocketTransport {
         Ok(amount > 0)
     }
 
-    /// A new connection costs next to nothing here, so none is used twice.
+    /// A new connection costs little here, so none is used twice.
     fn is_open(&mut self) -> bool {
         false
     }

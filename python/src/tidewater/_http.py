@@ -18,6 +18,7 @@ from typing import Any, TypeVar
 from urllib.parse import SplitResult, urlsplit
 
 from ._errors import InvalidError, RefusedError, TidewaterError, UnavailableError
+from ._loopback import WaryConnection
 
 _ANSWER_S = 120.0
 _POLL_S = 10.0
@@ -165,11 +166,11 @@ class Line:
     def _connection(self) -> tuple[http.client.HTTPConnection, str, str]:
         if isinstance(self.address, Path):
             return _UnixConnection(self.address, self.answer_s), str(self.address), ""
-        host, connection = self.address.netloc, http.client.HTTPConnection
+        host = self.address.netloc
         return (
             http.client.HTTPSConnection(host, timeout=self.answer_s, context=self.trusted)
             if self.address.scheme == "https"
-            else connection(host, timeout=self.answer_s),
+            else WaryConnection(host, timeout=self.answer_s),
             self.address.geturl(),
             self.address.path.rstrip("/"),
         )

@@ -1,5 +1,6 @@
 //! Sends a request over HTTP, and says why it failed. Filers' clients use this too.
 
+use super::loopback::{Stranger, Wary};
 use crate::{
     api::{Code, Problem},
     trust::Trusting,
@@ -34,6 +35,14 @@ pub enum ClientError {
         /// Where the client looked.
         url: String,
         /// What went wrong.
+        cause: String,
+    },
+    /// Another user has the port, or may have, so nothing was sent.
+    #[error("cannot trust {url}: {cause}")]
+    Stranger {
+        /// Where the client looked.
+        url: String,
+        /// What it found.
         cause: String,
     },
     /// The node refused.
@@ -71,6 +80,9 @@ pub(crate) fn exchange(
         ureq::Error::Io(cause) if cause.kind() == std::io::ErrorKind::InvalidData => {
             ClientError::Untrusted { url: url(), cause: cause.to_string() }
         }
+        ureq::Error::Io(cause) if cause.get_ref().is_some_and(|it| it.is::<Stranger>()) => {
+            ClientError::Stranger { url: url(), cause: cause.to_string() }
+        }
         cause => ClientError::Unreachable { url: url(), cause: cause.to_string() },
     };
     let request = agent.configure_request(request).timeout_global(Some(patience));
@@ -82,6 +94,17 @@ pub(crate) fn exchange(
     let problem =
         parse(&body).or_else(|malformed| of_a_proxy(response.status()).ok_or(malformed))?;
     Err(ClientError::Refused(problem))
+}
+
+/// An agent that may be given a token and a book.
+pub(super) fn node_agent(url: &str, ca: Option<&[u8]>) -> Result<ureq::Agent> {
+    let agent = remote_agent(url, ca)?;
+    if url.parse::<Uri>().is_ok_and(|it| it.scheme_str() == Some("https")) {
+        return Ok(agent);
+    }
+    // A busy node can be slow to accept, so only the request's own time limits that.
+    let config = settings().timeout_connect(None).build();
+    Ok(ureq::Agent::with_parts(config, Wary, DefaultResolver::default()))
 }
 
 /// An agent for a server on another host. Plain HTTP is refused beyond loopback.
@@ -107,8 +130,12 @@ pub(crate) fn remote_agent(url: &str, ca: Option<&[u8]>) -> Result<ureq::Agent> 
     })
 }
 
-/// Books and the token go to the node alone: never through a proxy, nor after a redirect.
 pub(super) fn config() -> ureq::config::Config {
+    settings().build()
+}
+
+/// Books and the token go to the node alone: never through a proxy, nor after a redirect.
+fn settings() -> ureq::config::ConfigBuilder<ureq::typestate::AgentScope> {
     let tls = TlsConfig::builder()
         .root_certs(RootCerts::PlatformVerifier)
         .unversioned_rustls_crypto_provider(crate::ciphers::ciphers());
@@ -119,7 +146,6 @@ pub(super) fn config() -> ureq::config::Config {
         .http_status_as_error(false)
         .timeout_await_100(Some(Duration::from_secs(10)))
         .timeout_connect(Some(Duration::from_secs(10)))
-        .build()
 }
 
 /// What a proxy in front of the node means by a refusal of its own.

@@ -1,12 +1,13 @@
 //! A blocking client for the HTTP API.
 
 mod http;
+mod loopback;
 
 pub use http::ClientError;
 pub(crate) use http::{exchange, parse, remote_agent};
 
 use crate::{Error, Folder, api::*, socket::Dialler};
-use http::{Result, config};
+use http::{Result, config, node_agent};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{fmt::Display, time::Duration};
@@ -36,7 +37,8 @@ pub struct Client {
 
 impl Client {
     /// A client for the node at `url`, such as `https://mpc.bank.example:7401`, which trusts the
-    /// system's certificates. Plain HTTP is refused beyond loopback.
+    /// system's certificates. Plain HTTP is refused beyond loopback, and to a port of another user's than
+    /// root, the package's or the one that `TIDEWATER_NODE_UID` names.
     pub fn new(url: &str, token: &str) -> Result<Self> {
         Self::remote(url, token, None)
     }
@@ -44,7 +46,7 @@ impl Client {
     /// Like [`Client::new`], but it trusts the PEM certificates in `ca`, if there are any. One of
     /// them may be the node's own.
     pub fn remote(url: &str, token: &str, ca: Option<&[u8]>) -> Result<Self> {
-        let agent = remote_agent(url, ca)?;
+        let agent = node_agent(url, ca)?;
         Ok(Self {
             agent,
             url: url.trim_end_matches('/').into(),
