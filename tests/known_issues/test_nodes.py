@@ -29,7 +29,6 @@ def test_submit_keeps_its_timeout_when_the_node_hangs(consortium: Consortium) ->
     assert time.monotonic() - began < 40
 
 
-@known_issue("a peer tells only a node that it turns away", race=True)
 def test_both_nodes_with_one_key_are_told(consortium: Consortium) -> None:
     dogwood = consortium.found()[-1]
     twin = consortium.adopt("twin")

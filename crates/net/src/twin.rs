@@ -3,6 +3,9 @@
 //! A peer keeps one link for each member. When it closes a connection in favour of another, its
 //! reason names the run that it keeps. A run that has ended reads no reason, so a node that reads
 //! another run's name has a twin, unless that peer lies, or that run has only just ended.
+//!
+//! A peer that picks the connection never closes the one that it keeps. So it calls that run as well, and
+//! closes the call with a [`warning`].
 
 use crate::LinkError;
 use std::time::{Duration, Instant};
@@ -11,6 +14,7 @@ use std::time::{Duration, Instant};
 pub(crate) const MEMORY: Duration = Duration::from_secs(60);
 
 const MARK: &str = ", kept for run ";
+const WARNING: &str = "another node calls with this key";
 
 /// Names one opening of a port. It is random, and no secret.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,10 +30,11 @@ impl RunId {
         format!("{:016x}", u64::from_le_bytes(self.0))
     }
 
-    /// Whether a peer has closed this run's connection in favour of another run's.
+    /// Whether a peer has closed this run's connection in favour of another run's, or to warn it of one.
     pub fn was_displaced(self, error: &LinkError) -> bool {
         let LinkError::Closed(reason) = error else { return false };
-        reason.split_once(MARK).is_some_and(|(_, kept)| !kept.starts_with(&self.name()))
+        reason.contains(WARNING)
+            || reason.split_once(MARK).is_some_and(|(_, kept)| !kept.starts_with(&self.name()))
     }
 }
 
@@ -51,4 +56,9 @@ pub(crate) fn yielding(reason: &str, kept: Option<RunId>) -> LinkError {
         Some(run) => format!("{reason}{MARK}{}", run.name()),
         None => reason.to_owned(),
     })
+}
+
+/// Closes a call to the run that is kept.
+pub(crate) fn warning() -> LinkError {
+    LinkError::Closed(WARNING.into())
 }

@@ -25,6 +25,9 @@ impl Mesh {
         party: Party,
         board: &mut Switchboard,
     ) -> Result<(), LinkError> {
+        if self.peers[party].errand == Some(id) {
+            return Ok(());
+        }
         let rival = self.peers[party].link.and_then(|rival| board.links.get(rival));
         let rival_heard = rival.map(|rival| rival.heard);
         let link = board.links.get_mut(id).expect("the caller has just used it");
@@ -33,6 +36,10 @@ impl Mesh {
         if !link.stage.is_chosen() {
             // A link that has been silent for a whole handshake belongs to a peer that restarted.
             if self.me < party && rival_heard.is_some_and(|heard| heard >= link.began) {
+                // The run that has the link stopped dialling before that came up.
+                if self.peers[party].up_since.is_some_and(|since| link.began > since) {
+                    self.warn_of_twin(now, party, board);
+                }
                 return Err(twin::yielding("another connection is in use", self.peers[party].run));
             }
             if self.me < party || greeting.is_some() {
@@ -45,6 +52,7 @@ impl Mesh {
         link.send(now, Turn::Chores, &mut board.wire);
         link.open(now, greeting.unix_ms);
         self.peers[party].run = Some(greeting.run);
+        self.peers[party].up_since = Some(now);
         let mut status =
             PeerStatus { up: true, release: Some(greeting.release), ..PeerStatus::default() };
         link.measure(now, board.wire.budget.rate, &mut status);
@@ -53,6 +61,16 @@ impl Mesh {
         tracing::debug!(party, "link up");
         (self.sink)(Event::Up(party));
         self.advance(now, id, board)
+    }
+
+    /// Ends the last call to the run that has the link, and makes the next. A reason is lost unless the
+    /// handshake has finished at both ends, so each call waits for the twin's next.
+    fn warn_of_twin(&mut self, now: Instant, party: Party, board: &mut Switchboard) {
+        if let Some(errand) = self.peers[party].errand {
+            self.end(now, errand, twin::warning(), board);
+        }
+        let kept = self.link(party, board).map(|(_, link)| link.connection.remote_address());
+        self.peers[party].errand = kept.and_then(|at| self.call(now, party, at, board).ok());
     }
 
     /// Greets the party on this connection, and ends the one before it and our other dials.
@@ -81,6 +99,7 @@ impl Mesh {
         board.chosen.insert((link.connection.remote_address(), link.take_tag()), id);
         self.peers[party].link = Some(id);
         self.peers[party].run = run;
+        self.peers[party].up_since = None;
         Ok(())
     }
 }

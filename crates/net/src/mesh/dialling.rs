@@ -87,6 +87,17 @@ impl Mesh {
         {
             address.set_ip(ip.to_ipv6_mapped().into());
         }
+        self.call(now, party, address, board).map(drop)
+    }
+
+    /// Returns the new connection's id.
+    pub(super) fn call(
+        &self,
+        now: Instant,
+        party: Party,
+        address: SocketAddr,
+        board: &mut Switchboard,
+    ) -> Result<usize, String> {
         let first_id = [&self.roster.0[..ROSTER_MARK], &rand::random::<[u8; 10]>()].concat();
         let mut config = ClientConfig::new(self.tls.client(party));
         config.transport_config(self.transport.clone());
@@ -94,7 +105,7 @@ impl Mesh {
         let dialled = board.endpoint.connect(now, config, address, "tidewater");
         let (ConnectionHandle(id), connection) = dialled.map_err(|error| error.to_string())?;
         board.links.insert(id, Link::new(connection, Some(party), self.link_settings, now));
-        Ok(())
+        Ok(id)
     }
 
     /// Whether the caller asks for this roster.

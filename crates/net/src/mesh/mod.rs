@@ -40,6 +40,10 @@ struct Contact {
     link: Option<usize>,
     /// The run at the other end of that connection, once it has greeted.
     run: Option<RunId>,
+    /// When that connection came up.
+    up_since: Option<Instant>,
+    /// A further call to that run, which is never chosen, and whose end warns it of its twin.
+    errand: Option<usize>,
     displaced: Displaced,
     next_dial: Instant,
     dials: usize,
@@ -80,6 +84,8 @@ impl Mesh {
             ip: None,
             link: None,
             run: None,
+            up_since: None,
+            errand: None,
             displaced: Displaced::default(),
             next_dial: Instant::now(),
             dials: 0,
@@ -254,6 +260,7 @@ impl Mesh {
         };
         let Some(link) = board.hang_up(now, id, reason) else { return };
         let Some(party) = link.party else { return };
+        self.peers[party].errand.take_if(|errand| *errand == id);
         self.peers[party].link.take_if(|chosen| *chosen == id);
         if self.peers[party].link.is_some() {
             return;

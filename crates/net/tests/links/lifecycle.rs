@@ -248,6 +248,22 @@ fn a_node_learns_of_a_twin_with_its_key_and_a_restart_is_none() {
     }
 }
 
+#[test]
+fn the_node_that_keeps_its_link_learns_of_its_twin_too() {
+    let cluster = Cluster::new();
+    let (_peer, first) = cluster.pair(wan(5, 0.0));
+    let config = Config { listen: cluster.config(2).listen, ..cluster.config(1) };
+    let second = start(cluster.member(1), config, wan(5, 0.0));
+    eventually("both are told", || {
+        // A link that carries nothing could pass for a dead one.
+        (0..20).for_each(|_| {
+            first.send(0, Lane::Log, pattern(10));
+            sleep(Duration::from_millis(2));
+        });
+        [&first, &second].iter().all(|node| node.network.peers()[0].sees_twin)
+    });
+}
+
 /// To a peer that was paused, a dead run's last packets and its successor's call come together.
 #[test]
 fn a_run_that_the_peer_hears_only_for_a_moment_longer_is_no_twin() {
