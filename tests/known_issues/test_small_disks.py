@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 import pytest
 from consortium import CATALOGUE, Consortium, Node, each, soon, start, utc
-from expected import expect, known_issue, racing
+from expected import expect, racing
 
 LARGE = """axis lane = 100000
 input x: field
@@ -39,7 +39,6 @@ def disk_for(nights: float, job: list[object], node: Node) -> Iterator[None]:
         subprocess.run(["umount", data], check=True)
 
 
-@known_issue("the spool leaves room for every open night, also those without stock", race=True)
 def test_a_carrier_with_free_disk_takes_a_crowds_books(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     funds, register, file = consortium.admit_filers(16, alder)

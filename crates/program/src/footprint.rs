@@ -74,11 +74,18 @@ impl Footprint {
 #[derive(Default)]
 struct ForFilers {
     memory: u64,
+    spooled: u64,
+    /// Besides that.
     disk: u64,
     sent: u64,
 }
 
 impl Plan {
+    /// The part of the [footprint](Plan::footprint)'s disk that is for the filers' packets that a node carries.
+    pub fn spooled_bytes(&self) -> u64 {
+        self.for_filers().map_or(0, |theirs| theirs.filers_needs().spooled)
+    }
+
     /// Estimates what a run takes of each node.
     pub fn footprint(&self) -> Footprint {
         let n = self.banks() as u64;
@@ -117,7 +124,8 @@ impl Plan {
         let overhead = n * n * BYTES_FOR_EACH_PAIR;
         // The job is held decoded, encoded, and indexed by its labels or beside the result.
         let tables = 3 * self.job_bytes();
-        let lasting = overhead + inputs * 3 / 2 + 2 * wires + 2 * result + filers.disk;
+        let lasting =
+            overhead + inputs * 3 / 2 + 2 * wires + 2 * result + filers.disk + filers.spooled;
         let passing = making + opened;
         // Kinds share lots, and a lot's dealings and products stay until its last kind is used up.
         let shared_lots = if demand.iter().count() > 1 { 2 * cold_lots } else { 0 };
@@ -156,9 +164,11 @@ impl Plan {
         ForFilers {
             // While a carrier's packets leave, as much comes in from the others.
             memory: 2 * packet * carried.min(Footprint::CARRIED_AT_ONCE) + 4 * tranche * queries,
-            // Packets come faster than they are dealt. A book's shares are kept until its fold,
-            // except by the seeded, and one tranche fills while another is folded.
-            disk: MOST_SPOOLED.min(carried * packet) + seats.min(2 * tranche) * packet / n,
+            // Packets come faster than they are dealt.
+            spooled: MOST_SPOOLED.min(carried * packet),
+            // A book's shares are kept until its fold, except by the seeded, and one tranche fills
+            // while another is folded.
+            disk: seats.min(2 * tranche) * packet / n,
             sent: carried * packet + seats * (n * SENT_FOR_EACH_DOCKET + 2 * queries) + folding,
         }
     }

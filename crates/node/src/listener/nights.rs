@@ -79,7 +79,7 @@ impl Nights {
         self.all.values().any(|night| night.seats.contains_key(key))
     }
 
-    /// The estimated peak use of the disk by those that are unfinished.
+    /// The disk that packets must leave free for those that are unfinished.
     pub fn disk(&self) -> u64 {
         self.all.values().filter_map(|night| Some(night.unfinished.as_ref()?.counter.disk)).sum()
     }

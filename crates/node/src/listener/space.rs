@@ -10,7 +10,8 @@ pub(super) struct Space {
     allowed: u64,
     spooled: u64,
     free: u64,
-    /// What the nights with filers are estimated to take beyond what the engine holds now.
+    /// What the nights with filers that have room are estimated to take, beyond packets and what the
+    /// engine holds now.
     promised: u64,
 }
 
@@ -24,13 +25,13 @@ impl Space {
         Self { allowed: desk.spool_bytes, spooled: service.spool.bytes(), free, promised }
     }
 
-    /// The room for all uploads under way, as one of this length begins. Packets get half of what the
+    /// The room for all uploads under way. Packets get half of what the
     /// nights leave, as the log, the archive and other sessions grow too. An estimate may be high, so
-    /// one packet at a time passes while the disk has plenty of room for it.
-    pub fn room(&self, len: u64) -> u64 {
-        let spare = self.free.saturating_add(self.spooled).saturating_sub(self.promised);
-        let least = if len <= self.free / 8 { len } else { 0 };
-        self.allowed.min(least.max(spare / 2)).saturating_sub(self.spooled)
+    /// they get an eighth of the free disk in any case.
+    pub fn room(&self) -> u64 {
+        let unused = self.free.saturating_add(self.spooled);
+        let spare = unused.saturating_sub(self.promised);
+        self.allowed.min((spare / 2).max(unused / 8)).saturating_sub(self.spooled)
     }
 }
 
@@ -41,14 +42,14 @@ mod tests {
     /// How many packets of 10 a disk takes.
     fn taken(allowed: u64, disk: u64, promised: u64) -> usize {
         let space = |spooled| Space { allowed, spooled, free: disk - spooled, promised };
-        (0..).take_while(|count| space(10 * count).room(10) >= 10).count()
+        (0..).take_while(|count| space(10 * count).room() >= 10).count()
     }
 
     #[test]
     fn packets_leave_the_disk_that_the_nights_need_whatever_the_spool_may_hold() {
         assert_eq!(taken(100, 1000, 600), 10);
         assert_eq!(taken(8000, 1000, 600), 20);
-        assert_eq!(taken(8000, 1000, 2000), 1);
+        assert_eq!(taken(8000, 1000, 2000), 12);
         assert_eq!(taken(8000, 50, 50), 0);
     }
 }

@@ -59,7 +59,7 @@ pub(super) async fn take(
     }
 
     let (desk, own) = (guest.desk.clone(), service.clone());
-    let room = blocking(move || Ok(Space::measure(&desk, &own).room(len))).await?;
+    let room = blocking(move || Ok(Space::measure(&desk, &own).room())).await?;
     let place = guest.place(proposal, Costly::Upload(replaces), len, room)?;
     let spool = service.spool.clone();
     let mut file = blocking(move || spool.begin().map_err(unwritten)).await?;

@@ -28,7 +28,9 @@ use tidewater_program::Plan;
 pub(crate) struct Carrier {
     /// It is here once the plan is.
     pub form: Option<Form>,
-    /// The session's estimated peak use of the disk, likewise.
+    /// The session's estimated peak use of the disk besides packets, likewise.
+    needs: u64,
+    /// That, or nothing while the session has no room here.
     pub disk: u64,
     /// Whom filers should seed.
     pub hint: PartySet,
@@ -65,6 +67,10 @@ impl Carrier {
         self.offered.push(upload);
     }
 
+    pub fn note_room(&mut self, has_room: bool) {
+        self.disk = if has_room { self.needs } else { 0 };
+    }
+
     /// Erases every packet.
     pub fn discard(&mut self) {
         let loads = std::mem::take(&mut self.loads).into_values().map(|load| load.upload);
@@ -82,7 +88,7 @@ impl Carrier {
     pub fn advance(&mut self, cx: &mut Cx, session: &Session, plan: &Plan, holdouts: Holdouts) {
         if self.form.is_none() && session.terms.filers.is_some() {
             self.form = Form::of(&cx.identity.roster, session, plan);
-            self.disk = plan.footprint().when(session.terms.cold).disk;
+            self.needs = plan.footprint().when(session.terms.cold).disk - plan.spooled_bytes();
         }
         if !session.is_sealed() && (cx.thorough || self.hint.is_empty()) {
             self.hint = seeding::for_filers(cx, session.context, holdouts);

@@ -56,6 +56,7 @@ impl Tasks {
             work.take_books(self.desk.room.takes_books(session));
             let outcome =
                 work.advance(cx, session, plan, self.desk.filings(session), carrier, has_room);
+            carrier.note_room(has_room);
             for seat in carrier.folded.drain(..) {
                 self.receipts.seek(session.terms.proposal, seat);
             }
