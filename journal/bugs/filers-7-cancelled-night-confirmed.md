@@ -8,6 +8,6 @@
 
 **What that broke.** A correction first had its old receipt confirmed, so a minority's votes would have blocked it. It now goes ahead without.
 
-**Tests.** `a_member_confirms_nothing_from_its_vote_to_end_a_night_until_its_withdrawal_is_logged` and `a_correction_counts_while_too_few_members_vote_to_cancel`.
+**Tests.** `a_member_that_has_voted_to_end_a_night_confirms_only_what_was_asked_before_its_logged_probe` and `a_correction_counts_while_too_few_members_vote_to_cancel`.
 
 **Cost.** While t+1 members' votes stand, a repeat of a book that has its receipt waits.

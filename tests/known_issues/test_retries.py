@@ -6,8 +6,8 @@ import subprocess
 import time
 
 import pytest
-from consortium import Consortium, Node, each, soon, start, utc
-from expected import expect, known_issue, racing
+from consortium import Consortium, Node, each, start, utc
+from expected import expect, racing
 
 THIRTEEN_HOURS_AHEAD = """
 #define _GNU_SOURCE
@@ -112,7 +112,6 @@ def test_a_drafts_repeat_succeeds_after_a_change_of_roster(consortium: Consortiu
     expect(repeat.returncode == 0, repeat.stderr)
 
 
-@known_issue("a filer keeps only a night's first cut-off", race=True)
 @pytest.mark.skipif(not shutil.which("cc"), reason="it needs a C compiler")
 def test_a_filers_repeat_stays_out_of_the_night_after_a_long_extension(
     consortium: Consortium, monkeypatch: pytest.MonkeyPatch
@@ -138,22 +137,3 @@ def test_a_filers_repeat_stays_out_of_the_night_after_a_long_extension(
         fund.answer(*file)
     strayed = (fund.folder / "nights" / "night-tuesday" / "receipt.json").exists()
     expect(not strayed, "Monday's book has a receipt for Tuesday")
-
-
-@known_issue("each vote to cancel counts as one more fault for a confirmation", race=True)
-def test_a_filers_repeat_succeeds_beside_one_vote_to_cancel_and_one_dead_member(
-    consortium: Consortium,
-) -> None:
-    alder, _, cedar, dogwood = nodes = consortium.found()
-    (fund,), register, file = consortium.admit_filers(1, alder)
-    file += ["--session", "night-1", "--timeout"]
-    consortium.open("night-1", nodes, [*consortium.clearing, *register])
-    assert soon(lambda: all(node.session("night-1").get("phase") == "open" for node in nodes), 120)
-    dogwood.kill()
-    cedar.ok("cancel", "night-1")
-    with racing():
-        assert fund.answer(*file, 0).returncode == 5, "the first run did not time out"
-        assert soon(lambda: alder.session("night-1")["filers"]["filed"], 60)
-
-    repeat = fund.run(*file, 40)
-    expect(repeat.returncode == 0, repeat.stderr)

@@ -170,3 +170,17 @@ fn a_filer_gets_its_receipt_after_eight_later_results() {
     thread::sleep(Duration::from_secs(3));
     submit(filer, &market.via(0)).expect("the book counted, and gets no receipt");
 }
+
+#[test]
+fn a_repeat_succeeds_beside_one_vote_to_cancel_and_one_dead_member() {
+    let mut market = Market::open();
+    let receipt = submit(&market.filers[0], &market.via(0)).unwrap();
+    market.consortium.banks[3].stop();
+    market.consortium.banks[2].client().cancel(NIGHT).unwrap();
+    for bank in [0, 2] {
+        assert_eq!(
+            submit(&market.filers[0], &market.via(bank)).unwrap().statement,
+            receipt.statement
+        );
+    }
+}

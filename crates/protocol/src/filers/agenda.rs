@@ -1,29 +1,19 @@
 //! Which sessions take a filer's books, and which last did. A filer that names no night chooses by a
 //! quorum's word on that, since one member may lack a night's terms, do no work for it, or lie.
 
-use super::{Agenda, Inquiry, Listed, carrier::Carrier};
+use super::{Agenda, Inquiry, Listed, carrier::Carrier, state::Closed};
 use crate::{MAX_SESSIONS, SessionId, Terms, ledger::Session, runtime::view::View};
-use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 /// They have the registers of the sessions that this member has worked on.
 pub(crate) type Carriers = BTreeMap<SessionId, Carrier>;
 
-/// The last sessions with filers to be sealed or cancelled, in that order.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Closed {
-    last: VecDeque<Listed>,
-    has_dropped: bool,
-}
-
 impl Closed {
-    /// More than can be at work together, and so overtake each other.
-    const MOST: usize = 2 * MAX_SESSIONS;
-
     /// Notes that a session takes no more books.
     pub(crate) fn note(&mut self, terms: &Terms) {
         self.last.extend(terms.filers.is_some().then(|| listed(terms)));
-        if self.last.len() > Self::MOST {
+        // It keeps more than can be at work together, and so overtake each other.
+        if self.last.len() > 2 * MAX_SESSIONS {
             self.last.pop_front();
             self.has_dropped = true;
         }

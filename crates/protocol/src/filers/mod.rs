@@ -22,7 +22,7 @@
 //! | `misgivings` | Notes the sessions that this member has voted to end |
 //! | `unfinished` | Notes the sessions that an upgrade must not interrupt |
 
-pub(crate) mod agenda;
+mod agenda;
 pub(crate) mod carrier;
 mod cutter;
 pub(crate) mod debts;

@@ -30,7 +30,7 @@ pub struct Counter {
     pub form: Form,
     /// The members that filers had best seed.
     pub hint: PartySet,
-    /// The session's estimated peak use of the disk, which packets must leave free.
+    /// The disk that packets must leave free for the session.
     pub disk: u64,
     /// Whether this member would still carry a book.
     pub is_open: bool,
@@ -136,7 +136,7 @@ impl Receipts {
                     .sessions
                     .values()
                     .filter(|it| it.terms.proposal == question.proposal);
-                if asked.any(|session| self.misgivings.may_have_ended(session, view.me)) {
+                if asked.any(|session| !self.misgivings.allows(view, session, question)) {
                     return Serve::Later;
                 }
                 let own = self.archived.current(view, results, question);

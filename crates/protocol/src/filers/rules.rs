@@ -9,7 +9,7 @@ use crate::{
     ledger::{Dealing, Env, Record, Session},
 };
 use serde::{Deserialize, Serialize};
-use tidewater_base::Party;
+use tidewater_base::{Digest, Party};
 use tidewater_evidence::Status;
 use tidewater_sharing::blob::Root;
 
@@ -31,6 +31,8 @@ pub enum Motion {
     },
     /// The author has lost something of the filers' that it vouched for, after this many losses.
     Lost(u8),
+    /// The author, who has voted to end the session, asks whether that still stands.
+    Probe(Digest),
 }
 
 /// Why a book can never count in a session.
@@ -124,6 +126,9 @@ impl Session {
             Motion::Cut(lot) => self.call_cut(author, lot),
             Motion::Folded { lot, failed, root } => self.folded(env, author, lot, &failed, root),
             Motion::Lost(before) => self.log_loss(env, author, before),
+            Motion::Probe(mark) => {
+                Rejected::Repeated.unless(self.filers.probes.insert(author, mark) != Some(mark))
+            }
         }
     }
 

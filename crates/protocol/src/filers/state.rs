@@ -3,10 +3,10 @@
 use super::docket::Entry;
 use crate::{AttemptId, BlobId, DealingId, IdMark, LotId};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidewater_algebra::ring::Extent;
 use tidewater_base::{Digest, Party, PartySet};
-use tidewater_evidence::Seat;
+use tidewater_evidence::{Listed, Seat};
 use tidewater_sharing::dealing::Shape;
 
 /// What the ledger needs to know about a job's filers.
@@ -37,6 +37,13 @@ impl FilerTerms {
     }
 }
 
+/// The last sessions with filers to be sealed or cancelled, in that order.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Closed {
+    pub(super) last: VecDeque<Listed>,
+    pub(super) has_dropped: bool,
+}
+
 /// A session's filers.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Filers {
@@ -62,6 +69,8 @@ pub struct Filers {
     pub refold: Option<IdMark>,
     /// How many losses each member has logged.
     pub losses: BTreeMap<Party, u8>,
+    /// Each member's last probe.
+    pub probes: BTreeMap<Party, Digest>,
 }
 
 /// A live book. It is a dealing whose dealer is its carrier.

@@ -1,7 +1,7 @@
 //! What the ledger keeps beyond any one session, and lends to each session's rules.
 
 use super::Ration;
-use crate::{Id, IdMark, Limits, avss::Trail, filers::agenda::Closed, preprocessing::Spoilage};
+use crate::{Id, IdMark, Limits, avss::Trail, filers::state::Closed, preprocessing::Spoilage};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};

@@ -8,7 +8,7 @@ use crate::{
 };
 
 #[test]
-fn a_member_confirms_nothing_from_its_vote_to_end_a_night_until_its_withdrawal_is_logged() {
+fn a_member_that_has_voted_to_end_a_night_confirms_only_what_was_asked_before_its_logged_probe() {
     for is_sealed in [false, true] {
         let mut rig = Rig::new();
         let ending = if is_sealed { session::Motion::Abandon } else { session::Motion::Cancel };
@@ -18,12 +18,12 @@ fn a_member_confirms_nothing_from_its_vote_to_end_a_night_until_its_withdrawal_i
         let mut station = Station::new(&rig.bench, 0);
         let results = Results::load(&mut station.disk, &rig.bench.members[0]);
         let mut receipts = Receipts::default();
-        // It casts this stance first, if one is given.
-        let mut confirms = |station: &mut Station, rig: &Rig, stance: Option<u32>| {
+        // It is asked the question of this number, and casts this stance first if one is given.
+        let mut confirms = |station: &mut Station, rig: &Rig, asked: u8, stance: Option<u32>| {
             station.turn(&rig.bench, |cx, session| {
                 stance.inspect(|stance| cx.motion(session, ending(Stance(*stance))));
                 receipts.advance(cx, &results, &Default::default());
-                let (proposal, challenge) = (session.terms.proposal, Digest::default());
+                let (proposal, challenge) = (session.terms.proposal, Digest([asked; 32]));
                 let open_until = (!is_sealed).then_some(session.closing.cutoff);
                 let current = Current { proposal, position: 0, challenge, seat: None, open_until };
                 let question = Question { proposal, seat: 0, challenge };
@@ -32,12 +32,16 @@ fn a_member_confirms_nothing_from_its_vote_to_end_a_night_until_its_withdrawal_i
                 !matches!(answer, Serve::Later)
             })
         };
-        assert!(confirms(&mut station, &rig, None));
-        assert!(!confirms(&mut station, &rig, Some(1)), "its vote is on its way");
+        assert!(confirms(&mut station, &rig, 0, None));
+        assert!(!confirms(&mut station, &rig, 1, Some(1)), "its vote is on its way");
         station.order(&mut rig.bench);
-        assert!(!confirms(&mut station, &rig, None), "its vote stands");
-        assert!(!confirms(&mut station, &rig, Some(2)), "its withdrawal is on its way");
+        assert!(!confirms(&mut station, &rig, 1, None), "its vote stands");
+        assert!(!confirms(&mut station, &rig, 2, None), "its probe is on its way");
         station.order(&mut rig.bench);
-        assert!(confirms(&mut station, &rig, None));
+        assert!(confirms(&mut station, &rig, 1, None), "its probe is logged");
+        assert!(!confirms(&mut station, &rig, 2, None), "that probe is older than this question");
+        assert!(!confirms(&mut station, &rig, 3, Some(2)), "its withdrawal is on its way");
+        station.order(&mut rig.bench);
+        assert!(confirms(&mut station, &rig, 4, None));
     }
 }
