@@ -24,3 +24,14 @@ fn honest_filers_count_beside_cheats_and_a_lying_carrier() {
     assert_eq!(report["honest_filers_struck_or_exposed"], 0);
     assert!(statuses.starts_with("filer,status\nf0000,counted\nf0001,"), "{statuses}");
 }
+
+#[test]
+fn filers_that_come_once_the_stock_is_full_all_count() {
+    let scratch = Scratch::new();
+    scratch.write("scenario.json", json!({ "filers_after_stock": true }));
+    scratch.succeed(
+        "lab night --generate 250 --banks 4 --filers 12 --scenario scenario.json --out out",
+    );
+    let report = scratch.report();
+    assert!(report["exact"] == true && report["filers_counted"] == 12, "{report}");
+}

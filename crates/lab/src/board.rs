@@ -149,6 +149,8 @@ pub(crate) struct Agenda {
 pub(crate) struct Timetable {
     pub index: usize,
     pub opens_at: Option<Time>,
+    /// No bank's stock is awaited any more.
+    pub is_stocked: bool,
     /// When the lab stopped waiting for banks. The cut-off follows once every host can know.
     pub cutoff_decided_at: Option<Time>,
     pub cutoff_at: Option<Time>,

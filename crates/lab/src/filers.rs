@@ -88,6 +88,9 @@ fn night(run: &Run, places: &[Place], index: usize) -> Result<()> {
     board.sleep_until(
         board.wait(|agenda| agenda.night.as_ref().filter(|it| it.index == index)?.opens_at)?,
     );
+    if run.scenario.filers_after_stock {
+        board.wait(|agenda| agenda.night.as_ref()?.is_stocked.then_some(()))?;
+    }
     let (take, give_back) =
         mpsc::sync_channel(thread::available_parallelism().map_or(1, usize::from));
     let filings = Filings {

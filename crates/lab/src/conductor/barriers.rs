@@ -81,6 +81,13 @@ impl<'a> Tonight<'a> {
         self.run.seats() - self.banks().map(|(_, night)| night.filers.done).sum::<usize>()
     }
 
+    /// The banks whose stock is awaited.
+    pub fn unstocked(&self) -> Vec<Party> {
+        let measured = self.measured().into_iter();
+        let lacking = measured.filter(|(_, night)| !self.run.cold && night.stocked_at.is_none());
+        lacking.map(|(bank, _)| bank).collect()
+    }
+
     /// The banks that the cut-off waits for: to file, or to see the stock full.
     pub fn not_ready(&self) -> Vec<Party> {
         let scenario = &self.run.scenario;
@@ -94,11 +101,7 @@ impl<'a> Tonight<'a> {
             self.banks().filter(|(bank, night)| night.filed_at.is_none() && can_file(*bank));
         let mut waiting: Vec<_> = filing.map(|(bank, _)| bank).collect();
         waiting.retain(|bank| !self.gives_up_on(*bank));
-        let unstocked = self
-            .measured()
-            .into_iter()
-            .filter(|(_, night)| !self.run.cold && night.stocked_at.is_none());
-        waiting.extend(unstocked.map(|(bank, _)| bank));
+        waiting.extend(self.unstocked());
         waiting.sort_unstable();
         waiting.dedup();
         waiting

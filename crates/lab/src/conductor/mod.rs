@@ -110,6 +110,7 @@ impl<'a> Conductor<'a> {
             let before = timetable.clone();
             timetable.outages = tonight.outages();
             timetable.first_result = tonight.delivered() > 0;
+            timetable.is_stocked |= tonight.unstocked().is_empty();
             let has_filers = tonight.filers_awaited() == 0;
             if timetable.cutoff_at.is_none() && has_filers && tonight.not_ready().is_empty() {
                 timetable.cutoff_decided_at = Some(now());

@@ -23,6 +23,8 @@ pub(crate) struct Scenario {
     pub faults: Vec<Fault>,
     pub outages: Vec<Outage>,
     pub filers: Vec<OddFiler>,
+    /// The filers begin only once the stock is full, when nothing else moves the log.
+    pub filers_after_stock: bool,
 }
 
 /// A filer that does not file honestly.
