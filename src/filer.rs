@@ -131,7 +131,10 @@ impl Submit {
         let ca = context.authorities()?;
         let via = self.via.iter().map(|url| Carrier::new(url, ca.as_deref()));
         let timeout = self.patience.duration();
-        let patient = |it: Carrier| it.with_terms_patience(Carrier::TERMS_PATIENCE, timeout);
+        let patient = |it: Carrier| {
+            it.with_terms_patience(Carrier::TERMS_PATIENCE, timeout)
+                .until(start.checked_add(timeout))
+        };
         let via = via.map(|it| it.map(patient)).collect::<Result<Vec<_>, _>>()?;
         // They are opened only for a night that a quorum has signed, and only once, as one may be a pipe.
         let mut files = LazyCell::new(|| self.format.open_all(&self.files));
@@ -220,6 +223,6 @@ fn classify(error: FilingError) -> anyhow::Error {
             Kind::Unavailable.because(error)
         }
         FilingError::Unfit(_) | FilingError::Refused(_) => Kind::Refused.because(error),
-        FilingError::Timeout { .. } => Kind::Timeout.because(error),
+        FilingError::Unsent(_) | FilingError::Timeout { .. } => Kind::Timeout.because(error),
     }
 }

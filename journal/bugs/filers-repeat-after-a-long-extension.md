@@ -3,6 +3,7 @@
 **Found by** a model acting as a tester of this round's fixes, on real processes. It replaces the fixes of [filers/1](filers-1-repeat-files-next-night.md) and of [the run with no agenda](filers-no-agenda-leaves-no-trace.md).
 
 **How it showed.** Monday was extended by 13 hours. An unnamed correction then replaced Tuesday's book, and a repeat filed Monday's book in Tuesday. So did the retry of a run that had reached no listener until Monday sealed.
+A second tester found four more: a draft's packet hid a later run's trace, a forgotten night took the trace, a missed receipt let Tuesday's book replace a late Monday's, and a pause left a newcomer a false trace.
 
 **Cause.** The filer guessed from its own traces and their ages whether an earlier night could be meant. A trace may be missing, and no age proves that a night is long over.
 

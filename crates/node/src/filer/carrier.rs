@@ -6,7 +6,10 @@ use crate::{
     client::{exchange, parse, remote_agent},
     filing::{Asked, Offer, Pass, Standing},
 };
-use std::{io::Read, time::Duration};
+use std::{
+    io::Read,
+    time::{Duration, Instant},
+};
 use tidewater_base::{Digest, Secrets};
 use tidewater_protocol::{
     Attested, MAX_DOCUMENT,
@@ -39,6 +42,8 @@ pub struct Carrier {
     address: String,
     /// How long it has for a night's terms, and the longest that it may be given.
     terms_patience: (Duration, Duration),
+    /// When the search for a night ends.
+    deadline: Option<Instant>,
 }
 
 impl Carrier {
@@ -53,13 +58,28 @@ impl Carrier {
         let host = parsed.host().unwrap_or_default();
         let address = format!("{host}:{}", parsed.port_u16().unwrap_or(usual_port));
         let terms_patience = (Self::TERMS_PATIENCE, Self::TERMS_PATIENCE);
-        Ok(Self { agent, url: url.trim_end_matches('/').into(), address, terms_patience })
+        Ok(Self {
+            agent,
+            url: url.trim_end_matches('/').into(),
+            address,
+            terms_patience,
+            deadline: None,
+        })
     }
 
     /// The same, with `first` for a night's terms. If no carrier is that fast, the link may be thin,
     /// so each then gets longer and longer, up to `longest`.
     pub fn with_terms_patience(self, first: Duration, longest: Duration) -> Self {
         Self { terms_patience: (first, longest.min(UPLOAD.patience)), ..self }
+    }
+
+    /// The same, which is asked nothing twice in the search for a night once this time has passed.
+    pub fn until(self, deadline: Option<Instant>) -> Self {
+        Self { deadline, ..self }
+    }
+
+    pub(super) fn is_out_of_time(&self) -> bool {
+        self.deadline.is_some_and(|at| Instant::now() >= at)
     }
 
     /// The same with more time for the terms, if an attempt that `took` so long ran out of it.

@@ -45,7 +45,7 @@ impl Filer {
         let at = |carrier: &Carrier| {
             let (roster, _) = self.offer_of(carrier)?;
             let challenge = Digest(fresh_entropy());
-            let answer = patiently(|| Ok(carrier.agenda(self.secrets(), challenge)?))?;
+            let answer = patiently(carrier, || Ok(carrier.agenda(self.secrets(), challenge)?))?;
             let mut agenda = answer.statement.clone();
             let is_own = agenda.filer == self.secrets().public_key();
             carrier.check_answer(&roster, &answer, is_own && agenda.challenge == challenge)?;
@@ -58,6 +58,9 @@ impl Filer {
         for carrier in via {
             match at(carrier) {
                 Ok(agenda) => return Ok(agenda),
+                Err(FilingError::Carrier(cause)) if carrier.is_out_of_time() => {
+                    return Err(FilingError::Unsent(cause.to_string()));
+                }
                 Err(cause) => failure = Some(graver(failure, cause)),
             }
         }

@@ -92,7 +92,7 @@ impl Filer {
         &self,
         carrier: &Carrier,
     ) -> Result<(Arc<Roster>, Vec<Offered>), FilingError> {
-        let mut offer = patiently(|| {
+        let mut offer = patiently(carrier, || {
             carrier.offer(self.secrets()).map_err(|cause| match cause.code() {
                 // Before its first night opens, a filer is a stranger.
                 Some(Code::Unauthorized) => FilingError::NoNight(cause.to_string()),
@@ -131,7 +131,7 @@ impl Filer {
         let is_its = |bytes: &Vec<u8>| Digest::of_bytes(Proposal::DOMAIN, bytes) == opened.proposal;
         let encoded = match read_if_there(&folder.join(PROPOSAL))?.filter(is_its) {
             Some(encoded) => encoded,
-            None => patiently(|| Ok(carrier.proposal(self.secrets(), opened.proposal)?))?,
+            None => patiently(carrier, || Ok(carrier.proposal(self.secrets(), opened.proposal)?))?,
         };
         let garbled = || FilingError::Untrusted("the night's terms are garbled".into());
         let proposal: Proposal = codec::decode(&encoded).ok_or_else(garbled)?;
@@ -151,11 +151,14 @@ impl Filer {
 }
 
 /// Asks again while a listener says that it is busy.
-pub(super) fn patiently<T>(ask: impl Fn() -> Result<T, FilingError>) -> Result<T, FilingError> {
+pub(super) fn patiently<T>(
+    carrier: &Carrier,
+    ask: impl Fn() -> Result<T, FilingError>,
+) -> Result<T, FilingError> {
     for _ in 1..TRIES {
         match ask() {
             Err(FilingError::Carrier(ClientError::Refused(problem)))
-                if problem.code == Code::Unavailable =>
+                if problem.code == Code::Unavailable && !carrier.is_out_of_time() =>
             {
                 thread::sleep(Duration::from_secs(1))
             }

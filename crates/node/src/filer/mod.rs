@@ -62,6 +62,9 @@ pub enum FilingError {
         /// What the listeners last said.
         news: String,
     },
+    /// The wait has ended before a night was found.
+    #[error("the members have not said in time which night is due ({0}); the book was not sent")]
+    Unsent(String),
     /// The wait has ended.
     #[error(
         "there is no receipt yet ({news}). The book may still come to count: run this again with --session {night}"

@@ -80,6 +80,13 @@ fn open(market: &Market, name: &str, cutoff: u64, banks: impl IntoIterator<Item 
     }
 }
 
+/// Opens a night that is then late.
+fn open_late(market: &Market, name: &str, banks: impl IntoIterator<Item = usize>) {
+    let cutoff = now() + SOON_S;
+    open(market, name, cutoff, banks);
+    eventually("the cut-off", || now() > cutoff);
+}
+
 fn file(filer: &Filer, via: &[Carrier], name: &str, figures: [i128; 3]) {
     let start = Instant::now();
     let wishes = Wishes { gives_up: Some(&|| start.elapsed() > WAIT), ..Wishes::default() };
@@ -140,12 +147,10 @@ fn a_filer_that_left_no_trace_of_its_night_must_name_the_next() {
 fn a_missed_night_is_not_forgotten_when_an_earlier_one_closes_after_it() {
     let market = for_today();
     let filer = &market.filers[0];
-    let cutoff = now() + 3;
-    open(&market, "night-to-1", cutoff, 0..4);
-    open(&market, "night-to-2", now().max(cutoff) + 3, []);
+    open_late(&market, "night-to-1", 0..4);
     file(filer, &market.via(0), "night-to-1", BOOK);
+    open_late(&market, "night-to-2", []);
     open(&market, "night-to-3", now() + HOUR_S, 0..4);
-    thread::sleep(Duration::from_secs(6));
     cancel(&market, "night-to-2");
     cancel(&market, "night-to-1");
     assert_eq!(due(filer, &market.via(1)), missed("night-to-2"));
@@ -165,9 +170,8 @@ fn the_first_night_of_a_later_roster_must_be_named() {
 fn a_night_that_is_late_or_extended_needs_no_name_until_the_next_is_due() {
     let market = for_today();
     let [first, second, _] = &market.filers[..] else { unreachable!() };
-    open(&market, "night-today", now() + 3, 0..4);
+    open_late(&market, "night-today", 0..4);
     open(&market, "night-to-come", now() + 48 * HOUR_S, 0..4);
-    thread::sleep(Duration::from_secs(4));
     assert_eq!(due(first, &market.via(0)), "night-today");
 
     let cutoff = now() + HOUR_S;
@@ -216,8 +220,7 @@ fn a_lone_liar_that_offers_only_the_next_night_sends_no_book_there() {
 fn a_member_that_holds_a_late_night_does_not_hide_it() {
     let mut market = for_today();
     market.hold(0, "night-today");
-    open(&market, "night-today", now() + 3, 1..4);
-    thread::sleep(Duration::from_secs(3));
+    open_late(&market, "night-today", 1..4);
     let [first, second, _] = &market.filers[..] else { unreachable!() };
     assert_eq!(due(second, &[market.via(0), market.via(1)].concat()), "night-today");
     open(&market, "night-tomorrow", now() + 23 * HOUR_S, [0]);
@@ -243,9 +246,19 @@ fn a_member_that_holds_a_night_of_other_filers_still_signs_agendas() {
 #[test]
 fn a_late_night_whose_register_lacks_a_filer_is_not_due_for_it() {
     let mut market = Market::open();
-    open(&market, "night-today", now() + 3, 0..4);
+    open_late(&market, "night-today", 0..4);
     market.filers.push(market.new_filer("newcomer"));
     open(&market, "night-tomorrow", now() + 23 * HOUR_S, 0..4);
-    thread::sleep(Duration::from_secs(3));
     assert_eq!(due(&market.filers[3], &market.via(0)), "night-tomorrow");
+}
+
+#[test]
+fn the_search_for_a_night_ends_with_the_timeout() {
+    let mut market = Market::open();
+    market.consortium.banks[2..].iter_mut().for_each(Bank::stop);
+    let start = Instant::now();
+    let via = vec![market.via(0)[0].clone().until(Some(start)); 10];
+    let failure = meant(&market.filers[0], &via, BOOK, false);
+    assert!(matches!(failure, Err(FilingError::Unsent(_))), "{failure:?}");
+    assert!(start.elapsed() < Duration::from_secs(60));
 }

@@ -19,6 +19,9 @@ use tidewater_tables::Source;
 
 /// Far longer than anything here should take.
 pub const WAIT: Duration = Duration::from_secs(60);
+/// A cut-off that a test waits for is this far ahead. Each bank must have approved it by then, also on a
+/// busy machine.
+pub const SOON_S: u64 = 15;
 pub const CATALOGUE: &str =
     "cell,group,limit\nacme-fx,acme,100.00\nacme-rates,acme,50\nbolt-fx,bolt,10\n";
 

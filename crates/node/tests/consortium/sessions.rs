@@ -75,7 +75,7 @@ fn a_session_that_nodes_hold_is_abandoned_with_a_certificate_and_the_next_one_ru
 fn a_night_is_extended_and_then_late_and_counts_every_book() {
     let consortium = Consortium::found(4);
     let now = tidewater_clock::unix().as_secs();
-    let agreed = now + 2;
+    let agreed = now + SOON_S;
     consortium
         .approve(&SessionRequest { cutoff_unix_s: Some(agreed), ..clearing("night", CATALOGUE) });
     let first = consortium.banks[0].file("night", "acme-fx,1\n");
@@ -85,7 +85,7 @@ fn a_night_is_extended_and_then_late_and_counts_every_book() {
     assert_eq!(code(client.extend("night", agreed * 1000)), Code::Invalid);
     assert_eq!(code(client.extend("other", agreed + 60)), Code::NotFound);
 
-    let extended = tidewater_clock::unix().as_secs() + 5;
+    let extended = tidewater_clock::unix().as_secs() + SOON_S;
     consortium.running().take(3).for_each(|bank| bank.client().extend("night", extended).unwrap());
     eventually("the extension", || session().extended_from_unix_s == Some(agreed));
     assert_eq!(session().cutoff_unix_s, Some(extended));
@@ -101,7 +101,7 @@ fn a_night_is_extended_and_then_late_and_counts_every_book() {
 #[test]
 fn a_cancelled_session_stays_cancelled_under_later_rosters() {
     let mut consortium = Consortium::found(4);
-    let soon = tidewater_clock::unix().as_secs() + 3;
+    let soon = tidewater_clock::unix().as_secs() + SOON_S;
     let timed = SessionRequest { cutoff_unix_s: Some(soon), ..clearing("timed", CATALOGUE) };
     let requests = [timed, clearing("filed", CATALOGUE)];
     requests.iter().for_each(|request| consortium.approve(request));
