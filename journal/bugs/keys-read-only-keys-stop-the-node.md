@@ -8,4 +8,4 @@
 
 **Fix.** The node logs the file's name and goes on, as it does when `key_command` prints a retired key.
 
-**Test.** None in the repository, as it needs a read-only mount. The tester's script now holds.
+**Test.** `a_retired_key_that_cannot_be_erased_stops_no_node`. Under root it needs the right to mount.

@@ -21,6 +21,7 @@ use tokio_rustls::{
         pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     },
 };
+use zeroize::Zeroizing;
 
 /// The certificate in service, and the files that may hold the next.
 pub(crate) struct Certified {
@@ -36,7 +37,7 @@ struct PemFiles {
 }
 
 struct Pair {
-    /// Of the certificate's file. A new key needs a new certificate.
+    /// Of both files, so that what the next start would refuse is refused now.
     digest: Digest,
     valid: RangeInclusive<u64>,
     acceptor: TlsAcceptor,
@@ -77,7 +78,7 @@ impl Certified {
 
     fn try_renew(&mut self, now_unix_s: u64) -> Result<(), Error> {
         let pem = self.files.read()?;
-        if digest(&pem) == self.pair.digest {
+        if pem.digest() == self.pair.digest {
             return Ok(());
         }
         let pair = self.files.load(&pem)?;
@@ -94,26 +95,37 @@ impl Certified {
     }
 }
 
-fn digest(pem: &[u8]) -> Digest {
-    Digest::of_bytes("tidewater 1 api certificate", pem)
+/// What the files hold.
+struct Pem {
+    certificate: Vec<u8>,
+    key: Zeroizing<String>,
+}
+
+impl Pem {
+    fn digest(&self) -> Digest {
+        let key = Digest::of_bytes("tidewater 1 api key", self.key.as_bytes());
+        Digest::of("tidewater 1 api certificate", &(&self.certificate, key))
+    }
 }
 
 impl PemFiles {
-    fn read(&self) -> Result<Vec<u8>, Error> {
-        fs::read(&self.certificate).map_err(|cause| Error::file(&self.certificate, cause))
+    fn read(&self) -> Result<Pem, Error> {
+        let certificate =
+            fs::read(&self.certificate).map_err(|cause| Error::file(&self.certificate, cause))?;
+        Ok(Pem { certificate, key: read_secret(&self.key)? })
     }
 
-    fn load(&self, pem: &[u8]) -> Result<Pair, Error> {
-        let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem).collect();
+    fn load(&self, pem: &Pem) -> Result<Pair, Error> {
+        let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&pem.certificate).collect();
         let chain = chain.map_err(|cause| Error::file(&self.certificate, cause))?;
         let valid = (chain.first().and_then(|own| validity(own)))
             .ok_or_else(|| Error::file(&self.certificate, "it holds no certificate in PEM form"))?;
-        let secret = PrivateKeyDer::from_pem_slice(read_secret(&self.key)?.as_bytes())
+        let secret = PrivateKeyDer::from_pem_slice(pem.key.as_bytes())
             .map_err(|_| Error::file(&self.key, "it holds no private key in PEM form"))?;
         let config = ServerConfig::builder_with_provider(ciphers())
             .with_safe_default_protocol_versions()
             .and_then(|config| config.with_no_client_auth().with_single_cert(chain, secret))
             .map_err(|cause| Error::file(&self.certificate, cause))?;
-        Ok(Pair { digest: digest(pem), valid, acceptor: Arc::new(config).into() })
+        Ok(Pair { digest: pem.digest(), valid, acceptor: Arc::new(config).into() })
     }
 }

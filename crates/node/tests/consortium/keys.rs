@@ -6,6 +6,7 @@ use std::{
     fs::{self, Permissions},
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
+    process::Command,
 };
 use tidewater_base::Roster;
 use tidewater_node::{Client, ClientError, Config, Folder, Node, Tls, api::*};
@@ -79,6 +80,52 @@ fn a_key_that_a_command_fetches_serves_rotates_and_is_never_in_the_folder() {
     fs::set_permissions(folder.path().join("node.toml"), Permissions::from_mode(0o606)).unwrap();
     let failure = Node::start(&Folder::at(folder.path())).err().unwrap().to_string();
     assert!(failure.contains("key_command is not run"), "{failure}");
+}
+
+/// Nobody can erase a file in it, until this is dropped.
+struct ReadOnly(PathBuf);
+
+impl ReadOnly {
+    /// Root heeds no mode, so it mounts the folder over itself. It may lack the right to.
+    fn make(folder: PathBuf) -> Option<Self> {
+        fs::set_permissions(&folder, Permissions::from_mode(0o500)).unwrap();
+        if fs::metadata(&folder).unwrap().uid() == 0 {
+            let mut mount = Command::new("mount");
+            mount.args(["--bind", "-o", "ro"]).args([&folder, &folder]);
+            mount.status().ok().filter(|it| it.success())?;
+        }
+        Some(Self(folder))
+    }
+}
+
+impl Drop for ReadOnly {
+    fn drop(&mut self) {
+        drop(Command::new("umount").arg(&self.0).output());
+        drop(fs::set_permissions(&self.0, Permissions::from_mode(0o700)));
+    }
+}
+
+#[test]
+fn a_retired_key_that_cannot_be_erased_stops_no_node() {
+    let mut consortium = Consortium::found(4);
+    let folder = consortium.banks[0].folder.clone();
+    let card = folder.card().unwrap();
+    let mut cards = consortium.roster.cards().to_vec();
+    cards[0] = folder.new_key(&card.name, &card.address).unwrap();
+    let keys = folder.path().join("keys");
+    let Some(_read_only) = ReadOnly::make(keys.clone()) else {
+        return eprintln!("skipped: this root may not mount");
+    };
+    let next = Roster::new("harbour", Some(consortium.roster.id()), cards).unwrap();
+    let term = Term { roster: (&next).into(), succession: None };
+    consortium.running().for_each(|bank| drop(bank.client().hand_over(&term).unwrap()));
+    consortium.await_switch(&next);
+    consortium.night(&clearing("monday", CATALOGUE), "acme-fx,1\n");
+    consortium.banks[0].stop();
+    consortium.banks[0].start();
+    consortium.banks[0].ready();
+    consortium.night(&clearing("tuesday", CATALOGUE), "acme-fx,1\n");
+    assert_eq!(fs::read_dir(keys).unwrap().count(), 2, "the retired key is still there");
 }
 
 /// What Kubernetes does to a volume, with `fsGroup`, at each mount.
@@ -165,6 +212,12 @@ fn a_renewal_that_is_refused_is_reported_and_tried_again() {
     reports("chmod 600");
     status(&first).unwrap();
     fs::set_permissions(bank.folder.path().join("api.key"), Permissions::from_mode(0o600)).unwrap();
+    status(&second).unwrap();
+
+    // A renewal that breaks off after the key leaves a pair that the next start would refuse.
+    certify(&spare, "127.0.0.1", [2000, 2200]);
+    fs::rename(spare.path().join("api.key"), bank.folder.path().join("api.key")).unwrap();
+    reports("KeyMismatch");
     status(&second).unwrap();
 }
 
