@@ -8,6 +8,6 @@
 
 **Also.** A member that could not read a result's outcome remembered that, and signed nothing for it even once it had fetched it again. Only what was read is now kept. That was found by reading, and has no test.
 
-**Test.** `questions_about_finished_nights_leave_half_of_the_places_to_open_ones`.
+**Test.** `questions_about_finished_nights_leave_half_of_the_places_to_open_ones`, and with real nodes and a time limit `a_crowd_that_asks_about_a_finished_night_keeps_no_receipt_of_the_next_waiting`.
 
 **Cost.** A crowd's repeats after the result are served 32 at a time.

@@ -8,4 +8,4 @@
 
 **Fix.** It reads the folder up to five times before it believes a failure.
 
-**Test.** None in the repository, as it is a race with an old release's process. The tester's script was run again.
+**Test.** `the_check_reads_again_what_looked_damaged`, in which a pipe stands in for the file that changes.

@@ -18,7 +18,7 @@ use tidewater_protocol::{
     archive::{self, LISTING, Listed, Place},
     name_digest,
 };
-use tidewater_store::{Owner, Store, StoreDisk, StoreError, released};
+use tidewater_store::{Owner, Store, StoreError, released};
 
 pub(crate) const TERMS: Table<(), Vec<Term>> = Table::public("terms", 3);
 pub(crate) const APPROVED: Table<(), Term> = Table::public("approved", 3);
@@ -72,12 +72,12 @@ impl Archive {
             return Err(Error::start(StoreError::Damaged(path.into())));
         }
         let store = patiently(|| Store::open(path, owner(release)))?;
-        Self::on(store.disk(&disk_name(release.number)))
+        Self::on(Arc::new(Mutex::new(store.disk(&disk_name(release.number)))))
     }
 
     /// The archive on a disk that is open already.
-    pub fn on(disk: StoreDisk) -> std::result::Result<Self, Error> {
-        let archive = Self { disk: Arc::new(Mutex::new(disk)) };
+    pub fn on(disk: Arc<Mutex<dyn Disk + Send>>) -> std::result::Result<Self, Error> {
+        let archive = Self { disk };
         // A disk that did not open says so at its first commit.
         archive.transact(|_| ())?;
         Ok(archive)

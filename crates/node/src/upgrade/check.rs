@@ -1,6 +1,6 @@
 //! What an upgrade would interrupt.
 
-use super::{convert, first, guard, migrations, trial::earlier_release};
+use super::{convert, first, guard, migrations, scratch::ScratchDisk, trial::earlier_release};
 use crate::{
     Error, Folder, RosterFile, archive,
     hub::unix_ms,
@@ -8,12 +8,11 @@ use crate::{
     standing::{Standing, store},
     stored_jobs::revived,
 };
-use bytes::Bytes;
 use serde::Serialize;
-use std::{collections::BTreeMap, sync::Arc};
-use tidewater_base::{Digest, Disk, DiskError, MemoryDisk};
+use std::sync::Arc;
+use tidewater_base::{Digest, Disk, MemoryDisk};
 use tidewater_protocol::{inheritance::Estate, this_release};
-use tidewater_store::{StoreDisk, released};
+use tidewater_store::released;
 use tidewater_upgrade::{first::Released, renewed};
 
 /// How often a folder is read before a failure is believed.
@@ -96,52 +95,11 @@ fn read_first(folder: &Folder) -> Result<EarlierFolder, Error> {
 
 fn read_tables(folder: &Folder, from: u32) -> Result<EarlierFolder, Error> {
     let under = released::read(&folder.archive_path(), &archive::disk_name(from));
-    let mut draft = ScratchDisk { under, changes: BTreeMap::new() };
+    let mut draft = ScratchDisk::over(under);
     let estate = convert::migrate(folder, from, &mut draft)?;
     let unsettled = convert::unsettled(folder, &estate, &mut draft)?;
     let order_renewed = store::as_stored(&mut draft).iter().any(|it| renewed(&it.job).is_some());
     let orders = store::all(&mut draft).into_values().map(Arc::unwrap_or_clone).map(Ok).collect();
     draft.commit()?;
     Ok(EarlierFolder { estate, unsettled, orders, order_renewed })
-}
-
-/// A disk whose changes stay in memory.
-struct ScratchDisk {
-    under: StoreDisk,
-    changes: BTreeMap<String, Option<Bytes>>,
-}
-
-impl Disk for ScratchDisk {
-    fn get(&mut self, key: &str) -> Option<Bytes> {
-        self.changes.get(key).cloned().unwrap_or_else(|| self.under.get(key))
-    }
-
-    fn keys(&mut self, prefix: &str) -> Vec<String> {
-        let mut keys = self.under.keys(prefix);
-        keys.extend(self.changes.keys().filter(|key| key.starts_with(prefix)).cloned());
-        keys.retain(|key| self.changes.get(key) != Some(&None));
-        keys.sort();
-        keys.dedup();
-        keys
-    }
-
-    fn put(&mut self, key: &str, value: Bytes) {
-        self.changes.insert(key.to_owned(), Some(value));
-    }
-
-    fn remove(&mut self, key: &str) {
-        self.changes.insert(key.to_owned(), None);
-    }
-
-    fn commit(&mut self) -> Result<(), DiskError> {
-        self.failure().map_or(Ok(()), Err)
-    }
-
-    fn fail(&mut self, error: DiskError) {
-        self.under.fail(error);
-    }
-
-    fn failure(&self) -> Option<DiskError> {
-        self.under.failure()
-    }
 }

@@ -1,19 +1,21 @@
 //! Fills this release's archive from an earlier release's folder, whose files it only reads.
 
-use super::{first, guard, interrupted, migrations};
+use super::{first, guard, interrupted, migrations, scratch::ScratchDisk};
 use crate::{
     Error, Folder,
     api::{Submission, Term, verify_lineage},
     archive::{self, ACCUSATIONS, APPROVED, TERMS},
 };
-use tidewater_base::{Disk, DiskError, Roster, Upgrade};
+use tidewater_base::{Disk, DiskError, MemoryDisk, Roster, Upgrade};
 use tidewater_protocol::{
     archive::{CERTIFICATES, OUTCOMES, holds},
     inheritance::{Estate, Unfinished},
 };
 use tidewater_store::released;
-use tidewater_upgrade::{second, third};
+use tidewater_upgrade::{first::Released, second, third};
 
+/// What the keys of the tables with whole books start with.
+pub(super) const BOOKS: &[&str] = &["secret/interrupted-figures", "secret/report-book"];
 /// The bytes that are copied between two commits.
 const BATCH_BYTES: usize = 16 << 20;
 
@@ -27,7 +29,7 @@ pub(super) fn convert(
     let estate = if from == 1 {
         first::convert(folder, new)?
     } else {
-        copy(&mut released::read(&folder.archive_path(), &archive::disk_name(from)), new)?;
+        copy(&mut released::read(&folder.archive_path(), &archive::disk_name(from)), "", new)?;
         migrate(folder, from, new)?
     };
     guard::check(folder, from, &estate)?;
@@ -41,6 +43,23 @@ pub(super) fn convert(
     new.failure().map_or(Ok(()), |cause| Err(cause.into()))
 }
 
+/// Reads the [`BOOKS`] again, for a copy that an earlier start has made.
+pub(super) fn recall_books(folder: &Folder, from: u32, new: &mut dyn Disk) -> Result<(), Error> {
+    let (estate, mut draft): (_, Box<dyn Disk>) = if from == 1 {
+        let mut old = Released::open(&folder.data_path())?;
+        let estate = old.estate();
+        old.verdict()?;
+        (estate, Box::new(MemoryDisk::default()))
+    } else {
+        let old = released::read(&folder.archive_path(), &archive::disk_name(from));
+        let mut draft = ScratchDisk::over(old);
+        (migrate(folder, from, &mut draft)?, Box::new(draft))
+    };
+    estate.unfinished.into_iter().for_each(|session| interrupted::keep(&mut *draft, session));
+    BOOKS.iter().try_for_each(|table| copy(&mut *draft, table, new))?;
+    Ok(())
+}
+
 /// What the earlier release must finish before its last roster may end.
 pub(super) fn unsettled(
     folder: &Folder,
@@ -52,9 +71,9 @@ pub(super) fn unsettled(
 }
 
 /// A damaged part of a result is left out, and the node then fetches it from its peers.
-fn copy(old: &mut dyn Disk, new: &mut dyn Disk) -> Result<(), DiskError> {
+fn copy(old: &mut dyn Disk, prefix: &str, new: &mut dyn Disk) -> Result<(), DiskError> {
     let mut uncommitted = 0;
-    for key in old.keys("") {
+    for key in old.keys(prefix) {
         let value = if holds(&key) { old.salvage(&key) } else { old.get(&key) };
         let Some(value) = value else { continue };
         uncommitted += value.len();

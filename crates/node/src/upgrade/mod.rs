@@ -15,6 +15,7 @@ mod first;
 mod guard;
 pub(crate) mod interrupted;
 mod migrations;
+mod scratch;
 mod trial;
 
 pub use check::{UpgradeCheck, check_upgrade};

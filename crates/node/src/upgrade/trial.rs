@@ -1,15 +1,19 @@
 //! Opens the data folder for one release, and keeps an upgrade reversible for as long as that is safe.
 
-use super::convert;
+use super::{convert, scratch::ScratchDisk};
 use crate::{
     Error, Folder,
     archive::{self, Archive},
     files::folders_in,
 };
-use std::{fs, path::PathBuf, sync::Mutex};
+use std::{
+    fs,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+};
 use tidewater_base::{Digest, Disk, DiskError, Release, Table};
 use tidewater_store::{
-    Owner, StoreDisk, StoreError,
+    Owner, StoreError,
     released::{self, Borrowed},
 };
 
@@ -21,7 +25,13 @@ pub(crate) struct Trial {
     pub release: Release,
     folder: Folder,
     /// The archive's store, while an earlier release owns it.
-    borrowed: Mutex<Option<Borrowed>>,
+    borrowed: Mutex<Option<Loan>>,
+}
+
+struct Loan {
+    store: Borrowed,
+    /// It has the books only in memory, since an earlier release that came back would never erase them.
+    copy: Arc<Mutex<ScratchDisk>>,
 }
 
 impl Trial {
@@ -34,8 +44,9 @@ impl Trial {
             let borrowed = archive::patiently(|| Borrowed::lock(&path))?;
             // The process that held the lock may have ended its own trial.
             if let Some(from) = earlier_release(folder, release)? {
-                let archive = Archive::on(trial.copy(&borrowed, from)?)?;
-                trial.borrowed = Mutex::new(Some(borrowed));
+                let copy = Arc::new(Mutex::new(trial.copy(&borrowed, from)?));
+                let archive = Archive::on(copy.clone())?;
+                trial.borrowed = Mutex::new(Some(Loan { store: borrowed, copy }));
                 return Ok((trial, archive));
             }
         }
@@ -51,7 +62,8 @@ impl Trial {
     /// bank that voted and went back could help the old roster to results that the new one lacks.
     pub fn end(&self) -> Result<(), DiskError> {
         let mut borrowed = self.borrowed.lock().expect("the lock is not poisoned");
-        let Some(store) = borrowed.as_ref() else { return Ok(()) };
+        let Some(Loan { store, copy }) = borrowed.as_ref() else { return Ok(()) };
+        copy.lock().expect("the lock is not poisoned").release()?;
         let taken = store.take_over(archive::owner(self.release));
         taken.map_err(|cause| DiskError(cause.to_string()))?;
         *borrowed = None;
@@ -77,7 +89,7 @@ impl Trial {
 
     /// The converted copy of the archive. One from an earlier start is kept, with what the bank has
     /// saved in it since, unless the earlier release has run again.
-    fn copy(&self, borrowed: &Borrowed, from: u32) -> Result<StoreDisk, Error> {
+    fn copy(&self, borrowed: &Borrowed, from: u32) -> Result<ScratchDisk, Error> {
         let name = archive::disk_name(self.release.number);
         let mut states =
             vec![released::state(&self.folder.archive_path(), &archive::disk_name(from))];
@@ -92,14 +104,16 @@ impl Trial {
         let states: Vec<_> = states.into_iter().collect::<Result<_, _>>().map_err(Error::start)?;
         let source = Digest::of("tidewater 3 upgrade's source", &(states, self.release));
 
-        let mut disk = borrowed.disk(&name);
+        let open = || ScratchDisk::withholding(borrowed.disk(&name), convert::BOOKS);
+        let mut disk = open();
         if SOURCE.get(&mut disk, &()) == Some(source) {
+            convert::recall_books(&self.folder, from, &mut disk)?;
             return Ok(disk);
         }
         drop(disk);
         tracing::info!(from, to = self.release.number, "copying the archive for the upgrade");
         released::erase(&self.folder.archive_path(), &name).map_err(Error::start)?;
-        let mut disk = borrowed.disk(&name);
+        let mut disk = open();
         let converted = convert::convert(&self.folder, from, self.release.number, &mut disk);
         if let Err(cause) = converted {
             drop(disk);

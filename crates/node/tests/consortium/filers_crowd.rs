@@ -1,0 +1,89 @@
+//! A crowd of honest filers.
+
+use crate::{filers::Market, harness::*};
+use std::{
+    fs,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+use tidewater_node::{
+    api::Code,
+    filer::{Carrier, Filer, Night, Wishes},
+};
+
+const CROWD: usize = 200;
+/// What a filer gives a carrier that has its packet.
+const IN_TIME: Duration = Duration::from_secs(35);
+
+fn find(filer: &Filer, via: &[Carrier], name: &str) -> Night {
+    eventually("it is offered", || filer.find(via, name).is_ok());
+    filer.kept_night(name).unwrap()
+}
+
+fn file(filer: &Filer, via: &[Carrier], night: &Night, patience: Duration) -> bool {
+    let start = Instant::now();
+    let wishes = Wishes { gives_up: Some(&|| start.elapsed() > patience), ..Wishes::default() };
+    filer.file(night, via, &[1, 0, 0], wishes).is_ok() && start.elapsed() <= patience
+}
+
+/// One member has joined since the crowd's night and one is down, so no quorum signs for that.
+#[test]
+fn a_crowd_that_asks_about_a_finished_night_keeps_no_receipt_of_the_next_waiting() {
+    let mut market = Market::open();
+    market.finish();
+    let crowd = Vec::from_iter((0..CROWD).map(|nth| market.new_filer(&format!("crowd-{nth}"))));
+    market.filers.extend(crowd);
+    market.approve("night-2", None);
+    let via = market.via(0);
+    let waiting = Mutex::new(market.filers[3..].iter());
+    let next = || waiting.lock().unwrap().next();
+    thread::scope(|scope| {
+        for _ in 0..CROWD / 2 {
+            scope.spawn(|| {
+                while let Some(filer) = next() {
+                    assert!(file(filer, &via, &find(filer, &via, "night-2"), 3 * WAIT));
+                    fs::remove_file(filer.receipt_path("night-2")).unwrap();
+                }
+            });
+            // One address may have few connections that have yet to show a pass.
+            thread::sleep(Duration::from_millis(30));
+        }
+    });
+    market.consortium.running().for_each(|bank| drop(bank.file("night-2", "")));
+    market.consortium.finish("night-2");
+    market.consortium.replace(3, "newcomer");
+    market.consortium.running().for_each(Bank::ready);
+    market.consortium.banks[2].stop();
+    market.approve("night-3", None);
+
+    let (fund, old) = (&market.filers[0], market.filers[3].kept_night("night-2").unwrap());
+    let tonight = find(fund, &via, "night-3");
+    let is_over = AtomicBool::new(false);
+    let asked = Mutex::new(0);
+    let is_in_time = thread::scope(|scope| {
+        for filer in &market.filers[3..] {
+            scope.spawn(|| {
+                let (start, mut is_in_line) = (Instant::now(), false);
+                while !is_over.load(Relaxed) && start.elapsed() < 3 * WAIT {
+                    let refusal = filer.ask(&old, &via[0]).err();
+                    let is_unsigned = refusal.is_some_and(|it| {
+                        it.code() == Some(Code::Unavailable) && it.to_string().contains("signing")
+                    });
+                    *asked.lock().unwrap() += usize::from(is_unsigned && !is_in_line);
+                    is_in_line |= is_unsigned;
+                    thread::sleep(Duration::from_secs(4));
+                }
+            });
+            thread::sleep(Duration::from_millis(30));
+        }
+        eventually("the crowd waits in vain", || *asked.lock().unwrap() == CROWD);
+        let is_in_time = file(fund, &via, &tonight, IN_TIME);
+        is_over.store(true, Relaxed);
+        is_in_time
+    });
+    assert!(is_in_time, "tonight's filer had no receipt after {IN_TIME:?}");
+}
