@@ -241,6 +241,7 @@ impl<'a> Arbitrary<'a> {
                 let failed = known.into_iter().take(self.below(2)).collect();
                 filers::Motion::Folded { lot, failed, root: self.root(None) }.into()
             }
+            3 if self.flip() => filers::Motion::Probe(self.digest()).into(),
             3 => filers::Motion::Lost(self.below(5) as u8).into(),
             4 => {
                 let blob = self.id_in(session.blobs.keys());
