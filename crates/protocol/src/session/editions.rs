@@ -3,20 +3,10 @@
 //! The orders themselves stay on the bank's disk, which cannot tell whether it is a backup. The ledger
 //! can, and a roster's transfer passes that on.
 
+use super::Edition;
 use crate::{Ledger, MAX_ORDERS, OrderTags, Rejected};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Party, Roster};
-
-/// All of a bank's standing orders at one time.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Edition {
-    /// How many editions of the bank's this roster's ledger took before. So one that is ordered late or
-    /// twice replaces none that its author had not seen.
-    pub serial: u64,
-    /// The orders.
-    pub orders: OrderTags,
-}
 
 impl Ledger {
     pub(crate) fn admit_edition(&self, author: Party, new: &Edition) -> Result<(), Rejected> {

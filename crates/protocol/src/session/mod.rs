@@ -15,6 +15,7 @@ pub mod archive;
 pub(crate) mod carried;
 mod closing;
 pub(crate) mod desk;
+mod edition;
 mod editions;
 mod ending;
 pub(crate) mod filing;
@@ -37,7 +38,7 @@ mod words;
 
 pub use closing::Closing;
 pub(crate) use desk::has_reached_cutoff;
-pub use editions::Edition;
+pub use edition::Edition;
 pub use ending::Ending;
 pub use rules::{Motion, Vote};
 pub use stance::{Stance, Stances};
