@@ -71,6 +71,20 @@ pub fn clearing_source_with_filers(disclosure: Disclosure, has_group_limit: bool
     clearing_text(disclosure, has_group_limit, true)
 }
 
+/// The disclosure level of a job that has the shipped clearing program.
+pub fn level(job: &Job) -> Option<Disclosure> {
+    Disclosure::ALL.into_iter().find(|level| job.source == source_at(*level, job))
+}
+
+/// The clearing program that fits a job's tables.
+pub fn source_at(level: Disclosure, job: &Job) -> String {
+    let has_group_limit = job.params.contains_key("group_limit");
+    match job.axes.contains_key(crate::FILER_AXIS) {
+        true => clearing_source_with_filers(level, has_group_limit),
+        false => clearing_source(level, has_group_limit),
+    }
+}
+
 fn clearing_text(disclosure: Disclosure, has_group_limit: bool, has_filers: bool) -> String {
     let totals = match has_filers {
         true => include_str!("../programs/clearing-filers.tw"),

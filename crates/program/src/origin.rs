@@ -3,6 +3,7 @@
 //! This errs towards a warning. A value counts as a total over the banks only if the program treats
 //! them all alike on the way to it.
 
+use crate::build::Interval;
 use tidewater_base::PartySet;
 
 /// What a value's entries are made from.
@@ -18,6 +19,13 @@ pub(crate) struct Origin {
     pub compared: bool,
     /// Whether filers' inputs matter to it. How many of them are counted is not known ahead.
     pub filers: bool,
+    /// The axes along which a bank's own figure is only repeated, as [bits](Origin::bit).
+    pub spread: u64,
+    /// Those along which it was then compared or otherwise bent, as into the bins of a histogram.
+    pub bins: u64,
+    /// What the entries can be if only one bank has any figure but zero, where that is known. For a
+    /// value with a row from each bank, it is about the other banks' rows.
+    pub alone: Option<Interval>,
 }
 
 /// How a value varies along an axis that has a position for each bank.
@@ -43,8 +51,19 @@ impl Origin {
     pub fn input(banks: PartySet) -> Self {
         Self {
             along: [Strand { own: banks, ..Strand::default() }, Strand::default()],
+            alone: Some(Interval { low: 0, high: 0 }),
             ..Self::default()
         }
+    }
+
+    /// An axis in a set of them. `bank` and `peer` are in none, and a program's last axes may share a bit.
+    pub fn bit(axis: usize) -> u64 {
+        1 << axis.min(63) & !3
+    }
+
+    /// Whether its entries are single banks'.
+    pub fn is_own(self) -> bool {
+        self.along.iter().any(|strand| !strand.own.is_empty())
     }
 
     /// Every bank whose input matters to some entry.
@@ -77,6 +96,9 @@ impl Origin {
             singles_out: self.singles_out || other.singles_out,
             compared: self.compared || other.compared,
             filers: self.filers || other.filers,
+            spread: self.spread | other.spread,
+            bins: self.bins | other.bins,
+            alone: None,
         }
     }
 
@@ -86,6 +108,9 @@ impl Origin {
         for (axis, strand) in product.along.iter_mut().enumerate() {
             let weighs = |a: Self, b: Self| a.along[axis].uneven && !b.along[axis].own.is_empty();
             strand.weighted |= weighs(self, other) || weighs(other, self);
+        }
+        if self.is_own() && other.is_own() {
+            product.bins |= product.spread;
         }
         product
     }
@@ -112,6 +137,9 @@ impl Origin {
             self.pooled = self.pooled | strand.own;
             self.singles_out |= strand.weighted && !strand.own.is_empty();
         }
+        let kept = !Self::bit(axis);
+        self.spread &= if self.is_own() { kept } else { 0 };
+        self.bins &= kept;
         self
     }
 
@@ -121,6 +149,15 @@ impl Origin {
             strand.weighted = true;
         }
         self.summed(axis)
+    }
+
+    /// With the positions of one axis mapped to those of another.
+    pub fn mapped(self, from: usize, to: usize) -> Self {
+        let mut mapped = self.chosen(from).uneven(to);
+        let moved = |axes: u64| if axes & Self::bit(from) == 0 { 0 } else { Self::bit(to) };
+        mapped.spread |= moved(self.spread);
+        mapped.bins |= moved(self.bins);
+        mapped
     }
 
     /// The entries at one position on an axis.

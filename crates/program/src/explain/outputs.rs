@@ -21,6 +21,9 @@ const FILERS: &str = "A sum over filers is no aggregate: any number of them may 
                       can be one filer's figures alone. One filer's false figures, within its \
                       bounds, can change every output that depends on filers.";
 
+const ONE_HOLDER: &str = "may hold where only one bank has a figure, and the output then shows that \
+                          bank's data. Ask for enough holders, as in `sum(x != 0, bank) >= t + 3`.";
+
 impl Plan {
     pub(super) fn describe_outputs(&self) -> Vec<String> {
         let circuit = self.circuit();
@@ -35,6 +38,7 @@ impl Plan {
             }
             lines.push(format!("    {}", self.sources(shown.value, output.private)));
             let condition = shown.condition.and_then(|origin| warning(origin, false));
+            let condition = condition.or(admits_one_holder(shown).then_some(ONE_HOLDER));
             lines.extend(
                 [("it", warning(shown.value, output.private)), ("its condition", condition)]
                     .into_iter()
@@ -91,6 +95,12 @@ fn has_real_condition(shown: &Shown) -> bool {
     shown.condition.is_some_and(|condition| condition.filers || !condition.banks().is_empty())
 }
 
+/// Whether an output that gets credit for its condition may be shown for a single holder.
+fn admits_one_holder(shown: &Shown) -> bool {
+    let is_barred = shown.condition.and_then(|origin| origin.alone).is_some_and(|it| it.high == 0);
+    has_real_condition(shown) && !shown.value.pooled.is_empty() && !is_barred
+}
+
 fn audience(output: &OutputDeclaration, shown: &Shown) -> &'static str {
     match (output.private, output.conditional) {
         (true, _) => "each row only to its own bank",
@@ -113,6 +123,10 @@ fn warning(origin: Origin, private: bool) -> Option<&'static str> {
     } else if origin.singles_out {
         Some(
             "may not be aggregated: it weights, groups or picks banks, so it can give away data of a single one.",
+        )
+    } else if origin.bins != 0 && !origin.pooled.is_empty() {
+        Some(
+            "may not be aggregated: it sets each bank's figure against a range of values, as a histogram does. If those are close together, it shows single figures.",
         )
     } else {
         None

@@ -33,15 +33,22 @@ const USAGES: [&str; 17] = [
 impl Lowering<'_> {
     pub fn expression(&mut self, expression: &Expression) -> Lowered {
         let outer_line = std::mem::replace(&mut self.build.line, expression.line);
+        let siblings = std::mem::take(&mut self.operands);
         let mut value = self.within(&expression.span, |this| {
             // Where ranges alone decide a result, its node may be a single number.
             let value = this.value_of(&expression.kind)?;
             Ok(Value { node: this.build.expand(value.node, this.len(&value.axes)?)?, ..value })
         })?;
+        let operands = std::mem::replace(&mut self.operands, siblings);
+        value.origin.alone = self.alone(&expression.kind, &value, &operands);
         if self.build.range(value.node).is_ok_and(|range| range.low == range.high) {
             value.origin = Origin::default();
         }
         self.build.line = outer_line;
+        // No operator has more, and statements would add theirs without end.
+        if self.operands.len() < 3 {
+            self.operands.push(value.clone());
+        }
         Ok(value)
     }
 
@@ -51,7 +58,7 @@ impl Lowering<'_> {
                 Value::scalar(self.build.constant(number.units)?, number.scale)
             }
             ExpressionKind::Name(name) => match self.names.get(name) {
-                Some(Binding::Value { value, .. }) => value.clone(),
+                Some(Binding::Value { value, .. }) => Value::clone(value),
                 Some(_) => {
                     return self
                         .refuse(format!("`{name}` is an axis, a map or a function, not a value"));
@@ -118,9 +125,15 @@ impl Lowering<'_> {
         Ok(Value { node, origin: a.origin.plus(b.origin), ..a })
     }
 
+    pub fn product_origin(&self, a: &Value, b: &Value) -> Origin {
+        let spread = super::shape::spread_of(&[a.clone(), b.clone()]);
+        let factor = |own, other| Origin { spread, ..self.weighted_by(own, other) };
+        factor(a, b).times(factor(b, a))
+    }
+
     fn product(&mut self, pair: [Value; 2]) -> Lowered {
         let [a, b] = &pair;
-        let origin = self.weighted_by(a, b).times(self.weighted_by(b, a));
+        let origin = self.product_origin(a, b);
         let [a, b] = self.align(pair)?;
         let scale = self.checked_scale(a.scale + b.scale)?;
         let node = self.build.multiply(a.node, b.node)?;

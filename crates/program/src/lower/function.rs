@@ -38,7 +38,7 @@ impl<'a> Lowering<'a> {
     fn argument(&mut self, argument: &Expression) -> Result<Binding<'a>, Error> {
         match argument.name().and_then(|name| self.names.get(name)) {
             Some(binding @ (Binding::Axis(_) | Binding::Map(_))) => Ok(binding.clone()),
-            _ => Ok(Binding::Value { value: self.expression(argument)?, assignable: false }),
+            _ => Ok(Binding::Value { value: self.expression(argument)?.into(), assignable: false }),
         }
     }
 }

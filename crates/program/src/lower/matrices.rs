@@ -12,7 +12,7 @@ impl Lowering<'_> {
         axis: Axis,
     ) -> Result<Option<Value>, Error> {
         let [a, b] = &pair;
-        let origin = self.weighted_by(a, b).times(self.weighted_by(b, a)).summed(axis);
+        let origin = self.product_origin(a, b).summed(axis);
         let row_of = self.sole_author(&pair);
         if row_of.is_none() {
             pair = [self.stacked(a.clone())?, self.stacked(b.clone())?];

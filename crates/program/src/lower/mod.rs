@@ -1,6 +1,7 @@
 //! Turns statements into a circuit: resolves names, lines up axes and decimal places, and checks
 //! the job's public data against the declarations.
 
+mod alone;
 mod expression;
 mod function;
 mod known;
@@ -64,6 +65,8 @@ struct Lowering<'a> {
     entries_read: usize,
     /// How many expressions and statements are under way, through all calls.
     depth: usize,
+    /// The first values of the expressions that stand directly within the one under way.
+    operands: Vec<Value>,
 }
 
 /// The circuit, and the length of every axis.
@@ -84,6 +87,7 @@ pub(crate) fn lower(
         work: 0,
         entries_read: 0,
         depth: 0,
+        operands: Vec::new(),
     };
     lowering.built_in_values(banks)?;
     statements.iter().try_for_each(|statement| lowering.statement(statement))?;
@@ -145,7 +149,7 @@ impl<'a> Lowering<'a> {
     }
 
     fn define_value(&mut self, name: &'a str, value: Value) -> Result<(), Error> {
-        self.define(name, Binding::Value { value, assignable: false })
+        self.define(name, Binding::Value { value: value.into(), assignable: false })
     }
 
     /// Lowers a part of the program, to which any fault then belongs.
@@ -183,7 +187,7 @@ impl<'a> Lowering<'a> {
                 if self.revealed.contains(name.as_str()) && !self.names.in_function() {
                     value = self.open(value)?;
                 }
-                self.define(name, Binding::Value { value, assignable: true })
+                self.define(name, Binding::Value { value: value.into(), assignable: true })
             }
             StatementKind::Assign(name, expression) => {
                 let new = self.expression(expression)?;
@@ -191,7 +195,7 @@ impl<'a> Lowering<'a> {
                 else {
                     return self.refuse(format!("`{name}` was not defined by `let`"));
                 };
-                *value = new;
+                **value = new;
                 Ok(())
             }
             StatementKind::Repeat(count, body) => {

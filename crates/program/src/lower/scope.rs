@@ -8,7 +8,7 @@ pub(super) enum Binding<'a> {
     Axis(Axis),
     Map(Map<'a>),
     Value {
-        value: Value,
+        value: Box<Value>,
         assignable: bool,
     },
     /// `horizon` counts the program's names that its body can see, which leaves out its own.

@@ -7,6 +7,15 @@ use crate::limits::MAX_SCALE;
 use crate::origin::Origin;
 use crate::{Error, FILER_AXIS};
 
+/// The [`spread`](Origin::spread) of a value that is made from these, entry by entry.
+pub(super) fn spread_of(values: &[Value]) -> u64 {
+    let axes = |value: &Value| value.axes.iter().fold(0, |all, &axis| all | Origin::bit(axis));
+    let all = values.iter().fold(0, |all, value| all | axes(value));
+    let own = values.iter().filter(|value| value.origin.is_own());
+    let varied = own.map(|value| axes(value) & !value.origin.spread).reduce(|a, b| a | b);
+    varied.map_or(0, |varied| all & !varied)
+}
+
 impl Lowering<'_> {
     /// The axis of the register, once that is declared.
     fn filer_axis(&self) -> Option<Axis> {
@@ -104,6 +113,7 @@ impl Lowering<'_> {
     /// author's row if that author could work it out alone.
     pub fn align<const N: usize>(&mut self, mut values: [Value; N]) -> Result<[Value; N], Error> {
         let row_of = self.sole_author(&values);
+        let spread = spread_of(&values);
         let mut axes = Vec::new();
         for value in &mut values {
             if row_of.is_none() {
@@ -115,7 +125,8 @@ impl Lowering<'_> {
         }
         for value in &mut values {
             let node = if value.axes.is_empty() { value.node } else { self.arrange(value, &axes)? };
-            *value = Value { node, axes: axes.clone(), row_of, ..*value };
+            let origin = Origin { spread, ..value.origin };
+            *value = Value { node, axes: axes.clone(), row_of, origin, ..*value };
         }
         Ok(values)
     }
@@ -180,7 +191,7 @@ impl Lowering<'_> {
         let mut value = if [from, to].contains(&BANK) { self.stacked(value)? } else { value };
         let (at, inner) = self.locate(&value, from)?;
         value.axes[at] = to;
-        value.origin = value.origin.chosen(from).uneven(to);
+        value.origin = value.origin.mapped(from, to);
         self.check_distinct(&value.axes)?;
         let resize = Resize { from: self.axes[from].len, to: self.axes[to].len, inner };
         value.node =

@@ -83,7 +83,7 @@ impl Lowering<'_> {
         self.check_distinct(&value.axes)?;
         let resize = Resize { from: self.axes[to].len, to: self.axes[from].len, inner };
         value.node = self.build.look_up(value.node, Mapping::Named(name.into()), resize)?;
-        value.origin = value.origin.chosen(to).uneven(from);
+        value.origin = value.origin.mapped(to, from);
         Ok(value)
     }
 

@@ -130,12 +130,3 @@ fn the_work_of_a_product_of_matrices_counts_its_terms() {
         output o[i, j]: integer = dot(a, index(k) + index(j), k)");
     assert!(admitted(&dots).unwrap().footprint().work > 500 * 500 * 500);
 }
-
-/// A known issue: bins that are fine enough show each bank's figure, though not whose it is.
-#[test]
-#[should_panic(expected = "there is no warning")]
-fn a_histogram_with_a_bin_for_each_value_gets_a_warning() {
-    let bins = job("axis bin = 1000  input x: integer in 0 .. 999
-                    output o[bin]: integer = sum(x == index(bin), bank)");
-    assert!(admitted(&bins).unwrap().explain().contains("WARNING"), "there is no warning");
-}

@@ -59,6 +59,64 @@ fn totals_and_a_banks_own_data_are_not_flagged() {
 }
 
 #[test]
+fn a_figure_that_is_set_against_a_range_of_values_is_flagged() {
+    const BINNED: &str = "as a histogram does";
+    let summary =
+        |output| summary(&format!("axis bin = 1000  input y[k]: integer in 0 .. 9  {output}"));
+    for output in [
+        "output o[bin]: integer = sum(x == index(bin), bank)",
+        "let i = index(bin)  output o[bin]: integer = sum(x >= i and x < i + 1, bank)",
+        "output o[bin]: integer = sum(max(x - index(bin), 0), bank)",
+        "output o[bin]: integer = sum(x * index(bin) > 500, bank)",
+        "output o[k, bin]: integer = sum(y == index(bin), bank)",
+        "private output o[bank, bin]: integer = x + sum(x == index(bin), bank)",
+    ] {
+        assert!(summary(output).contains(BINNED), "{output}");
+    }
+    for output in [
+        "output o[bin]: integer = sum(x * index(bin), bank)",
+        "output o[bin]: integer = sum(x) == index(bin)",
+        "output o[k]: integer = sum(y > index(k), bank)",
+        "output o[k]: integer = sum(y > x, bank)",
+        "output o: integer = sum(sum(x > index(bin), bank) > 3, bin)",
+        "private output o[bank, bin]: integer = x == index(bin)",
+    ] {
+        assert!(!summary(output).contains("WARNING"), "{output}");
+    }
+}
+
+#[test]
+fn a_condition_that_one_holder_can_meet_is_flagged() {
+    let is_flagged = |condition: &str| {
+        let inputs = "input y[k]: integer in 0 .. 9  let holders = sum(x != 0)";
+        summary(&format!("{inputs}  output o: integer = sum(x) when {condition}"))
+            .contains("WARNING: its condition may hold where only one bank")
+    };
+    for condition in [
+        "holders == 1",
+        "holders >= 1",
+        "holders < 3",
+        "not holders >= 3",
+        "holders >= 3 or sum(x) > 500",
+        "sum(x) > 500",
+        "sum(x == 0) >= 3",
+        "sum(y != 0) >= 2",
+    ] {
+        assert!(is_flagged(condition), "{condition}");
+    }
+    for condition in [
+        "holders >= t + 3",
+        "holders > 1.5",
+        "not holders < 3",
+        "sum(x) > 500 and 2 < holders",
+        "sum(abs(x) > 10) == 4",
+        "sum(sum(y, k) != 0) >= 3",
+    ] {
+        assert!(!is_flagged(condition), "{condition}");
+    }
+}
+
+#[test]
 fn a_condition_that_no_figure_can_change_gets_no_credit() {
     for condition in [
         "n > 0",
