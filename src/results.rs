@@ -156,12 +156,23 @@ fn describe(overview: &Overview) -> String {
         vec!["Absent".into(), listed(&overview.absent)],
         vec!["Tables".into(), listed(&overview.tables)],
     ];
-    rows.extend(overview.alerts.iter().map(|Alerts { output, checked, raised, first }| {
-        let named = &first[..first.len().min(NAMED_ALERTS)];
-        let more = if *raised > named.len() as u64 { ", ..." } else { "" };
-        let which = if named.is_empty() { "".into() } else { format!(": {}{more}", listed(named)) };
-        vec![output.clone(), format!("{raised} of {checked} raised{which}")]
-    }));
+    rows.extend(overview.alerts.iter().map(
+        |Alerts { output, checked, unknown, raised, first }| {
+            let named = &first[..first.len().min(NAMED_ALERTS)];
+            let more = if *raised > named.len() as u64 { ", ..." } else { "" };
+            let which =
+                if named.is_empty() { "".into() } else { format!(": {}{more}", listed(named)) };
+            let hidden = match unknown {
+                0 => String::new(),
+                _ => format!("; {unknown} suppressed, and so unknown"),
+            };
+            vec![output.clone(), format!("{raised} of {checked} raised{which}{hidden}")]
+        },
+    ));
+    if overview.needs_key {
+        let cause = "unknown, with any alerts, until the bank's key of that day is back in keys/";
+        rows.push(vec!["Private tables".into(), cause.into()]);
+    }
     let defines = overview.alerts.iter().any(|alerts| alerts.output == "groups.concentrated");
     let definition =
         "\nIn the clearing job a group is concentrated if its Herfindahl index is above 1/4.";

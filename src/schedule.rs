@@ -76,6 +76,7 @@ impl Holidays {
         let prefix = order.timetable.prefix.clone();
         let holidays = dates.iter().map(Date::to_string).collect();
         let request = ScheduleRequest {
+            holidays_before: Some(order.timetable.holidays.clone()),
             timetable: Timetable { holidays, ..order.timetable },
             program: Program::Order(prefix.clone()),
             cold: order.next.cold,
@@ -161,13 +162,17 @@ impl SetOrder {
         let preview = context.ask(|node| node.preview(&request))?;
         warn(&preview);
         terms.confirm(context, &format!("{}\n\n{}", when(&timetable), preview.explanation))?;
-        let request = ScheduleRequest { timetable, program: request.program, cold };
+        let request =
+            ScheduleRequest { timetable, program: request.program, cold, holidays_before: None };
         let set = context.ask(|node| node.set_schedule(&request))?;
         context.print(&set, format!("\nThe standing order is set. {}", takes_effect(&set)))
     }
 }
 
 fn takes_effect(order: &api::Schedule) -> String {
+    if let Some(cause) = &order.error {
+        return format!("It cannot approve {}: {cause}", order.next.name);
+    }
     let cutoff = order.next.cutoff_unix_s.map(utc).unwrap_or_default();
     let mut text = format!("It takes effect with {}, whose cut-off is {cutoff}.", order.next.name);
     for name in &order.all_unchanged {

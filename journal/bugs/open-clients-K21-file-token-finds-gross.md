@@ -1,11 +1,12 @@
-# A token that may only `file` finds last night's gross
+# A token that may only `file` finds the size of last night's gross
 
-**Still open.** The README lists it, and a test that is expected to fail shows it.
+**Partly fixed.** The README lists what is left, and a test that is expected to fail shows it.
 
-**Found by** a model acting as a tester of 0.2.0, on real processes.
-
-**How it showed.** It checked books until one was refused as too large.
-
-**Cause.** Any comparison with last night's book tells its size.
-
-**What is left to try.** No cheap fix was found. The comparison could need the right `read`.
+- **Found by** a model acting as a tester of 0.2.0, on real processes.
+- **How it showed.** It checked books until one was refused as too large, and so found the gross to 0.05%.
+- **Cause.** The threshold was 20 times the gross.
+- **Fix.** For a token without `read`, the thresholds follow only from the powers of two around the gross. The same goes for the test of whether a book repeats one that was filed with `--unusual`, which told tonight's gross.
+- **What is left.** The token learns the gross to within a factor of two. Any check that refuses a book 100 times too large and passes a usual one tells the size to within 100, and a coarser grid would let a slip into cents pass on a quiet day.
+- **What failed, on paper.** A ration of refusals does nothing, since a token can raise its guess in small steps until the first. A random threshold is averaged away over some nights. Leaving the check out for such tokens takes it from the very job that files each night.
+- **Tests.** `a_token_that_may_only_file_cannot_find_last_nights_gross`. What is left: `a_token_that_may_only_file_learns_nothing_of_last_nights_gross`.
+- **Cost.** Such a token's book is refused from somewhere between 20 and 40 times the last, in place of 20.

@@ -14,7 +14,4 @@ Its present link counts too, if it keeps its card.
 
 **Cost.** An order approves nothing while its node has fewer than t links.
 
-**Open.** After a night with regrouped cells is cancelled, one followed member can take the others back to the grouping that last ran. An order's "last night"
-passes over cancelled sessions. It is also what the order falls back on, and a wrong catalogue is a usual reason to cancel. To keep a cancelled night would
-run the next on those wrong limits, and would split the members that saw it from those that did not. So the code is unchanged, and the manual now says what it does.
-`one_member_cannot_undo_a_regrouping_whose_first_session_was_cancelled` is expected to fail.
+The fifth, `baseline`, has [its own entry](rosters-12-cancelled-night-resets-the-baseline.md).

@@ -9,7 +9,6 @@ import pytest
 from tidewater import Client
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole timetable is put back")
 def test_two_changes_of_holidays_at_once_are_both_kept(
     folders: list[Path], monkeypatch: pytest.MonkeyPatch
 ) -> None:

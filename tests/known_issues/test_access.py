@@ -6,10 +6,9 @@ import time
 from contextlib import suppress
 
 from consortium import CATALOGUE, Consortium, order, soon
-from expected import expect, known_issue
+from expected import expect
 
 
-@known_issue("a repeat of the newest book succeeds after the cut-off, whoever sends it")
 def test_a_token_that_may_only_file_cannot_test_guesses_at_a_book(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     consortium.night("monday", nodes, book=consortium.book("137.00"))
@@ -18,7 +17,6 @@ def test_a_token_that_may_only_file_cannot_test_guesses_at_a_book(consortium: Co
     expect(wrong.returncode == right.returncode, "only the right guess is taken")
 
 
-@known_issue("an order's remark spells out the differences")
 def test_the_status_shows_no_terms_to_a_token_without_rights(consortium: Consortium) -> None:
     alder, birch, *_ = consortium.found()
     nightly = order("nightly", time.time() + 1800, 40)
@@ -29,7 +27,6 @@ def test_the_status_shows_no_terms_to_a_token_without_rights(consortium: Consort
     expect("shaky/fx" not in status, status)
 
 
-@known_issue("`schedule set` previews first, and large previews have one lane", race=True)
 def test_a_readers_slow_preview_keeps_no_order_waiting(consortium: Consortium) -> None:
     alder = consortium.found()[0]
     rows = "".join(f"counterparty-{n}/product,counterparty-{n},1000.00\n" for n in range(30_000))

@@ -37,7 +37,6 @@ def test_a_receipt_outlasts_a_change_of_roster_and_a_lost_disk(consortium: Conso
     expect(soon(lambda: has_receipt(alder, "monday"), 10), "the receipt is lost")
 
 
-@known_issue("only the bank's own node knows the size of its last book")
 def test_a_slip_of_units_is_refused_after_a_lost_disk(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     consortium.night("monday", nodes)
@@ -50,4 +49,13 @@ def test_a_slip_of_units_is_refused_after_a_lost_disk(consortium: Consortium) ->
     alder.ok("result", "monday", "--wait")
     consortium.open("tuesday", [alder])
     filed = alder.answer("submit", "tuesday", slip)
+    expect("as large" in filed.stderr, "a book 1,000 times too large is not refused")
+    alder.ok("submit", "tuesday", consortium.book("3000.00"))
+
+
+@known_issue("a node's first book has nothing to be compared with")
+def test_a_slip_of_units_is_refused_on_the_first_night(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    filed = alder.answer("submit", "monday", consortium.book("300000.00"))
     expect(filed.returncode != 0, "a book 1,000 times too large has a receipt")

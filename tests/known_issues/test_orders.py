@@ -4,7 +4,7 @@ import time
 
 import pytest
 from consortium import Consortium, Node, order, soon, start, utc
-from expected import expect, known_issue, racing
+from expected import expect, racing
 
 OVER_BANKS = """param limit[bank]: integer
 input exposure: integer in 0 .. 1000
@@ -61,7 +61,6 @@ def test_an_order_from_before_the_upgrade_does_not_bring_back_an_old_limit(
     timetable.expect_the_backups_order_to_wait(alder)
 
 
-@known_issue("an order whose job is no longer admitted cannot be described")
 def test_an_outdated_table_over_the_banks_hides_no_order(consortium: Consortium) -> None:
     alder, birch, *_ = nodes = consortium.found()
     table = consortium.write("limits.csv", "bank,limit\nalder,1\nbirch,2\ncedar,3\ndogwood,4\n")
@@ -72,4 +71,5 @@ def test_an_outdated_table_over_the_banks_hides_no_order(consortium: Consortium)
 
     consortium.replace(birch, "elm", nodes)
     listed = alder.answer("schedule", "list")
-    expect("nightly" in listed.stdout, listed.stderr)
+    expect("nightly" in listed.stdout and "It cannot approve" in listed.stdout, listed.stderr)
+    expect(soon(lambda: any(it["error"] for it in alder.json("status")["orders"]), 30), "no error")

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import pytest
 from consortium import PATIENCE, Consortium, soon, start
-from expected import expect, known_issue
+from expected import expect
 
 from tidewater import Client, RefusedError
 
@@ -69,7 +69,6 @@ def test_a_night_that_ends_during_the_command_is_not_saved_without_tables(
     expect((out / "groups.csv").exists(), saved.stderr)
 
 
-@known_issue("a report that is made again keeps its night before")
 @pytest.mark.usefixtures("old_release")
 def test_an_old_report_no_longer_compares_two_series(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()

@@ -158,11 +158,12 @@ function proposalCard({ name, proposal, approved_by }, { quorum }) {
     chips(approved_by, "good"));
 }
 
-function resultCard({ summary, counted, out_of_range, absent, alerts }) {
+function resultCard({ summary, counted, out_of_range, absent, alerts, needs_key }) {
   const excluded = (label, names) => names.length > 0 && make("p.warn", `${label}: ${names.join(", ")}`);
-  const alert = ({ output, raised, checked, first }) => [
+  const alert = ({ output, raised, checked, unknown, first }) => [
     make("div.row", make("strong", output),
-      make(raised ? "span.bad" : "span.good", `${count(raised)} of ${count(checked)} raised`)),
+      make(raised ? "span.bad" : unknown ? "span.warn" : "span.good",
+        `${count(raised)} of ${count(checked)} raised${unknown ? `, ${count(unknown)} unknown` : ""}`)),
     chips([...first.slice(0, NAMED), raised > NAMED && `and ${count(raised - NAMED)} more`]
       .filter(Boolean), "bad"),
   ];
@@ -171,6 +172,7 @@ function resultCard({ summary, counted, out_of_range, absent, alerts }) {
     make("p", summary.abandoned ? "A quorum abandoned it." : `Counted: ${counted.length} of ${counted.length + out_of_range.length + absent.length} banks`),
     excluded("Out of range", out_of_range),
     excluded("Absent", absent),
+    needs_key && make("p.warn", "Its private tables, and their alerts, need the bank's key of that day."),
     alerts.flatMap(alert));
 }
 

@@ -47,6 +47,7 @@ pub mod filer;
 mod files;
 mod filing;
 mod folder;
+mod groupings;
 mod handover;
 mod hooks;
 mod hub;

@@ -54,6 +54,9 @@ pub(crate) struct Brief {
     pub banks: Vec<(String, Status)>,
     pub own: Contribution,
     pub alerts: Vec<Alerts>,
+    /// Whether its private tables are still padded. It is then not saved.
+    #[serde(skip)]
+    pub needs_key: bool,
     pub is_clearing: bool,
 }
 
@@ -89,6 +92,7 @@ impl Brief {
             absent: self.banks_that_are(Status::Absent),
             has_report: self.is_clearing,
             alerts: self.alerts,
+            needs_key: self.needs_key,
         }
     }
 }

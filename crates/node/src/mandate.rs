@@ -6,9 +6,10 @@
 //! crash keeps it out of the audit log.
 
 use crate::{
-    api::{AuditEntry, Problem},
+    api::{AuditEntry, Problem, Right},
     archive::Archive,
     audit::AuditLog,
+    tokens::TokenHolder,
 };
 use std::{
     collections::BTreeMap,
@@ -76,6 +77,8 @@ impl Changes {
 pub(crate) struct Mandate {
     changes: Arc<Changes>,
     entry: AuditEntry,
+    /// Whose token it came with, if anyone's.
+    holder: Option<TokenHolder>,
     admit: Box<dyn Fn() -> Result<(), Problem> + Send + Sync>,
     /// Its number among the changes, once it is about to make one.
     number: OnceLock<u64>,
@@ -89,10 +92,11 @@ impl Mandate {
     pub fn new(
         changes: Arc<Changes>,
         entry: AuditEntry,
+        holder: Option<TokenHolder>,
         admit: impl Fn() -> Result<(), Problem> + Send + Sync + 'static,
     ) -> Arc<Self> {
         let (number, exercised, effect) = Default::default();
-        Arc::new(Self { changes, entry, admit: Box::new(admit), number, exercised, effect })
+        Arc::new(Self { changes, entry, holder, admit: Box::new(admit), number, exercised, effect })
     }
 
     /// Runs a request. Unless it has changed something, it gets its answer only if it is still admitted.
@@ -149,6 +153,21 @@ impl Drop for Mandate {
 /// Refuses the present request if its token no longer admits it.
 pub(crate) fn check() -> Result<(), Problem> {
     CURRENT.try_with(|mandate| mandate.check()).unwrap_or(Ok(()))
+}
+
+/// Whether there is a request in hand, and its token has one of these rights.
+pub(crate) fn has_any(rights: &[Right]) -> bool {
+    let has_any = |mandate: &Arc<Mandate>| match &mandate.holder {
+        Some(TokenHolder::Owner) => true,
+        Some(TokenHolder::Named(grant)) => rights.iter().any(|it| grant.rights.contains(it)),
+        None => false,
+    };
+    CURRENT.try_with(has_any).unwrap_or_default()
+}
+
+/// The name of the present request's token.
+pub(crate) fn token() -> Option<String> {
+    CURRENT.try_with(|mandate| mandate.entry.who.clone()).ok()?
 }
 
 /// Call this just before anything is changed. The node's own tasks need no mandate.

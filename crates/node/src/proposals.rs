@@ -2,12 +2,13 @@
 
 use crate::{
     api::{Code, Cost, Preview, Problem, Program},
-    hub::{Hub, View},
+    groupings,
+    hub::{Hub, View, blocking},
     names::check_name,
 };
 use std::sync::Arc;
 use tidewater_base::Digest;
-use tidewater_program::{Job, Plan};
+use tidewater_program::{Job, Plan, library};
 use tidewater_protocol::{
     Command, Cutoff, Input, Limits, Means, Missing, Proposal, Refusal, archive::PROPOSALS,
 };
@@ -58,6 +59,10 @@ pub(crate) fn blame(program: &Program) -> impl Fn(Problem) -> Problem + use<> {
 
 fn admit(proposal: &Proposal, banks: &[String]) -> Result<Plan, Problem> {
     check_name(&proposal.name).map_err(Problem::invalid)?;
+    let job = &proposal.job;
+    if library::level(job).is_some() && job.params.values().flatten().any(|limit| *limit < 0) {
+        return Err(Problem::invalid("a limit is negative; give its size"));
+    }
     Limits::default().admit(proposal, banks).map_err(of_the_program)
 }
 
@@ -87,15 +92,24 @@ pub(crate) fn review(proposal: &Proposal, banks: usize) -> Result<Preview, Probl
     Ok(describe(proposal, &Limits::default().compile(proposal, banks).map_err(of_the_program)?))
 }
 
-fn describe(proposal: &Proposal, plan: &Plan) -> Preview {
-    let cost = plan.cost();
-    let footprint = plan.footprint().when(proposal.cold);
+/// What a preview can say of a proposal that is not admitted.
+pub(crate) fn outline(proposal: &Proposal) -> Preview {
     Preview {
         name: proposal.name.clone(),
         proposal: proposal.digest(),
         cutoff_unix_s: cutoff_unix_s(proposal.cutoff),
         cold: proposal.cold,
         source: proposal.job.source.clone(),
+        explanation: String::new(),
+        cost: Cost::default(),
+        warnings: Vec::new(),
+    }
+}
+
+fn describe(proposal: &Proposal, plan: &Plan) -> Preview {
+    let cost = plan.cost();
+    let footprint = plan.footprint().when(proposal.cold);
+    Preview {
         explanation: plan.explain(),
         cost: Cost {
             field_bits: plan.widest_bits(),
@@ -109,11 +123,12 @@ fn describe(proposal: &Proposal, plan: &Plan) -> Preview {
             result_bytes: footprint.result,
         },
         warnings: lookalikes(plan),
+        ..outline(proposal)
     }
 }
 
 /// Approves a proposal, unless an earlier roster used its name.
-pub(crate) async fn approve(hub: &Hub, proposal: Proposal) -> Result<(), Problem> {
+pub(crate) async fn approve(hub: &Arc<Hub>, proposal: Proposal) -> Result<(), Problem> {
     let view = hub.view();
     let service = view.service()?;
     let name = proposal.name.clone();
@@ -127,9 +142,11 @@ pub(crate) async fn approve(hub: &Hub, proposal: Proposal) -> Result<(), Problem
         return Err(Refusal::CatchingUp.into());
     }
     service.tell(Input::Means(hub.means(&service.identity.roster)));
+    let job = proposal.job.clone();
     service.command(Command::Approve(proposal)).await?;
     tracing::info!(session = name, "approved");
-    Ok(())
+    let hub = hub.clone();
+    blocking(move || groupings::note(&hub, name, &job)).await
 }
 
 /// Whether a result of this name may be on its way from a roster whose transfer lists no names. Results

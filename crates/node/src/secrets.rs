@@ -68,7 +68,7 @@ pub(crate) fn parse_key(text: &str) -> Option<Secrets> {
     Some(Secrets::from_seed(*seed))
 }
 
-/// Refuses a file that grants rights, if every user may change it.
+/// Refuses a file that grants rights, if every user may change it, or if a stranger has put it there.
 pub(crate) fn check_not_public(path: &Path) -> Result<(), Error> {
     let file = fs::metadata(path).map_err(|cause| Error::file(path, cause))?;
     if file.mode() & OTHERS_WRITE != 0 {
@@ -76,6 +76,12 @@ pub(crate) fn check_not_public(path: &Path) -> Result<(), Error> {
             path,
             "every user can change it; check it, and run chmod 600 on it",
         ));
+    }
+    let folder = path.parent().and_then(|folder| fs::metadata(folder).ok());
+    let is_ours = [0, geteuid().as_raw()].contains(&file.uid());
+    if !is_ours && folder.is_none_or(|folder| folder.uid() != file.uid()) {
+        let cause = "another user owns it; check it, and give it to the node's user";
+        return Err(Error::file(path, cause));
     }
     Ok(())
 }

@@ -2,9 +2,9 @@
 
 use jiff::civil::{Date, Time};
 
-/// Where the digits of `YYYY-MM-DD` and of `-HHMM` are.
+/// Where the digits of `YYYY-MM-DD` and of `-HHMMSS` or `-HHMM` are.
 const DATE: &str = "0000-00-00";
-const TIME: &str = "-0000";
+const TIMES: [&str; 2] = ["-000000", "-0000"];
 
 /// The name of an order's session. Only an order with several cut-offs a day gives the `time`.
 pub(crate) fn session_name(prefix: &str, date: Date, time: Option<Time>) -> String {
@@ -34,6 +34,8 @@ pub(crate) struct Series<'a> {
     pub prefix: &'a str,
     pub date: Option<&'a str>,
     time: Option<&'a str>,
+    /// Whether it ends with its date or time, as an order's names do and a rerun's does not.
+    pub is_plain: bool,
 }
 
 impl<'a> Series<'a> {
@@ -42,10 +44,11 @@ impl<'a> Series<'a> {
         let Some((at, date)) = found else {
             let prefix = name.trim_end_matches(|c: char| c.is_ascii_digit());
             let prefix = prefix.trim_end_matches(|c: char| !c.is_alphanumeric());
-            return Self { prefix, date: None, time: None };
+            return Self { prefix, date: None, time: None, is_plain: false };
         };
-        let time = start(&name[at + date.len()..], TIME);
-        Self { prefix: &name[..at], date: Some(date), time }
+        let time = TIMES.iter().find_map(|shape| start(&name[at + date.len()..], shape));
+        let is_plain = at + date.len() + time.map_or(0, str::len) == name.len();
+        Self { prefix: &name[..at], date: Some(date), time, is_plain }
     }
 
     pub fn is_with(self, other: Self) -> bool {
@@ -56,6 +59,13 @@ impl<'a> Series<'a> {
     pub fn cutoff(self) -> impl Ord + 'a {
         (self.date, self.time)
     }
+}
+
+/// Whether release 3 took two names for one series that are of two. It cut every digit off their ends.
+pub(crate) fn were_confused(one: &str, other: &str) -> bool {
+    let stem = |name: &str| name.trim_end_matches(|c: char| !c.is_alphabetic()).to_owned();
+    let [own, others] = [one, other].map(Series::of);
+    own.date.or(others.date).is_none() && !own.is_with(others) && stem(one) == stem(other)
 }
 
 /// The start of a text, if it has that shape.

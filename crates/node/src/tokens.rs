@@ -21,6 +21,7 @@ pub(crate) const KEEP_RESULTS: &str = "keep_results";
 pub(crate) const RESERVED: [&str; 3] = [OWNER, SCHEDULE, KEEP_RESULTS];
 
 /// The holder of a valid token.
+#[derive(Clone)]
 pub(crate) enum TokenHolder {
     /// It has the folder's own token, and so every right.
     Owner,

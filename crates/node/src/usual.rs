@@ -3,20 +3,25 @@
 //! A book in the wrong units dominates every total, so two nights' results give it away, and the
 //! disclosure rule cannot tell. Only the bank's own node can. It keeps no position for this: only
 //! each input's gross to a few digits, its currency and its date. Where it has no such note, as
-//! after an upgrade, the positions in the last report stand in.
+//! after an upgrade, the positions in the last report stand in. After a lost disk it has neither, and
+//! the published sums of squares bound what any bank held.
+//!
+//! A refusal tells on which side of a threshold a book is. So for a token that may not read the last
+//! book, the thresholds follow only from the powers of two around its gross.
 
 use crate::{
-    api::Problem,
+    api::{Problem, Right},
     hub::{Hub, blocking},
+    mandate,
     own_books::OwnBooks,
     results::{group_positions, load},
     series::Series,
 };
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 use tidewater_base::{Digest, Table};
-use tidewater_program::Plan;
-use tidewater_tables::{Book, Traits, is_clearing};
+use tidewater_program::{Plan, library};
+use tidewater_tables::{Book, Field, Grid, Traits, is_clearing};
 
 /// The books filed since the last counted one of their kind, and that one. Oldest first.
 const FILED: Table<(), Vec<Filed>> = Table::secret("usual-books", 1);
@@ -56,6 +61,8 @@ struct Netted {
     groups: Digest,
     /// The gross of the positions in the groups. It is at most that of the cells.
     gross: u128,
+    /// The size of each of those positions.
+    sizes: Arc<HashMap<String, u128>>,
 }
 
 impl Netted {
@@ -63,7 +70,27 @@ impl Netted {
         groups: impl Iterator<Item = &'a String>,
         positions: impl Iterator<Item = i128>,
     ) -> Self {
-        Self { groups: digest_of(groups), gross: gross_of(positions) }
+        let sizes: HashMap<_, _> = groups.cloned().zip(positions.map(i128::unsigned_abs)).collect();
+        let gross = sizes.values().copied().fold(0, u128::saturating_add);
+        Self { groups: digest_of(sizes.keys()), gross, sizes: sizes.into() }
+    }
+}
+
+/// How well a request's token may know the books that another is compared with.
+#[derive(Clone, Copy)]
+enum Sight {
+    Sharp,
+    Blurred,
+}
+
+impl Sight {
+    /// What stands for the bounds of a gross that is not zero.
+    fn bounds(self, least: u128, most: u128) -> [u128; 2] {
+        let power = 1u128 << least.max(1).ilog2();
+        match self {
+            Self::Sharp => [least, most],
+            Self::Blurred => [power, power.saturating_mul(2)],
+        }
     }
 }
 
@@ -117,6 +144,14 @@ impl Sketch {
         let positions = cells.and_then(|_| book.group_positions(job));
         let netted = positions.map(|own| Netted::new(job.axes["group"].iter(), own.into_iter()));
         Self { session: session.to_owned(), catalogue, inputs, netted }
+    }
+
+    /// The same, with each gross as a token with this sight may know it.
+    fn seen_with(mut self, sight: Sight) -> Self {
+        for input in &mut self.inputs {
+            [input.least, input.most] = sight.bounds(input.least, input.most);
+        }
+        self
     }
 
     /// Whether its session and this one are named as one standing order names them.
@@ -181,20 +216,23 @@ pub(crate) async fn check(hub: &Arc<Hub>, new: &Sketch) -> Result<(), Problem> {
     if hub.view().result(&new.session).is_some() {
         return Ok(());
     }
+    let sight = if mandate::has_any(&[Right::Read]) { Sight::Sharp } else { Sight::Blurred };
     let unlike = match last_counted(hub, new).await? {
         Some(Filed { sketch: last, .. }) => {
+            let last = last.seen_with(sight);
             new.difference(&last).map(|difference| Unlike { session: last.session, difference })
         }
         None => {
             let hub = hub.clone();
             let new = new.clone();
-            blocking(move || against_report(&hub, &new)).await?
+            blocking(move || against_report(&hub, &new, sight)).await?
         }
     };
     let Some(Unlike { session, difference }) = unlike else { return Ok(()) };
     // The measure may have moved on since a book was filed, and its repeat must not fail for that.
+    let seen = |sketch: &Sketch| sketch.clone().seen_with(sight).inputs;
     let is_repeated =
-        |old: &Filed| old.sketch.session == new.session && old.sketch.inputs == new.inputs;
+        |old: &Filed| old.sketch.session == new.session && seen(&old.sketch) == seen(new);
     if filed(hub).await?.iter().any(is_repeated) {
         return Ok(());
     }
@@ -205,7 +243,7 @@ pub(crate) async fn check(hub: &Arc<Hub>, new: &Sketch) -> Result<(), Problem> {
 }
 
 /// Compares a clearing book with the positions in the last report of its order or catalogue.
-fn against_report(hub: &Hub, new: &Sketch) -> Result<Option<Unlike>, Problem> {
+fn against_report(hub: &Hub, new: &Sketch, sight: Sight) -> Result<Option<Unlike>, Problem> {
     let Some(netted) = &new.netted else { return Ok(None) };
     let [input] = &new.inputs[..] else { return Ok(None) };
     let view = hub.view();
@@ -229,16 +267,49 @@ fn against_report(hub: &Hub, new: &Sketch) -> Result<Option<Unlike>, Problem> {
             }
         }
         // The old cells may have offset each other, so the new ones are netted alike.
-        let difference = if netted.gross > old.gross.saturating_mul(FACTOR) {
+        let [least, most] = sight.bounds(old.gross, old.gross);
+        let difference = if netted.gross > most.saturating_mul(FACTOR) {
             too_large(&input.name)
-        } else if input.most.saturating_mul(FACTOR) < old.gross {
+        } else if input.most.saturating_mul(FACTOR) < least {
             too_small(&input.name)
         } else {
             return Ok(None);
         };
         return Ok(Some(Unlike { session: result.name.clone(), difference }));
     }
-    Ok(None)
+    Ok(against_totals(hub, new, sight))
+}
+
+/// Refuses a clearing book that mostly lies in groups whose sums of squares the last result shows, and that
+/// is far above what any bank held there. That result is of its order, or else the newest.
+fn against_totals(hub: &Hub, new: &Sketch, sight: Sight) -> Option<Unlike> {
+    let (Some(netted), [input]) = (&new.netted, &new.inputs[..]) else { return None };
+    let view = hub.view();
+    let results = view.in_seal_order().into_iter().filter(|result| !result.abandoned);
+    let result = results.max_by_key(|result| new.is_in_order_of(&result.name))?;
+    let loaded = load(hub, result).ok()?;
+    let job = &loaded.record.proposal.job;
+    library::level(job)?;
+    let cells = job.axes.get("cell").map(|cells| digest_of(cells.iter()));
+    if !new.is_in_order_of(&result.name) && cells != new.catalogue {
+        return None;
+    }
+    let tables = loaded.tables();
+    let groups = tables.iter().find(|table| table.name == "groups")?;
+    let column = groups.header().iter().position(|name| *name == "sum_squares")?;
+    let [mut own, mut bound] = [0u128; 2];
+    for at in groups.positions() {
+        if let (Field::Text(group), Field::Number(squares, scale)) =
+            (groups.field(at, 0), groups.field(at, column))
+            && scale == 2 * input.scale
+        {
+            own = own.saturating_add(netted.sizes.get(group).copied().unwrap_or_default());
+            bound = bound.saturating_add(squares.unsigned_abs().isqrt());
+        }
+    }
+    let [_, most] = sight.bounds(bound, bound);
+    let is_slip = bound > 0 && own > netted.gross / 2 && own > most.saturating_mul(FACTOR);
+    is_slip.then(|| Unlike { session: result.name.clone(), difference: too_large(&input.name) })
 }
 
 /// Notes a book that was filed, and forgets those that no later book will be compared with.

@@ -169,6 +169,7 @@ class Client:
             "timetable": timetable | {"holidays": sorted((holidays - removed).union(_days(add)))},
             "program": {"order": timetable["prefix"]},
             "cold": order["next"]["cold"],
+            "holidays_before": timetable["holidays"],
         }
         return dict(self._line.ask("PUT", "/v1/schedule", request))
 

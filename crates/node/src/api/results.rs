@@ -60,6 +60,9 @@ pub struct Overview {
     pub absent: Vec<String>,
     /// Its outputs that are named `alert` or `concentrated`.
     pub alerts: Vec<Alerts>,
+    /// Whether its private tables need the bank's key of that day. Their alerts are then left out.
+    #[serde(default)]
+    pub needs_key: bool,
     /// Whether it is a clearing job, and so has a report with rows.
     #[serde(default)]
     pub has_report: bool,
@@ -70,8 +73,11 @@ pub struct Overview {
 pub struct Alerts {
     /// The output, such as `groups.alert`.
     pub output: String,
-    /// How many values it has.
+    /// How many of its values are known.
     pub checked: u64,
+    /// How many more are suppressed.
+    #[serde(default)]
+    pub unknown: u64,
     /// How many of them are raised.
     pub raised: u64,
     /// The identifiers of the first 50 that are.

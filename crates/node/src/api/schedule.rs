@@ -17,6 +17,10 @@ pub struct ScheduleRequest {
     // `SessionRequest::cold` has the figures, and `journal/cold-sessions.md` the decision.
     #[serde(default)]
     pub cold: bool,
+    /// The order's holidays as they were read, for a request that only changes those. Only the dates
+    /// that differ from these are then added or removed, so a change made meanwhile is kept.
+    #[serde(default)]
+    pub holidays_before: Option<Vec<String>>,
 }
 
 /// When scheduled sessions are. Banks with the same prefix and cut-off derive the same sessions.
@@ -53,6 +57,9 @@ pub struct Schedule {
     pub timetable: Timetable,
     /// The next session that gets its terms.
     pub next: Preview,
+    /// Why its job cannot run, as after a change of members. `next` then has no explanation or cost.
+    #[serde(default)]
+    pub error: Option<String>,
     /// A session before that, which keeps the other terms that it already has.
     pub unchanged: Option<String>,
     /// Every coming session that keeps other terms, before `next` or after it.

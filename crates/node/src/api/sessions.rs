@@ -101,7 +101,7 @@ pub struct Preview {
 }
 
 /// What a program costs.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Cost {
     /// The size of its widest share, in bits.
     pub field_bits: u32,

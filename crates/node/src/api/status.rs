@@ -206,7 +206,7 @@ pub struct EndedNight {
     pub name: String,
     /// Why, such as that a quorum cancelled it.
     pub cause: String,
-    /// From when the order was to approve it, in milliseconds since the Unix epoch.
+    /// When this node saw it end, or else since when it was due. A result from before that is older.
     pub due_unix_ms: u64,
 }
 

@@ -12,9 +12,9 @@ pub(crate) struct Lane {
 
 /// Checking and submitting books.
 pub(crate) static BOOKS: Lane = Lane::new(2);
-/// Approvals, orders and rosters.
+/// Approvals, orders and rosters, and the previews of a token that may approve.
 pub(crate) static CHANGES: Lane = Lane::new(1);
-/// Previews, terms and whatever else changes nothing.
+/// Other previews, and whatever else changes nothing.
 pub(crate) static LOOKS: Lane = Lane::new(1);
 
 tokio::task_local!(static LANE: &'static Lane);

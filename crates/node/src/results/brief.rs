@@ -12,7 +12,7 @@ use tidewater_tables::{Field, Grid, Table};
 
 /// By the result's index. A damaged one is made again.
 pub(super) const BRIEFS: tidewater_base::Table<u64, Brief> =
-    tidewater_base::Table::public("brief", 1);
+    tidewater_base::Table::public("result-brief", 1);
 
 /// The names of the columns that count as alerts.
 const ALERTS: [&str; 2] = ["alert", "concentrated"];
@@ -27,6 +27,7 @@ pub(crate) fn brief(hub: &Hub, summary: &ResultSummary) -> Result<Brief, Problem
     let loaded = load(hub, summary)?;
     let tables = loaded.tables();
     let outcome = &loaded.record.outcome;
+    let needs_key = loaded.record.needs_key;
     let brief = Brief {
         tables: tables.iter().map(|table| (table.name.clone(), table.private)).collect(),
         banks: loaded.banks.iter().cloned().zip(outcome.statuses.iter().copied()).collect(),
@@ -35,10 +36,14 @@ pub(crate) fn brief(hub: &Hub, summary: &ResultSummary) -> Result<Brief, Problem
             Some(Status::OutOfRange) => Contribution::OutOfRange,
             _ => Contribution::Absent,
         },
-        alerts: tables.iter().flat_map(alerts).collect(),
+        alerts: tables.iter().filter(|it| !(it.private && needs_key)).flat_map(alerts).collect(),
+        needs_key,
         is_clearing: loaded.night().is_some(),
     };
-    hub.transact(|disk| BRIEFS.put(disk, &summary.index, &brief))?;
+    // The key may yet be put back.
+    if !needs_key {
+        hub.transact(|disk| BRIEFS.put(disk, &summary.index, &brief))?;
+    }
     Ok(brief)
 }
 
@@ -48,9 +53,12 @@ fn alerts<'a>(table: &'a Table) -> impl Iterator<Item = Alerts> + 'a {
         let raised =
             || table.positions().filter(|at| table.field(*at, column) == Field::Number(1, 0));
         let label = |at| table.field(at, 0).spell(&mut String::new()).map(Into::into);
+        let is_blank = |at: &_| table.field(*at, column) == Field::Blank;
+        let blanks = table.positions().filter(is_blank).count() as u64;
         Alerts {
             output: format!("{}.{name}", table.name),
-            checked: table.positions().count() as u64,
+            checked: table.positions().count() as u64 - blanks,
+            unknown: blanks,
             raised: raised().count() as u64,
             first: raised().take(LISTED_ALERTS).filter_map(label).collect(),
         }
@@ -76,6 +84,11 @@ pub(super) fn previous_cutoff(
         if own.is_with(other) && is_earlier {
             earlier.push(result);
         }
+    }
+    // A rerun stands for its night, and so has the same night before.
+    let is_own_night = |it: &&ResultSummary| Series::of(&it.name).cutoff() == own.cutoff();
+    if earlier.iter().any(|it| is_own_night(it) && Series::of(&it.name).is_plain) {
+        earlier.retain(|result| !is_own_night(result));
     }
     earlier.sort_by_key(|result| Series::of(&result.name).cutoff());
     last_fitting(hub, &earlier, fits)

@@ -183,7 +183,12 @@ fn work_out(hub: &Arc<Hub>, summary: &ResultSummary) -> Result<(Kept, Gaps), Pro
 /// Makes an earlier release's report again, with its positions and its night before. That release
 /// could call a breach cured that was only hidden, or show limits that were never applied.
 fn rework(hub: &Hub, summary: &ResultSummary, old: &Kept) -> Result<(Kept, Gaps), Problem> {
-    let previous = old.previous.as_ref().map(|name| hub.view().delivered(name)).transpose()?;
+    let previous = match &old.previous {
+        Some(name) if crate::series::were_confused(name, &summary.name) => {
+            previous_cutoff(hub, &summary.name, |it| it.is_clearing)?
+        }
+        name => name.as_ref().map(|name| hub.view().delivered(name)).transpose()?,
+    };
     let (mut kept, gaps) = compare(hub, &*load(hub, summary)?, previous, None)?;
     let place = |line: &Line| (line.level(), line.cell.as_ref().unwrap_or(&line.group).clone());
     let positions: HashMap<_, _> = old.lines.iter().map(|line| (place(line), line.own)).collect();

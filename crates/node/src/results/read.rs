@@ -6,10 +6,10 @@ use crate::{
     loaded::{LastRead, Loaded},
 };
 use std::{sync::Arc, time::Instant};
-use tidewater_base::Roster;
+use tidewater_base::{Disk, Roster};
 use tidewater_protocol::{
     Certificate,
-    archive::{CERTIFICATES, EXPIRED, LISTING, is_absent},
+    archive::{CERTIFICATES, EXPIRED, LISTING, Place, is_absent},
 };
 
 pub(crate) fn load(hub: &Hub, summary: &ResultSummary) -> Result<Arc<Loaded>, Problem> {
@@ -20,7 +20,11 @@ pub(crate) fn load(hub: &Hub, summary: &ResultSummary) -> Result<Arc<Loaded>, Pr
         Some(last) => last.loaded,
         None => Arc::new(read(hub, summary)?),
     };
-    *recent = Some(LastRead { index: summary.index, at: Instant::now(), loaded: loaded.clone() });
+    // The engine may be about to take its pads off.
+    if !loaded.record.needs_key {
+        *recent =
+            Some(LastRead { index: summary.index, at: Instant::now(), loaded: loaded.clone() });
+    }
     Ok(loaded)
 }
 
@@ -51,16 +55,20 @@ pub(super) fn read(hub: &Hub, summary: &ResultSummary) -> Result<Loaded, Problem
 
 /// Whether only a result's certificate is here: the bank has discarded it, or no member served it.
 pub(super) fn has_expired(hub: &Hub, summary: &ResultSummary) -> Result<bool, Problem> {
-    hub.transact(|disk| {
-        LISTING.get(disk, &summary.index).is_some_and(|own| is_absent(disk, own.place))
-    })
+    holds_of_its_place(hub, summary, is_absent)
 }
 
 /// Whether the bank has discarded a result, which is then gone for good.
 pub(super) fn is_discarded(hub: &Hub, summary: &ResultSummary) -> Result<bool, Problem> {
-    hub.transact(|disk| {
-        LISTING.get(disk, &summary.index).is_some_and(|own| EXPIRED.contains(disk, &own.place))
-    })
+    holds_of_its_place(hub, summary, |disk, place| EXPIRED.contains(disk, &place))
+}
+
+fn holds_of_its_place(
+    hub: &Hub,
+    summary: &ResultSummary,
+    holds: impl FnOnce(&mut dyn Disk, Place) -> bool,
+) -> Result<bool, Problem> {
+    hub.transact(|disk| LISTING.get(disk, &summary.index).is_some_and(|own| holds(disk, own.place)))
 }
 
 /// The certificate of a result, which is all that is left once it has expired.

@@ -6,12 +6,12 @@ use crate::{
     hub::{Hub, View, unix_ms},
     proposals::{cutoff_unix_s, stored},
     results,
-    series::is_of_series,
+    series::{Series, is_of_series},
     standing::Standing,
     stored_jobs::revived,
 };
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 use tidewater_base::{Digest, Table};
 use tidewater_program::Job;
 use tidewater_protocol::{Phase, SessionStatus, name_digest};
@@ -19,7 +19,10 @@ use tidewater_protocol::{Phase, SessionStatus, name_digest};
 /// The newest night of each prefix, by its digest. It outlasts a result that is discarded.
 const LAST_NIGHTS: Table<Digest, Baseline> = Table::public("last-night", 1);
 
-#[derive(Serialize, Deserialize)]
+/// How many results of other programs are passed over.
+const LOOK_BACK: usize = 64;
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Baseline {
     pub name: String,
     pub cutoff_unix_s: u64,
@@ -36,35 +39,33 @@ impl Standing {
         view.results.iter().filter(move |it| *it.name < *name && self.is_of_series(&it.name))
     }
 
-    /// The last of those that ran.
-    pub(super) fn night_before<'a>(&self, view: &'a View, name: &str) -> Option<&'a ResultSummary> {
-        let ran = self.results_before(view, name).filter(|result| !result.abandoned);
-        ran.max_by_key(|result| &result.name)
-    }
-
-    /// The last session before `name` that a quorum has opened, if it has no result yet. With several
-    /// cut-offs a day that is the usual case. Were it passed over, one member could go back to the
+    /// The sessions before `name` that a quorum has opened, and that have no result yet. With several
+    /// cut-offs a day there usually is one. Were it passed over, one member could go back to the
     /// catalogue before it.
     pub(super) fn running_before<'a>(
         &self,
         view: &'a View,
         name: &str,
-    ) -> Option<&'a SessionStatus> {
+    ) -> impl Iterator<Item = &'a SessionStatus> {
         let opened = view.engine.sessions.iter().filter(|it| it.phase != Phase::Approving);
-        let earlier = opened.filter(|it| *it.name < *name && self.is_of_series(&it.name));
-        let delivered = self.night_before(view, name).map(|last| &last.name);
-        earlier.filter(|it| Some(&it.name) > delivered).max_by_key(|it| &it.name)
+        opened.filter(move |it| *it.name < *name && self.is_of_series(&it.name))
     }
 }
 
-/// The night before the session `name`, with the order's program, if its tables fit that. The answer
-/// is `unavailable` while that night's terms or result are being fetched.
+/// The last night before the session `name` whose tables fit the order's program, with that program.
+/// The answer is `unavailable` while a later session's terms or result are being fetched.
 pub(super) fn before(hub: &Hub, order: &Standing, name: &str) -> Result<Option<Baseline>, Problem> {
-    let last = match order.running_before(&hub.view(), name) {
-        Some(session) => Some(running(hub, session)?),
-        None => delivered_before(hub, order, name)?,
-    };
-    fitted(hub, last, order)
+    let view = hub.view();
+    let mut sessions = Vec::from_iter(order.running_before(&view, name));
+    sessions.sort_by_key(|session| Reverse(&session.name));
+    let delivered = delivered_before(hub, order, name)?;
+    let since = delivered.as_ref().map(|last| &last.name);
+    for session in sessions.into_iter().filter(|session| Some(&session.name) > since) {
+        if let Some(last) = fitted(hub, Some(running(hub, session)?), order)? {
+            return Ok(Some(last));
+        }
+    }
+    Ok(delivered)
 }
 
 fn running(hub: &Hub, session: &SessionStatus) -> Result<Baseline, Problem> {
@@ -77,7 +78,7 @@ fn running(hub: &Hub, session: &SessionStatus) -> Result<Baseline, Problem> {
     })
 }
 
-/// The last night before `name` that has a result. This also saves it.
+/// The same, among the nights that have a result. This also saves it.
 pub(super) fn delivered_before(
     hub: &Hub,
     order: &Standing,
@@ -85,14 +86,20 @@ pub(super) fn delivered_before(
 ) -> Result<Option<Baseline>, Problem> {
     let key = name_digest(&order.timetable.prefix);
     let saved = hub.transact(|disk| LAST_NIGHTS.salvage(disk, &key))?;
+    let saved = fitted(hub, saved.filter(|saved| *saved.name < *name), order)?;
     let view = hub.view();
-    let is_saved = |last: &&ResultSummary| saved.as_ref().is_some_and(|it| it.name == last.name);
-    let unsaved = order.night_before(&view, name).filter(|last| !is_saved(last));
-    let fresh = unsaved.map_or(Ok(None), |last| read(hub, last))?;
-    if let Some(fresh) = &fresh {
-        hub.transact(|disk| LAST_NIGHTS.put(disk, &key, fresh))?;
+    let since = saved.as_ref().map(|saved| &saved.name);
+    let later = order.results_before(&view, name).filter(|it| Some(&it.name) > since);
+    let mut later = Vec::from_iter(later.filter(|result| !result.abandoned));
+    later.sort_by_key(|result| Reverse(&result.name));
+    for result in later.into_iter().take(LOOK_BACK) {
+        let Some(night) = read(hub, result)? else { continue };
+        if let Some(last) = fitted(hub, Some(night.clone()), order)? {
+            hub.transact(|disk| LAST_NIGHTS.put(disk, &key, &night))?;
+            return Ok(Some(last));
+        }
     }
-    Ok(fresh.or(saved.filter(|saved| *saved.name < *name)))
+    Ok(saved)
 }
 
 /// The newest result of any name, with the order's program, if its tables fit that.
@@ -110,7 +117,8 @@ pub(crate) fn job_of(hub: &Hub, prefix: &str) -> Result<Arc<Job>, Problem> {
         return Ok(order.job.clone());
     }
     let nights = view.results.iter().filter(|it| !it.abandoned && is_of_series(&it.name, prefix));
-    let last = nights.max_by_key(|night| &night.name);
+    // A name with more after its date may be that of another program.
+    let last = nights.max_by_key(|night| (Series::of(&night.name).is_plain, &night.name));
     let last = last.map_or(Ok(None), |last| read(hub, last))?.ok_or_else(|| {
         let cause = format!(
             "this bank has no standing order for {prefix:?}, and no result of such a night to take \

@@ -7,8 +7,8 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 use tidewater_program::{
-    FILER_AXIS, Job,
-    library::{Disclosure, clearing_source, clearing_source_with_filers},
+    Job,
+    library::{level, source_at},
 };
 use tidewater_tables::{Difference, differences};
 
@@ -17,20 +17,6 @@ const GROUP: &str = "group";
 const GROUP_OF: &str = "group_of";
 const LIMIT: &str = "limit";
 const GROUP_LIMIT: &str = "group_limit";
-
-/// The disclosure level of a job that has the shipped clearing program.
-fn level(job: &Job) -> Option<Disclosure> {
-    Disclosure::ALL.into_iter().find(|level| job.source == source_at(*level, job))
-}
-
-/// The clearing program that fits a job's tables.
-fn source_at(level: Disclosure, job: &Job) -> String {
-    let has_group_limit = job.params.contains_key(GROUP_LIMIT);
-    match job.axes.contains_key(FILER_AXIS) {
-        true => clearing_source_with_filers(level, has_group_limit),
-        false => clearing_source(level, has_group_limit),
-    }
-}
 
 /// Whether two jobs differ at most in their tables. A catalogue's optional columns change the text.
 pub(super) fn is_same_program(one: &Job, other: &Job) -> bool {
@@ -106,7 +92,10 @@ fn is_harmless(old: &Job, new: &Job) -> bool {
 mod tests {
     use super::*;
     use tidewater_base::PublicKey;
-    use tidewater_program::{Filer, library::with_filers};
+    use tidewater_program::{
+        Filer,
+        library::{Disclosure, with_filers},
+    };
     use tidewater_tables::{Source, read_catalogue};
 
     const ROWS: &str = "swap,house,9\nbond,state,9\nloan,zenith,9\nfx,zenith,9\nlast,other,9\n";

@@ -7,6 +7,7 @@
 mod baseline;
 mod changes;
 mod choice;
+mod endings;
 mod night;
 mod record;
 mod scales;
@@ -18,12 +19,14 @@ pub(crate) use record::{clear, set};
 use crate::{
     api::{Problem, Scheduled},
     hub::{Hub, View, blocking, unix_ms},
+    proposals,
     standing::{Remark, Standing, store},
     terms,
 };
 use night::DueSession;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tidewater_protocol::Phase;
+use tidewater_base::Digest;
+use tidewater_protocol::{Input, OrderTag, Phase};
 
 /// How long after its cut-off a bank that was away still joins by itself a night that has not opened.
 const LATEST_JOIN_S: u64 = 7 * 86_400;
@@ -75,8 +78,17 @@ pub(crate) async fn skip(hub: &Arc<Hub>, name: String) -> Result<(), Problem> {
 pub(crate) async fn keep(hub: Arc<Hub>) {
     let mut nights = BTreeMap::<String, DueSession>::new();
     let mut last_saved = BTreeMap::new();
+    let mut faults = BTreeMap::new();
+    let mut running = None;
     loop {
         let view = record::settled_view(&hub).await;
+        let ended =
+            running.replace(view.engine.clone()).map(|before| endings::between(&before, &view));
+        if ended.as_ref().is_none_or(|names| !names.is_empty()) {
+            let hub = hub.clone();
+            // A failed disk has stopped the node.
+            drop(blocking(move || endings::note(&hub, ended.unwrap_or_default())).await);
+        }
         let now_s = unix_ms() / 1000;
         let mut earlier = std::mem::take(&mut nights);
         let mut remarks = BTreeMap::new();
@@ -90,14 +102,52 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
                 remarks.insert(name.clone(), night.attend(&hub, now_s, is_current).await);
                 nights.insert(name, night);
             }
-            if !is_current {
-                let remark = Remark { note: None, error: Some(OUTDATED.into()) };
-                remarks.insert(order.upcoming(&view, now_s).name, remark);
-            }
+            let next = order.upcoming(&view, now_s);
+            seek_followed_terms(&view, order, &next.name);
+            let fault = fault_of(&view, order, &next, &mut faults).await;
+            let fault = fault.or((!is_current).then(|| Remark::error(OUTDATED.into())));
+            remarks.extend(fault.map(|remark| (next.name, remark)));
         }
         publish(&hub, &view, remarks);
-        hub.view_when(PAUSE, |new| !Arc::ptr_eq(&new.orders.all, &view.orders.all)).await;
+        let offers =
+            |view: &View| Vec::from_iter(view.engine.approvals.iter().map(|it| it.proposal));
+        let has_news = |new: &View| {
+            !Arc::ptr_eq(&new.orders.all, &view.orders.all) || offers(new) != offers(&view)
+        };
+        hub.view_when(PAUSE, has_news).await;
     }
+}
+
+/// Fetches the followed member's terms for a night even before that is due. Until then they are on one disk.
+fn seek_followed_terms(view: &View, order: &Standing, name: &str) {
+    let Some((service, leader)) = view.service.as_ref().zip(order.timetable.follow.as_ref()) else {
+        return;
+    };
+    let leader = service.banks().iter().position(|bank| bank == leader);
+    for terms in view.engine.approvals.iter().filter(|terms| terms.name == name) {
+        if leader.is_some_and(|leader| terms.by.contains(&leader)) {
+            service.tell(Input::Seek(terms.proposal));
+        }
+    }
+}
+
+/// Why an order's job cannot run under the roster in service, if it cannot. `known` has the answer for
+/// each prefix, with the order and the roster that it is for.
+async fn fault_of(
+    view: &View,
+    order: &Standing,
+    night: &Scheduled,
+    known: &mut BTreeMap<String, ((OrderTag, Digest), Option<Remark>)>,
+) -> Option<Remark> {
+    let service = view.service.as_ref()?;
+    let prefix = &order.timetable.prefix;
+    let case = (order.tag(), service.identity.roster.id());
+    if known.get(prefix).is_none_or(|(checked, _)| *checked != case) {
+        let (proposal, banks) = (order.proposal(night), service.banks());
+        let refusal = blocking(move || proposals::preview(&proposal, &banks)).await.err();
+        known.insert(prefix.clone(), (case, refusal.as_ref().map(Remark::refusal)));
+    }
+    known[prefix].1.clone()
 }
 
 /// Saves an order's baseline as soon as it has a new one, which `keep_results` could otherwise take.
@@ -109,7 +159,7 @@ async fn save_last_night(
 ) {
     let view = hub.view();
     let next = order.upcoming(&view, now_s).name;
-    let Some(last) = order.night_before(&view, &next) else { return };
+    let Some(last) = order.results_before(&view, &next).last() else { return };
     let prefix = order.timetable.prefix.clone();
     if last_saved.get(&prefix) != Some(&last.index) {
         let hub = hub.clone();

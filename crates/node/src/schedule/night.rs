@@ -34,14 +34,16 @@ pub(super) struct DueSession {
     began: Instant,
     scales: Option<MadeScales>,
     weighed: BTreeMap<Digest, Weighed>,
-    refusal: Option<(Instant, String)>,
+    refusal: Option<(Instant, Remark)>,
 }
 
 /// Scales, with what they were made for.
 struct MadeScales {
-    /// The name of the night before.
-    last: Option<String>,
+    /// The earlier sessions that were running, and the one whose result had come last.
+    earlier: Vec<String>,
     roster: Digest,
+    /// How many sessions had ended before their seals.
+    ended: usize,
     scales: Arc<Scales>,
 }
 
@@ -61,7 +63,7 @@ impl DueSession {
         if !is_paused {
             match self.advance(hub, now_s, is_current).await {
                 Err(problem) if problem.code != Code::Unavailable => {
-                    self.refusal = Some((Instant::now(), problem.message));
+                    self.refusal = Some((Instant::now(), Remark::refusal(&problem)));
                 }
                 remark => {
                     self.refusal = None;
@@ -69,7 +71,7 @@ impl DueSession {
                 }
             }
         }
-        Remark { note: None, error: self.refusal.as_ref().map(|(_, cause)| cause.clone()) }
+        self.refusal.as_ref().map(|(_, remark)| remark.clone()).unwrap_or_default()
     }
 
     async fn advance(
@@ -107,12 +109,14 @@ impl DueSession {
 
         let is_patient = is_fetching && self.began.elapsed() < PATIENCE;
         let is_sure = scales.is_sure && view.engine.caught_up && !is_patient;
+        let leaders = offers.iter().find(|offer| is_followed(offer.by)).map(|offer| {
+            let undoes = self.known(&scales, offer.digest).is_some_and(|terms| terms.undoes);
+            OfferedTerms { kind: if undoes { OfferKind::Major } else { offer.kind }, ..*offer }
+        });
         let situation = Situation {
             committee,
             role: match self.followed() {
-                Some(_) => OrderRole::Follower(
-                    offers.iter().copied().find(|it| is_current && is_followed(it.by)),
-                ),
+                Some(_) => OrderRole::Follower(leaders.filter(|_| is_current)),
                 None => OrderRole::Proposer(is_current.then_some(scales.own.digest)),
             },
             stage,
@@ -130,16 +134,23 @@ impl DueSession {
             let is_offered = offers.iter().any(|it| it.digest == *digest && it.by.len() >= needed);
             now_s < self.night.cutoff_unix_s || approved.is_some() || is_offered
         };
-        let choice = situation.choose().filter(|digest| Some(*digest) != approved);
+        // An approval that only the log has is given again, or the node would take no book.
+        let held = view.session(&self.night.name).map(|own| own.proposal);
+        let choice = situation.choose().filter(|digest| Some(*digest) != held);
         match choice.filter(may_approve).and_then(|digest| self.known(&scales, digest)) {
             Some(terms) => {
-                let is_fallback =
-                    stage >= ApprovalStage::Halfway && terms.kind == OfferKind::Fallback;
+                let is_fallback = Some(terms.digest) != approved
+                    && stage >= ApprovalStage::Halfway
+                    && terms.kind == OfferKind::Fallback;
                 let is_usual = self.followed().is_none() && terms.digest == scales.own.digest;
                 self.approve(hub, terms, is_fallback && !is_usual).await?;
                 Ok(Remark::default())
             }
-            None => Ok(self.remark(service, &scales, &situation)),
+            None => {
+                let remark = |quotes| self.remark(service, &scales, &situation, quotes);
+                let Remark { note, error, .. } = remark(false);
+                Ok(Remark { unquoted: error.or(note), ..remark(true) })
+            }
         }
     }
 
@@ -161,7 +172,7 @@ impl DueSession {
             "a quorum has opened {name:?} on other terms, with digest {digest}; see `tidewater terms \
              {name}`, and approve them by hand"
         );
-        Ok(Remark { note: None, error: Some(error) })
+        Ok(Remark::error(error))
     }
 
     fn followed(&self) -> Option<&String> {
@@ -191,8 +202,8 @@ impl DueSession {
                 approvals.entry(terms.proposal).or_default().insert(*party);
             }
         }
-        if let Some(own) = view.session(&self.night.name) {
-            approvals.entry(own.proposal).or_default().insert(me);
+        if let Some(own) = view.own_approvals().get(&*self.night.name) {
+            approvals.entry(*own).or_default().insert(me);
         }
         approvals
     }
@@ -210,12 +221,13 @@ impl DueSession {
     async fn scales(&mut self, hub: &Arc<Hub>) -> Result<Arc<Scales>, Problem> {
         let view = hub.view();
         let roster = view.service()?.identity.roster.id();
-        let running = self.order.running_before(&view, &self.night.name).map(|last| &last.name);
-        let delivered = self.order.night_before(&view, &self.night.name).map(|last| &last.name);
-        let last = running.or(delivered).cloned();
+        let running = self.order.running_before(&view, &self.night.name).map(|it| &it.name);
+        let delivered = self.order.results_before(&view, &self.night.name).map(|it| &it.name);
+        let earlier = Vec::from_iter(running.chain(delivered.last()).cloned());
         if let Some(made) = &self.scales
-            && made.last == last
+            && made.earlier == earlier
             && made.roster == roster
+            && made.ended == view.engine.ended.len()
             && made.scales.is_sure
         {
             return Ok(made.scales.clone());
@@ -227,7 +239,12 @@ impl DueSession {
         if self.scales.as_ref().is_none_or(|made| made.roster != roster) {
             self.began = Instant::now();
         }
-        self.scales = Some(MadeScales { last, roster, scales: scales.clone() });
+        self.scales = Some(MadeScales {
+            earlier,
+            roster,
+            ended: view.engine.ended.len(),
+            scales: scales.clone(),
+        });
         self.weighed.clear();
         Ok(scales)
     }
@@ -252,7 +269,12 @@ impl DueSession {
         Ok(())
     }
 
-    async fn approve(&self, hub: &Hub, terms: &Weighed, is_fallback: bool) -> Result<(), Problem> {
+    async fn approve(
+        &self,
+        hub: &Arc<Hub>,
+        terms: &Weighed,
+        is_fallback: bool,
+    ) -> Result<(), Problem> {
         let view = hub.view();
         // The bank may have changed the order, or cancelled this session, while terms were weighed.
         let present = view.orders.all.get(&self.order.timetable.prefix);
@@ -283,13 +305,22 @@ impl DueSession {
     }
 
     /// What the session lacks, when there is nothing for this order to do.
-    fn remark(&self, service: &Service, scales: &Scales, situation: &Situation) -> Remark {
+    fn remark(
+        &self,
+        service: &Service,
+        scales: &Scales,
+        situation: &Situation,
+        quotes: bool,
+    ) -> Remark {
         let name = &self.night.name;
         let halfway = jiff::Timestamp::from_second(self.halfway_s() as i64).unwrap_or_default();
         let or_else = format!("from {halfway} this bank falls back on last night's tables");
         let needed = situation.committee.t() + 1;
-        let objection = |offer: &OfferedTerms| self.known(scales, offer.digest)?.objection.as_ref();
-        let plea = |offer: &OfferedTerms, objection: &String| {
+        let objection = |offer: &OfferedTerms| {
+            let why = self.known(scales, offer.digest)?.objection.as_deref()?;
+            Some(if quotes { why } else { "differ from last night's" })
+        };
+        let plea = |offer: &OfferedTerms, objection: &str| {
             let by = names(service, offer.by.iter()).join(", ");
             format!(
                 "the terms approved by {by} {objection}. Followers wait for {needed} members: see \
@@ -298,9 +329,14 @@ impl DueSession {
                 offer.digest
             )
         };
-        let note = |text| Remark { note: Some(text), error: None };
-        let error = |text| Remark { note: None, error: Some(text) };
+        let (note, error) = (Remark::note, Remark::error);
         match (situation.approved, situation.role) {
+            (Some(own), _) if self.known(scales, own.digest).is_none() => error(format!(
+                "this bank has approved the terms {}, which its disk has lost and no member has \
+                 served; approve them again by hand; otherwise, the others may fall back from \
+                 {halfway}",
+                own.digest
+            )),
             (Some(own), _) => match objection(&own) {
                 Some(why) if own.kind != OfferKind::Foreign && own.by.len() < needed => {
                     note(plea(&own, why))

@@ -3,6 +3,7 @@
 use super::{baseline, changes, choice::OfferKind};
 use crate::{
     api::{DEFAULT_MAX_CHANGE_PERCENT, Problem, Scheduled},
+    groupings,
     hub::{Hub, unix_ms},
     proposals,
     standing::Standing,
@@ -22,6 +23,8 @@ pub(super) struct Scales {
     pub is_newcomer: bool,
     /// The jobs that this bank has vouched for itself.
     vouched: Vec<Arc<Job>>,
+    /// A later night than the last that ran, if a quorum opened it with another grouping, and that.
+    unrun: Option<(String, Digest)>,
     banks: Vec<String>,
     percent: u32,
 }
@@ -34,6 +37,8 @@ pub(super) struct Weighed {
     pub kind: OfferKind,
     /// Why one member's word is not enough for them, to follow "the terms".
     pub objection: Option<String>,
+    /// Whether that is only because they go back on a grouping that a quorum opened, and that never ran.
+    pub undoes: bool,
 }
 
 impl Scales {
@@ -70,19 +75,49 @@ impl Scales {
         }
 
         let fallback = with_job(last.as_ref().map_or(&order.job, |last| &last.job));
+        let has_not_run = |name: &str| {
+            view.ending(name).is_some() || view.result(name).is_some_and(|it| it.abandoned)
+        };
+        let since = last.as_ref().map_or("", |last| &last.name);
+        let unrun = groupings::approved(hub)?.into_iter().filter(|(name, _)| {
+            order.is_of_series(name) && since < &**name && *name < night.name && has_not_run(name)
+        });
+        let unrun = unrun.max().filter(|(_, other)| *other != groupings::of(&fallback.job));
         let digest = fallback.digest();
-        let fallback =
-            Weighed { proposal: fallback, digest, kind: OfferKind::Fallback, objection: None };
+        let fallback = Weighed {
+            proposal: fallback,
+            digest,
+            kind: OfferKind::Fallback,
+            objection: None,
+            undoes: false,
+        };
         let percent = order.timetable.max_change_percent.unwrap_or(DEFAULT_MAX_CHANGE_PERCENT);
-        let mut scales =
-            Self { own: fallback.clone(), fallback, is_sure, is_newcomer, vouched, banks, percent };
+        let mut scales = Self {
+            own: fallback.clone(),
+            fallback,
+            is_sure,
+            is_newcomer,
+            vouched,
+            unrun,
+            banks,
+            percent,
+        };
+        scales.fallback = scales.weigh(scales.fallback.proposal.clone());
         scales.own = scales.weigh(own);
         Ok(scales)
     }
 
     pub fn weigh(&self, proposal: Proposal) -> Weighed {
         let (kind, objection) = self.judge(&proposal);
-        Weighed { digest: proposal.digest(), proposal, kind, objection }
+        let undone = self.unrun.as_ref().filter(|(_, grouping)| {
+            objection.is_none()
+                && !self.vouched.contains(&proposal.job)
+                && *grouping != groupings::of(&proposal.job)
+        });
+        let objection = objection.or(undone.map(|(name, _)| {
+            format!("have other cells or groups than {name}, which opened and did not run")
+        }));
+        Weighed { digest: proposal.digest(), proposal, kind, objection, undoes: undone.is_some() }
     }
 
     fn judge(&self, offer: &Proposal) -> (OfferKind, Option<String>) {

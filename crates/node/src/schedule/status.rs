@@ -1,10 +1,13 @@
 //! What the status says of the standing orders.
 
 use crate::{
-    api::{EndedNight, MissingNight, Scheduled},
+    api::{EndedNight, MissingNight, Right, Scheduled},
     hub::{View, unix_ms},
-    standing::Standing,
+    mandate,
+    standing::{Remark, Standing},
 };
+use std::collections::BTreeMap;
+use tidewater_base::Digest;
 
 /// How far back a night can be missing.
 const LOOK_BACK_S: u64 = 31 * 86_400;
@@ -37,6 +40,7 @@ impl Standing {
             .filter_map(|night| view.ending(&night.name).map(|ending| (night, ending)))
             .max_by_key(|(night, _)| night.name.clone())?;
         let due_unix_ms = self.since_unix_ms.max(night.approval_unix_s * 1000);
+        let due_unix_ms = view.orders.ended_at.get(&night.name).map_or(due_unix_ms, |at| *at);
         Some(EndedNight { name: night.name, cause: ending.to_string(), due_unix_ms })
     }
 
@@ -58,11 +62,29 @@ impl View {
         self.declined.contains(name) || self.ending(name).is_some()
     }
 
+    /// The digest of this bank's terms for each session that is open, or that it has approved. The log has
+    /// its approvals that a restored disk lacks.
+    pub fn own_approvals(&self) -> BTreeMap<&str, Digest> {
+        let me = self.service.as_ref().map(|service| service.identity.me);
+        let logged = self.engine.approvals.iter().filter(|terms| {
+            me.is_some_and(|me| terms.by.contains(&me)) && !self.declined.contains(&terms.name)
+        });
+        let held = self.engine.sessions.iter().map(|session| (&*session.name, session.proposal));
+        logged.map(|terms| (&*terms.name, terms.proposal)).chain(held).collect()
+    }
+
+    /// The remark on a session, as the token of the request in hand may see it.
+    fn remark(&self, name: &str) -> Remark {
+        let remark = self.orders.remarks.get(name).cloned().unwrap_or_default();
+        let may_read_terms = mandate::has_any(&[Right::Read, Right::Approve]);
+        if may_read_terms { remark } else { remark.without_terms() }
+    }
+
     /// Each order's next session, the earliest first.
     pub fn scheduled(&self, now_s: u64) -> Vec<Scheduled> {
         let describe = |order: &Standing| {
             let night = order.upcoming(self, now_s);
-            let remark = self.orders.remarks.get(&night.name).cloned().unwrap_or_default();
+            let remark = self.remark(&night.name);
             Scheduled {
                 note: remark.note,
                 error: remark.error.or_else(|| order.absent_leader(self)),
@@ -81,7 +103,7 @@ impl View {
         let now_s = unix_ms() / 1000;
         let night = self.orders.all.values().find_map(|order| order.named(name))?;
         let due = jiff::Timestamp::from_second(night.approval_unix_s as i64).ok()?;
-        let remark = self.orders.remarks.get(name).cloned().unwrap_or_default();
+        let remark = self.remark(name);
         match (remark.error, remark.note) {
             _ if self.declined.contains(name) => Some(
                 "passes over it, as the bank has cancelled it; `tidewater approve` takes that back"

@@ -99,11 +99,11 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     {
         caller.trust();
     }
-    let admitted = holder.and_then(|holder| admit(&holder, &method, &route));
+    let admitted = holder.clone().and_then(|holder| admit(&holder, &method, &route));
     let is_secret = route.starts_with("/v1/results/") || route.ends_with("/proof");
     let is_audited = admitted.is_err() || method != Method::GET || is_secret;
     let own = hub.clone();
-    let mandate = Mandate::new(hub.changes.clone(), entry.clone(), move || {
+    let mandate = Mandate::new(hub.changes.clone(), entry.clone(), holder.ok(), move || {
         admit(&identify(&own, offered.as_ref())?, &method, &route)
     });
     let answer = async move {

@@ -5,8 +5,9 @@
 //! before anything is built from it.
 
 use crate::{
-    api::{Code, MAX_BODY, Problem},
+    api::{Code, MAX_BODY, Problem, Right},
     hub::lanes::{BOOKS, CHANGES, LOOKS, Lane},
+    mandate,
 };
 use axum::{
     body::{Body, HttpBody},
@@ -36,7 +37,10 @@ fn sort(method: &Method, route: &str) -> (&'static Lane, usize) {
     match route.split('/').skip(2).collect::<Vec<_>>()[..] {
         ["sessions", _, "submissions" | "check"] if sends => (&BOOKS, MAX_BODY),
         ["sessions" | "schedule" | "rosters"] if sends => (&CHANGES, MAX_BODY),
-        ["preview"] | ["sessions", _, "terms"] if sends => (&LOOKS, MAX_BODY),
+        // Whoever approves or sets an order looks first.
+        ["preview"] | ["sessions", _, "terms"] if sends => {
+            (if mandate::has_any(&[Right::Approve]) { &CHANGES } else { &LOOKS }, MAX_BODY)
+        }
         _ if sends => (&CHANGES, SMALL_BODY),
         _ => (&LOOKS, SMALL_BODY),
     }

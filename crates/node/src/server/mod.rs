@@ -6,6 +6,7 @@ mod bodies;
 mod books;
 mod connections;
 mod description;
+mod guesses;
 mod metrics;
 mod page;
 mod readers;
@@ -35,6 +36,7 @@ pub(crate) async fn serve(listeners: Listeners, hub: Arc<Hub>) {
     let app = guarded
         .layer(DefaultBodyLimit::disable())
         .layer(from_fn_with_state(readers::ResultReaders::new(hub.clone()), readers::ration))
+        .layer(from_fn_with_state(hub.clone(), guesses::ration))
         .layer(from_fn(access::confirm))
         .layer(from_fn(bodies::receive))
         .layer(from_fn_with_state(arrivals::Arrivals::new(hub.clone()), arrivals::note))

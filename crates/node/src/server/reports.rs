@@ -71,6 +71,7 @@ pub(super) async fn workbook(
     results::with(&hub, &name, move |hub, summary| {
         let report = results::report(hub, summary.clone())?;
         let loaded = results::load(hub, &summary)?;
+        super::results::require_own_rows(&loaded)?;
         let title = format!("The report of {} for {}.", hub.view().service()?.bank(), summary.name);
         let notes = Notes([title].into_iter().chain(report.notes()).collect());
         let (_, lines) =

@@ -36,7 +36,7 @@ async fn render(
 }
 
 /// Refuses to go on if the bank's private outputs are blank only because they are still padded.
-fn require_own_rows(loaded: &Loaded) -> Result<(), Problem> {
+pub(super) fn require_own_rows(loaded: &Loaded) -> Result<(), Problem> {
     if !loaded.record.needs_key {
         return Ok(());
     }

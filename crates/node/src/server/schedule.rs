@@ -101,25 +101,34 @@ pub(super) async fn set_schedule(
 }
 
 /// Where a new order's job comes from.
-#[derive(Clone, Copy)]
 enum JobSource {
     Request,
     /// The order that it replaces, or else the last night.
     Kept,
+    /// The order that it replaces, in which only holidays change from these.
+    Holidays(Vec<String>),
 }
 
 impl JobSource {
     /// The order as it is to stand, in place of any other of its prefix.
-    fn apply(self, order: &Standing, view: &View, now_ms: u64) -> Result<Standing, Problem> {
+    fn apply(&self, order: &Standing, view: &View, now_ms: u64) -> Result<Standing, Problem> {
         let conflict = |cause: String| Err(Problem::new(Code::Conflict, cause));
         let earlier = view.orders.all.get(&order.timetable.prefix).map(Arc::as_ref);
         if earlier.is_none() && view.orders.all.len() >= MAX_ORDERS {
             return conflict(format!("a bank has at most {MAX_ORDERS} standing orders; clear one"));
         }
         let current = earlier.filter(|earlier| !view.is_outdated(earlier));
-        let order = order.clone().set_at(now_ms, current);
+        let set = |order: &Standing| order.clone().set_at(now_ms, current);
         match self {
-            Self::Request => Ok(order),
+            Self::Request => Ok(set(order)),
+            Self::Holidays(before) => match (earlier, current) {
+                (None, _) => Err(Problem::new(Code::NotFound, "the order was cleared meanwhile")),
+                (_, None) => conflict(OUTDATED.into()),
+                (_, Some(present)) => {
+                    let new = present.with_holidays(before, &order.timetable.holidays);
+                    Ok(set(&new.map_err(Problem::invalid)?).without_own_job(current))
+                }
+            },
             Self::Kept if earlier.is_some_and(|earlier| earlier.job != order.job) => {
                 conflict("the order got another job meanwhile; try again".into())
             }
@@ -128,13 +137,13 @@ impl JobSource {
             {
                 conflict(OUTDATED.into())
             }
-            Self::Kept => Ok(order.without_own_job(current)),
+            Self::Kept => Ok(set(order).without_own_job(current)),
         }
     }
 }
 
 fn read_order(hub: &Hub, body: &Bytes) -> Result<(Standing, JobSource), Problem> {
-    let ScheduleRequest { timetable, program, cold } = parse(body)?;
+    let ScheduleRequest { timetable, program, cold, holidays_before } = parse(body)?;
     let view = hub.view();
     let service = view.service()?;
     let banks = service.banks();
@@ -156,7 +165,12 @@ fn read_order(hub: &Hub, body: &Bytes) -> Result<(Standing, JobSource), Problem>
     let night = order.proposal(&order.next(unix_ms() / 1000));
     let means = hub.means(&service.identity.roster);
     proposals::check_means(&night, &banks, &means).map_err(blame)?;
-    Ok((order, if is_own_job { JobSource::Request } else { JobSource::Kept }))
+    let source = match (is_own_job, holidays_before) {
+        (true, None) => JobSource::Request,
+        (true, Some(_)) => return Err(Problem::invalid("`holidays_before` keeps the order's job")),
+        (false, before) => before.map_or(JobSource::Kept, JobSource::Holidays),
+    };
+    Ok((order, source))
 }
 
 /// Gives the new terms to unopened sessions that the earlier order approved, and that are not due.
@@ -211,20 +225,26 @@ pub(super) async fn clear_schedule(
 fn describe(order: &Standing, view: &View) -> Result<Schedule, Problem> {
     let now_s = unix_ms() / 1000;
     let mut fixed = Vec::new();
-    for session in &view.engine.sessions {
-        let night = order.named(&session.name).filter(|night| night.cutoff_unix_s > now_s);
-        let is_followed = order.timetable.follow.is_some() && !session.approved;
-        let is_other = |night: &Scheduled| session.proposal != order.proposal(night).digest();
+    for (name, terms) in view.own_approvals() {
+        let night = order.named(name).filter(|night| night.cutoff_unix_s > now_s);
+        let is_followed =
+            order.timetable.follow.is_some() && view.session(name).is_some_and(|it| !it.approved);
+        let is_other = |night: &Scheduled| terms != order.proposal(night).digest();
         fixed.extend(night.filter(|night| !is_followed && is_other(night)).map(|night| night.name));
     }
-    fixed.sort();
     let is_open_to_change = |name: &str| !fixed.iter().any(|other| other == name);
     let night = order.first(now_s, |name| is_open_to_change(name) && !view.is_cancelled(name));
-    let next = proposals::preview(&order.proposal(&night), &view.service()?.banks());
-    let next = next.map_err(|problem| {
-        let message = format!("the order for {:?}: {}", order.timetable.prefix, problem.message);
-        Problem { message, ..problem }
-    })?;
+    let proposal = order.proposal(&night);
+    let (next, error) = match proposals::preview(&proposal, &view.service()?.banks()) {
+        Ok(preview) => (preview, None),
+        Err(problem) => (proposals::outline(&proposal), Some(problem.message)),
+    };
     let unchanged = fixed.first().filter(|first| **first < night.name).cloned();
-    Ok(Schedule { timetable: order.timetable.clone(), next, unchanged, all_unchanged: fixed })
+    Ok(Schedule {
+        timetable: order.timetable.clone(),
+        next,
+        error,
+        unchanged,
+        all_unchanged: fixed,
+    })
 }

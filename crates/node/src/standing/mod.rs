@@ -4,12 +4,15 @@ mod calendar;
 pub(crate) mod store;
 
 use crate::{
-    api::{Scheduled, Timetable},
+    api::{Code, Problem, Scheduled, Timetable},
     series::{date_in, is_of_series},
 };
 use calendar::Calendar;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 use tidewater_program::Job;
 use tidewater_protocol::{Cutoff, OrderTag, OrderTags, Proposal};
 
@@ -29,6 +32,8 @@ pub(crate) struct OrdersView {
     pub inherited: Option<Arc<OrderTags>>,
     /// The orders as they were when their sessions were last attended to.
     pub attended: Arc<StandingOrders>,
+    /// When this node saw sessions end without a result, by their names.
+    pub ended_at: Arc<BTreeMap<String, u64>>,
     /// By the name of the session.
     pub remarks: Arc<BTreeMap<String, Remark>>,
 }
@@ -40,6 +45,32 @@ pub(crate) struct Remark {
     pub note: Option<String>,
     /// What somebody must look into.
     pub error: Option<String>,
+    /// What stands for either, if it may quote terms, to a token that may not read those.
+    pub unquoted: Option<String>,
+}
+
+impl Remark {
+    pub fn note(text: String) -> Self {
+        Self { note: Some(text), ..Self::default() }
+    }
+
+    pub fn error(text: String) -> Self {
+        Self { error: Some(text), ..Self::default() }
+    }
+
+    /// The error that the order's terms were refused.
+    pub fn refusal(problem: &Problem) -> Self {
+        let unquoted = (problem.code == Code::Invalid).then(|| {
+            "this node refuses its terms; a token with the right `read` is told why".into()
+        });
+        Self { unquoted, ..Self::error(problem.message.clone()) }
+    }
+
+    /// The same, to a token that may not read terms.
+    pub fn without_terms(self) -> Self {
+        let text = |own: Option<String>| own.map(|own| self.unquoted.clone().unwrap_or(own));
+        Self { note: text(self.note), error: text(self.error), unquoted: None }
+    }
 }
 
 /// A schedule whose timetable is valid.
@@ -63,6 +94,15 @@ impl Standing {
             return Err("max_change_percent needs a member to follow".into());
         }
         Ok(Self { timetable, set_unix_ms: 0, since_unix_ms: 0, job, cold, skipped: Vec::new() })
+    }
+
+    /// An order like this, with the holidays added and removed that make `before` into `after`.
+    pub fn with_holidays(&self, before: &[String], after: &[String]) -> Result<Self, String> {
+        let [own, before, after] =
+            [&self.timetable.holidays, before, after].map(BTreeSet::from_iter);
+        let holidays = &(&own - &(&before - &after)) | &(&after - &before);
+        let holidays = holidays.into_iter().cloned().collect();
+        Self::new(Timetable { holidays, ..self.timetable.clone() }, self.job.clone(), self.cold)
     }
 
     /// The same order, as set at this time in place of any earlier one of its prefix.

@@ -17,6 +17,10 @@ pub(super) fn apply(from: u32, disk: &mut dyn Disk) {
         name_the_releases_of_upgrades(disk);
         crate::standing::store::migrate(disk);
     }
+    if from <= 3 {
+        // These took unknown alerts for ones that are not raised. They are made again when needed.
+        Table::<u64, ()>::public("brief", 1).clear(disk);
+    }
     if from == 3 {
         make_room_for_used_names(disk);
     }

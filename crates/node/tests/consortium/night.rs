@@ -15,7 +15,7 @@ fn daily(cutoff: u64) -> ScheduleRequest {
     };
     let catalogue = TextFile::new("catalogue.csv", CATALOGUE);
     let program = Program::Clearing { catalogue, disclose: Disclosure::Alerts, register: None };
-    ScheduleRequest { timetable, program, cold: false }
+    ScheduleRequest { timetable, program, cold: false, holidays_before: None }
 }
 
 #[test]

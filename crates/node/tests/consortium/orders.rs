@@ -35,7 +35,12 @@ pub fn order(cutoff: u64, catalogue: &str, follow: Option<&str>) -> ScheduleRequ
         lead_minutes: Some(10),
         ..Timetable::default()
     };
-    ScheduleRequest { timetable, program: clearing("", catalogue).program, cold: false }
+    ScheduleRequest {
+        timetable,
+        program: clearing("", catalogue).program,
+        cold: false,
+        holidays_before: None,
+    }
 }
 
 /// Sets a bank's order, and gives the name of its next session.
@@ -91,12 +96,16 @@ fn a_regrouped_cell_waits_for_more_members_than_can_be_faulty() {
 
 /// The leader has gone back to `catalogue()`, and bank 1 must not follow on its word.
 fn assert_waits_for_backing(consortium: &Consortium) {
+    assert_pleads(consortium, "loan: house to zenith");
+}
+
+fn assert_pleads(consortium: &Consortium, why: &str) {
     let follower = &consortium.banks[1];
     let name = scheduled(follower).name;
     eventually("the plea", || {
         let sessions = follower.client().status().unwrap().sessions;
         assert!(sessions.iter().all(|it| it.name != name), "it approved on one member's word");
-        scheduled(follower).error.is_some_and(|it| it.contains("loan: house to zenith"))
+        scheduled(follower).error.is_some_and(|it| it.contains(why))
     });
 }
 
@@ -143,9 +152,7 @@ fn one_member_cannot_undo_a_regrouping_while_its_first_session_is_running() {
     assert_waits_for_backing(&consortium);
 }
 
-/// A known issue: a cancelled night is not last night, so its regrouping must be approved again.
 #[test]
-#[should_panic(expected = "it approved on one member's word")]
 fn one_member_cannot_undo_a_regrouping_whose_first_session_was_cancelled() {
     let consortium = Consortium::found(4);
     consortium.night(&clearing("night-2020-01-01-1000", &catalogue()), "");
@@ -159,7 +166,28 @@ fn one_member_cannot_undo_a_regrouping_whose_first_session_was_cancelled() {
     let cutoff = halfway_in(290);
     set(&consortium.banks[0], cutoff, &catalogue(), None);
     set(&consortium.banks[1], cutoff, &regrouped(), LEADER);
-    assert_waits_for_backing(&consortium);
+    assert_pleads(&consortium, "than night-2020-01-01-1400, which opened and did not run");
+    // One more member's word is enough.
+    let name = set(&consortium.banks[2], cutoff, &catalogue(), LEADER);
+    set(&consortium.banks[3], cutoff, &regrouped(), LEADER);
+    assert_eq!(opened_on(&consortium, &name), catalogue());
+}
+
+#[test]
+fn a_cancelled_night_with_the_usual_groups_holds_up_no_follower() {
+    let consortium = Consortium::found(4);
+    consortium.night(&clearing("night-2020-01-01", &catalogue()), "");
+    let cancelled = "night-2020-01-02";
+    consortium.approve(&clearing(cancelled, &catalogue()));
+    consortium.running().for_each(|bank| drop(bank.reach(cancelled, Milestone::Open)));
+    consortium.running().take(3).for_each(|bank| bank.client().cancel(cancelled).unwrap());
+    eventually("its end", || {
+        consortium.running().all(|it| it.client().session(cancelled).is_err())
+    });
+    let cutoff = halfway_in(290);
+    let name = set(&consortium.banks[0], cutoff, &catalogue(), None);
+    consortium.banks[1..].iter().for_each(|bank| drop(set(bank, cutoff, &regrouped(), LEADER)));
+    assert_eq!(opened_on(&consortium, &name), catalogue());
 }
 
 #[test]
@@ -357,4 +385,75 @@ fn a_night_keeps_its_terms_across_a_handover_and_a_follower_says_that_its_member
     assert_eq!(opened_on(&consortium, &name), today);
     let error = scheduled(&consortium.banks[0]).error.unwrap();
     assert!(error.contains("bank-004, which is no longer a member"), "{error}");
+}
+
+#[test]
+fn a_posted_clearing_job_has_no_negative_limit() {
+    use tidewater_program::library::{self, Disclosure};
+    let consortium = Consortium::found(4);
+    let preview = |limit| {
+        let one = || vec!["x".to_owned()];
+        let job = library::clearing(Disclosure::Groups, one(), one(), vec![0], vec![limit]);
+        let request = SessionRequest { program: Program::Job(job), ..clearing("night", "") };
+        consortium.banks[0].client().preview(&request)
+    };
+    preview(0).unwrap();
+    assert!(refusal(preview(-1)).message.contains("negative"));
+}
+
+#[test]
+fn a_night_that_is_cancelled_after_another_sessions_result_is_the_later() {
+    let mut consortium = Consortium::found(4);
+    let cutoff = halfway_in(290);
+    let names = Vec::from_iter(consortium.running().map(|it| set(it, cutoff, &catalogue(), None)));
+    opened_on(&consortium, &names[0]);
+    consortium.night(&clearing("noon", CATALOGUE), "");
+    consortium.running().skip(1).for_each(|bank| bank.client().cancel(&names[0]).unwrap());
+    let is_later = |bank: &Bank| {
+        let status = bank.client().status().unwrap();
+        let ended = status.scheduled.unwrap().ended;
+        ended.is_some_and(|it| it.due_unix_ms > status.last_result.unwrap().delivered_unix_ms)
+    };
+    let bank = &mut consortium.banks[0];
+    eventually("its end", || is_later(bank));
+    bank.stop();
+    bank.start();
+    bank.ready();
+    eventually("its end, after a restart", || is_later(bank));
+}
+
+#[test]
+fn a_session_of_another_program_is_not_last_night() {
+    let consortium = Consortium::found(4);
+    let cutoff = now() + 7200;
+    set(&consortium.banks[1], cutoff, &catalogue(), LEADER);
+    consortium.night(&clearing("night-2020-01-01", &regrouped()), "");
+    let source = "input x: integer in 0 .. 9  output total: integer = sum(x)";
+    let program = Program::Custom { source: TextFile::new("side.tw", source), tables: vec![] };
+    let [done, open] = ["night-2020-01-01-stress", "night-2020-01-02"];
+    for name in [done, open] {
+        consortium.approve(&SessionRequest { program: program.clone(), ..clearing(name, "") });
+    }
+    for bank in consortium.running() {
+        let client = bank.client();
+        let version = client.submit(done, &Book::Figures(vec![1]), None).unwrap().version;
+        client.wait_submission(done, version, WAIT).unwrap().receipt.unwrap();
+        bank.reach(open, Milestone::Open);
+    }
+    consortium.finish(done);
+
+    // The followed bank proposes nothing, so the others fall back. None gives a file anew.
+    let program = Program::Order("night".into());
+    let cutoff = now() + 290;
+    let request = ScheduleRequest { program, ..order(cutoff, "", LEADER) };
+    consortium.banks[1..]
+        .iter()
+        .for_each(|bank| drop(bank.client().set_schedule(&request).unwrap()));
+    let name = scheduled(&consortium.banks[1]).name;
+    eventually("a quorum's approvals", || {
+        let sessions = consortium.banks[0].client().status().unwrap().sessions;
+        sessions.iter().any(|session| session.name == name)
+    });
+    set(&consortium.banks[0], cutoff, &regrouped(), None);
+    assert_eq!(opened_on(&consortium, &name), regrouped());
 }

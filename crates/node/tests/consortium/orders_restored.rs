@@ -267,3 +267,51 @@ fn an_order_knows_of_a_night_that_the_bank_had_approved_and_that_had_yet_to_open
         approved(leader) == Some(limit(1000))
     });
 }
+
+#[test]
+fn an_order_does_not_overrule_an_approval_by_hand_that_only_the_log_has() {
+    let mut consortium = Consortium::found(4);
+    let cutoff = now() + 590;
+    let bank = &mut consortium.banks[0];
+    let name = bank.client().set_schedule(&order(cutoff, &limit(1000), None)).unwrap().next.name;
+    eventually("the approval", || approved(bank) == Some(limit(1000)));
+    let backup = bank.back_up();
+    let by_hand = SessionRequest { cutoff_unix_s: Some(cutoff), ..clearing(&name, &limit(100)) };
+    let terms = bank.client().approve(&by_hand).unwrap().proposal;
+    // Another member has the terms, which the restored disk lacks.
+    consortium.banks[1].client().approve(&by_hand).unwrap();
+    eventually("both are ordered", || {
+        let proposals = consortium.banks[2].client().status().unwrap().proposals;
+        proposals.iter().any(|it| it.proposal == terms && it.approved_by.len() == 2)
+    });
+    let bank = &mut consortium.banks[0];
+    bank.restore(&backup);
+    eventually("the order acts", || approved(bank).is_some());
+    assert_eq!(approved(bank), Some(limit(100)));
+}
+
+#[test]
+fn a_follower_gives_back_the_terms_that_only_a_lost_disk_had_approved() {
+    let mut consortium = Consortium::found(4);
+    // The night is due only for the restored bank, so that no other approves anything.
+    let cutoff = now() + 590;
+    let mut following = order(cutoff, &limit(1000), Some("bank-000"));
+    following.timetable.lead_minutes = Some(1);
+    let name = consortium.banks[1].client().set_schedule(&following).unwrap().next.name;
+    let by_hand = SessionRequest { cutoff_unix_s: Some(cutoff), ..clearing(&name, &limit(100)) };
+    consortium.banks[0].client().approve(&by_hand).unwrap();
+    eventually("it is ordered", || {
+        !consortium.banks[1].client().status().unwrap().proposals.is_empty()
+    });
+    // A whole night gives the follower its time.
+    consortium.night(&clearing("meanwhile", CATALOGUE), "");
+    let bank = &mut consortium.banks[0];
+    bank.stop();
+    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    bank.start();
+    bank.ready();
+    let set = bank.client().set_schedule(&order(cutoff, &limit(1000), None)).unwrap();
+    assert_eq!(set.unchanged, Some(name));
+    eventually("the order acts", || approved(bank).is_some());
+    assert_eq!(approved(bank), Some(limit(100)));
+}

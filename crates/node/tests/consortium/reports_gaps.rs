@@ -48,3 +48,66 @@ fn a_suppressed_alert_is_not_within_its_limit() {
     assert_eq!(report.elsewhere.unwrap().cells_within_limit, 1);
     assert_notes(&report, "suppresses the alerts of 2 of the cells");
 }
+
+#[test]
+fn a_rerun_is_compared_with_the_night_before_its_own() {
+    let consortium = Consortium::found(4);
+    for name in ["night-2020-01-01", "night-2020-01-02", "night-2020-01-02-rerun"] {
+        consortium.night(&clearing(name, CATALOGUE), "acme-fx,1\n");
+    }
+    let client = consortium.banks[0].client();
+    let report = client.report("night-2020-01-02-rerun", &Selection::default()).unwrap();
+    assert_eq!(report.previous.as_deref(), Some("night-2020-01-01"));
+}
+
+#[test]
+fn the_summary_does_not_count_a_suppressed_alert_as_checked() {
+    let consortium = Consortium::found(4);
+    let source = "input cash: integer in 0 .. 1000
+                  output all.alert: integer = sum(cash) < 100 when sum(cash != 0) >= 3";
+    let program = Program::Custom { source: TextFile::new("cash.tw", source), tables: vec![] };
+    consortium.approve(&SessionRequest { program, ..clearing("night", "") });
+    for client in consortium.running().map(Bank::client) {
+        let version = client.submit("night", &Book::Figures(vec![0]), None).unwrap().version;
+        client.wait_submission("night", version, WAIT).unwrap().receipt.unwrap();
+    }
+    consortium.finish("night");
+    let alerts = consortium.banks[0].client().overview("night").unwrap().alerts;
+    assert_eq!([alerts[0].checked, alerts[0].unknown], [0, 1]);
+}
+
+#[test]
+fn a_private_alert_is_unknown_until_the_key_of_its_day_is_back() {
+    let mut consortium = Consortium::found(4);
+    let source = "input cash: integer in 0 .. 1000
+                  private output margin.alert[bank]: integer = cash < 10";
+    let program = Program::Custom { source: TextFile::new("margin.tw", source), tables: vec![] };
+    consortium.approve(&SessionRequest { program, ..clearing("night", "") });
+    for client in consortium.running().map(Bank::client) {
+        let version = client.submit("night", &Book::Figures(vec![5]), None).unwrap().version;
+        client.wait_submission("night", version, WAIT).unwrap().receipt.unwrap();
+    }
+    consortium.finish("night");
+    let keys = consortium.banks[0].folder.path().join("keys");
+    let old_keys = consortium.root.path().join("old-keys");
+    copy_folder(&keys, &old_keys);
+    consortium.rotate(0);
+    let bank = &mut consortium.banks[0];
+    eventually("the old key's erasure", || std::fs::read_dir(&keys).unwrap().count() == 1);
+    bank.stop();
+    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    bank.start();
+    let counts = |bank: &Bank| {
+        let Overview { alerts, needs_key, .. } = bank.client().overview("night").ok()?;
+        Some((Vec::from_iter(alerts.iter().map(|it| it.raised)), needs_key))
+    };
+    eventually("the result", || counts(bank).is_some());
+    assert_eq!(counts(bank), Some((vec![], true)));
+    assert_eq!(code(bank.client().workbook("night", &Selection::default())), Code::Conflict);
+
+    bank.stop();
+    let old = std::fs::read_dir(&old_keys).unwrap().next().unwrap().unwrap().path();
+    std::fs::rename(old, keys.join("old.key")).unwrap();
+    bank.start();
+    eventually("the alert", || counts(bank) == Some((vec![1], false)));
+}

@@ -48,14 +48,60 @@ fn a_books_proof_takes_the_right_to_read_and_head_takes_what_get_does() {
     assert_eq!(statuses(Right::Approve), [403; 4]);
 }
 
-/// A known issue: whether a book is refused as too large tells on which side of a threshold it is.
-#[test]
-#[should_panic(expected = "the token has found the gross")]
-fn a_token_that_may_only_file_cannot_find_last_nights_gross() {
+/// Whether a token that may only `file` can tell these two grosses of last night's book apart.
+fn tells_apart(grosses: [u32; 2]) -> bool {
     let consortium = Consortium::found(4);
     consortium.night(&clearing("night-1", CATALOGUE), "acme-fx,7316\n");
     consortium.approve(&clearing("night-2", CATALOGUE));
     let filer = with_rights(&consortium.banks[0], "job", &[Right::File]);
     let passes = |gross| filer.check_csv("night-2", &book(&format!("acme-fx,{gross}\n"))).is_ok();
-    assert_eq!(passes(20 * 7300), passes(20 * 7330), "the token has found the gross");
+    assert!(passes(20 * 7316) && !passes(100 * 7316) && !passes(7316 / 100));
+    passes(20 * grosses[0]) != passes(20 * grosses[1])
+}
+
+#[test]
+fn a_token_that_may_only_file_cannot_find_last_nights_gross() {
+    assert!(!tells_apart([5300, 10_400]));
+}
+
+/// A known issue: whether a book is refused as too large tells on which side of a threshold it is.
+#[test]
+#[should_panic(expected = "the token has found its size")]
+fn a_token_that_may_only_file_learns_nothing_of_last_nights_gross() {
+    assert!(!tells_apart([7316, 2 * 7316]), "the token has found its size");
+}
+
+#[test]
+fn a_token_that_may_only_file_gets_few_guesses_at_a_book_and_none_if_it_sent_no_book() {
+    let consortium = Consortium::found(4);
+    consortium.approve(&clearing("night", CATALOGUE));
+    let bank = &consortium.banks[0];
+    let [job, stranger] = ["job", "other"].map(|name| with_rights(bank, name, &[Right::File]));
+    let send = |client: &tidewater_node::Client, amount: u32| {
+        let book = book(&format!("acme-fx,{amount}\n"));
+        client.submit_csv("night", &book, None).map(|sent| sent.version)
+    };
+    let version = send(&job, 137).unwrap();
+    job.wait_submission("night", version, WAIT).unwrap().receipt.unwrap();
+    consortium.banks[1..].iter().for_each(|bank| drop(bank.file("night", "")));
+    consortium.finish("night");
+
+    assert_eq!(refusal(send(&stranger, 137)).message, refusal(send(&stranger, 136)).message);
+    // Repeats are no guesses.
+    (0..20).for_each(|_| assert_eq!(send(&job, 137).unwrap(), version));
+    (100..116).for_each(|guess| assert_eq!(code(send(&job, guess)), Code::Closed));
+    assert_eq!(refusal(send(&job, 137)).message, refusal(send(&job, 136)).message);
+    assert_eq!(send(&bank.client(), 137).unwrap(), version);
+}
+
+#[test]
+fn a_strangers_list_of_tokens_grants_nothing() {
+    let consortium = Consortium::found(4);
+    let bank = &consortium.banks[0];
+    let reader = with_rights(bank, "reader", &[Right::Read]);
+    reader.status().unwrap();
+    // Only root can give a file away.
+    if std::os::unix::fs::chown(bank.folder.path().join("tokens.json"), Some(54321), None).is_ok() {
+        assert_eq!(code(reader.status()), Code::Unauthorized);
+    }
 }

@@ -17,8 +17,12 @@ fn banks_that_were_away_until_after_the_cut_off_join_the_night_that_still_waits(
         "prefix": "night", "cutoff_utc": format!("{hour:02}:{minute:02}:{second:02}"), "lead_minutes": 1,
     });
     let timetable: Timetable = serde_json::from_value(timetable).unwrap();
-    let order =
-        ScheduleRequest { timetable, program: clearing("", CATALOGUE).program, cold: false };
+    let order = ScheduleRequest {
+        timetable,
+        program: clearing("", CATALOGUE).program,
+        cold: false,
+        holidays_before: None,
+    };
     let name = consortium.banks[0].client().set_schedule(&order).unwrap().next.name;
     consortium.banks[1].client().set_schedule(&order).unwrap();
     for bank in &consortium.banks[..2] {

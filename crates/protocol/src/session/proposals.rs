@@ -81,7 +81,9 @@ impl Proposals {
             let approvers =
                 approvals.find(|(terms, _)| terms.proposal == digest).map(|(_, by)| *by);
             let is_open = cx.ledger.sessions.values().any(|own| own.terms.proposal == digest);
-            if let Some(holders) = is_open.then(|| cx.others()).or(approvers) {
+            // This party lacks what it has approved only after a restore. Those who follow it have it.
+            let is_own = approvers.is_some_and(|by| by.contains(cx.me));
+            if let Some(holders) = (is_open || is_own).then(|| cx.others()).or(approvers) {
                 self.obtain_from(cx, digest, holders);
                 self.sought.push(digest);
             }

@@ -1,0 +1,90 @@
+//! Keeps a token that may not read the bank's book from finding it by guesses.
+//!
+//! A repeat of the book succeeds where other figures are refused: after the cut-off, under a used key,
+//! or behind a later request. So such a token gets few of those refusals in one session, and after the
+//! cut-off it is heard only if it sent a book before.
+
+use crate::{
+    api::{Code, Problem, Right},
+    hub::Hub,
+    mandate,
+};
+use axum::{
+    RequestExt,
+    extract::{MatchedPath, Path, Request, State},
+    http::{Method, StatusCode},
+    middleware::Next,
+    response::Response,
+};
+use std::sync::Arc;
+use tidewater_base::{Digest, Table};
+use tidewater_protocol::{Phase, name_digest};
+
+/// By the digests of a session's name and a token's, once that has sent a book in time: how many of its
+/// books were refused as conflicting or late, or have no answer yet.
+const MISSES: Table<(Digest, Digest), u32> = Table::public("missed-books", 1);
+const MAX_MISSES: u32 = 16;
+
+pub(super) async fn ration(
+    State(hub): State<Arc<Hub>>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let route = request.extensions().get().map_or("", MatchedPath::as_str);
+    let is_book = request.method() == Method::POST && route == "/v1/sessions/{name}/submissions";
+    let Some(token) = mandate::token().filter(|_| is_book && !mandate::has_any(&[Right::Read]))
+    else {
+        return Ok(next.run(request).await);
+    };
+    let Path(name): Path<String> = request.extract_parts().await.map_err(Problem::invalid)?;
+    let view = hub.view();
+    let is_closed = match (view.result(&name), view.session(&name)) {
+        (Some(_), _) => true,
+        (None, Some(session)) => session.phase > Phase::Open,
+        (None, None) => return Err(view.missing(&name)),
+    };
+    let key = (name_digest(&name), name_digest(&token));
+    // Each counts as a miss until it is answered, or many guesses could be sent at once.
+    let charge = hub.with_archive(move |hub| {
+        hub.archive.transact(|disk| {
+            let misses = MISSES.salvage(disk, &key).or((!is_closed).then_some(0))?;
+            MISSES.put(disk, &key, &MAX_MISSES.min(misses + 1));
+            Some(misses)
+        })
+    });
+    match charge.await? {
+        None => {
+            let cause = format!(
+                "session {name:?} takes no more books, and this token sent none in time; \
+                 `tidewater receipt` says which book counts"
+            );
+            return Err(Problem::new(Code::Closed, cause));
+        }
+        Some(MAX_MISSES..) => {
+            let cause = format!(
+                "{MAX_MISSES} of this token's books for {name:?} were refused, and more could find \
+                 the bank's by guessing; use another token for this session"
+            );
+            return Err(Problem::new(
+                if is_closed { Code::Closed } else { Code::Forbidden },
+                cause,
+            ));
+        }
+        Some(_) => {}
+    }
+    let response = next.run(request).await;
+    if response.status() != StatusCode::CONFLICT {
+        let refund = hub.with_archive(move |hub| {
+            hub.archive.transact(|disk| {
+                let misses = MISSES.salvage(disk, &key).unwrap_or_default();
+                MISSES.put(disk, &key, &misses.saturating_sub(1));
+            })
+        });
+        // A failed disk has stopped the node.
+        drop(refund.await);
+    }
+    Ok(response)
+}
+
+#[cfg(test)]
+tidewater_golden::pin!(table(MISSES));
