@@ -21,6 +21,7 @@ use crate::{
     loaded::Brief,
 };
 use std::{sync::Arc, time::Duration};
+use tidewater_protocol::Missing;
 
 /// How long a result stays in memory. A client asks for its parts one after another.
 const LINGER: Duration = Duration::from_secs(20);
@@ -29,7 +30,32 @@ impl View {
     /// The result of this name. `latest` is the newest, unless a session has that name.
     pub fn result_or_latest(&self, name: &str) -> Option<&ResultSummary> {
         let is_latest = name == "latest" && self.session(name).is_none();
-        self.result(name).or(self.latest().filter(|_| is_latest))
+        self.result(name).or(self.latest().filter(|_| is_latest && self.knows_the_latest()))
+    }
+
+    /// Whether this node may answer from its disk, which can be a backup of any age.
+    pub fn has_joined(&self) -> bool {
+        self.engine.active || self.service.as_ref().is_some_and(|it| it.check_membership().is_err())
+    }
+
+    fn knows_the_latest(&self) -> bool {
+        let lacks_one = self.engine.lacks.iter().any(|lack| lack.what == Missing::Results);
+        self.has_joined() && !lacks_one
+    }
+
+    /// The refusal for a name that is neither a result's nor a session's.
+    pub fn no_result(&self, name: &str) -> Problem {
+        match name {
+            "latest" if self.knows_the_latest() => {
+                Problem::new(Code::NotFound, "no result has been delivered yet")
+            }
+            "latest" => Problem::new(
+                Code::Unavailable,
+                "this node is still catching up, so it cannot tell which result is the latest; \
+                 try again shortly, or name the session",
+            ),
+            _ => self.missing(name),
+        }
     }
 
     /// The newest result in brief, a moment after it is delivered.
@@ -44,8 +70,7 @@ impl View {
             Some(_) => {
                 not_yet(format!("session {name:?} has no result yet; wait until it is delivered"))
             }
-            None if name == "latest" => not_yet("no result has been delivered yet".into()),
-            None => self.missing(name),
+            None => self.no_result(name),
         })
     }
 }

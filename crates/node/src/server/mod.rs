@@ -15,6 +15,7 @@ mod results;
 mod schedule;
 mod sessions;
 mod status;
+mod turns;
 mod wire;
 
 pub(crate) use self::connections::Listeners;
@@ -41,6 +42,7 @@ pub(crate) async fn serve(listeners: Listeners, hub: Arc<Hub>) {
         .layer(from_fn(bodies::receive))
         .layer(from_fn_with_state(arrivals::Arrivals::new(hub.clone()), arrivals::note))
         .layer(from_fn_with_state(hub.clone(), access::guard))
+        .layer(from_fn_with_state(Arc::default(), turns::number))
         // These hold nothing about the consortium, so they need no token.
         .merge(page::routes())
         .route("/healthz", get("ok\n"))

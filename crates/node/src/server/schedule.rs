@@ -2,6 +2,7 @@
 
 use super::{
     access::{Detail, detail},
+    turns::{Subject, Turn},
     wire::parse,
 };
 use crate::{
@@ -78,14 +79,18 @@ pub(super) async fn schedule(
     responses((status = OK, body = Schedule, description = "The order is in the log, and on disk.")))]
 pub(super) async fn set_schedule(
     State(hub): State<Arc<Hub>>,
+    Extension(turn): Extension<Turn>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Schedule>), Problem> {
     hub.view().service.as_ref().map_or(Ok(()), |service| service.check_membership())?;
     let own = hub.clone();
     let (order, source) = parsing(move || read_order(&own, &body)).await?;
     let prefix = order.timetable.prefix.clone();
+    let any = turn.heed(Subject::Order(None)).await?;
+    let turn = turn.take(Subject::Order(Some(prefix.clone()))).await?;
     let earlier = hub.view().orders.all.get(&prefix).cloned();
     let order = schedule::set(&hub, move |view, now_ms| source.apply(&order, view, now_ms)).await?;
+    drop((any, turn));
     crate::mandate::note(format_args!("the order for {prefix}"));
     if let Some(earlier) = earlier {
         replace_early_approvals(&hub, earlier, order.clone()).await?;
@@ -204,8 +209,10 @@ async fn replace_early_approvals(
     responses((status = NO_CONTENT, description = "There is no such order now.")))]
 pub(super) async fn clear_schedule(
     State(hub): State<Arc<Hub>>,
+    Extension(turn): Extension<Turn>,
     Query(which): Query<WhichOrder>,
 ) -> Result<(Extension<Detail>, StatusCode), Problem> {
+    let _turn = turn.take(Subject::Order(which.prefix.clone())).await?;
     let view = hub.view();
     let Some(order) = which.find(&view)? else {
         // A mistyped prefix must not pass for an order that has ended.

@@ -2,6 +2,7 @@
 
 use super::{
     access::{Detail, detail},
+    turns::{Subject, Turn},
     wire::{Wait, parse},
 };
 use crate::{
@@ -48,6 +49,7 @@ pub(super) struct Caution {
     responses((status = OK, body = Preview, description = "The approval is on disk.")))]
 pub(super) async fn approve(
     State(hub): State<Arc<Hub>>,
+    Extension(turn): Extension<Turn>,
     Query(caution): Query<Caution>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Preview>), Problem> {
@@ -56,6 +58,7 @@ pub(super) async fn approve(
     if caution.unless_warned == Some(true) && !preview.warnings.is_empty() {
         return Ok((detail("nothing, as there were warnings"), Json(preview)));
     }
+    let _turn = turn.take(Subject::Session(preview.name.clone())).await?;
     proposals::approve(&hub, proposal).await?;
     if let Some(old) = rerun_of {
         interrupted::refile(&hub, &service, old, preview.name.clone(), preview.proposal).await?;
@@ -191,7 +194,7 @@ pub(super) async fn progress(
         }
     };
     let view = hub.view_when(wait.duration()?, ready).await;
-    find(&view).map(Json).ok_or_else(|| view.missing(&name))
+    find(&view).map(Json).ok_or_else(|| view.no_result(&name))
 }
 
 /// Refuses a session that has its verdict. The engine knows only those of its own roster.
@@ -245,8 +248,10 @@ pub(super) async fn extend(
     responses((status = NO_CONTENT, description = "The vote is on disk.")))]
 pub(super) async fn cancel(
     State(hub): State<Arc<Hub>>,
+    Extension(turn): Extension<Turn>,
     Path(name): Path<String>,
 ) -> Result<StatusCode, Problem> {
+    let _turn = turn.take(Subject::Session(name.clone())).await?;
     let was_interrupted = interrupted::discard(&hub, name.clone()).await?;
     if was_interrupted {
         return Ok(StatusCode::NO_CONTENT);

@@ -2,6 +2,7 @@
 
 use super::{
     access::{Detail, detail},
+    turns::{Subject, Turn},
     wire::{Wait, parse},
 };
 use crate::{
@@ -55,9 +56,11 @@ pub(super) async fn rosters(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Term
     responses((status = OK, body = RosterChange, description = "The approval is on disk.")))]
 pub(super) async fn hand_over(
     State(hub): State<Arc<Hub>>,
+    Extension(turn): Extension<Turn>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<RosterChange>), Problem> {
     let next = blocking(move || parse(&body)).await?;
+    let _turn = turn.take(Subject::Roster).await?;
     crate::mandate::exercise().await?;
     let change = handover::approve(&hub, next).await?;
     Ok((detail(format_args!("the roster {}", change.successor)), Json(change)))
@@ -66,7 +69,11 @@ pub(super) async fn hand_over(
 /// Withdraw this bank's approval of the next roster. It stands until `handover` leaves the status.
 #[utoipa::path(delete, path = "/v1/rosters/next",
     responses((status = NO_CONTENT, description = "The withdrawal is on disk.")))]
-pub(super) async fn withdraw(State(hub): State<Arc<Hub>>) -> Result<StatusCode, Problem> {
+pub(super) async fn withdraw(
+    State(hub): State<Arc<Hub>>,
+    Extension(turn): Extension<Turn>,
+) -> Result<StatusCode, Problem> {
+    let _turn = turn.take(Subject::Roster).await?;
     handover::withdraw(&hub).await.map(|()| StatusCode::NO_CONTENT)
 }
 

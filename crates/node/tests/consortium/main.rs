@@ -29,6 +29,7 @@ mod retries;
 mod revocation;
 mod rights;
 mod sessions;
+mod stale;
 mod stops;
 mod terms;
 mod unusual;

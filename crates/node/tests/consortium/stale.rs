@@ -1,0 +1,62 @@
+//! Neither an old disk nor a slow request passes for the newest word.
+
+use crate::{harness::*, orders::order, retries::Held};
+use tidewater_node::api::*;
+
+#[test]
+fn a_restored_node_names_no_latest_result_and_no_accepted_book_until_it_has_caught_up() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("monday", CATALOGUE), "");
+    consortium.approve(&clearing("wednesday", CATALOGUE));
+    consortium.banks[0].file("wednesday", "acme-fx,1\n");
+    let backup = consortium.banks[0].back_up();
+    consortium.night(&clearing("tuesday", CATALOGUE), "");
+    consortium.banks[0].file("wednesday", "acme-fx,2\n");
+
+    consortium.banks.iter_mut().for_each(Bank::stop);
+    let bank = &mut consortium.banks[0];
+    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    copy_folder(&backup.path().join("data"), &bank.folder.data_path());
+    bank.start();
+    let status = |bank: &Bank, path: &str| {
+        let request = agent().get(format!("http://{}/v1/{path}", bank.folder.endpoint().unwrap()));
+        let token = format!("Bearer {}", bank.folder.token().unwrap());
+        request.header("authorization", token).call().unwrap().status().as_u16()
+    };
+    eventually("its named results", || status(bank, "results/monday") == 200);
+    for path in ["sessions/latest", "results/latest", "sessions/wednesday/submissions/1"] {
+        assert_eq!(status(bank, path), 503, "{path}");
+    }
+
+    consortium.banks[1..].iter_mut().for_each(Bank::start);
+    let bank = &consortium.banks[0];
+    let latest = bank.reach("latest", Milestone::Delivered);
+    assert!(matches!(&latest, Progress::Delivered(it) if it.name == "tuesday"), "{latest:?}");
+}
+
+#[test]
+fn a_slow_approval_or_order_does_not_undo_the_word_that_came_after_it() {
+    let consortium = Consortium::found(4);
+    let bank = &consortium.banks[0];
+    let (client, token) = (bank.client(), bank.folder.token().unwrap());
+
+    let night = clearing("night", CATALOGUE);
+    client.approve(&night).unwrap();
+    let hold = |target, body: String| Held::begin(bank, &token, target, "", &body);
+    let slow = hold("POST /v1/sessions", serde_json::to_string(&night).unwrap());
+    let other = clearing("other", CATALOGUE);
+    let unrelated = hold("POST /v1/sessions", serde_json::to_string(&other).unwrap());
+    client.cancel("night").unwrap();
+    slow.ends_with(409, "overruled");
+    unrelated.ends_with(200, "other");
+    assert!(client.status().unwrap().sessions.iter().all(|it| it.name != "night" || !it.approved));
+
+    let order = order(tidewater_clock::unix().as_secs() + 3600, CATALOGUE, None);
+    for prefix in [None, Some(&*order.timetable.prefix)] {
+        let slow = hold("PUT /v1/schedule", serde_json::to_string(&order).unwrap());
+        prefix.map_or_else(|| client.clear_schedule(), |it| client.clear_schedule_of(it)).unwrap();
+        slow.ends_with(409, "overruled");
+    }
+    assert!(client.schedules().unwrap().is_empty());
+    client.set_schedule(&order).unwrap();
+}
