@@ -2,7 +2,7 @@
 //! comes first.
 
 use crate::{
-    Charter,
+    Charter, Purpose,
     dealing::Dealing,
     rules::{Rejected, Tally, Vote},
     wire::{Message, Outbox},
@@ -18,8 +18,8 @@ use tidewater_log::{
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// The name of a roster's throwaway log.
-pub fn log_name(roster: &Roster) -> Digest {
-    Digest::of("tidewater 1 founding log", &roster.id())
+pub fn log_name(roster: &Roster, purpose: Purpose) -> Digest {
+    Digest::of("tidewater 1 founding log", &(roster.id(), purpose))
 }
 
 /// A peer's charter, while its dealings come.
@@ -45,15 +45,21 @@ pub struct Agreement {
 }
 
 impl Agreement {
-    pub fn new(identity: Identity, config: Config, entropy: [u8; 32], disk: &mut dyn Disk) -> Self {
-        let leaders = Leaders::Hashed(log_name(&identity.roster));
+    pub fn new(
+        identity: Identity,
+        purpose: Purpose,
+        config: Config,
+        entropy: [u8; 32],
+        disk: &mut dyn Disk,
+    ) -> Self {
+        let leaders = Leaders::Hashed(log_name(&identity.roster, purpose));
         let for_log = Digest::of("tidewater 1 founding log entropy", &entropy).0;
         let log = Log::new(identity.clone(), config, leaders, for_log, disk);
         Self {
             identity,
             entropy,
             log,
-            tally: Tally::default(),
+            tally: Tally::new(purpose),
             caught_up: false,
             dealt: false,
             examined: PartySet::default(),
@@ -64,6 +70,10 @@ impl Agreement {
 
     pub fn waiting_for(&self) -> PartySet {
         self.log.status().waiting_for
+    }
+
+    pub fn has_signed(&self) -> bool {
+        self.signed
     }
 
     pub fn greet(&mut self, now: Duration, disk: &mut dyn Disk, to: PartySet, out: &mut Outbox) {
@@ -85,7 +95,9 @@ impl Agreement {
                 download.unasked.insert(from);
             }
             (Message::Charter(charter), None) => {
-                if !charter.is_valid(&self.identity.roster) {
+                if charter.purpose != self.tally.draft.purpose
+                    || !charter.is_valid(&self.identity.roster)
+                {
                     return self.identity.committee().quorum() * CHECK_COST;
                 }
                 let dealings = BTreeMap::new();

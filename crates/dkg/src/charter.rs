@@ -4,9 +4,23 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Digest, Party, Roster, Signature};
 
+/// What a founding is for. Nothing of a founding for one purpose counts in one for the other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Purpose {
+    /// It makes the key of the roster's log.
+    #[default]
+    Service,
+    /// It only shows that a roster which does not serve yet could be founded.
+    ///
+    /// A node that loses its disk meanwhile catches up under the old roster, and knows nothing of this
+    /// one. So any number of members can forget a rehearsal, and there may be several charters of one.
+    Rehearsal,
+}
+
 /// Proof that a quorum of a roster's members has agreed on its coin key, and so can run its log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charter {
+    pub(crate) purpose: Purpose,
     /// The digests of the t+1 dealings that add up to the key, by dealer.
     pub(crate) dealings: BTreeMap<Party, Digest>,
     pub(crate) signatures: BTreeMap<Party, Signature>,
@@ -15,7 +29,7 @@ pub struct Charter {
 impl Charter {
     /// What the members sign. It is also the name of the roster's log.
     pub(crate) fn digest(&self) -> Digest {
-        Digest::of("tidewater 1 charter", &self.dealings)
+        Digest::of("tidewater 1 charter", &(self.purpose, &self.dealings))
     }
 
     /// Whether a quorum of `roster` signed it.

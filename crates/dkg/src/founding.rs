@@ -1,7 +1,7 @@
 //! One member's part in the founding, from an empty disk to serving latecomers.
 
 use crate::{
-    Charter,
+    Charter, Purpose,
     agreement::{Agreement, log_name},
     holder::{CHARTER, CharterHolder},
     wire::{Message, Outbox},
@@ -22,10 +22,11 @@ enum FoundingPhase {
 
 /// One member's part in founding a roster.
 ///
-/// Its disk must be kept for as long as the roster could come into service, even if the plan is
-/// dropped for a time. A member that loses it counts as faulty until it has the charter again.
+/// A member that loses its disk counts as faulty until it has the charter again. So a founding for
+/// service may begin only once a node cannot catch up without that charter.
 pub struct Founding {
     identity: Identity,
+    purpose: Purpose,
     phase: FoundingPhase,
     throttle: Throttle,
     /// Peers that may have missed our messages.
@@ -35,16 +36,22 @@ pub struct Founding {
 
 impl Founding {
     /// Starts from what the disk holds, which may be old or nothing. `entropy` must be fresh.
-    pub fn new(identity: Identity, config: Config, entropy: [u8; 32], disk: &mut dyn Disk) -> Self {
+    pub fn new(
+        identity: Identity,
+        purpose: Purpose,
+        config: Config,
+        entropy: [u8; 32],
+        disk: &mut dyn Disk,
+    ) -> Self {
         let throttle = Throttle::new(&identity, &config);
         let ungreeted = others(&identity);
-        let phase = match CharterHolder::load(&identity, disk) {
+        let phase = match CharterHolder::load(&identity, purpose, disk) {
             Some(holder) => FoundingPhase::Holding(holder.into()),
             None => FoundingPhase::Agreeing(
-                Agreement::new(identity.clone(), config, entropy, disk).into(),
+                Agreement::new(identity.clone(), purpose, config, entropy, disk).into(),
             ),
         };
-        Self { identity, phase, throttle, ungreeted, out: Outbox::default() }
+        Self { identity, purpose, phase, throttle, ungreeted, out: Outbox::default() }
     }
 
     /// Takes a message or a link that came up. Other inputs, and a log's messages, mean nothing.
@@ -64,7 +71,7 @@ impl Founding {
             return;
         }
         let sent_before = self.out.0.len();
-        let work = match (Message::decode(bytes), &mut self.phase) {
+        let work = match (self.purpose.read(bytes), &mut self.phase) {
             (None, _) => 0,
             (Some(Message::Again), _) => {
                 self.ungreeted.insert(from);
@@ -92,12 +99,13 @@ impl Founding {
             agreement.greet(now, disk, ungreeted, out);
             let founded = agreement.turn(&mut alarm, disk, out);
             if let Some(founded) = founded {
-                CHARTER.put(disk, &(), &founded);
-                tidewater_log::erase(disk, log_name(&self.identity.roster));
+                let name = log_name(&self.identity.roster, self.purpose);
+                CHARTER.put(disk, &name, &founded);
+                tidewater_log::erase(disk, name);
                 ungreeted = others(&self.identity);
                 out.multicast(ungreeted, &Message::Charter(founded.0));
                 // A disk that cannot read it back fails this turn's commit.
-                if let Some(holder) = CharterHolder::load(&self.identity, disk) {
+                if let Some(holder) = CharterHolder::load(&self.identity, self.purpose, disk) {
                     self.phase = FoundingPhase::Holding(holder.into());
                 }
             }
@@ -105,7 +113,20 @@ impl Founding {
         if let FoundingPhase::Holding(holder) = &self.phase {
             holder.greet(ungreeted, out);
         }
-        Effects { sends: std::mem::take(&mut out.0), events: Vec::new(), wake: alarm.wake }
+        let sends = out.0.drain(..).map(|(to, bytes)| (to, self.purpose.wrap(bytes))).collect();
+        Effects { sends, events: Vec::new(), wake: alarm.wake }
+    }
+
+    pub(crate) fn purpose(&self) -> Purpose {
+        self.purpose
+    }
+
+    /// Whether this member has signed a charter, or holds one.
+    pub(crate) fn is_bound(&self) -> bool {
+        match &self.phase {
+            FoundingPhase::Agreeing(agreement) => agreement.has_signed(),
+            FoundingPhase::Holding(_) => true,
+        }
     }
 
     /// The roster's charter, once this member holds it.

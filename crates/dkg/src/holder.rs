@@ -1,22 +1,24 @@
 //! A member that holds the charter and its dealings. It serves them, and works out its share.
 
 use crate::{
-    Charter,
+    Charter, Purpose,
+    agreement::log_name,
     dealing::{Complaint, Dealing},
     wire::{Message, Outbox},
 };
 use blstrs::{G2Projective, Scalar};
 use group::Group;
 use std::collections::BTreeMap;
-use tidewater_base::{Disk, Identity, Party, PartySet, Table};
+use tidewater_base::{Digest, Disk, Identity, Party, PartySet, Table};
 use tidewater_log::{
     coin::{Coin, lagrange, point},
     quota::CHECK_COST,
 };
 
-pub const CHARTER: Table<(), (Charter, Vec<Dealing>)> = Table::public("dkg/charter", 1);
+/// By the name of the log that made it.
+pub const CHARTER: Table<Digest, (Charter, Vec<Dealing>)> = Table::public("dkg/charter", 1);
 /// This member's shares from dealers that sent it wrong ones. Those cheats know them anyway.
-const MENDED: Table<(), BTreeMap<Party, [u8; 32]>> = Table::public("dkg/mended", 1);
+const MENDED: Table<Digest, BTreeMap<Party, [u8; 32]>> = Table::public("dkg/mended", 1);
 
 /// What each commitment adds to the check of a share, in bytes.
 const COMMITMENT_COST: usize = CHECK_COST / 4;
@@ -41,13 +43,14 @@ pub struct CharterHolder {
 }
 
 impl CharterHolder {
-    pub fn load(identity: &Identity, disk: &mut dyn Disk) -> Option<Self> {
-        let (charter, dealings) = CHARTER.get(disk, &())?;
+    pub fn load(identity: &Identity, purpose: Purpose, disk: &mut dyn Disk) -> Option<Self> {
+        let name = log_name(&identity.roster, purpose);
+        let (charter, dealings) = CHARTER.get(disk, &name)?;
         let mut holder = Self {
             identity: identity.clone(),
             charter,
             dealings: dealings.into_iter().map(|dealing| (dealing.dealer, dealing)).collect(),
-            mended: MENDED.get(disk, &()).unwrap_or_default(),
+            mended: MENDED.get(disk, &name).unwrap_or_default(),
             share: Share::Mending(BTreeMap::new()),
         };
         holder.share = holder.open();
@@ -166,7 +169,7 @@ impl CharterHolder {
             let weights = lagrange(helpers.keys().copied(), point(me));
             let share: Scalar = helpers.values().zip(weights).map(|(a, b)| a * b).sum();
             self.mended.insert(dealer, share.to_bytes_le());
-            MENDED.put(disk, &(), &self.mended);
+            MENDED.put(disk, &log_name(&self.identity.roster, self.charter.purpose), &self.mended);
         }
         if wrong.is_empty() {
             self.share = self.open();

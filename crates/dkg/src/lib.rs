@@ -19,6 +19,8 @@
 //!    Diffie-Hellman value, the others send it their shares of that cheat's dealing, and it
 //!    interpolates its own. At least t+1 honest members acked, so enough are right.
 //!
+//! A roster that does not serve yet is founded only as a [rehearsal](Purpose::Rehearsal).
+//!
 //! Nothing here does I/O. [`Founding`] and [`FoundedLog`] are driven as a [`Log`] is.
 
 mod agreement;
@@ -31,7 +33,7 @@ mod rules;
 mod tests;
 mod wire;
 
-pub use charter::Charter;
+pub use charter::{Charter, Purpose};
 pub use founding::Founding;
 
 use bytes::Bytes;
@@ -57,7 +59,18 @@ pub struct FoundedLog {
 impl FoundedLog {
     /// Starts from what the disk holds, which may be old or nothing. `entropy` must be fresh.
     pub fn new(identity: Identity, config: Config, entropy: [u8; 32], disk: &mut dyn Disk) -> Self {
-        let founding = Founding::new(identity.clone(), config.clone(), entropy, disk);
+        Self::for_purpose(identity, Purpose::Service, config, entropy, disk)
+    }
+
+    /// As [`Self::new`]. After a rehearsal no log runs, so there are no events.
+    pub fn for_purpose(
+        identity: Identity,
+        purpose: Purpose,
+        config: Config,
+        entropy: [u8; 32],
+        disk: &mut dyn Disk,
+    ) -> Self {
+        let founding = Founding::new(identity.clone(), purpose, config.clone(), entropy, disk);
         let entropy = Digest::of("tidewater 1 founded log", &entropy).0;
         let mut log =
             Self { identity, config, entropy, founding, phase: LogPhase::Founding(vec![]) };
@@ -106,6 +119,7 @@ impl FoundedLog {
     /// A party makes no block without its share, or its peers would take it for a cheat.
     fn start(&mut self, now: Duration, disk: &mut dyn Disk) {
         if let LogPhase::Founding(votes) = &mut self.phase
+            && self.founding.purpose() == Purpose::Service
             && let Some(coin) = self.founding.coin()
         {
             let identity = self.identity.clone();
@@ -115,6 +129,12 @@ impl FoundedLog {
             votes.drain(..).for_each(|vote| log.handle(now, disk, Input::Vote(vote)));
             self.phase = LogPhase::Running(log.into());
         }
+    }
+
+    /// Whether this member has signed or holds the charter that the roster serves with. From the turn
+    /// in which it does, its node must not be able to catch up under another roster.
+    pub fn is_bound(&self) -> bool {
+        self.founding.purpose() == Purpose::Service && self.founding.is_bound()
     }
 
     /// As [`Log::slack`].
@@ -130,6 +150,7 @@ impl FoundedLog {
         match &self.phase {
             LogPhase::Running(log) => log.status(),
             LogPhase::Founding(_) => Status {
+                founded: self.founding.coin().is_some(),
                 waiting_for: self.founding.waiting_for(),
                 rounds: vec![0; self.identity.committee().n],
                 ..Status::default()

@@ -1,6 +1,6 @@
 //! The votes of the throwaway log, and the state that they lead to at every member.
 
-use crate::{Charter, dealing::Dealing};
+use crate::{Charter, Purpose, dealing::Dealing};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Committee, Party, PartySet, Roster, Signature};
@@ -36,6 +36,10 @@ pub struct Tally {
 }
 
 impl Tally {
+    pub fn new(purpose: Purpose) -> Self {
+        Self { draft: Charter { purpose, ..Charter::default() }, ..Self::default() }
+    }
+
     pub fn apply(&mut self, roster: &Roster, author: Party, vote: Vote) -> Result<(), Rejected> {
         let committee = roster.committee();
         match vote {

@@ -1,7 +1,7 @@
 //! The messages of a founding. They share a link with the roster's log.
 
 use crate::{
-    Charter,
+    Charter, Purpose,
     dealing::{Complaint, Dealing},
 };
 use bytes::Bytes;
@@ -13,6 +13,8 @@ pub(crate) use tidewater_base::Outbox;
 
 /// The first byte of every message, which no message of the log starts with.
 const VERSION: u8 = 0x41;
+/// One more byte before each message of a rehearsal.
+const REHEARSAL: u8 = 0x42;
 
 /// Each is safe to repeat and to reorder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +36,25 @@ pub enum Message {
 }
 
 pub fn is_ours(bytes: &[u8]) -> bool {
-    bytes.first() == Some(&VERSION)
+    matches!(bytes.first(), Some(&(VERSION | REHEARSAL)))
+}
+
+impl Purpose {
+    /// An encoded message, as a founding for this purpose sends it.
+    pub(crate) fn wrap(self, message: Bytes) -> Bytes {
+        match self {
+            Self::Service => message,
+            Self::Rehearsal => [&[REHEARSAL], &message[..]].concat().into(),
+        }
+    }
+
+    /// The message, if a founding for this purpose sent it.
+    pub(crate) fn read(self, bytes: &[u8]) -> Option<Message> {
+        Message::decode(match self {
+            Self::Service => bytes,
+            Self::Rehearsal => bytes.strip_prefix(&[REHEARSAL])?,
+        })
+    }
 }
 
 impl Message {

@@ -1,7 +1,7 @@
 //! Members on a seeded, simulated network. Some can be given a rigged dealing.
 
 use crate::{
-    FoundedLog,
+    FoundedLog, Purpose,
     agreement::log_name,
     dealing::Dealing,
     rules::{Tally, Vote},
@@ -54,10 +54,15 @@ impl Cluster {
     }
 
     pub fn start(&mut self, parties: impl IntoIterator<Item = Party>) {
+        self.start_for(Purpose::Service, parties);
+    }
+
+    pub fn start_for(&mut self, purpose: Purpose, parties: impl IntoIterator<Item = Party>) {
         for party in parties {
             let identity = self.members[party].clone();
             let disk = &mut self.hosts[party].disk;
-            let log = FoundedLog::new(identity, Config::tiny(), self.rng.random(), disk);
+            let log =
+                FoundedLog::for_purpose(identity, purpose, Config::tiny(), self.rng.random(), disk);
             self.launch(party, Process::Honest(log.into()));
         }
     }
@@ -65,7 +70,7 @@ impl Cluster {
     pub fn start_cheat(&mut self, dealing: Dealing) {
         let party = dealing.dealer;
         let identity = self.members[dealing.dealer].clone();
-        let leaders = Leaders::Hashed(log_name(&identity.roster));
+        let leaders = Leaders::Hashed(log_name(&identity.roster, Purpose::Service));
         let disk = &mut self.hosts[party].disk;
         let log = Log::new(identity, Config::tiny(), leaders, self.rng.random(), disk);
         self.launch(party, Process::Cheat(log.into(), Tally::default()));

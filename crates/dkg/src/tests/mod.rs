@@ -3,7 +3,10 @@
 mod cluster;
 
 use crate::{
+    Charter, Purpose,
+    agreement::log_name,
     dealing::Dealing,
+    holder::CHARTER,
     rules::{Rejected, Tally, Vote},
     wire::Message,
 };
@@ -17,6 +20,12 @@ fn rigged(dealer: &Identity, victims: &[Party]) -> Dealing {
     let mut dealing = Dealing::new(dealer, [dealer.me as u8; 32]);
     victims.iter().for_each(|victim| dealing.padded[*victim][0] ^= 1);
     dealing
+}
+
+/// The charter and the dealings on member 0's disk.
+fn held(cluster: &mut Cluster, purpose: Purpose) -> (Charter, Vec<Dealing>) {
+    let name = log_name(&cluster.members[0].roster, purpose);
+    CHARTER.get(cluster.disk(0), &name).unwrap()
 }
 
 #[test]
@@ -66,6 +75,54 @@ fn a_second_founding_of_one_roster_makes_another_key() {
 }
 
 #[test]
+fn members_that_hold_two_charters_of_rehearsals_serve_with_one_key() {
+    let mut cluster = Cluster::new(4, 9);
+    let rehearse = |cluster: &mut Cluster, parties: &[Party], wiped: &[Party]| {
+        (0..4).for_each(|party| cluster.crash(party));
+        wiped.iter().for_each(|party| *cluster.disk(*party) = MemoryDisk::default());
+        cluster.start_for(Purpose::Rehearsal, parties.iter().copied());
+        cluster.settle();
+        let last = cluster.log(parties[parties.len() - 1]);
+        assert!(last.status().founded && !last.is_bound());
+        last.founding.charter().unwrap().digest()
+    };
+    let first = rehearse(&mut cluster, &[0, 1, 2], &[]);
+    assert_ne!(rehearse(&mut cluster, &[1, 2, 3], &[1, 2]), first);
+    assert_eq!(rehearse(&mut cluster, &[0, 1], &[1]), first);
+    (0..4).for_each(|party| cluster.crash(party));
+    cluster.start(0..4);
+    cluster.assert_founded(&[0, 1, 2, 3]);
+}
+
+#[test]
+fn nothing_of_a_rehearsal_counts_for_service() {
+    let mut cluster = Cluster::new(4, 10);
+    cluster.start_for(Purpose::Rehearsal, 0..3);
+    cluster.start([3]);
+    cluster.settle();
+    let (charter, dealings) = held(&mut cluster, Purpose::Rehearsal);
+    for purpose in [Purpose::Rehearsal, Purpose::Service] {
+        let charter = Message::Charter(Charter { purpose, ..charter.clone() });
+        for message in [charter].into_iter().chain(dealings.iter().cloned().map(Message::Dealing)) {
+            cluster.feed(3, Some(Input::Message { from: 0, bytes: message.encode() }));
+        }
+    }
+    assert!(cluster.log(3).founding.charter().is_none());
+}
+
+#[test]
+fn a_charter_exists_only_once_its_signers_are_bound() {
+    let mut cluster = Cluster::new(4, 11);
+    cluster.start(0..3);
+    assert!((0..3).all(|party| !cluster.log(party).is_bound()));
+    while !(0..3).all(|party| cluster.log(party).is_bound()) {
+        assert!((0..3).all(|party| cluster.log(party).founding.charter().is_none()));
+        assert!(cluster.step());
+    }
+    assert!((0..3).all(|party| cluster.log(party).founding.charter().is_none()));
+}
+
+#[test]
 fn latecomers_with_wrong_shares_are_mended_by_the_others_and_remember_it() {
     let mut cluster = Cluster::new(7, 3);
     for cheat in 0..2 {
@@ -100,7 +157,7 @@ fn a_false_complaint_opens_no_share() {
     let mut cluster = Cluster::new(4, 5);
     cluster.start(0..4);
     cluster.settle();
-    let (_, dealings) = crate::holder::CHARTER.get(cluster.disk(0), &()).unwrap();
+    let (_, dealings) = held(&mut cluster, Purpose::Service);
     // Its own value shows a right share, and another member's value is not its own.
     for whose in [0, 2] {
         let complaints =

@@ -1,4 +1,4 @@
-//! The founding of a roster that does not serve yet, on a thread and in a store of its own.
+//! The rehearsal of the founding of a roster that does not serve yet, on a thread and in a store of its own.
 
 use super::{
     host::Host,
@@ -19,7 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_base::{Disk, DiskError, Identity, fresh_entropy};
-use tidewater_dkg::Founding;
+use tidewater_dkg::{Founding, Purpose};
 use tidewater_log::{Config, Input};
 use tidewater_net::{Event, Lane, Network};
 use tokio::runtime::Handle;
@@ -31,7 +31,7 @@ pub(crate) struct CandidateRoster {
 }
 
 impl CandidateRoster {
-    /// Founds a roster in the store that it will serve from. `ear` is told of its charter.
+    /// Rehearses a founding in the store that the roster will serve from. `ear` is told of its charter.
     pub fn start(
         hub: &Arc<Hub>,
         host: &Host,
@@ -82,7 +82,8 @@ fn drive(
     view: &CandidateView,
     ear: RosterEar,
 ) -> Result<(), DiskError> {
-    let mut founding = Founding::new(identity, Config::default(), fresh_entropy(), &mut disk);
+    let mut founding =
+        Founding::new(identity, Purpose::Rehearsal, Config::default(), fresh_entropy(), &mut disk);
     let start = Instant::now();
     let mut wake = Some(Duration::ZERO);
     let mut ear = Some(ear);

@@ -12,12 +12,12 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_base::{Disk, DiskError, PartySet, fresh_entropy};
-use tidewater_dkg::FoundedLog;
-use tidewater_log::{Config, Event, Input};
+use tidewater_dkg::{FoundedLog, Purpose};
+use tidewater_log::{Config, Input};
 use tidewater_net::{Lane, Network};
 
-/// Runs the log until it is stopped or its disk fails. Unless it `may_serve`, the engine is never
-/// told that it has caught up, and so stays inactive.
+/// Runs the log until it is stopped or its disk fails. Unless it `may_serve`, it only rehearses
+/// the founding, and so the engine stays inactive.
 pub(super) fn drive(
     service: &Service,
     mut disk: impl Disk,
@@ -27,8 +27,10 @@ pub(super) fn drive(
     inbox: &Receiver<Work>,
 ) -> Result<(), DiskError> {
     let start = Instant::now();
+    let purpose = if may_serve { Purpose::Service } else { Purpose::Rehearsal };
+    let identity = service.identity.clone();
     let mut log =
-        FoundedLog::new(service.identity.clone(), Config::default(), fresh_entropy(), &mut disk);
+        FoundedLog::for_purpose(identity, purpose, Config::default(), fresh_entropy(), &mut disk);
     let mut wake = Some(Duration::ZERO);
     loop {
         std::thread::sleep(log.slack().min(time_until(start, wake)));
@@ -46,6 +48,10 @@ pub(super) fn drive(
         let uplink = (service.network.uplink_mbit_s() * 125_000.0) as u64;
         log.handle(start.elapsed(), &mut disk, Input::Uplink(uplink));
         let effects = log.turn(start.elapsed(), &mut disk);
+        // Signers that could go back, and restore their backups there, could sign a second charter.
+        if log.is_bound() {
+            trial.end()?;
+        }
         service.log_meter.commit(began, || disk.commit())?;
 
         let sends = match &mut filter {
@@ -57,13 +63,6 @@ pub(super) fn drive(
         let status = log.status();
         service.log_view().advance(status);
         for event in effects.events {
-            if event == Event::CaughtUp {
-                if !may_serve {
-                    continue;
-                }
-                // The engine casts no vote until it has caught up.
-                trial.end()?;
-            }
             service.tell_engine(EngineWork::Log(event));
         }
         wake = effects.wake;

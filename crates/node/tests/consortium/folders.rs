@@ -163,3 +163,29 @@ fn tokens_that_every_user_could_have_written_open_nothing() {
     fs::set_permissions(bank.folder.path().join("tokens.json"), public).unwrap();
     assert!(named.status().is_err());
 }
+
+#[test]
+fn restores_in_turn_before_a_change_of_roster_shut_no_bank_out() {
+    let stage = |bank: &Bank| Some(bank.client().status().ok()?.handover?.stage);
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("open", CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.file("open", "bolt-fx,1\n")));
+    let new = consortium.successor(consortium.rotated(&[3]));
+    (0..3).for_each(|bank| consortium.approve_at(bank, &new));
+    for bank in &consortium.banks[..3] {
+        eventually("the founding", || stage(bank) == Some(HandoverStage::Proposed));
+    }
+    consortium.banks[0].client().withdraw_roster().unwrap();
+    eventually("the withdrawal", || stage(&consortium.banks[0]).is_none());
+    for bank in &mut consortium.banks[1..3] {
+        bank.stop();
+        fs::remove_dir_all(bank.folder.data_path()).unwrap();
+        bank.start();
+        bank.ready();
+    }
+    consortium.finish("open");
+    (1..4).for_each(|bank| consortium.approve_at(bank, &new));
+    consortium.await_switch(&new);
+    consortium.banks[1].stop();
+    consortium.night(&clearing("next", CATALOGUE), "acme-fx,1\n");
+}

@@ -392,3 +392,26 @@ fn a_roster_that_was_stuck_in_founding_is_freed_and_its_absentee_follows() {
     consortium.banks[0].stop();
     assert_runs_the_next_night(&consortium);
 }
+
+#[test]
+fn no_bank_can_go_back_from_an_upgrade_whose_charter_it_has_signed() {
+    /// The first byte of a founding's messages.
+    const FOUNDING: u8 = 0x41;
+    let mut consortium = unpack("settled");
+    for bank in &mut consortium.banks[..3] {
+        assert!(check_upgrade(&bank.folder).unwrap().needed);
+        // The roster's own log is mute, so the node gets no further than the charter.
+        bank.start_with(Hooks {
+            log_filter: Some(Box::new(|_| {
+                Box::new(|_, sends| sends.into_iter().filter(|(_, it)| it[0] == FOUNDING).collect())
+            })),
+            ..Hooks::default()
+        });
+    }
+    for bank in consortium.running() {
+        eventually("the founding", || {
+            bank.client().status().is_ok_and(|own| own.readiness == Readiness::Joining)
+        });
+        assert!(!check_upgrade(&bank.folder).unwrap().needed);
+    }
+}
