@@ -1,12 +1,12 @@
 //! The coin, and a scheduler that uses it against the commit rule.
 
 use super::cluster::{Cluster, Packet, ms};
-use crate::Config;
 use crate::coin::Coin;
 use crate::rule::REACH;
 use crate::wire::{Body, CoinShare, Message};
+use crate::{Config, Leaders};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_base::{Party, PartySet};
+use tidewater_base::{Digest, Party, PartySet};
 
 fn coins(cluster: &Cluster) -> Vec<Coin> {
     cluster.nodes.iter().map(|node| super::coin(&node.identity)).collect()
@@ -253,4 +253,58 @@ fn a_slot_that_the_scheduler_keeps_open_is_settled_by_the_coin() {
     assert!(cluster.nodes.iter().all(|node| node.app.votes.len() == 4));
     cluster.heal();
     cluster.finish();
+}
+
+/// Keeps one slot open, as above, and then each slot that a hash would elect as the next anchor. No
+/// block is late by more than five rounds. Returns whether the first votes are ordered in 120 rounds.
+fn outlasts_foreseen_anchors(has_coin: bool) -> bool {
+    let name = Digest::default();
+    let mut cluster = Cluster::stopped(4, 1, Config::default());
+    cluster.hashed = (!has_coin).then_some(name);
+    (0..4).for_each(|node| cluster.start_without_wait(node));
+    cluster.settle();
+    let committee = cluster.nodes[0].identity.committee();
+    cluster.scheduler = Box::new(|_, _, _| None);
+    (0..4).for_each(|node| _ = cluster.vote(node, 8));
+    let mut late = Vec::new();
+    for round in 1..=20 * STRIDE {
+        let depth = (round - 1) % STRIDE;
+        let coin_round = round - depth + REACH as u64;
+        let leader = Leaders::Hashed(name).elect(committee, coin_round, [].into_iter()).unwrap();
+        // In the last round that has a say, two parties have seen the leader's block and two have not.
+        let is_hidden = |to| depth < 3 || depth == 3 && to != (leader + 1) % 4;
+        let is_kept = |packet: &Packet| match round {
+            ..STRIDE => kept_back(4, 0, depth, packet.to).contains(packet.from),
+            _ => round > STRIDE && packet.from == leader && is_hidden(packet.to),
+        };
+        let due = if round <= STRIDE { std::mem::take(&mut late) } else { Vec::new() };
+        let waiting = late.into_iter().chain(std::mem::take(&mut cluster.held));
+        let (kept, passed): (Vec<_>, Vec<_>) = waiting.partition(is_kept);
+        cluster.frozen = true;
+        due.into_iter().chain(passed).for_each(|packet| cluster.deliver(packet));
+        cluster.frozen = false;
+        late = kept;
+        (0..4).for_each(|node| cluster.feed(node, None));
+        cluster.run_for(ms(20));
+        if cluster.nodes.iter().any(|node| !node.app.votes.is_empty()) {
+            return true;
+        }
+        assert!((0..4).all(|node| cluster.log(node).status().round == round + 1));
+    }
+    cluster.held.extend(late);
+    cluster.heal();
+    cluster.finish();
+    false
+}
+
+#[test]
+fn a_scheduler_that_guesses_the_anchors_does_not_stop_a_log_with_a_coin() {
+    assert!(outlasts_foreseen_anchors(true));
+}
+
+/// A known issue: a founding has no coin yet, so the network can know its anchors in advance.
+#[test]
+#[should_panic(expected = "the founding is held up")]
+fn no_scheduler_stops_the_log_of_a_founding() {
+    assert!(outlasts_foreseen_anchors(false), "the founding is held up");
 }
