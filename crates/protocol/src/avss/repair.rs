@@ -9,7 +9,7 @@ use crate::{
     ledger::{Env, Lot, LotPhase, LotUse, Session},
 };
 use tidewater_algebra::ring::{self, Extent};
-use tidewater_base::{Committee, Party};
+use tidewater_base::{Committee, Party, PartySet};
 use tidewater_sharing::reduction::Dealt;
 
 /// What each dealer deals, so that any quorum of them gives a mask for each of these entries.
@@ -33,6 +33,20 @@ impl Session {
     /// The repair lots. Their owners close them, so a liar's may stay for good.
     pub fn repair_lots(&self) -> impl Iterator<Item = &Lot> {
         self.avss.repairs.lots.values().filter_map(|lot| self.preprocessing.lots.get(lot))
+    }
+
+    /// The repairs that are asked for or under way: each party, with the inputs that it says it lacks.
+    pub(crate) fn wanted_repairs(&self) -> impl Iterator<Item = (Party, &[DealingId])> {
+        let asked = self.avss.repairs.asked.iter().map(|(party, inputs)| (*party, &inputs[..]));
+        asked.chain(self.repair_lots().filter_map(|lot| match &lot.usage {
+            LotUse::Repair(party, inputs) => Some((*party, &inputs[..])),
+            _ => None,
+        }))
+    }
+
+    /// The parties of those repairs.
+    pub(crate) fn awaiting_repair(&self) -> PartySet {
+        self.wanted_repairs().map(|(party, _)| party).collect()
     }
 
     /// Whether a party has any of its ration left for repairs of this bank's input.

@@ -84,6 +84,15 @@ impl Outlook<'_> {
         self.or_no_quorum(self.while_open(session, phase, moved), moved)
     }
 
+    /// Whether more than t members are down or have lost shares of books, and those that are left and
+    /// answer are too few for a repair.
+    fn lacks_holders(&self, session: &Session) -> bool {
+        let (needy, t) = (session.awaiting_repair(), self.committee.t());
+        !needy.is_empty()
+            && (needy | self.unreachable).len() > t
+            && (self.committee.all() - needy - self.silent).len() <= 2 * t
+    }
+
     fn while_open(&self, session: &Session, phase: Phase, moved: Duration) -> Option<Holdup> {
         let committee = self.committee;
         let ledger = self.ledger;
@@ -99,6 +108,14 @@ impl Outlook<'_> {
                 "this node has no disk for its books beside those of other sessions",
                 PartySet::default(),
             ),
+            Phase::Open if self.lacks_holders(session) => {
+                let lost = Vec::from_iter(session.wanted_repairs().flat_map(|(_, inputs)| inputs));
+                let inputs = session.accepted().filter(|input| lost.contains(&&input.id));
+                (
+                    "too few members still hold shares of some books, whose banks must submit them again",
+                    inputs.map(|input| input.dealer).collect(),
+                )
+            }
             Phase::Open if cutoff.is_some() && filed.len() < committee.quorum() => {
                 ("fewer than a quorum of banks have filed", committee.all() - filed)
             }
@@ -128,6 +145,10 @@ impl Outlook<'_> {
             Phase::Certifying => {
                 ("fewer than a quorum of members have signed the result", self.silent)
             }
+            Phase::Evaluating if self.lacks_holders(session) => (
+                "too few members still hold shares of some books; unless others that do come back, only `abandon` ends it",
+                session.awaiting_repair() | self.silent,
+            ),
             Phase::Evaluating if session.preprocessing.is_queued => {
                 ("it has no stock yet, as earlier sessions go first", PartySet::default())
             }
