@@ -95,16 +95,30 @@ fn a_vote_to_cancel_crosses_a_change_that_its_bank_missed_although_the_backup_la
 
 #[test]
 fn votes_to_extend_to_cut_off_and_to_cancel_cross_a_change() {
+    votes_cross_a_change(false);
+}
+
+#[test]
+fn votes_that_a_restored_node_has_learnt_from_the_log_cross_a_change() {
+    votes_cross_a_change(true);
+}
+
+fn votes_cross_a_change(is_restored: bool) {
     let mut consortium = Consortium::found(4);
     let late = timed("extended", 3600);
     let until = late.cutoff_unix_s.unwrap() + 60;
     for request in [late, clearing("cut", CATALOGUE), clearing("doubted", CATALOGUE)] {
         open(&consortium, &request);
     }
+    let backup = is_restored.then(|| consortium.banks[0].back_up());
     for client in consortium.running().take(2).map(Bank::client) {
         client.extend("extended", until).unwrap();
         client.cut_off("cut").unwrap();
         client.cancel("doubted").unwrap();
+    }
+    if let Some(backup) = backup {
+        flush(&consortium, "before");
+        consortium.banks[0].restore(&backup);
     }
     consortium.rotate(3);
     let third = &consortium.banks[2];

@@ -11,6 +11,7 @@ use crate::{
     session::{Motion, carried::Timing},
 };
 use std::{collections::BTreeMap, time::Duration};
+use tidewater_base::Party;
 
 /// The longest that a party waits before it reads the wall clock again for a cut-off.
 const CLOCK_POLL: Duration = Duration::from_secs(10);
@@ -33,6 +34,22 @@ impl Desk {
             extension: None,
             held_since: None,
         })
+    }
+
+    /// Takes up the bank's words on a cut-off that the log has and this disk has lost, since a change
+    /// of roster carries only those on the disk. Says whether there were any.
+    pub(super) fn heed_timing(&mut self, session: &Session, me: Party) -> bool {
+        let (own, closing) = (self.timing(&session.terms), &session.closing);
+        let told = if closing.cutoff == Cutoff::Manual { closing.seals } else { closing.closes };
+        let timing = Timing {
+            cutoff: told.contains(me).then_some(closing.cutoff).or(own.cutoff),
+            extension: own.extension.max(closing.extensions.get(&me).copied()),
+            ..own
+        };
+        if timing != own {
+            self.orders.timings.insert(session.terms.name.clone(), timing);
+        }
+        timing != own
     }
 
     /// The cut-off in force of a session that is open, or that the bank has approved, with its words so far.
@@ -103,9 +120,7 @@ impl Desk {
         }
 
         let has_voted = closing.seals.contains(cx.me);
-        let has_come = self.has_come(cx, &session.terms, closing.cutoff);
-        // A disk may have lost the bank's word, which stands all the same.
-        let is_due = has_come || (has_voted && closing.cutoff == Cutoff::Manual);
+        let is_due = self.has_come(cx, &session.terms, closing.cutoff);
         let mut times = self.times(name).next(cx.now(), is_due);
         times.awaits_filers = !has_voted && self.owes_filers_time(cx, session, &mut times);
         match (is_due, has_voted) {

@@ -59,6 +59,7 @@ impl Desk {
                 self.orders.cancels.insert(name.clone(), logged);
                 has_changed = true;
             }
+            has_changed |= self.heed_timing(session, me);
         }
         if has_changed {
             ORDERS.put(disk, &(), &self.orders);
