@@ -294,6 +294,29 @@ fn a_bank_that_leaves_still_reads_the_night_that_the_change_waited_for() {
     }
 }
 
+fn has_bytes(path: &std::path::Path, bytes: &[u8]) -> bool {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().any(|entry| has_bytes(&entry.path(), bytes)),
+        Err(_) => fs::read(path).is_ok_and(|all| all.windows(bytes.len()).any(|it| it == bytes)),
+    }
+}
+
+#[test]
+fn a_bank_that_leaves_erases_its_book_of_a_night_that_never_ran() {
+    let mut consortium = Consortium::found(5);
+    let client = consortium.banks[4].client();
+    client.approve(&clearing("next", CATALOGUE)).unwrap();
+    client.submit_csv("next", &book("acme-fx,987654321.23\n"), None).unwrap();
+    let data = consortium.banks[4].folder.data_path();
+    let has_book = || has_bytes(&data, &tidewater_base::codec::encode(&98_765_432_123_i128));
+    assert!(has_book());
+    let new = consortium.successor(consortium.roster.cards()[..4].to_vec());
+    (0..5).for_each(|bank| consortium.approve_at(bank, &new));
+    let leaver = consortium.banks.remove(4);
+    eventually("it has left", || stage(&leaver) == Some(HandoverStage::Left));
+    eventually("the book is erased", || !has_book());
+}
+
 #[test]
 fn a_newcomer_that_had_started_under_a_dropped_roster_serves_the_one_that_it_joins() {
     let mut consortium = Consortium::found(4);
