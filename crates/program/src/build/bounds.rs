@@ -11,11 +11,17 @@ use crate::Error;
 use crate::circuit::{NodeId, Op};
 use crate::hint::{COMBINATIONS, Hint, MAX_ROOT_BITS, weights};
 use crate::precision::digits_for;
+use std::num::NonZeroUsize;
 use tidewater_algebra::ring::Modulus;
 
 /// By Hoeffding's inequality, all the combinations with random signs stay within this many times a
 /// vector's Euclidean length, but for a chance of 2·104·exp(−13² / 2), which is below 2^-114.
 const DEVIATIONS: i128 = 13;
+
+/// The longest input whose gross is proven, and not only its entries and their sums. That deals six
+/// times as much, so beyond this the largest nights would not fit the members' memory. See
+/// `journal/bugs/open-gross-of-a-long-input.md`.
+const MAX_WHOLLY_PROVEN: usize = 1 << 14;
 
 /// Why a claim, which holds modulo a power of the prime, says something of an integer.
 #[derive(Clone)]
@@ -74,7 +80,36 @@ impl Builder {
             let most = gross.unwrap_or(i128::MAX);
             self.prove_each(node, low.max(-most), high.min(most))?;
         }
-        gross.map_or(Ok(()), |gross| self.prove_gross(node, gross))
+        let Some(gross) = gross else { return Ok(()) };
+        self.prove_gross(node, gross)?;
+        self.prove_total(node, gross)
+    }
+
+    /// Proves that the sizes of entries which are each within the gross add up to no more.
+    fn prove_total(&mut self, node: NodeId, gross: i128) -> Result<(), Error> {
+        let largest = self.range(node)?.magnitude();
+        let len = self.len(node);
+        if len > MAX_WHOLLY_PROVEN || largest.saturating_mul(len as i128) <= gross {
+            return Ok(());
+        }
+        // No sum may wrap round, so one that could is taken in stages.
+        let room: i128 = if self.has_digits() { 1 << 125 } else { 1 << 60 };
+        let most_terms = usize::try_from(room / gross).unwrap_or(usize::MAX).max(2);
+        let mut source = self.abs(node)?;
+        while self.len(source) > 1 {
+            let from = self.len(source);
+            let to = NonZeroUsize::new(from.div_ceil(most_terms)).expect("no array is empty");
+            let range = self.summed(source, from.div_ceil(to.get()))?;
+            let sums = Op::Scatter { source, map: None, from, to, inner: 1 };
+            source = self.node(sums, to.get(), range)?;
+            let known = Known::within(digits_for(self.base, self.range(source)?.size()));
+            let within = Interval { low: 0, high: gross };
+            self.prove_within(node, source, within, known)?;
+            if to.get() > 1 {
+                self.narrow(source, within);
+            }
+        }
+        Ok(())
     }
 
     /// Proves an exact bound on each entry. An absent bank's zeros widen the range all the same.
@@ -113,7 +148,7 @@ impl Builder {
         Ok(())
     }
 
-    /// Sums of entries that have a gross bound. A proof of the gross bounds only the entries, so
+    /// Sums of entries that have a gross bound. The proof of a long input bounds only its entries, so
     /// their sums need one of their own. The bank may deal them again, with more digits.
     pub(super) fn gross_sums(&mut self, sums: NodeId, gross: i128) -> Built {
         self.note_gross(sums, gross);

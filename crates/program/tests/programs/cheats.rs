@@ -54,17 +54,45 @@ fn entries_within_the_bound_cannot_add_up_past_it() {
     night.assert_exact(Disclosure::Cells, &outcome);
 }
 
-/// A known issue: the proof bounds each entry and each sum, but not the sum of the absolute values.
 #[test]
-#[should_panic(expected = "a gross of twice the bound counts")]
 fn entries_that_cancel_cannot_pass_the_gross_bound_together() {
-    let plan =
-        plan(job("axis k = 2  input x[k]: integer gross 1000  output total: integer = sum(x)"), 2);
-    let books: Books = vec![Some(vec![1, 2]), Some(vec![1000, -1000])];
-    let outcome = run(&plan, &books, &Setup::default()).outcome;
+    // The last two are summed in stages, as a sum of all their entries could wrap round.
+    for (len, gross, other) in [
+        (2, 1000, ""),
+        (16_384, 9_000_000_000_000_000, ""),
+        (150, 1i128 << 120, ""),
+        (150, 1 << 56, "input f: field"),
+    ] {
+        let source = format!(
+            "axis k = {len}  input x[k]: integer gross {gross}  {other}
+             output total[k]: integer = sum(x, bank)"
+        );
+        let plan = plan(job(&source), 3);
+        let book = |excess: i128| {
+            let mut figures = vec![0; plan.input_len()];
+            let each = gross / len as i128;
+            figures[..len].fill(each);
+            figures[0] = -each;
+            figures[1] += gross % len as i128 + excess;
+            Some(figures)
+        };
+        let books: Books = vec![book(0), book(1), book(gross / 8)];
+        let statuses = run(&plan, &books, &Setup::default()).outcome.statuses;
+        assert_eq!(statuses, [Status::Counted, Status::OutOfRange, Status::OutOfRange], "{source}");
+    }
+}
+
+/// A known issue: the proof of a longer input bounds only each entry and each sum.
+#[test]
+#[should_panic(expected = "a gross above the bound counts")]
+fn nor_can_those_of_a_long_input() {
+    let source =
+        "axis k = 16385  input x[k]: integer gross 1000  output total[k]: integer = sum(x, bank)";
+    let book = [vec![1; 1500], vec![0; 16385 - 1500]].concat();
+    let books: Books = vec![Some(vec![0; 16385]), Some(book)];
+    let outcome = run(&plan(job(source), 2), &books, &Setup::default()).outcome;
     assert_eq!(outcome.statuses[0], Status::Counted);
-    let is_caught = outcome.statuses[1] == Status::OutOfRange;
-    assert!(is_caught, "a gross of twice the bound counts");
+    assert!(outcome.statuses[1] == Status::OutOfRange, "a gross above the bound counts");
 }
 
 #[test]
@@ -104,9 +132,12 @@ fn a_proof_of_all_zeros_opens_only_uniform_values() {
 }
 
 #[test]
-fn a_book_deals_its_cells_at_four_digits_unless_a_group_is_too_large_for_those() {
+fn a_long_book_deals_its_cells_at_four_digits_unless_a_group_is_too_large_for_those() {
     for (cells, digits) in [(2046, 4), (2047, 5)] {
-        let sections = Night::random(100, cells, 1, 1).plan(Disclosure::Groups).sections();
+        let group_of = (0..10 * cells).map(|cell| cell / cells).collect();
+        let limits = vec![0; 10 * cells as usize];
+        let night = Night { group_of, limits, books: vec![None; 100] };
+        let sections = night.plan(Disclosure::Groups).sections();
         let widest = sections[0].iter().max_by_key(|extent| extent.len).unwrap();
         assert_eq!(widest.modulus.digits(), digits);
     }

@@ -8,8 +8,8 @@ use tidewater_program::library::{Disclosure, GROSS_BOUND, clearing};
 use tidewater_program::{Outcome, Plan, Status};
 
 pub struct Night {
-    group_of: Vec<u32>,
-    limits: Vec<i128>,
+    pub group_of: Vec<u32>,
+    pub limits: Vec<i128>,
     pub books: Books,
 }
 
