@@ -20,10 +20,7 @@ pub enum Error {
     #[error("the disk failed, and nothing unsaved was sent: {0}")]
     Disk(tidewater_base::DiskError),
     /// The engine found its own work to be wrong.
-    #[error(
-        "{0}. The node stopped so as to give no figures away; test this machine's memory and \
-         processor, check that it runs its peers' release, then restart"
-    )]
+    #[error("{0}. {advice}", advice = .0.advice())]
     Halted(#[from] tidewater_protocol::Halt),
     /// The machine computes wrongly. The node has touched nothing.
     #[error(transparent)]

@@ -154,6 +154,24 @@ pub enum Halt {
     /// Shares that it has saved are missing or of the wrong length.
     #[error("shares that this node has saved cannot be read")]
     MissingShares,
+    /// A quorum has certified a result, at this place, that follows another than this party's last.
+    #[error(
+        "a quorum has certified result {0} after another result than the one that this node has"
+    )]
+    Contradicted(u64),
+}
+
+impl Halt {
+    /// What the operator should do.
+    pub fn advice(self) -> &'static str {
+        if let Self::Contradicted(_) = self {
+            "More members have lied than the consortium can bear, so the node stopped; keep its \
+             folder as evidence, and compare the members' certificates"
+        } else {
+            "The node stopped so as to give no figures away; test this machine's memory and \
+             processor, check that it runs its peers' release, then restart"
+        }
+    }
 }
 
 /// A request from the bank's own client. Each is safe to repeat.

@@ -36,8 +36,10 @@ impl Results {
         }
         if self.chain.next.is_none() && !session.done.is_empty() {
             let offers = cx.gather(Request::Certificate(sequence), cx.others(), CERTIFICATE_BYTES);
-            let mut offers = offers.iter().filter_map(|(_, bytes)| codec::decode(bytes));
-            self.chain.next = offers.find(|offer| self.chain.is_next(&self.term, offer));
+            let offers = Vec::from_iter(offers.iter().filter_map(|(_, it)| codec::decode(it)));
+            offers.iter().for_each(|offer| self.chain.halt_if_forked(cx, offer));
+            self.chain.next =
+                offers.into_iter().find(|offer| self.chain.is_next(&self.term, offer));
         }
         let signers =
             |next: &Certificate| next.signatures.iter().map(|(party, _)| *party).collect();

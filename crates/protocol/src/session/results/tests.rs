@@ -82,3 +82,39 @@ fn private_outputs_have_other_pads_for_each_bank_roster_and_proposal() {
     };
     assert!(![seed(1, 0, 0), seed(0, 1, 0), seed(0, 0, 1)].contains(&seed(0, 0, 0)));
 }
+
+/// What a party that lacks the first result does when its peers offer one that follows `previous`.
+fn halt_on_offer(previous: Option<Digest>, signers: Range<Party>) -> Option<crate::Halt> {
+    use crate::{Attested, Statement, Verdict};
+    let mut bench = Bench::open(0);
+    bench.ledger.record.sealed = 1;
+    let roster = &bench.members[0].roster;
+    let verdict = Verdict {
+        session: "gone".into(),
+        proposal: Digest::default(),
+        sequence: 0,
+        previous: previous.unwrap_or(roster.id()),
+        inputs: vec![None; 7],
+        outcome: Digest::default(),
+    };
+    let signed = signers.map(|party| (party, bench.members[party].secrets.sign(verdict.digest())));
+    let certificate = Attested::new(roster, verdict.clone(), signed.collect());
+    let batch = codec::encode(&vec![(certificate, None::<(Vec<u8>, Vec<u8>)>)]);
+    let request = Request::Results(Place { roster: roster.id(), sequence: 0 });
+
+    let mut station = Station::new(&bench, 0);
+    let mut results = Results::load(&mut station.disk, &bench.members[0]);
+    let mut proposals = Proposals::open(&mut station.disk);
+    station.turn(&bench, |cx, _| results.advance(cx, &mut proposals));
+    station.hear_on(1, request, batch);
+    station.turn(&bench, |cx, _| results.advance(cx, &mut proposals));
+    station.io.halt
+}
+
+#[test]
+fn a_party_halts_on_a_quorums_certificate_that_follows_another_result() {
+    let other = Some(Digest([9; 32]));
+    assert_eq!(halt_on_offer(other, 1..6), Some(crate::Halt::Contradicted(0)));
+    assert_eq!(halt_on_offer(other, 1..5), None, "too few signed it");
+    assert_eq!(halt_on_offer(None, 1..6), None, "it is the next");
+}
