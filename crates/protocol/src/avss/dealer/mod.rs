@@ -60,6 +60,9 @@ pub(crate) struct Dealer {
     pacing: Pacing,
     /// Whether it deals no stock, for want of [room](crate::session::room).
     pub lacks_room: bool,
+    /// What a faulty processor does to each dealing for a lot.
+    #[cfg(test)]
+    pub fault: Option<fn(&mut dealing::Dealing)>,
 }
 
 impl Dealer {
@@ -189,8 +192,17 @@ impl Dealer {
             posted.map_or_else(|| seeding::choose(cx, &shape, holdouts), |posted| posted.seeded);
         let seed = lot_seed(cx.identity, &shape);
         let dealt = dealing::deal(&cx.identity.roster, &shape, seeded, seed, None);
+        #[cfg(test)]
+        let dealt = self.fault.iter().fold(dealt, |mut dealt, fault| {
+            fault(&mut dealt);
+            dealt
+        });
         if posted.is_some_and(|posted| posted.header != dealt.header.digest()) {
             self.disowned.insert(lot);
+        } else if !dealing::is_sound(&cx.identity.roster, &shape, seed, &dealt) {
+            // Bad shares would convict this bank until the next roster.
+            cx.halt(Halt::UnsoundDealing);
+            return None;
         } else {
             let sent = dealt.deltas.iter().filter(|(party, _)| **party != cx.me);
             self.pacing.note(cx, sent.map(|(_, delta)| delta.len()).sum());
