@@ -59,7 +59,7 @@ impl Session {
             setbacks.burnt_at = next_round;
             record.spoilage.failed = PartySet::default();
             let dealers = self.preprocessing.lots[&id].dealings.keys();
-            dealers.for_each(|dealer| record.spoilage.charge(*dealer));
+            dealers.for_each(|dealer| record.spoilage.charge(*dealer, record.sealed));
             self.burn(id);
             self.online.attempt.moved();
         } else {
@@ -109,7 +109,7 @@ impl Session {
         Rejected::Repeated.unless(is_new)?;
         // The (t+1)th refuter makes sure of an honest one, so the confession no longer pays the debt.
         if refuters.len() == env.committee.t() + 1 && matches!(lot.usage, LotUse::Stock(_)) {
-            env.record.spoilage.charge(dealer);
+            env.record.spoilage.charge(dealer, env.record.sealed);
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! What the ledger remembers of spoilt lots across sessions.
 
+use crate::MAX_SESSIONS;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_base::{Party, PartySet};
@@ -8,8 +9,10 @@ use tidewater_base::{Party, PartySet};
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Spoilage {
     /// For each dealer, the burnt lots for which it owes a true seed. Once such a lot is gone, its
-    /// debt stays.
+    /// debt stays for a while.
     pub debts: BTreeMap<Party, u32>,
+    /// For each of those dealers, how many sessions were sealed when it came to owe its oldest.
+    charged_at: BTreeMap<Party, u64>,
     /// The kings whose slices have failed since the last lot was burnt.
     pub(super) failed: PartySet,
     /// The rounds of thin lots since an audit last had a party blamed.
@@ -33,13 +36,22 @@ impl Spoilage {
         self.thin_rounds.is_power_of_two() || self.thin_rounds.is_multiple_of(max_gap)
     }
 
-    pub(super) fn charge(&mut self, dealer: Party) {
+    pub(super) fn charge(&mut self, dealer: Party, sealed: u64) {
         *self.debts.entry(dealer).or_default() += 1;
+        self.charged_at.entry(dealer).or_insert(sealed);
     }
 
+    /// A debt may have lapsed while its lot stayed.
     pub(super) fn credit(&mut self, dealer: Party) {
-        let debt = self.debts.get_mut(&dealer).expect("it was charged when the lot was burnt");
-        *debt -= 1;
+        self.debts.entry(dealer).and_modify(|debt| *debt -= 1);
         self.debts.retain(|_, debt| *debt > 0);
+        self.charged_at.retain(|dealer, _| self.debts.contains_key(dealer));
+    }
+
+    /// Drops the debts of those that have owed for many sessions. A dealer that was
+    /// down until its lot had gone has no way to pay.
+    pub(crate) fn forgive(&mut self, sealed: u64) {
+        self.charged_at.retain(|_, charged| sealed - *charged < MAX_SESSIONS as u64);
+        self.debts.retain(|dealer, _| self.charged_at.contains_key(dealer));
     }
 }

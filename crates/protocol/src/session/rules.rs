@@ -121,6 +121,7 @@ impl Session {
         }
         self.enter_phase(SessionPhase::Sealed(env.record.sealed));
         env.record.sealed += 1;
+        env.record.spoilage.forgive(env.record.sealed);
         env.record.closed_to_filers.note(&self.terms);
         let late: Vec<_> = self.filings.values().filter_map(|filing| filing.pending).collect();
         late.into_iter().for_each(|id| self.remove_dealing(id));
