@@ -316,3 +316,23 @@ fn errors_in_two_precisions_do_not_cancel(modulus: Modulus) {
         assert_eq!(setting.check(&dealing, &setting.key(&dealing.header, victim), victim), None);
     }
 }
+
+/// A known issue: a cheat's victim needs t+1 holders whose shares it can check against the header.
+#[test]
+#[should_panic(expected = "a repaired holder cannot expose its shares")]
+fn repaired_shares_can_be_shown_to_a_cheats_victim() {
+    let committee = Committee { n: 7 };
+    let setting = Setting::new(Modulus::ring(3), committee, &[33], false);
+    let dealing = setting.deal();
+    let (shape, header) = (&setting.shape, &dealing.header);
+    let holder = *dealing.deltas.keys().next().unwrap();
+    let key = setting.key(header, holder);
+    let shows = |delta: &[u8]| {
+        header.matches(shape, committee, holder, delta)
+            && key.check(committee, shape, header, delta).is_some()
+    };
+    assert!(shows(&delta(&dealing, holder)));
+    let shares = key.shares(committee, shape, &delta(&dealing, holder));
+    let repaired = key.delta_for(committee, shape, &views(&shares));
+    assert!(shows(&repaired), "a repaired holder cannot expose its shares");
+}

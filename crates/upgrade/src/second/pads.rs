@@ -67,4 +67,28 @@ mod tests {
         let outcome = Outcome { statuses: vec![Status::Counted; 4], outputs: vec![output] };
         assert_eq!(unpad(&job, &outcome, 3, [3; 32]), Some(vec![vec![Some(153)]]));
     }
+
+    /// A known issue: the result does not say which power of the prime its pads have.
+    #[test]
+    #[should_panic(expected = "it is read modulo a lower power")]
+    fn an_output_is_read_rightly_although_every_padded_value_is_small() {
+        let source = "input x: integer in 0 .. 1_000_000\n\
+                      private output rest[bank]: integer = sum(x, bank) - x";
+        let job = Job { source: source.into(), ..Job::default() };
+        let modulus = Modulus::ring(2);
+        let small = (0..u32::MAX).filter_map(|nth| {
+            let seed = Digest::of("test seed", &nth).0;
+            let key = Digest::of("tidewater 2 output pad", &(seed, 0usize));
+            let mut value = Column::from_i128s(modulus, &[900_000]);
+            value.add(&Stream::new(key.0).column(modulus, 1));
+            let padded = value.to_i128s()?[0];
+            (padded.abs() < 32_000).then_some((seed, Some(padded)))
+        });
+        let (seeds, values): (Vec<_>, Vec<_>) = small.take(2).unzip();
+        let axes = vec!["bank".into()];
+        let output = Output { name: "rest".into(), axes, scale: 0, private: true, values };
+        let outcome = Outcome { statuses: vec![Status::Counted; 2], outputs: vec![output] };
+        let read = unpad(&job, &outcome, 0, seeds[0]).unwrap();
+        assert!(read == [[Some(900_000)]], "it is read modulo a lower power");
+    }
 }
