@@ -79,3 +79,14 @@ fn lots_that_nobody_can_replay_leave_the_ledger_and_the_disk() -> Outcome {
     assert!((4..=4 * (most_lots + 4)).contains(&most_headers), "{most_headers} headers");
     world.finish().map(drop)
 }
+
+/// A known issue: each window costs six trips through the log, and here a trip takes 10 s.
+#[test]
+#[should_panic(expected = "the run is too slow")]
+fn a_long_cold_night_on_slow_links_settles_in_time() {
+    for dice in [300_549, 2, 3, 1, 4, 5, 6, 7] {
+        let mut scenario = Scenario::draw(300_549, tidewater_sim::Mix::Crashes, 4..=13);
+        scenario.seed = dice;
+        World::new(scenario).finish().unwrap_or_else(|breach| panic!("{breach}"));
+    }
+}

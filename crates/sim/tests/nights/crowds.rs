@@ -63,11 +63,11 @@ fn a_backlog_of_nights_makes_stock_for_only_so_many_at_once() -> Outcome {
 #[test]
 fn small_disks_hold_only_the_stock_that_fits_and_every_night_runs() -> Outcome {
     for small in [set([0]), everyone(4)] {
-        // The three shares that a party saves of each of four waiting nights take disk too.
-        let plan = Limits::tiny().compile(&crowd(6).proposal(0), 4).unwrap();
-        let books = 4 * 3 * tidewater_algebra::ring::bytes(&plan.sections().concat()) as u64;
-        let disk = disk_for(&crowd(6), 5).disk.map(|disk| disk + books);
-        let mut world = world_with(crowd(6), small, &Means { disk, ..Means::default() });
+        // With alerts, the stock dwarfs the books of the nights that wait.
+        let mut scenario = crowd(6);
+        scenario.nights.iter_mut().for_each(|night| night.program.alerts = true);
+        let means = disk_for(&scenario, 5);
+        let mut world = world_with(scenario, small, &means);
         assert_eq!(most_at_once(&mut world, 6, |session| has_stock_at(0, session))?, 2);
     }
     Ok(())

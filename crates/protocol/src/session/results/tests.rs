@@ -97,7 +97,7 @@ fn halt_on_offer(previous: Option<Digest>, signers: Range<Party>) -> Option<crat
         inputs: vec![None; 7],
         outcome: Digest::default(),
     };
-    let signed = signers.map(|party| (party, bench.members[party].secrets.sign(verdict.digest())));
+    let signed = signers.map(|party| (party, bench.members[party].sign(verdict.digest())));
     let certificate = Attested::new(roster, verdict.clone(), signed.collect());
     let batch = codec::encode(&vec![(certificate, None::<(Vec<u8>, Vec<u8>)>)]);
     let request = Request::Results(Place { roster: roster.id(), sequence: 0 });
