@@ -294,16 +294,20 @@ fn last_nights_catalogue_outlasts_its_result_and_a_restart() {
 #[test]
 fn each_prefix_has_its_own_order_and_an_order_may_have_several_cut_offs() {
     let mut consortium = Consortium::found(4);
+    consortium.running().for_each(|bank| drop(set(bank, now() + 7200, CATALOGUE, None)));
     let first = now() + 6;
     let mut twice = order(first, CATALOGUE, None);
     twice.timetable.prefix = "intraday".into();
     twice.timetable.cutoff =
         Some(format!("{},{} UTC", time_of_day(first), time_of_day(first + 200)));
-    for bank in &consortium.banks {
-        bank.client().set_schedule(&twice).unwrap();
-        bank.client().set_schedule(&order(now() + 7200, CATALOGUE, None)).unwrap();
-    }
-    let name = scheduled(&consortium.banks[0]).name;
+    // Each waits for the log, and all must be set before the first cut-off.
+    let name = std::thread::scope(|scope| {
+        let start = |bank: &Bank| {
+            let (client, twice) = (bank.client(), &twice);
+            scope.spawn(move || client.set_schedule(twice).unwrap().next.name)
+        };
+        Vec::from_iter(consortium.running().map(start)).remove(0).join().unwrap()
+    });
     assert!(name.contains(&time_of_day(first).replace(':', "")[..4]), "{name}");
     consortium.banks[3].stop();
     consortium.banks[3].start();
