@@ -126,6 +126,8 @@ pub struct SessionStatus {
     pub phase: Phase,
     /// Whether this bank approved it.
     pub approved: bool,
+    /// Whether that is the bank's last word on it in the log, which a restored disk may lack.
+    pub logged: bool,
     /// The banks with an accepted input.
     pub filed: Vec<Party>,
     /// Checked triples, squares, bits and bundles made so far for this attempt.

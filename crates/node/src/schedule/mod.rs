@@ -20,7 +20,7 @@ use crate::{
     api::{Problem, Scheduled},
     hub::{Hub, View, blocking, unix_ms},
     proposals,
-    standing::{Remark, Standing, store},
+    standing::{Remark, Standing},
     terms,
 };
 use night::DueSession;
@@ -35,31 +35,6 @@ pub(crate) const OUTDATED: &str = "the bank has replaced or cleared this order, 
     have brought back; set it again. Until then it only joins others, and falls back on last \
     night's tables";
 
-/// Durably replaces or ends the order of a prefix, as `change` says. It sees all the present orders.
-async fn change(
-    hub: &Arc<Hub>,
-    prefix: String,
-    change: impl FnOnce(&View) -> Result<Option<Arc<Standing>>, Problem> + Send + 'static,
-) -> Result<(), Problem> {
-    crate::mandate::exercise().await?;
-    let hub = hub.clone();
-    blocking(move || {
-        let _writing = hub.writing();
-        let new = change(&hub.view())?;
-        hub.transact(|disk| match &new {
-            Some(order) => store::put(disk, order),
-            None => store::remove(disk, &prefix),
-        })?;
-        hub.update(|view| {
-            let all = Arc::make_mut(&mut view.orders.all);
-            all.remove(&prefix);
-            all.extend(new.map(|order| (prefix, order)));
-        });
-        Ok(())
-    })
-    .await
-}
-
 /// Makes the order that stands for the session of this name pass over it.
 pub(crate) async fn skip(hub: &Arc<Hub>, name: String) -> Result<(), Problem> {
     let orders = hub.view().orders.all;
@@ -67,7 +42,7 @@ pub(crate) async fn skip(hub: &Arc<Hub>, name: String) -> Result<(), Problem> {
         return Ok(());
     };
     let prefix = order.timetable.prefix.clone();
-    change(hub, prefix.clone(), move |view| {
+    record::change(hub, prefix.clone(), move |view| {
         let order = view.orders.all.get(&prefix);
         Ok(order.map(|order| Arc::new(Standing::clone(order).skipping(Some(name)))))
     })

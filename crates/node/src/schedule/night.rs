@@ -154,7 +154,8 @@ impl DueSession {
         }
     }
 
-    /// Approves the terms that a quorum has opened the session on, if the order allows them.
+    /// Approves the terms that a quorum has opened the session on, if the order allows them or the bank
+    /// had approved them before a restore.
     async fn join(
         &mut self,
         hub: &Arc<Hub>,
@@ -163,7 +164,8 @@ impl DueSession {
     ) -> Result<Remark, Problem> {
         self.read(hub, scales, digest).await?;
         let terms = self.known(scales, digest).expect("they have just been read");
-        if terms.kind.is_taken_if_backed(self.followed().is_some()) {
+        let is_own = hub.view().session(&self.night.name).is_some_and(|session| session.logged);
+        if is_own || terms.kind.is_taken_if_backed(self.followed().is_some()) {
             self.approve(hub, terms, false).await?;
             return Ok(Remark::default());
         }

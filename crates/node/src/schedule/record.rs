@@ -4,12 +4,11 @@
 //! it says so. So an order goes on the disk only once the log lists it, and acts by itself only for as
 //! long as the log does.
 
-use super::change;
 use crate::{
     api::{Code, Problem},
-    hub::{Hub, View, unix_ms},
+    hub::{Hub, View, blocking, unix_ms},
     mandate,
-    standing::Standing,
+    standing::{Standing, store},
 };
 use std::{
     sync::Arc,
@@ -115,4 +114,29 @@ pub(crate) async fn clear(hub: &Arc<Hub>, order: &Standing) -> Result<(), Proble
     change(hub, order.timetable.prefix.clone(), |_| Ok(None)).await?;
     hub.view_when(PATIENCE / 4, |view| view.is_outdated(order)).await;
     Ok(())
+}
+
+/// Durably replaces or ends the order of a prefix, as `change` says. It sees all the present orders.
+pub(super) async fn change(
+    hub: &Arc<Hub>,
+    prefix: String,
+    change: impl FnOnce(&View) -> Result<Option<Arc<Standing>>, Problem> + Send + 'static,
+) -> Result<(), Problem> {
+    mandate::exercise().await?;
+    let hub = hub.clone();
+    blocking(move || {
+        let _writing = hub.writing();
+        let new = change(&hub.view())?;
+        hub.transact(|disk| match &new {
+            Some(order) => store::put(disk, order),
+            None => store::remove(disk, &prefix),
+        })?;
+        hub.update(|view| {
+            let all = Arc::make_mut(&mut view.orders.all);
+            all.remove(&prefix);
+            all.extend(new.map(|order| (prefix, order)));
+        });
+        Ok(())
+    })
+    .await
 }

@@ -315,3 +315,19 @@ fn a_follower_gives_back_the_terms_that_only_a_lost_disk_had_approved() {
     eventually("the order acts", || approved(bank).is_some());
     assert_eq!(approved(bank), Some(limit(100)));
 }
+
+#[test]
+fn an_order_joins_a_night_that_has_opened_on_terms_that_its_bank_approved_before_a_restore() {
+    let mut consortium = Consortium::found(4);
+    let cutoff = now() + 590;
+    let bank = &mut consortium.banks[0];
+    let name = bank.client().set_schedule(&order(cutoff, &limit(1000), None)).unwrap().next.name;
+    let backup = bank.back_up();
+    let by_hand = SessionRequest { cutoff_unix_s: Some(cutoff), ..clearing(&name, &limit(100)) };
+    // The night cannot open without this bank's word.
+    consortium.running().take(3).for_each(|bank| drop(bank.client().approve(&by_hand).unwrap()));
+    let bank = &mut consortium.banks[0];
+    bank.reach(&name, Milestone::Open);
+    bank.restore(&backup);
+    eventually("it joins", || approved(bank) == Some(limit(100)));
+}

@@ -96,6 +96,8 @@ impl Engine {
             late: false,
             phase: Phase::Approving,
             approved: self.tasks.desk.approves(terms),
+            logged: (self.ledger().word_of(self.shared.identity.me, &terms.name))
+                .is_some_and(|word| word.proposal == Some(terms.proposal)),
             filed: Vec::new(),
             stock: Default::default(),
             demand: terms.demand.clone(),
