@@ -1,7 +1,7 @@
 """Running a night again that the upgrade from version 0.2.0 interrupted."""
 
 import pytest
-from consortium import Consortium, Node, start
+from consortium import Consortium, Node, soon, start
 from expected import expect, known_issue
 
 pytestmark = pytest.mark.usefixtures("old_release")
@@ -43,10 +43,33 @@ def test_a_restored_node_files_no_saved_figures_over_a_later_book(consortium: Co
     consortium.file("again", [alder], consortium.book("222.00"))
     alder.lose_disk()
     start([alder])
-    rerun("again", [alder])
+    assert "its book anew" in alder.answer("approve", "again", "--from", "night", "--yes").stderr
     consortium.night("other", nodes)
     consortium.finish("again", nodes)
     assert "3222.00" in alder.ok("result", "again", "--table", "cells")
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_cancel_of_an_interrupted_night_stands_if_the_others_open_it(
+    consortium: Consortium, is_restored: bool
+) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.open("night", [alder])
+    alder.ok("submit", "night", consortium.book("111.00"), "--no-wait")
+    consortium.upgrade()
+    alder.back_up()
+    start([alder])
+    alder.ok("cancel", "night")
+    consortium.open("night", others)
+    if is_restored:
+        consortium.night("other", nodes)
+        alder.lose_disk()
+        start([alder])
+    consortium.night("later", nodes)
+    assert not alder.session("night")["approved"]
+    for node in others[:2]:
+        node.ok("cancel", "night")
+    assert soon(lambda: not others[2].session("night"), 30)
 
 
 @known_issue("a backup is the same as a node that was stopped then")

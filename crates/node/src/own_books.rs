@@ -35,6 +35,7 @@ pub(crate) async fn submit(
     key: Option<String>,
     figures: Vec<i128>,
     origin: Origin,
+    overtakes: Vec<Digest>,
 ) -> Result<(u32, Option<String>), Problem> {
     let view = hub.view();
     let service = view.service()?;
@@ -43,8 +44,13 @@ pub(crate) async fn submit(
         Some(result) if result.abandoned => return Err(abandoned(&session)),
         Some(result) if result.roster != roster => {
             // The engine files nothing that was read under another roster, but it knows the keys.
-            let repeat =
-                Command::Submit { session: session.clone(), key, figures: figures.clone(), origin };
+            let repeat = Command::Submit {
+                session: session.clone(),
+                key,
+                figures: figures.clone(),
+                origin,
+                overtakes,
+            };
             let repeated = match service.command(repeat).await {
                 Err(problem) if matches!(problem.code, Code::Conflict | Code::Unavailable) => {
                     return Err(problem);
@@ -67,7 +73,7 @@ pub(crate) async fn submit(
     let plan = view.plans.get(&session);
     let is_reported = plan.is_some_and(|(_, plan)| is_clearing(plan.declarations()));
     let copy = (is_reported && hub.config.keep_positions).then(|| figures.clone());
-    let command = Command::Submit { session: session.clone(), key, figures, origin };
+    let command = Command::Submit { session: session.clone(), key, figures, origin, overtakes };
     let version = match service.command(command).await {
         Ok(Reply::Submitted(version)) => version,
         Ok(Reply::Done) => unreachable!("the engine answers a submission with its version"),

@@ -192,6 +192,8 @@ pub enum Command {
         figures: Vec<i128>,
         /// What they were read with, and when they came.
         origin: Origin,
+        /// The [digests](crate::key_digest) of the keys of earlier requests that were never filed.
+        overtakes: Vec<Digest>,
     },
     /// This bank's word that a session's manual cut-off has come, or that a late session is to wait
     /// for no more books.
@@ -205,6 +207,8 @@ pub enum Command {
     },
     /// Vote to cancel a session that is not sealed.
     Cancel(String),
+    /// The same, even if the bank has said nothing of that name under this roster.
+    Decline(String),
     /// Something about the next roster.
     Membership(membership::Command),
     /// Vote to abandon a sealed session that cannot finish, or withdraw that vote.

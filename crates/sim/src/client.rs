@@ -208,7 +208,7 @@ impl Client {
         let submit = |session, tag: usize, key| {
             let figures = habits.books[tag - 1].1.clone();
             let origin = engine.origin(scenario.proposal(night).digest());
-            Command::Submit { session, key, figures, origin }
+            Command::Submit { session, key, figures, origin, overtakes: Vec::new() }
         };
         let command = match task {
             Task::Approve => Command::Approve(scenario.proposal(night)),

@@ -20,13 +20,13 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_base::{Digest, Disk, Table};
-use tidewater_protocol::{Arrival, Origin, Refusal};
+use tidewater_protocol::{Arrival, Origin, Refusal, key_digest, name_digest};
 
 const MAX_KEY: usize = 128;
 /// Past this many keys of requests that were never filed, the oldest is forgotten.
 const MAX_UNFILED: usize = 4096;
-/// By each key's digest with the session's name, until the engine has it.
-const UNFILED: Table<Digest, FirstTry> = Table::public("unfiled-keys", 1);
+/// By the digests of the session's name and of the key, until a book with that key is filed.
+const UNFILED: Table<(Digest, Digest), FirstTry> = Table::public("unfiled-keys", 1);
 
 /// What a node's requests with books share.
 pub(super) struct Arrivals {
@@ -87,7 +87,7 @@ impl Arrivals {
 }
 
 /// Saves a try with a key, and returns the first.
-fn first_try(disk: &mut dyn Disk, key: Digest, (at, order): FirstTry) -> FirstTry {
+fn first_try(disk: &mut dyn Disk, key: (Digest, Digest), (at, order): FirstTry) -> FirstTry {
     let known = UNFILED.get(disk, &key);
     let first = known.map_or((at, order), |known| (at.min(known.0), known.1.or(order)));
     if known != Some(first) {
@@ -117,6 +117,19 @@ impl Arrived {
         if has_moved { Err(Refusal::other_order().into()) } else { Ok(()) }
     }
 
+    /// The digests of the session's keys that came before it, and were never filed.
+    pub async fn overtakes(&self) -> Result<Vec<Digest>, Problem> {
+        let (session, own_at) = (name_digest(&self.session), self.at);
+        let list = move |disk: &mut dyn Disk| {
+            let own = UNFILED.keys(disk).into_iter().filter(|(name, _)| *name == session);
+            let is_earlier = |(at, _): FirstTry| at < own_at;
+            own.filter(|key| UNFILED.get(disk, key).is_some_and(is_earlier))
+                .map(|(_, key)| key)
+                .collect()
+        };
+        self.arrivals.hub.with_archive(move |hub| hub.archive.transact(list)).await
+    }
+
     /// Forgets when its key came: the engine has the key, or what came with it was no book.
     pub async fn forget(&self) -> Result<(), Problem> {
         let Some(key) = &self.key else { return Ok(()) };
@@ -126,8 +139,8 @@ impl Arrived {
     }
 }
 
-fn digest_of(session: &str, key: &str) -> Digest {
-    Digest::of("tidewater 1 unfiled key", &(session, key))
+fn digest_of(session: &str, key: &str) -> (Digest, Digest) {
+    (name_digest(session), key_digest(key))
 }
 
 /// Gives a request with a book its [`Arrived`].

@@ -125,7 +125,9 @@ pub(super) async fn submit(
     arrived.check_order(&origin)?;
     let found = BookCheck::of(&book);
     let key = arrived.key.clone();
-    let (version, id) = own_books::submit(&hub, session.clone(), key, book.figures, origin).await?;
+    let overtakes = arrived.overtakes().await?;
+    let (version, id) =
+        own_books::submit(&hub, session.clone(), key, book.figures, origin, overtakes).await?;
     crate::upgrade::interrupted::outdate(&hub, &session).await?;
     arrived.forget().await?;
     usual::note(&hub, sketch, origin.roster, version).await?;

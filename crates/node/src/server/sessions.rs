@@ -93,6 +93,10 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
         })
         .await;
     }
+    let is_outdated = match &program {
+        Program::Interrupted(old) => interrupted::is_outdated(&hub, old, &name).await?,
+        _ => false,
+    };
     let blame = proposals::blame(&program);
     parsing(move || {
         // A session that exists may be approved late, and a lost answer asked for again.
@@ -125,7 +129,7 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
         let proposal = Proposal { name, job, cutoff, cold };
         let mut preview = proposals::preview(&proposal, &banks)?;
         if let Some(old) = &rerun_of {
-            preview.warnings.push(interrupted::warning(&hub, old)?);
+            preview.warnings.push(interrupted::warning(&hub, old, is_outdated)?);
         }
         Ok(Previewed { proposal, preview, rerun_of })
     })

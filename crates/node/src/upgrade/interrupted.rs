@@ -16,7 +16,7 @@ use std::{sync::Arc, time::Duration};
 use tidewater_base::{Digest, Disk, DiskError, Table};
 use tidewater_program::{Declarations, declarations};
 use tidewater_protocol::{
-    Arrival, Origin, Proposal, has_book_after, inheritance::Unfinished, name_digest,
+    Arrival, Command, Origin, Proposal, has_book_after, inheritance::Unfinished, name_digest,
 };
 
 /// By the digest of the session's name, until its fate is settled.
@@ -33,8 +33,8 @@ struct SavedBook {
 }
 
 /// What approving a rerun of `old` means.
-pub(crate) fn warning(hub: &Hub, old: &str) -> Result<String, Problem> {
-    let book = match hub.transact(|disk| figures(disk, old))? {
+pub(crate) fn warning(hub: &Hub, old: &str, is_outdated: bool) -> Result<String, Problem> {
+    let book = match hub.transact(|disk| figures(disk, old))?.filter(|_| !is_outdated) {
         Some(_) => "with the figures that this bank last gave it",
         None => {
             "and this bank must submit its book anew: the node has no figures that are sure to be its \
@@ -100,12 +100,7 @@ pub(crate) async fn refile(
     new: String,
     proposal: Digest,
 ) -> Result<(), Problem> {
-    // The node may have died between taking a book for the last rerun and erasing these figures.
-    let last = match hub.view().fates.get(&old) {
-        Some(Fate::Rerun(last)) => last.clone(),
-        _ => new.clone(),
-    };
-    let has_own_book = has_book(service, last).await? || has_book(service, new.clone()).await?;
+    let has_own_book = is_outdated(hub, &old, &new).await?;
     let session = new.clone();
     let book = hub.with_archive(move |hub| {
         if has_own_book {
@@ -129,7 +124,22 @@ async fn file(
     let origin = own_books::origin_of(roster, proposal, &program, &service.banks());
     let origin = Origin { arrival: BEFORE_THE_UPGRADE, ..origin };
     // With a key, so that approving again makes no new version.
-    own_books::submit(hub, session, Some("interrupted".into()), figures, origin).await.map(drop)
+    own_books::submit(hub, session, Some("interrupted".into()), figures, origin, Vec::new())
+        .await
+        .map(drop)
+}
+
+/// Whether the bank has given `new`, or the last rerun of `old`, a book of its own. A backup, or a node
+/// that died just after it took that book, still has the saved figures.
+pub(crate) async fn is_outdated(hub: &Hub, old: &str, new: &str) -> Result<bool, Problem> {
+    let view = hub.view();
+    let service = view.service()?;
+    if let Some(Fate::Rerun(last)) = view.fates.get(old)
+        && has_book(service, last.clone()).await?
+    {
+        return Ok(true);
+    }
+    has_book(service, new.to_owned()).await
 }
 
 /// Whether the bank has given this release a book of its own for a session, on whichever disk.
@@ -164,6 +174,13 @@ async fn resume(hub: &Arc<Hub>, name: &str) -> Result<(), Problem> {
     if session.proposal != proposal.digest() || !service.identity.roster.is_upgrade() {
         return Ok(());
     }
+    // A receipt shows that the session had opened before. This disk may lack a later `cancel`.
+    let (own, rosters) = (name.to_owned(), view.rosters.clone());
+    let old = hub.with_archive(move |hub| hub.archive.submissions(&own, &rosters)).await?;
+    let declined = service.query(|engine, _| engine.declined()).await?;
+    if old.iter().any(|own| own.receipt.is_some()) || declined.contains(name) {
+        return Ok(());
+    }
     proposals::approve(hub, proposal).await?;
     file(hub, service, name.to_owned(), session.proposal, figures).await
 }
@@ -174,7 +191,11 @@ pub(crate) async fn discard(hub: &Arc<Hub>, name: String) -> Result<bool, Proble
     match view.interruption(&name).filter(|_| view.fates.contains_key(&name)) {
         Some(refusal) if refusal.code != Code::Closed => Err(refusal),
         Some(_) => {
-            crate::mandate::exercise().await?;
+            // The others may yet open that name, and a backup must not bring the approval back.
+            match view.service()?.command(Command::Decline(name.clone())).await {
+                Err(problem) if problem.code != Code::Closed => return Err(problem),
+                Ok(_) | Err(_) => {}
+            }
             hub.with_archive(move |hub| decide(hub, &name, Fate::Settled)).await.map(|()| true)
         }
         None => Ok(false),

@@ -163,6 +163,23 @@ fn a_request_that_broke_off_keeps_its_time_and_its_order_across_a_restart() {
 }
 
 #[test]
+fn a_draft_that_broke_off_is_known_after_a_lost_disk() {
+    let mut consortium = open_night();
+    let bank = &mut consortium.banks[0];
+    drop(Held::book(bank, "draft", "text/csv", "cell,amount\nacme-fx,1\n"));
+    let twin = Held::book(bank, "twin", "text/csv", "cell,amount\nacme-fx,200\n");
+    fate(bank, &submit(bank, "final", 200).unwrap());
+    twin.ends_with(200, "version");
+    bank.stop();
+    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    bank.start();
+    bank.ready();
+    bank.client().approve(&clearing("night", CATALOGUE)).unwrap();
+    assert_refused(submit(bank, "draft", 1), "a later submission");
+    assert_counted(&consortium, 200);
+}
+
+#[test]
 fn keys_and_versions_outlast_changes_of_roster_and_of_the_banks_own_key() {
     let mut consortium = Consortium::found(4);
     let night = clearing("night", CATALOGUE);

@@ -60,7 +60,8 @@ impl World {
         let proposal = engine.approved(&session);
         let origin =
             engine.origin(proposal.unwrap_or_else(|| self.scenario.proposal(night).digest()));
-        self.command(party, Command::Submit { session, key: key.map(Into::into), figures, origin })
+        let (key, overtakes) = (key.map(Into::into), Vec::new());
+        self.command(party, Command::Submit { session, key, figures, origin, overtakes })
     }
 
     /// Tells a party's engine something, as its driver would.

@@ -193,7 +193,8 @@ fn submit_from(
     origin: Origin,
 ) -> Result<Reply, Refusal> {
     let (session, key) = (Scenario::name(0), Some(key.to_owned()));
-    world.command(BANK, Command::Submit { session, key, figures: vec![1, 0, 0, figure], origin })
+    let (figures, overtakes) = (vec![1, 0, 0, figure], Vec::new());
+    world.command(BANK, Command::Submit { session, key, figures, origin, overtakes })
 }
 
 fn origin(world: &World) -> Origin {

@@ -24,8 +24,8 @@ impl Desk {
         command: Command,
     ) -> Result<Reply, Refusal> {
         match command {
-            Command::Submit { session, key, figures, origin } => {
-                let offer = Offer { key, figures, origin };
+            Command::Submit { session, key, figures, origin, overtakes } => {
+                let offer = Offer { key, figures, origin, overtakes };
                 let version = self.submit(cx, proposals, results, session, offer)?;
                 return Ok(Reply::Submitted(version));
             }
@@ -36,6 +36,12 @@ impl Desk {
                 self.abandon(cx, results, session, !withdraw)?
             }
             Command::Cancel(name) => self.cancel(cx, name)?,
+            Command::Decline(name) => {
+                if self.closure(cx, &name).is_none() && cx.ledger.session_named(&name).is_none() {
+                    self.say(cx, &name, None);
+                }
+                self.cancel(cx, name)?
+            }
             Command::Membership(_) => unreachable!("the engine gives it to another task"),
         }
         ORDERS.put(cx.disk, &(), &self.orders);

@@ -18,6 +18,7 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, Disk, PartySet, Seed, Table};
+pub use trail::key_digest;
 use trail::{Hasher, OwnTrail, short};
 
 /// Each name's submissions, by its digest. They are committed together with the figures.
@@ -41,6 +42,7 @@ pub(crate) struct Offer {
     pub key: Option<String>,
     pub figures: Vec<i128>,
     pub origin: Origin,
+    pub overtakes: Vec<Digest>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -300,7 +302,7 @@ impl Filings {
 
     /// Makes a book the bank's last word.
     fn file(&mut self, cx: &mut Cx, offer: Offer) -> Result<u32, Refusal> {
-        let Offer { key, figures: values, origin } = offer;
+        let Offer { key, figures: values, origin, .. } = offer;
         let proposal = origin.proposal;
         let session = cx.ledger.session_named(&self.name);
         let known = self.saved.entries.iter().map(|entry| entry.version);
@@ -325,7 +327,7 @@ impl Filings {
         };
         let id = entry.id();
         let figures = Some(Hasher::new(cx, &self.name).figures(id, &values));
-        self.saved.trail.mark(cx, Some((version, id)), key.as_deref());
+        self.saved.trail.mark(cx, Some((version, id)), key.as_deref().map(key_digest));
         self.saved.trail.set_last(LastWord { id, terms: short(origin.order()), figures });
         self.saved.entries.push(entry);
         let seed = cx.fresh("tidewater 1 submission", &(proposal, version, &values));

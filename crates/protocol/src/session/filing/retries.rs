@@ -2,7 +2,7 @@
 
 use super::{
     Filings, Offer, SavedSubmission, SubmissionState,
-    trail::{Hasher, short},
+    trail::{Hasher, key_digest, short},
 };
 use crate::{MAX_KEYS, Refusal, avss::Mark, runtime::context::Cx};
 use tidewater_base::Digest;
@@ -39,18 +39,20 @@ fn unknown_order() -> Refusal {
 
 impl Filings {
     /// Takes a book that was read with the terms in force, and returns its version.
-    pub fn submit(&mut self, cx: &mut Cx, offer: Offer) -> Result<u32, Refusal> {
+    pub fn submit(&mut self, cx: &mut Cx, mut offer: Offer) -> Result<u32, Refusal> {
         if offer.key.as_ref().is_some_and(|key| key.len() > MAX_KEY) {
             return Err(Refusal::Invalid(format!(
                 "a submission's key may have at most {MAX_KEY} bytes"
             )));
         }
-        if let Some(Mark { filed, .. }) = self.marked(&offer) {
-            return self.retry(cx, filed.ok_or_else(overtaken)?.1, offer);
-        }
-        let arrival = offer.origin.arrival;
         let repeated = self.standing(cx).filter(|entry| entry.is_book_of(&offer));
         let filed = repeated.map(|entry| (entry.number, entry.id()));
+        match self.marked(&offer) {
+            Some(Mark { filed: Some((_, id)), .. }) => return self.retry(cx, id, offer),
+            Some(_) => return Ok(filed.ok_or_else(overtaken)?.0),
+            None => {}
+        }
+        let (arrival, overtakes) = (offer.origin.arrival, std::mem::take(&mut offer.overtakes));
         let version = match filed {
             None if self.saved.trail.may_have_lost(offer.key.as_deref(), arrival) => {
                 return Err(unknown_order());
@@ -62,7 +64,14 @@ impl Filings {
                 filed.ok_or_else(overtaken)?.0
             }
         };
-        self.saved.trail.note_arrival(arrival);
+        // So the log has them too, and a lost disk does not make them new.
+        let trail = &mut self.saved.trail;
+        for key in overtakes {
+            if trail.find(key).is_none() && trail.key_count() < MAX_KEYS {
+                trail.mark(cx, None, Some(key));
+            }
+        }
+        trail.note_arrival(arrival);
         self.save(cx.disk);
         Ok(version)
     }
@@ -117,7 +126,7 @@ impl Filings {
     }
 
     fn marked(&self, offer: &Offer) -> Option<Mark<()>> {
-        self.saved.trail.find(offer.key.as_ref()?)
+        self.saved.trail.find(key_digest(offer.key.as_ref()?))
     }
 
     fn entry(&self, id: u64) -> Option<&SavedSubmission> {
@@ -151,7 +160,7 @@ impl Filings {
                     "a session takes at most {MAX_KEYS} keys from one bank; give repeats one key"
                 )));
             }
-            self.saved.trail.mark(cx, filed, key);
+            self.saved.trail.mark(cx, filed, key.map(key_digest));
             self.save(cx.disk);
         }
         Ok(())

@@ -72,8 +72,9 @@ pub(super) fn short(Digest(bytes): Digest) -> u64 {
     u64::from_le_bytes(*bytes.first_chunk().expect("a digest is longer than a number"))
 }
 
-fn given(key: &str) -> Key {
-    Key::Given(Digest::of("tidewater 1 submission's key", key))
+/// What stands for a client's key on the disk.
+pub fn key_digest(key: &str) -> Digest {
+    Digest::of("tidewater 1 submission's key", key)
 }
 
 impl OwnTrail {
@@ -106,8 +107,8 @@ impl OwnTrail {
     }
 
     /// The newest submission with this key.
-    pub fn find(&self, key: &str) -> Option<Mark<()>> {
-        let key = given(key);
+    pub fn find(&self, key: Digest) -> Option<Mark<()>> {
+        let key = Key::Given(key);
         let is_it = |own| match own {
             Key::Given(_) => own == key,
             Key::Logged(hasher, hash) => hasher.key(key) == Some(hash),
@@ -120,8 +121,8 @@ impl OwnTrail {
     }
 
     /// Notes a submission, or a further key of one.
-    pub fn mark(&mut self, cx: &Cx, filed: Option<(u32, u64)>, key: Option<&str>) {
-        self.marks.push(Mark { filed, key: key.map(given) });
+    pub fn mark(&mut self, cx: &Cx, filed: Option<(u32, u64)>, key: Option<Digest>) {
+        self.marks.push(Mark { filed, key: key.map(Key::Given) });
         self.stamp(cx);
     }
 
