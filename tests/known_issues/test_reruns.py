@@ -1,7 +1,9 @@
 """Running a night again that the upgrade from version 0.2.0 interrupted."""
 
+import time
+
 import pytest
-from consortium import Consortium, Node, soon, start
+from consortium import Consortium, Node, order, soon, start, utc
 from expected import expect, known_issue
 
 pytestmark = pytest.mark.usefixtures("old_release")
@@ -70,6 +72,18 @@ def test_cancel_of_an_interrupted_night_stands_if_the_others_open_it(
     for node in others[:2]:
         node.ok("cancel", "night")
     assert soon(lambda: not others[2].session("night"), 30)
+
+
+def test_an_order_passes_over_an_interrupted_night(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    cutoff = time.time() + 3600
+    alder.ok(*order("night", cutoff, lead_minutes=120), *consortium.clearing)
+    tonight = utc("night-%F", cutoff)
+    assert soon(lambda: alder.session(tonight), 30)
+    consortium.upgrade()
+    assert soon(lambda: tonight in alder.json("status")["interrupted"], 30)
+    assert utc("night-%F", cutoff + 86_400) in alder.ok("schedule", "list")
+    assert tonight not in alder.ok("schedule", "list")
 
 
 @known_issue("a backup is the same as a node that was stopped then")

@@ -1,7 +1,7 @@
 //! What the status says of the standing orders.
 
 use crate::{
-    api::{EndedNight, MissingNight, Right, Scheduled},
+    api::{Code, EndedNight, MissingNight, Right, Scheduled},
     hub::{View, unix_ms},
     mandate,
     standing::{Remark, Standing},
@@ -15,7 +15,7 @@ const LOOK_BACK_S: u64 = 31 * 86_400;
 impl Standing {
     /// [`Standing::next`], but for sessions that this bank or a quorum has cancelled.
     pub fn upcoming(&self, view: &View, unix_s: u64) -> Scheduled {
-        self.first(unix_s, |name| !view.is_cancelled(name))
+        self.first(unix_s, |name| !view.is_passed_over(name))
     }
 
     /// The first night after this order's last result, if its cut-off has passed.
@@ -60,6 +60,11 @@ impl View {
     /// Whether this bank has cancelled a session, or a quorum has ended it.
     pub fn is_cancelled(&self, name: &str) -> bool {
         self.declined.contains(name) || self.ending(name).is_some()
+    }
+
+    /// Whether a standing order goes on with the night after this one.
+    pub fn is_passed_over(&self, name: &str) -> bool {
+        self.is_cancelled(name) || self.interruption(name).is_some_and(|it| it.code == Code::Closed)
     }
 
     /// The digest of this bank's terms for each session that is open, or that it has approved. The log has

@@ -240,7 +240,7 @@ fn describe(order: &Standing, view: &View) -> Result<Schedule, Problem> {
         fixed.extend(night.filter(|night| !is_followed && is_other(night)).map(|night| night.name));
     }
     let is_open_to_change = |name: &str| !fixed.iter().any(|other| other == name);
-    let night = order.first(now_s, |name| is_open_to_change(name) && !view.is_cancelled(name));
+    let night = order.first(now_s, |name| is_open_to_change(name) && !view.is_passed_over(name));
     let proposal = order.proposal(&night);
     let (next, error) = match proposals::preview(&proposal, &view.service()?.banks()) {
         Ok(preview) => (preview, None),
