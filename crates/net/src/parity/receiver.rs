@@ -103,10 +103,12 @@ impl Receiver {
 
     fn add(&mut self, now: Instant, frame: Frame, shard: &[u8], out: &mut Vec<BytesMut>) {
         let serial = |index: usize| frame.serial.wrapping_add(index as u32);
+        // If a loose frame went ahead of sources that are only late, QUIC would take those for lost.
+        // If it went far ahead of those that are held, QUIC would drop them as duplicates.
+        let must_keep_order = !self.disorder.get().is_zero() || self.sequencer.holds_many();
         let mut join = |serial, shard: &[u8]| self.joiner.take(serial, shard, out);
         let block = match frame.kind {
-            // If it went ahead of sources that are only late, QUIC would take those for lost.
-            FrameKind::Loose if !self.disorder.get().is_zero() && self.loose.len() < MAX_LOOSE => {
+            FrameKind::Loose if must_keep_order && self.loose.len() < MAX_LOOSE => {
                 return self.loose.push((frame.serial, shard.into()));
             }
             FrameKind::Loose => return out.extend(whole_packets(shard)),

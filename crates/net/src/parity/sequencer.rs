@@ -63,6 +63,11 @@ impl Sequencer {
         self.lead(serial) < 0
     }
 
+    /// Whether the sources that wait for a missing one may have over 128 packets, several in each.
+    pub fn holds_many(&self) -> bool {
+        self.held.len() > 16
+    }
+
     /// Notes that all sources before `serial` have been sent, with their parity.
     pub fn expect(&mut self, now: Instant, serial: u32) {
         let newest = self.expiries.back().map_or(0, |&(_, newest)| self.lead(newest));

@@ -216,3 +216,16 @@ fn jitter_is_not_counted_as_loss_and_hides_none() {
         assert!((0.005..0.015).contains(&counted), "{len} bytes, {jitter:?}: {counted}");
     }
 }
+
+#[test]
+fn a_loose_packet_does_not_overtake_a_transfer_that_waits_for_a_lost_probe() {
+    let mut rng = StdRng::seed_from_u64(9);
+    let mut sender = Sender::default();
+    let mut packets: Vec<_> = (0..200).map(|_| random_bytes(&mut rng, 1400)).collect();
+    let whole = BurstPlan { whole: true, ..PLAN };
+    frames(&mut sender, &packets[..1], BurstPlan { guard: Guard::Bare, ..whole });
+    let mut sent = frames(&mut sender, &packets, whole);
+    packets.push(random_bytes(&mut rng, 40));
+    sent.extend(frames(&mut sender, &packets[200..], BurstPlan { guard: Guard::Loose, ..whole }));
+    assert!(receive(&mut Receiver::default(), &sent).concat() == packets);
+}

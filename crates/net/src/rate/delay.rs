@@ -15,7 +15,7 @@ pub(super) struct Delay {
     /// The last reading's time, and how far it was above the least.
     last: Option<(Instant, Duration)>,
     pub queue: Duration,
-    /// Two readings in a row show no sign of a queue, so none can have caused a loss.
+    /// Two readings in a row and the average show no sign of a queue, so none can have caused a loss.
     pub calm: bool,
 }
 
@@ -39,8 +39,9 @@ impl Delay {
         let above = Duration::from_micros((delay - least) as u64);
         let last = self.last.filter(|(at, _)| now - *at < CLOSE);
         self.last = Some((now, above));
-        self.calm = above <= SOME_QUEUE && last.is_none_or(|(_, last)| last <= SOME_QUEUE);
         self.queue = last.map_or(above, |_| (self.queue * (MEMORY - 1) + above) / MEMORY);
+        // A report's losses may be from before its reading, when a queue that has just drained stood.
+        self.calm = above.max(self.queue).max(last.map_or(above, |(_, last)| last)) <= SOME_QUEUE;
     }
 
     /// Takes no lasting delay for a new route just now.
@@ -73,6 +74,17 @@ mod tests {
             delay.queue > STANDING_QUEUE
         };
         (1..=200).filter(shows).count()
+    }
+
+    #[test]
+    fn losses_are_no_chance_while_a_queue_has_only_just_drained() {
+        let start = Instant::now();
+        let mut delay = Delay::default();
+        let calm = [0, 50, 50, 50, 50, 3, 3, 3, 3, 3].map(|above_ms: i64| {
+            delay.read(start, 1000 * above_ms);
+            delay.calm
+        });
+        assert!(calm[0] && !calm[6] && calm[9], "{calm:?}");
     }
 
     #[test]

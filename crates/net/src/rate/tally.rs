@@ -12,6 +12,8 @@ pub(super) const SOME_QUEUE: Duration = Duration::from_millis(12);
 pub(super) const STANDING_QUEUE: Duration = Duration::from_millis(25);
 /// A queue that grows by this many seconds is congestion even with no loss.
 const GROWN_QUEUE: f64 = 0.1;
+/// So many frames tell heavy loss from chance. A cut for the queue alone would start the count again.
+const ENOUGH_FRAMES: f64 = 200.0;
 
 /// What became of a run of sources.
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,7 +69,7 @@ impl Sample {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Assessment {
     Clear,
-    /// No unusual loss, but a queue stands.
+    /// No loss that is beyond doubt, but a queue stands.
     Queued,
     /// The path delivers this share of what is sent.
     Congested(f64),
@@ -80,6 +82,8 @@ pub(super) struct LossTally {
     pub from: u32,
     frames: f64,
     lost: f64,
+    /// Those of the frames that no assessment has been on.
+    unassessed: f64,
     /// The least delay, and the node's time of sending when it was last near that.
     least_delay: Option<(i64, f64)>,
 }
@@ -105,6 +109,7 @@ impl LossTally {
     /// Adds an admitted sample. An assessment comes with the number of frames that it is on.
     pub fn add(&mut self, sample: &Sample) -> Option<(Assessment, f64)> {
         self.frames += f64::from(sample.frames);
+        self.unassessed += f64::from(sample.frames);
         self.lost += f64::from(sample.lost);
         let kept_up = self.kept_up(sample);
         let minimum = if sample.queue > SOME_QUEUE { RANDOM_LOSS_IN_QUEUE } else { RANDOM_LOSS };
@@ -118,14 +123,16 @@ impl LossTally {
         } else if self.lost > beyond_doubt {
             Assessment::Congested(share)
         } else if self.lost > usual {
-            return None;
+            // The losses add up further. A queue is plain meanwhile, and they may be its overflow.
+            let queued = || (Assessment::Queued, std::mem::take(&mut self.unassessed));
+            return (sample.has_queue() && self.frames >= ENOUGH_FRAMES).then(queued);
         } else if sample.has_queue() {
             Assessment::Queued
         } else {
             Assessment::Clear
         };
-        self.lost = 0.0;
-        Some((assessment, std::mem::take(&mut self.frames)))
+        (self.frames, self.lost) = (0.0, 0.0);
+        Some((assessment, std::mem::take(&mut self.unassessed)))
     }
 
     /// The share of the sending rate that the path kept up with, if its queue has grown long.

@@ -261,3 +261,74 @@ fn long_delays_pause_a_budget_at_its_minimum_seldom_and_a_healthy_one_never() {
         assert_eq!(fell.count(), pauses);
     }
 }
+
+#[test]
+fn a_full_queue_is_trouble_while_its_losses_are_still_in_doubt() {
+    let queue = Duration::from_millis(45);
+    let sample = Sample { frames: 200, lost: 7, queue, noise: 0.01, ..Sample::default() };
+    assert!(UplinkBallot::default().hear(Instant::now(), &sample));
+}
+
+/// What becomes of the budget a second later, if these links report these samples.
+fn after(model: &mut Model, links: usize, samples: &[Sample]) -> Option<BudgetChange> {
+    model.now += Duration::from_secs(1);
+    let mut ballot = UplinkBallot::default();
+    for sample in samples {
+        ballot.sent(sample.frames);
+        ballot.hear(model.now, &Sample { node_pace: model.uplink.budget, ..*sample });
+    }
+    model.uplink.strain(model.now, 2 * model.uplink.budget as usize, false);
+    model.uplink.review(model.now, T, &vec![&ballot; links])
+}
+
+fn transfer(lost: u32, queue_ms: u64) -> Sample {
+    let queue = Duration::from_millis(queue_ms);
+    Sample { frames: 100, lost, is_data: true, queue, ..Sample::default() }
+}
+
+/// A budget that was just cut to about a tenth.
+fn deeply_cut() -> Model {
+    let mut model = Model::new();
+    after(&mut model, PEERS, &[transfer(90, 50)]);
+    model
+}
+
+#[test]
+fn frames_that_were_clear_before_a_queue_showed_prove_no_rate() {
+    let [clear, queued] = [transfer(0, 0), transfer(0, 33)];
+    assert_eq!(after(&mut deeply_cut(), 1, &[clear, clear, queued]), None);
+    assert_eq!(after(&mut deeply_cut(), 1, &[queued, clear, clear]), Some(BudgetChange::Rose));
+}
+
+#[test]
+fn a_queue_that_is_left_from_before_a_deep_cut_does_not_put_off_the_search() {
+    let mut model = deeply_cut();
+    assert!(matches!(after(&mut model, 1, &[transfer(0, 30)]), Some(BudgetChange::Fell { .. })));
+    assert_eq!(after(&mut model, 1, &[transfer(0, 0)]), Some(BudgetChange::Rose));
+}
+
+#[test]
+fn steps_are_short_near_what_the_uplink_last_delivered_and_long_beyond() {
+    let mut model = deeply_cut();
+    let cut = model.uplink.budget;
+    let mut rise = |_| {
+        let before = model.uplink.budget;
+        after(&mut model, 1, &[transfer(0, 0)]);
+        (before / cut, model.uplink.budget / before)
+    };
+    let rises: Vec<_> = (0..9).map(&mut rise).collect();
+    assert!(rises.iter().all(|(from, step)| *from > 1.9 || *step < 1.21), "{rises:?}");
+    assert!(rises.iter().any(|(_, step)| *step > 1.7), "{rises:?}");
+}
+
+#[test]
+fn a_minimum_above_what_the_uplink_delivered_yields_to_a_standing_queue() {
+    let mut model = Model::new();
+    after(&mut model, PEERS, &[transfer(50, 50)]);
+    // Too few links for the minimum to follow.
+    after(&mut model, 1, &[transfer(70, 50)]);
+    let minimum = model.uplink.budget;
+    assert_eq!(after(&mut model, 1, &[transfer(0, 45)]), None);
+    after(&mut model, PEERS, &[transfer(0, 45)]);
+    assert!(model.uplink.budget < minimum);
+}

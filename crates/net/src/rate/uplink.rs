@@ -32,6 +32,11 @@ const SWAMPED_MINIMUM: f64 = 0.75;
 /// The first and the largest share by which a trial raises the budget. Each success doubles it.
 const FIRST_STEP: f64 = 0.06;
 const LARGEST_STEP: f64 = 1.0;
+/// The largest near the rate that the uplink last delivered. A budget a little above that fills the
+/// queue too slowly to fail its trial, and a long step from there would swamp it.
+const WARY_STEP: f64 = 0.2;
+/// A proven budget this many times that rate shows that the uplink has widened.
+const WIDENED: f64 = 2.0;
 /// The shortest and the longest rest before a trial. Each failure doubles it.
 const SHORTEST_REST: Duration = Duration::from_secs(4);
 const LONGEST_REST: Duration = Duration::from_secs(32);
@@ -159,12 +164,16 @@ impl BallotCount {
         let half = frames(|ballot| ballot.sent) / 2.0;
         let mut estimates = Vec::new();
         let mut queues = Vec::new();
+        // A queue takes time to fill, so frames that were clear before it showed prove nothing.
+        let mut clear = 0.0;
         for ballot in ballots {
             if ballot.troubled_at.is_some_and(|at| now - at < VOTE_LIFE) {
                 queues.push(ballot.queue);
                 if ballot.congested > 0.0 {
                     estimates.push(ballot.estimate);
                 }
+            } else {
+                clear += ballot.clear;
             }
         }
         estimates.sort_by(f64::total_cmp);
@@ -173,7 +182,7 @@ impl BallotCount {
             t,
             estimates,
             queues,
-            mostly_clear: frames(|ballot| ballot.clear) > half,
+            mostly_clear: clear > half,
             mostly_troubled: frames(|ballot| ballot.troubled) > half,
             mostly_congested: frames(|ballot| ballot.congested) > half,
         }
@@ -240,6 +249,8 @@ pub(crate) struct Uplink {
     /// The budget before the rise that is on trial.
     before: Option<f64>,
     step: f64,
+    /// The most that the uplink carries, by the last estimates or failed trial, until it widens.
+    delivered: f64,
     rest: Duration,
     next_trial: Instant,
     failed_at: Option<Instant>,
@@ -262,6 +273,7 @@ impl Uplink {
             minimum: ceiling,
             before: None,
             step: FIRST_STEP,
+            delivered: f64::INFINITY,
             rest: SHORTEST_REST,
             next_trial: now,
             failed_at: None,
@@ -313,7 +325,9 @@ impl Uplink {
         if let Some(honest) = count.honest_estimate() {
             self.lower_minimum(UNPROVEN_MINIMUM * honest.min(self.budget));
         }
-        if count.is_certain() && !count.estimates.is_empty() && self.minimum < self.ceiling {
+        // A delay alone may be a longer route, unless the budget is known to be about too high.
+        let has_loss = !count.estimates.is_empty() || self.minimum > self.delivered;
+        if count.is_certain() && has_loss && self.minimum < self.ceiling {
             let share = if count.mostly_congested { SWAMPED_MINIMUM } else { PROVEN_MINIMUM };
             self.lower_minimum(share * self.budget);
         }
@@ -338,6 +352,7 @@ impl Uplink {
     /// Cuts the budget towards the median estimate.
     fn cut(&mut self, now: Instant, count: &BallotCount) -> BudgetChange {
         self.drains = if count.is_drain() { self.drains + 1 } else { 0 };
+        self.delivered = count.estimates.last().copied().unwrap_or(self.delivered);
         let before = self.budget;
         let median = count.estimates.get(count.estimates.len() / 2).copied();
         self.fall(now, median.unwrap_or(self.budget));
@@ -355,6 +370,7 @@ impl Uplink {
         let budget = estimate.min(least_cut).max(self.minimum);
         let budget = budget.max(self.budget / DEEPEST_CUT);
         if on_trial.is_some() {
+            self.delivered = self.delivered.min(self.budget);
             self.step = FIRST_STEP;
             self.next_trial = now + self.rest;
             self.failed_at = Some(now);
@@ -362,8 +378,8 @@ impl Uplink {
         } else if budget < DEEP_CUT * self.budget {
             // A deep cut is a poor estimate.
             self.search(now);
-        } else {
-            self.step = FIRST_STEP;
+        } else if self.step == FIRST_STEP {
+            // Otherwise a search is about to begin, and this queue is left from before its cut.
             self.failed_at = Some(now);
             self.next_trial = self.next_trial.max(now + SHORTEST_REST);
         }
@@ -396,8 +412,13 @@ impl Uplink {
             self.failed_at = None;
         }
         if self.budget == self.ceiling {
-            self.minimum = self.ceiling;
+            (self.minimum, self.step) = (self.ceiling, FIRST_STEP);
             return None;
+        }
+        if self.budget > WIDENED * self.delivered {
+            self.delivered = f64::INFINITY;
+        } else if self.budget * (1.0 + self.step) > self.delivered {
+            self.step = self.step.min(WARY_STEP);
         }
         self.before = Some(self.budget);
         self.minimum = self.minimum.max(PROVEN_MINIMUM * self.budget);
