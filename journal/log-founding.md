@@ -1,5 +1,7 @@
 # Founding the coin key
 
+The founding before a change of roster is now [only a rehearsal](bugs/rosters-two-charters.md).
+
 ## The problem
 
 The coin needs a threshold key with no dealer. The first design added the dealings of all n members and needed all n

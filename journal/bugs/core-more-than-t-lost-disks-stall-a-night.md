@@ -6,7 +6,7 @@
 The advice for that is to check the named banks' links. Three of seven did the same. With no night open, two lost disks of four stalled nothing.
 
 **Cause.** A bank that loses its disk loses its own book too, so only a repair brings its shares back. That takes 2t+1 holders. A member that was seeded in that book needs no disk, so some such losses are made good and some are not.
-With 8 banks and three lost disks, the fifth holder was the liar. The simulator shows that such a night goes on when that one answers. That fits the stall of seven minutes, but is no proof of what ended it.
+With 8 banks and three lost disks, the fifth holder was the liar. With a paused node in its place, real processes stood still too, and had the result two seconds after it resumed. That fits the stall of seven minutes, but is no proof of what ended it.
 
 **Why the night cannot always be saved.** With 2t holders or fewer, of whom t may lie, no party can tell the right shares from wrong ones. To check a holder's shares against the header, it must see them,
 and t+1 of them give the book away. So the night must wait, or risk a wrong result or a bank's figures.
@@ -19,5 +19,7 @@ The last two pass without the fix, and pin what the trace found.
 
 **A wrong guess.** A holder serves a repair only if it has every book in it, so t+1 banks might block each other although each book has enough holders. In 24 such cases among 10 banks none did:
 the first request of each was for one book, and that loosened the rest. No rule ensures that.
+
+**Left.** After the seal the members replace the attempt, at doubling intervals, and each time the stall is off the status for 10 s and more.
 
 **Cost.** None.

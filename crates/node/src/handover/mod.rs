@@ -1,6 +1,6 @@
 //! Changes of roster.
 //!
-//! A node that has approved the next roster founds it on the same port, while the old one serves.
+//! A node that has approved the next roster rehearses its founding, while the old one serves.
 //! It votes for the change once it has seen the new charter, and switches as soon as it holds the
 //! old quorum's succession: from its own engine, from a peer, or from its operator. It then answers
 //! for the old roster only to pass that succession on.

@@ -58,8 +58,9 @@ impl Trial {
         self.borrowed.lock().expect("the lock is not poisoned").is_some()
     }
 
-    /// Shuts the earlier release out. This must come before the node's vote on the inheritance: a
-    /// bank that voted and went back could help the old roster to results that the new one lacks.
+    /// Shuts the earlier release out. This must come before the node's signature on the charter leaves,
+    /// and so before its vote on the inheritance: a bank that voted and went back could help the old
+    /// roster to results that the new one lacks.
     pub fn end(&self) -> Result<(), DiskError> {
         let mut borrowed = self.borrowed.lock().expect("the lock is not poisoned");
         let Some(Loan { store, copy }) = borrowed.as_ref() else { return Ok(()) };
