@@ -58,10 +58,14 @@ def test_one_book_in_a_forgotten_night_holds_no_night_past_its_cut_off(
     consortium.file("forgotten", [alder])
     consortium.finish("first", nodes)
 
+    held_at = time.monotonic()
     consortium.open("next", nodes)
     assert alder.run("watch", "next", "--until", "open", "--timeout", 3).returncode == 5
     each(lambda node: node.ok("cutoff", "next"), nodes)
-    consortium.file("next", nodes)
-    alder.ok("result", "next", "--wait")
+    consortium.file("next", nodes[:3])
+    # Longer than it was held: the last bank is waited for as in a late night.
+    time.sleep(time.monotonic() - held_at + 3)
+    consortium.file("next", nodes[3:])
+    assert alder.ok("result", "next", "--wait", "--table", "contributors").count("counted") == 4
     consortium.night("later", nodes)
     assert alder.json("status")["handover"]["sessions"] == ["forgotten"]

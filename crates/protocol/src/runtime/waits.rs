@@ -132,7 +132,7 @@ waits! {
     /// For the remaining books of a late session, once a quorum has filed. What held up those banks
     /// has probably held up the rest.
     Latecomers = 300.0;
-    /// The most that a session stays open for its filers because a handover held it back.
+    /// The most that a session stays open for books because a handover held it back.
     Amends = 900.0;
     /// After its cut-off, before a session without a quorum of books stops holding later ones back
     /// for a handover. The next day's filers then still have half a day.

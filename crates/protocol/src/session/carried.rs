@@ -21,6 +21,15 @@ pub(super) struct Timing {
     pub cutoff: Option<Cutoff>,
     /// The later cut-off that it has asked for.
     pub extension: Option<u64>,
-    /// When a handover began to keep it from its filers, in seconds since the Unix epoch.
-    pub held_since: Option<u64>,
+    /// Until the time that a handover took from it has been given back.
+    pub held: Option<Held>,
+}
+
+/// How a handover kept a session from opening.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Held {
+    /// In seconds since the Unix epoch.
+    pub since: u64,
+    /// Whether its cut-off came meanwhile, or a book of the bank's waited for it.
+    pub was_due: bool,
 }

@@ -119,9 +119,9 @@ impl Outlook<'_> {
             Phase::Open if cutoff.is_some() && filed.len() < committee.quorum() => {
                 ("fewer than a quorum of banks have filed", committee.all() - filed)
             }
-            Phase::Open if cutoff.is_some() && times.awaits_filers => (
-                "a change of roster held it back, so it gives its filers more time",
-                PartySet::default(),
+            Phase::Open if cutoff.is_some() && times.makes_amends => (
+                "a change of roster held it back, so it gives the remaining books more time",
+                committee.all() - filed,
             ),
             Phase::Open if cutoff.is_some() && session.closing.is_late => (
                 "it is late, and gives the remaining banks five minutes to file",

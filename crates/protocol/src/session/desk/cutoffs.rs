@@ -28,12 +28,7 @@ impl Desk {
     pub(super) fn timing(&self, terms: &Terms) -> Timing {
         let proposal = terms.proposal;
         let said = self.orders.timings.get(&terms.name).filter(|own| own.proposal == proposal);
-        said.copied().unwrap_or(Timing {
-            proposal,
-            cutoff: None,
-            extension: None,
-            held_since: None,
-        })
+        said.copied().unwrap_or(Timing { proposal, cutoff: None, extension: None, held: None })
     }
 
     /// Takes up the bank's words on a cut-off that the log has and this disk has lost, since a change
@@ -93,7 +88,7 @@ impl Desk {
     }
 
     /// Casts the votes on each open session's cut-off, and notes how long each session has waited.
-    pub(super) fn follow_cutoffs(&mut self, cx: &mut Cx) {
+    pub(in crate::session) fn follow_cutoffs(&mut self, cx: &mut Cx) {
         let ledger = cx.ledger;
         let mut times = BTreeMap::new();
         for session in ledger.sessions.values().filter(|session| !session.is_sealed()) {
@@ -122,9 +117,9 @@ impl Desk {
         let has_voted = closing.seals.contains(cx.me);
         let is_due = self.has_come(cx, &session.terms, closing.cutoff);
         let mut times = self.times(name).next(cx.now(), is_due);
-        times.awaits_filers = !has_voted && self.owes_filers_time(cx, session, &mut times);
+        times.makes_amends = !has_voted && self.owes_time(cx, session, &mut times);
         match (is_due, has_voted) {
-            (true, false) if times.awaits_filers => {}
+            (true, false) if times.makes_amends => {}
             (true, false) => cx.motion(session, Motion::Seal(closing.cutoff)),
             // A wrong clock cast it. Passing errors at different banks must not add up to a quorum.
             (false, true) => cx.motion(session, Motion::Unseal(closing.cutoff)),

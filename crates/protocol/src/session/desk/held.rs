@@ -1,12 +1,15 @@
 //! The bank's part in a session that a handover holds back: it ends a wait that has no end in sight,
-//! and gives filers the time that they lost.
+//! and gives members and filers the time that they lost.
 
 use super::{Desk, ORDERS, times::Times};
 use crate::{
     Cutoff, Terms,
     ledger::Session,
     runtime::{context::Cx, waits::Wait},
-    session::{Motion, carried::Timing},
+    session::{
+        Motion,
+        carried::{Held, Timing},
+    },
 };
 use std::time::Duration;
 
@@ -18,16 +21,20 @@ impl Desk {
         for terms in Vec::from_iter(held.cloned()) {
             self.waive_for(cx, &terms);
             let timing = self.timing(&terms);
-            if terms.filers.is_some() && timing.held_since.is_none() {
-                let held_since = Some(cx.clock.unix.as_secs());
-                self.orders.timings.insert(terms.name, Timing { held_since, ..timing });
+            let held = Some(Held {
+                since: timing.held.map_or(cx.clock.unix.as_secs(), |held| held.since),
+                was_due: timing.held.is_some_and(|held| held.was_due)
+                    || self.times(&terms.name).due.is_some(),
+            });
+            if held != timing.held {
+                self.orders.timings.insert(terms.name, Timing { held, ..timing });
                 ORDERS.put(cx.disk, &(), &self.orders);
             }
         }
         // Once they have had their time, a restart must not give it to them again.
         for name in cx.ledger.sessions.values().map(|session| &session.terms.name) {
-            if !self.times(name).awaits_filers
-                && self.orders.timings.get_mut(name).and_then(|own| own.held_since.take()).is_some()
+            if !self.times(name).makes_amends
+                && self.orders.timings.get_mut(name).and_then(|own| own.held.take()).is_some()
             {
                 ORDERS.put(cx.disk, &(), &self.orders);
             }
@@ -56,18 +63,25 @@ impl Desk {
         }
     }
 
-    /// Whether a session that was held back must stay open for its filers. They get as long as it
-    /// was held, up to a limit. Its approvers include t+1 honest members, without whom it cannot seal.
-    pub(super) fn owes_filers_time(
-        &self,
-        cx: &mut Cx,
-        session: &Session,
-        times: &mut Times,
-    ) -> bool {
-        let held = self.timing(&session.terms).held_since.zip(session.terms.filers.as_ref());
-        let Some((since, filers)) = held else { return false };
+    /// Whether a session that was held back must stay open. Its approvers include t+1 honest members,
+    /// without whom it cannot seal.
+    ///
+    /// Whoever has not filed gets as long as it was held, up to a limit. If books were due meanwhile,
+    /// they all come at once or must be submitted again. So the members are then waited for as in a
+    /// late session, which the ledger cannot see that it is.
+    pub(super) fn owes_time(&self, cx: &mut Cx, session: &Session, times: &mut Times) -> bool {
+        let Some(Held { since, was_due }) = self.timing(&session.terms).held else { return false };
         let lost = cx.clock.unix.saturating_sub(Duration::from_secs(since));
-        !cx.after(&mut times.amends, lost.min(cx.wait(Wait::Amends)))
-            && session.filers.seats.len() < filers.seats as usize
+        let has_had_time = cx.after(&mut times.amends, lost.min(cx.wait(Wait::Amends)));
+        let timer = match session.has_books(cx.committee) {
+            true => &mut times.last_books,
+            false => &mut times.first_books,
+        };
+        let is_late = was_due && !cx.after(timer, cx.wait(Wait::Latecomers));
+        let seats = session.terms.filers.as_ref().map_or(0, |terms| terms.seats as usize);
+        let members = cx.committee.n - cx.ledger.record.convicts.len();
+        let lacks_member = session.accepted().count() < members;
+        let lacks_filer = session.filers.seats.len() < seats;
+        (lacks_member && is_late) || ((lacks_member || lacks_filer) && !has_had_time)
     }
 }
