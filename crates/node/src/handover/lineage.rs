@@ -179,7 +179,14 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
     }
     let is_ahead = is_ahead(&written, &lineage);
     // Without the history it starts from `roster.json`, as an empty disk does, and keeps its results.
-    if is_ahead && identity.is_none() && folder.identity().is_ok() {
+    // Only a switch from a roster of its own leads here. A store that it cannot open is another
+    // bank's, or has receipts that need the key of their day.
+    if is_ahead
+        && identity.is_none()
+        && !files::exists(&folder.store_path(current.id()))?
+        && lineage.last_place(folder)?.is_some()
+        && folder.identity().is_ok()
+    {
         hub.archive.set_carried(Vec::new())?;
         hub.archive.set_terms(&[Term { roster: RosterFile::from(&written), succession: None }])?;
         return settle(hub, trial);

@@ -202,13 +202,14 @@ pub(crate) async fn discard(hub: &Arc<Hub>, name: String) -> Result<bool, Proble
     }
 }
 
-/// Erases the figures of each interrupted session once it, or its rerun, has a result. A session of
-/// its name that a quorum has opened since takes them over.
+/// Erases the figures of each interrupted session once it, or its rerun, has a result, or the bank has
+/// left. A session of its name that a quorum has opened since takes them over.
 pub(crate) async fn tend(hub: Arc<Hub>) {
     let finished = |view: &View| {
+        let has_left = view.service.as_ref().is_some_and(|service| service.has_left);
         let has_result = |(name, fate): &(&String, &Fate)| match fate {
-            Fate::Waiting => view.has_run(name) && view.engine.caught_up,
-            Fate::Rerun(new) => view.result(new).is_some(),
+            Fate::Waiting => has_left || (view.has_run(name) && view.engine.caught_up),
+            Fate::Rerun(new) => has_left || view.result(new).is_some(),
             Fate::Settled => false,
         };
         view.fates.iter().find(has_result).map(|(name, _)| name.clone())

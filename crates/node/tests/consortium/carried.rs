@@ -93,6 +93,28 @@ fn a_vote_to_cancel_crosses_a_change_that_its_bank_missed_although_the_backup_la
     });
 }
 
+/// A known issue: the transfer has only the tag of the name, and the backup never knew the name.
+#[test]
+#[should_panic(expected = "the vote is lost")]
+fn a_vote_to_cancel_crosses_a_missed_change_although_the_backup_lacks_the_night() {
+    let mut consortium = Consortium::found(4);
+    let backup = consortium.banks[3].back_up();
+    open(&consortium, &clearing("monday", CATALOGUE));
+    consortium.banks[3].client().cancel("monday").unwrap();
+    flush(&consortium, "before");
+    consortium.banks[3].stop();
+    consortium.rotate(0);
+    consortium.banks[3].restore(&backup);
+    consortium.await_switch(&consortium.roster.clone());
+    for bank in &consortium.banks[..2] {
+        bank.reach("monday", Milestone::Open);
+        bank.client().cancel("monday").unwrap();
+    }
+    flush(&consortium, "after");
+    let left = sessions(&consortium.banks[2]);
+    assert!(left.iter().all(|own| own.name != "monday"), "the vote is lost");
+}
+
 #[test]
 fn votes_to_extend_to_cut_off_and_to_cancel_cross_a_change() {
     votes_cross_a_change(false);

@@ -56,7 +56,7 @@ impl Consortium {
     }
 
     /// A successor with one more bank, which is not started.
-    fn admit(&mut self, mut cards: Vec<Card>) -> Roster {
+    pub fn admit(&mut self, mut cards: Vec<Card>) -> Roster {
         let newcomer = Bank::create(&self.root, &format!("bank-{:03}", self.banks.len()));
         cards.push(newcomer.folder.card().unwrap());
         let new = self.successor(cards);
@@ -294,7 +294,7 @@ fn a_bank_that_leaves_still_reads_the_night_that_the_change_waited_for() {
     }
 }
 
-fn has_bytes(path: &std::path::Path, bytes: &[u8]) -> bool {
+pub fn has_bytes(path: &std::path::Path, bytes: &[u8]) -> bool {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().any(|entry| has_bytes(&entry.path(), bytes)),
         Err(_) => fs::read(path).is_ok_and(|all| all.windows(bytes.len()).any(|it| it == bytes)),
@@ -364,6 +364,23 @@ fn a_backup_from_before_two_rotations_needs_no_history() {
     assert_eq!(results(&consortium.banks[0]), ["first", "second"]);
     assert_eq!(consortium.banks[0].client().rosters().unwrap().len(), 3);
     assert_eq!(consortium.banks[0].client().submissions("first").unwrap().len(), 1);
+}
+
+#[test]
+fn data_that_no_key_in_the_folder_opens_is_refused_after_a_change_too() {
+    let mut consortium = Consortium::found(4);
+    let backups = [0, 1].map(|bank| consortium.banks[bank].back_up());
+    consortium.rotate(0);
+    let bank = &mut consortium.banks[0];
+    eventually("the old key is erased", || keys(bank) == 1);
+    bank.stop();
+    let data = bank.folder.data_path();
+    for backup in backups {
+        fs::remove_dir_all(&data).unwrap();
+        copy_folder(&backup.path().join("data"), &data);
+        let started = tidewater_node::Node::start_with(&bank.folder, Default::default());
+        assert!(started.is_err_and(|cause| cause.to_string().contains("it belongs to roster")));
+    }
 }
 
 #[test]

@@ -435,6 +435,23 @@ fn a_bank_of_the_third_release_that_lacks_a_certificate_does_not_upgrade() {
 }
 
 #[test]
+fn a_bank_that_leaves_erases_its_book_of_an_interrupted_night() {
+    let mut consortium = Consortium::found(4);
+    let client = consortium.banks[0].client();
+    client.approve(&clearing("year-end", CATALOGUE)).unwrap();
+    client.submit_csv("year-end", &book("acme-fx,987654321.23\n"), None).unwrap();
+    upgrade_running(&mut consortium, &[0, 1, 2, 3]);
+    consortium.roster = consortium.banks[0].folder.roster().unwrap();
+    let data = consortium.banks[0].folder.data_path();
+    let figure = tidewater_base::codec::encode(&98_765_432_123_i128);
+    assert!(crate::handover::has_bytes(&data, &figure));
+    let new = consortium.admit(consortium.roster.cards()[1..].to_vec());
+    consortium.banks[4].start();
+    (0..4).for_each(|bank| consortium.approve_at(bank, &new));
+    eventually("the book is erased", || !crate::handover::has_bytes(&data, &figure));
+}
+
+#[test]
 fn a_later_roster_that_opens_an_interrupted_name_gets_no_saved_book() {
     let mut consortium = Consortium::found(4);
     let night = clearing("year-end", CATALOGUE);
