@@ -1,6 +1,7 @@
 //! Which submission is a bank's last word, whatever is retried and whatever its disk has lost.
 
 use crate::*;
+use std::time::Duration;
 use tidewater_protocol::{
     Arrival, Command, MADE_UP_KEY, MAX_MARKS, MAX_SUBMISSIONS, Origin, Refusal, Reply,
 };
@@ -128,6 +129,13 @@ fn many_repeats_push_no_submission_out_of_the_log() -> Outcome {
     assert_conflict(submit(&mut world, "0", 2), "without a key");
     assert_eq!(file(&mut world, &format!("{MADE_UP_KEY}1"), 3)?, last + 1);
     assert_conflict(submit(&mut world, "0", 2), "without a key");
+    // A made-up key is new if it was first sent after the loss, also across a later start.
+    let own = origin(&world);
+    let sent = |at| Origin { arrival: Arrival { started: Duration::MAX, at }, ..own };
+    let key = format!("{MADE_UP_KEY}2");
+    assert_conflict(submit_from(&mut world, &key, 2, sent(Duration::ZERO)), "without a key");
+    let after = sent(Duration::MAX - seconds(1));
+    assert_eq!(submit_from(&mut world, &key, 2, after), Ok(Reply::Submitted(last + 2)));
     Ok(())
 }
 
@@ -144,6 +152,28 @@ fn a_request_that_is_older_than_a_lost_disks_last_book_does_not_replace_it() -> 
     come_back(&mut world, Loss::Empty)?;
     assert_conflict(submit_from(&mut world, "draft", 1, at(700, 590)), "a later submission");
     assert_eq!(submit_from(&mut world, "later", 3, at(700, 610)), Ok(Reply::Submitted(3)));
+    Ok(())
+}
+
+#[test]
+fn a_repeat_that_a_backup_lacks_still_overtakes_an_older_request() -> Outcome {
+    for key in [None, Some("again".to_owned())] {
+        let mut world = filed()?;
+        let own = origin(&world);
+        let at = |started, at| Origin {
+            arrival: Arrival { started: seconds(started), at: seconds(at) },
+            ..own
+        };
+        assert_eq!(submit_from(&mut world, "final", 2, at(500, 510)), Ok(Reply::Submitted(2)));
+        world.play([Step::Wait(seconds(10)), Step::Backup(BANK)])?;
+        let (session, figures) = (Scenario::name(0), vec![1, 0, 0, 2]);
+        let repeat =
+            Command::Submit { session, key, figures, origin: at(500, 600), overtakes: vec![] };
+        assert_eq!(world.command(BANK, repeat), Ok(Reply::Submitted(2)));
+        world.run_for(seconds(10))?;
+        come_back(&mut world, Loss::Old)?;
+        assert_conflict(submit_from(&mut world, "draft", 1, at(700, 590)), "a later submission");
+    }
     Ok(())
 }
 

@@ -162,6 +162,8 @@ impl Filings {
             }
             self.saved.trail.mark(cx, filed, key.map(key_digest));
             self.save(cx.disk);
+        } else if filed.is_some() {
+            self.saved.trail.restamp(cx);
         }
         Ok(())
     }

@@ -6,12 +6,12 @@
 //! no key that might be one of them.
 
 use crate::{
-    Arrival, MADE_UP_KEY, MAX_MARKS,
+    Arrival, MADE_UP_KEY, MAX_KEYS, MAX_MARKS,
     avss::{LastWord, Mark, Trail},
     runtime::context::Cx,
 };
 use serde::{Deserialize, Serialize};
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 use tidewater_base::Digest;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -29,8 +29,8 @@ pub(super) struct OwnTrail {
     /// Those of all the trails that this disk has made or taken in. The last is its own.
     stamps: Vec<u64>,
     marks: Vec<Mark<Key>>,
-    /// Whether the bank has used keys that this disk could not read back.
-    lacks_keys: bool,
+    /// When this disk last learnt that the bank has used keys which it cannot read back.
+    lacks_keys: Option<Duration>,
     last: Option<LastWord>,
     /// When the request for the last word first reached the node.
     arrival: Arrival,
@@ -100,10 +100,11 @@ impl OwnTrail {
     }
 
     /// Whether a key that is not [found](Self::find) may have been used all the same. A made-up one
-    /// has not, if it was first sent since the node started.
+    /// has not, if it was first sent since the node started or learnt of its loss.
     pub fn may_have_lost(&self, key: Option<&str>, arrival: Arrival) -> bool {
-        let is_new = |key: &str| key.starts_with(MADE_UP_KEY) && arrival.at >= arrival.started;
-        self.lacks_keys && key.is_some_and(|key| !is_new(key))
+        key.zip(self.lacks_keys).is_some_and(|(key, learnt)| {
+            !key.starts_with(MADE_UP_KEY) || arrival.at < arrival.started.min(learnt)
+        })
     }
 
     /// The newest submission with this key.
@@ -124,6 +125,13 @@ impl OwnTrail {
     pub fn mark(&mut self, cx: &Cx, filed: Option<(u32, u64)>, key: Option<Digest>) {
         self.marks.push(Mark { filed, key: key.map(Key::Given) });
         self.stamp(cx);
+    }
+
+    /// Has the trail posted again, as a repeat without a key moves its arrival and leaves no mark.
+    pub fn restamp(&mut self, cx: &Cx) {
+        if self.stamps.len() < 2 * MAX_KEYS {
+            self.stamp(cx);
+        }
     }
 
     fn stamp(&mut self, cx: &Cx) {
@@ -150,7 +158,7 @@ impl OwnTrail {
     }
 
     /// Takes in a posted trail, and says whether that changed anything. A last word that this disk has
-    /// never heard of is newer than its own, unless that was `fresh`: given since the node started.
+    /// never heard of, or that came later, replaces its own, unless that was `fresh`: given since the node started.
     pub fn merge(&mut self, cx: &Cx, name: &str, logged: &Trail, fresh: bool) -> bool {
         if self.stamps.contains(&logged.stamp) {
             let is_behind =
@@ -164,18 +172,23 @@ impl OwnTrail {
         let mut known: BTreeSet<_> = self.marks.iter().map(|mark| hasher.mark(mark)).collect();
         let is_known = |id| known.iter().any(|mark| mark.filed.is_some_and(|(_, own)| own == id));
         // A trail that was cut down to its stamp may stand for any last word.
-        if !fresh && logged.last.map_or(logged.lacks_keys, |last| !is_known(last.id)) {
+        let is_unheard = logged.last.map_or(logged.lacks_keys, |last| !is_known(last.id));
+        let arrival = Arrival { started: logged.started, at: logged.arrived };
+        if !fresh && (is_unheard || self.arrival.is_before(arrival)) {
             self.last = logged.last;
-            self.arrival = Arrival { started: logged.started, at: logged.arrived };
+            self.arrival = arrival;
         }
-        self.lacks_keys |= logged.lacks_keys;
+        let mut lacks_keys = logged.lacks_keys;
         for mark in &logged.marks {
             let key = mark.key.filter(|_| logged.keyed_by == hasher.id());
-            self.lacks_keys |= key != mark.key;
+            lacks_keys |= key != mark.key;
             if known.insert(Mark { key, ..*mark }) {
                 let key = key.map(|hash| Key::Logged(hasher, hash));
                 self.marks.push(Mark { filed: mark.filed, key });
             }
+        }
+        if lacks_keys {
+            self.lacks_keys = Some(cx.clock.unix);
         }
         self.serial = self.serial.max(logged.serial);
         self.stamps.push(logged.stamp);
@@ -201,7 +214,7 @@ impl OwnTrail {
             stamp: self.stamps.last().copied().unwrap_or_default(),
             keyed_by: hasher.id(),
             marks,
-            lacks_keys: self.lacks_keys || keys < self.key_count(),
+            lacks_keys: self.lacks_keys.is_some() || keys < self.key_count(),
             last: self.last,
             arrived: self.arrival.at,
             started: self.arrival.started,
