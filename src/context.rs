@@ -61,7 +61,7 @@ impl Patience {
         self.timeout.map_or(Duration::MAX, |s| Duration::from_secs(s.into()))
     }
 
-    /// How long a request with so many bytes may take. It has a second more for each MiB, so that a
+    /// How long the node may be silent about so many bytes. It has a second more for each MiB, so that a
     /// short timeout does not keep a large book from being filed.
     pub fn for_sending(&self, bytes: usize) -> Duration {
         self.duration().saturating_add(LAST_ANSWER + Duration::from_secs(bytes as u64 >> 20))
@@ -132,7 +132,7 @@ impl Context {
             let (limit, began) = (left.saturating_add(LAST_ANSWER), Instant::now());
             match self.client().and_then(|client| attempt(client.within(limit), left)) {
                 Ok(Some(value)) => return Ok(value),
-                Err(_) if began.elapsed() >= limit => {
+                Err(error) if began.elapsed() >= limit && Kind::of(&error) == Kind::Unavailable => {
                     let message = format!("still waiting for {goal}, and the node does not answer");
                     return Err(Kind::Timeout.because(message));
                 }

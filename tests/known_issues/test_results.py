@@ -2,10 +2,12 @@
 
 import socket
 import threading
-from contextlib import suppress
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 
 import pytest
-from consortium import PATIENCE, Consortium, soon, start
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, soon, start
 from expected import expect
 
 from tidewater import Client, RefusedError
@@ -38,6 +40,42 @@ def test_both_clients_save_the_public_tables_without_the_key_of_their_day(
         assert files == ["all.csv", "certificate.json", "contributors.csv", "evidence.json"]
 
 
+@contextmanager
+def proxy(consortium: Consortium, node: Node, passing: Callable[[bytes], None]) -> Iterator[str]:
+    """The URL of a proxy that shows each piece of 1 kB to `passing` before it hands it on."""
+
+    def pipe(source: socket.socket, sink: socket.socket) -> None:
+        with source, suppress(OSError):
+            while piece := source.recv(1024):
+                passing(piece)
+                sink.sendall(piece)
+
+    def serve(server: socket.socket) -> None:
+        with suppress(OSError):
+            while True:
+                ends = server.accept()[0], socket.create_connection(node.endpoint())
+                for way in [ends, ends[::-1]]:
+                    threading.Thread(target=pipe, args=way, daemon=True).start()
+
+    with socket.create_server((consortium.host, 0)) as server:
+        server.settimeout(PATIENCE)
+        threading.Thread(target=serve, args=[server], daemon=True).start()
+        yield f"http://{consortium.host}:{server.getsockname()[1]}"
+
+
+def test_a_timeout_does_not_cut_a_slow_table_short(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    rows = "".join(f"slow-{number:020}/fx,slow,1.00\n" for number in range(400))
+    catalogue = consortium.write("long.csv", CATALOGUE + rows)
+    consortium.night("monday", nodes, ["--catalogue", catalogue, "--disclose", "cells"])
+    with proxy(consortium, alder, lambda piece: time.sleep(b"slow-0" in piece)) as url:
+        began = time.monotonic()
+        wait = ["--wait", "--timeout", 0]
+        table = alder.run("--url", url, "result", "monday", *wait, "--table", "cells")
+    assert table.returncode == 0, table.stderr
+    assert time.monotonic() - began > 12
+
+
 def test_a_night_that_ends_during_the_command_is_not_saved_without_tables(
     consortium: Consortium,
 ) -> None:
@@ -45,25 +83,12 @@ def test_a_night_that_ends_during_the_command_is_not_saved_without_tables(
     consortium.open("monday", nodes)
     consortium.file("monday", nodes)
 
-    def pipe(source: socket.socket, sink: socket.socket) -> None:
-        with source, suppress(OSError):
-            while piece := source.recv(65536):
-                if b"/certificate " in piece:
-                    consortium.finish("monday", nodes)
-                sink.sendall(piece)
-
-    def serve(proxy: socket.socket) -> None:
-        with suppress(OSError):
-            while True:
-                ends = proxy.accept()[0], socket.create_connection(alder.endpoint())
-                for way in [ends, ends[::-1]]:
-                    threading.Thread(target=pipe, args=way, daemon=True).start()
+    def finish(piece: bytes) -> None:
+        if b"/certificate " in piece:
+            consortium.finish("monday", nodes)
 
     out = consortium.root / "monday"
-    with socket.create_server((consortium.host, 0)) as proxy:
-        proxy.settimeout(PATIENCE)
-        threading.Thread(target=serve, args=[proxy], daemon=True).start()
-        url = f"http://{consortium.host}:{proxy.getsockname()[1]}"
+    with proxy(consortium, alder, finish) as url:
         saved = alder.run("--url", url, "result", "monday", "--out", out)
     assert (out / "certificate.json").exists(), saved
     expect((out / "groups.csv").exists(), saved.stderr)

@@ -66,12 +66,14 @@ impl Transport for SocketTransport {
     }
 
     fn transmit_output(&mut self, amount: usize, timeout: NextTimeout) -> Result<(), ureq::Error> {
+        let timeout = timeout.for_write();
         self.stream.set_write_timeout(timeout.not_zero().map(|after| *after))?;
         let sent = self.stream.write_all(&self.buffers.output()[..amount]);
         sent.map_err(|cause| or_timeout(cause, timeout))
     }
 
     fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, ureq::Error> {
+        let timeout = timeout.for_read();
         self.stream.set_read_timeout(timeout.not_zero().map(|after| *after))?;
         let amount = loop {
             match self.stream.read(self.buffers.input_append_buf()) {

@@ -67,12 +67,14 @@ impl ClientError {
 
 pub(super) type Result<T> = std::result::Result<T, ClientError>;
 
-/// Sends a request, and reads an answer of at most `most` bytes.
+/// Sends a request, and reads an answer of at most `most` bytes. `patience` is for all of that, and
+/// `silence` for each read and write.
 pub(crate) fn exchange(
     agent: &ureq::Agent,
     url: &str,
     request: Request<impl ureq::AsSendBody>,
     patience: Duration,
+    silence: Duration,
     most: u64,
 ) -> Result<Vec<u8>> {
     let url = || url.to_owned();
@@ -86,6 +88,10 @@ pub(crate) fn exchange(
         cause => ClientError::Unreachable { url: url(), cause: cause.to_string() },
     };
     let request = agent.configure_request(request).timeout_global(Some(patience));
+    let silence = Some(silence.min(patience));
+    let connect = agent.config().timeouts().connect.or(silence);
+    let request =
+        request.timeout_per_read(silence).timeout_per_write(silence).timeout_connect(connect);
     let mut response = agent.run(request.build()).map_err(unreachable)?;
     let body = response.body_mut().with_config().limit(most).read_to_vec().map_err(unreachable)?;
     if response.status().is_success() {

@@ -67,7 +67,7 @@ impl Client {
         Self { age: Some(age), ..self }
     }
 
-    /// The same client, which gives up on any request that takes this long.
+    /// The same client, which gives up on a node that is silent for this long.
     pub fn within(self, limit: Duration) -> Self {
         Self { limit, ..self }
     }
@@ -386,7 +386,7 @@ impl Client {
             let message = format!("the address, token or key cannot go in a request: {cause}");
             ClientError::Refused(Problem::new(Code::Invalid, message))
         })?;
-        exchange(&self.agent, &self.url, request, self.limit.min(wait + PATIENCE), u64::MAX)
+        exchange(&self.agent, &self.url, request, wait + PATIENCE, self.limit, u64::MAX)
     }
 }
 

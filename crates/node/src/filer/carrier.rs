@@ -155,6 +155,6 @@ impl Carrier {
     fn send(&self, request: Builder, body: SendBody, bounds: Bounds) -> Result<Vec<u8>> {
         let request =
             request.body(body).map_err(|it| ClientError::Refused(Problem::invalid(it)))?;
-        exchange(&self.agent, &self.url, request, bounds.patience, bounds.bytes)
+        exchange(&self.agent, &self.url, request, bounds.patience, Duration::MAX, bounds.bytes)
     }
 }
