@@ -68,13 +68,25 @@ pub struct Agenda {
     pub challenge: Digest,
     /// The unsealed sessions with filers, but for those whose registers are known to lack the key.
     pub open: Vec<Listed>,
-    /// This roster's last sessions with filers to be sealed or cancelled, in that order.
-    pub closed: Vec<Listed>,
-    /// Whether others may have closed before those, under this roster or an earlier one.
-    pub has_older: bool,
+    /// This roster's last sessions with filers to be sealed, cancelled or to lapse, in that order.
+    pub closed: Vec<Span>,
+    /// If others may have closed before those, under this roster or an earlier one: a session with
+    /// this id or a higher one opened after all of them had closed.
+    pub older_until: Option<u64>,
 }
 
-/// A session in an [`Agenda`].
+/// When a closed session in an [`Agenda`] took books, in the order of the ledger's ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// Its name.
+    pub session: String,
+    /// Its id.
+    pub id: u64,
+    /// A session with this id or a higher one opened after it had closed.
+    pub until: u64,
+}
+
+/// An open session in an [`Agenda`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listed {
     /// Its name.

@@ -15,7 +15,7 @@ mod statement;
 pub use bequest::{
     Bequest, LoggedWord, LoggedWords, NameTag, OrderTag, OrderTags, Usage, UsedNames,
 };
-pub use filer::{Agenda, Confirmation, Current, Filed, FilerReceipt, Listed, Opened, Seat};
+pub use filer::{Agenda, Confirmation, Current, Filed, FilerReceipt, Listed, Opened, Seat, Span};
 pub use input::{Label, Posting};
 pub use job::Job;
 pub use outcome::{Outcome, Output, OwnRows, Status};

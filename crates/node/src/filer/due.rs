@@ -2,7 +2,8 @@
 //!
 //! A command may come after its night has closed, when the next is due, and need not have left any
 //! trace before. So a night is taken only if no other could be meant: a quorum lists no second that is
-//! open, and the folder shows that the filer is done with the one before. Time alone settles no doubt.
+//! open, and the folder shows that the filer is done with each that has closed. Neither cut-offs nor the
+//! order of closing say which of two nights is the later, if both were ever open together.
 
 use super::{
     Carrier, Filer, FilingError, Night,
@@ -11,7 +12,7 @@ use super::{
 use tidewater_base::{Digest, fresh_entropy};
 use tidewater_protocol::{
     Cutoff,
-    filers::{Agenda, Listed},
+    filers::{Agenda, Listed, Span},
 };
 
 /// A night is not due yet while its cut-off is further ahead than this.
@@ -35,7 +36,9 @@ impl Filer {
         let now = tidewater_clock::unix().as_secs();
         let due = choose(&agenda.open, now);
         // These come first, so that a book which must be named is not told to wait.
-        self.rule_out_missed(&agenda, now)?;
+        if !due.as_ref().map_or(Ok(false), |due| self.is_filed(due, book))? {
+            self.rule_out_missed(&agenda)?;
+        }
         self.rule_out_repeats(due.as_deref().ok(), book)?;
         self.find(via, due?)
     }
@@ -67,21 +70,35 @@ impl Filer {
         Err(failure.unwrap_or_else(no_carrier))
     }
 
-    /// Refuses any book while the filer may still be trying for the night before.
-    fn rule_out_missed(&self, agenda: &Agenda, now: u64) -> Result<(), FilingError> {
-        let Some(last) = agenda.closed.last() else {
+    /// Whether a night has given its receipt for these very figures, so that they cannot go astray there.
+    fn is_filed(&self, session: &str, book: Unnamed) -> Result<bool, FilingError> {
+        let Some(night) = self.readable(session)? else { return Ok(false) };
+        match self.kept_receipt(&night)?.zip((book.read)(&night)) {
+            Some((receipt, figures)) if !book.replace => self.is_for(&night, &receipt, &figures),
+            _ => Ok(false),
+        }
+    }
+
+    /// Refuses any book while the filer may still be trying for a night that has closed. It is done with
+    /// one once it has had a receipt for that, or for a closed night that opened only afterwards.
+    fn rule_out_missed(&self, agenda: &Agenda) -> Result<(), FilingError> {
+        let roster = self.pins()?.roster;
+        let mut newest = None;
+        let mut missed = None;
+        for night in &agenda.closed {
+            if self.was_receipted(roster, night.id)? {
+                newest = newest.max(Some(night.id));
+            } else {
+                missed = Some(night);
+            }
+        }
+        if let Some(Span { session, .. }) = missed.filter(|it| Some(it.until) > newest) {
+            return doubt(format!("this folder has no receipt for {session}, which has closed"));
+        }
+        if agenda.older_until > newest {
             let cause =
                 "the members cannot say which night came before, as after a change of roster";
-            return if agenda.has_older { doubt(cause.into()) } else { Ok(()) };
-        };
-        let before = agenda.closed.iter().filter(|it| *it == last || was_overtaken(last, it, now));
-        for Listed { session, .. } in before {
-            let receipt = self.readable(session)?.map(|night| self.kept_receipt(&night));
-            if receipt.transpose()?.flatten().is_none() {
-                return doubt(format!(
-                    "this folder has no receipt for {session}, which has closed"
-                ));
-            }
+            return doubt(cause.into());
         }
         Ok(())
     }
@@ -113,11 +130,6 @@ impl Filer {
 
 fn doubt(cause: String) -> Result<(), FilingError> {
     Err(FilingError::Ambiguous(cause))
-}
-
-/// Whether a night was so late that a `later` one closed before it.
-fn was_overtaken(night: &Listed, later: &Listed, now: u64) -> bool {
-    matches!((night.cutoff, later.cutoff), (Cutoff::At(own), Cutoff::At(at)) if own < at && at <= now)
 }
 
 /// The night that is due, if no other open one could be meant.

@@ -6,7 +6,9 @@
 //! | `filer.json` | Its [`Pins`]. |
 //! | `rosters/` | Each roster that it has followed the pinned one to. |
 //! | `nights/<session>/` | The night's terms, each packet that it made with its label's salt, and its receipt. |
+//! | `receipted/` | A note of each night that gave it a receipt, which outlasts that night's folder. |
 
+use super::Night;
 use crate::{
     Error,
     api::FORMAT,
@@ -116,6 +118,21 @@ impl Filer {
     /// Where it keeps its newest receipt for a session.
     pub fn receipt_path(&self, session: &str) -> PathBuf {
         self.night_path(session).join("receipt.json")
+    }
+
+    /// Notes that a night has given it a receipt.
+    pub(super) fn note_receipt(&self, night: &Night) -> Result<(), Error> {
+        let path = self.note_path(night.form().roster().id(), night.offered.opened.statement.id);
+        if exists(&path)? { Ok(()) } else { write_json(&path, &night.name()) }
+    }
+
+    /// Whether the night with this id in a roster's ledger has.
+    pub(super) fn was_receipted(&self, roster: Digest, id: u64) -> Result<bool, Error> {
+        exists(&self.note_path(roster, id))
+    }
+
+    fn note_path(&self, roster: Digest, id: u64) -> PathBuf {
+        self.path.join("receipted").join(format!("{roster}-{id}.json"))
     }
 
     pub(super) fn roster_path(&self, id: Digest) -> PathBuf {

@@ -173,6 +173,7 @@ impl Filing<'_> {
         loop {
             let visit = self.visit()?;
             if let Some(receipt) = self.success() {
+                self.filer.note_receipt(self.night)?;
                 return Ok(receipt);
             }
             let night = self.night.name().to_owned();

@@ -19,7 +19,7 @@ use tidewater_node::{
 };
 use tidewater_protocol::{
     Cutoff,
-    filers::{Agenda, Listed},
+    filers::{Agenda, Listed, Span},
 };
 
 const OTHER: [i128; 3] = [0, 222, 0];
@@ -157,6 +157,98 @@ fn a_missed_night_is_not_forgotten_when_an_earlier_one_closes_after_it() {
 }
 
 #[test]
+fn a_missed_night_is_seen_in_whatever_order_it_opened_and_closed_beside_another() {
+    let market = for_today();
+    let [first, second, _] = &market.filers[..] else { unreachable!() };
+    let cutoff = now() + HOUR_S;
+    open(&market, "night-to-1", cutoff, 0..4);
+    open(&market, "night-to-2", cutoff, 0..4);
+    file(first, &market.via(0), "night-to-1", BOOK);
+    file(second, &market.via(1), "night-to-2", BOOK);
+    cancel(&market, "night-to-2");
+    cancel(&market, "night-to-1");
+    open(&market, "night-to-3", cutoff, 0..4);
+    assert_eq!(due(first, &market.via(2)), missed("night-to-2"));
+    assert_eq!(due(second, &market.via(3)), missed("night-to-1"));
+}
+
+#[test]
+fn a_missed_night_that_lapsed_is_seen() {
+    let market = for_today();
+    open_late(&market, "night-to-1", 0..4);
+    let mut others = 0..;
+    eventually("it lapses", || {
+        let name = format!("other-{}", others.next().unwrap());
+        market.consortium.approve(&clearing(&name, CATALOGUE));
+        let progress = market.consortium.banks[0].client().session("night-to-1");
+        !matches!(progress, Ok(Progress::Running(_)))
+    });
+    open(&market, "night-to-2", now() + HOUR_S, [0]);
+    assert_eq!(due(&market.filers[0], &market.via(0)), missed("night-to-1"));
+}
+
+#[test]
+fn a_punctual_filer_needs_no_name_although_its_nights_overlap_and_it_erases_their_folders() {
+    let market = for_today();
+    let filer = &market.filers[0];
+    for name in ["night-to-1", "night-to-2"] {
+        open(&market, name, now() + HOUR_S, 0..4);
+        file(filer, &market.via(0), name, BOOK);
+    }
+    fs::remove_dir_all(filer.receipt_path("night-to-1").parent().unwrap()).unwrap();
+    open(&market, "night-to-3", now() + HOUR_S, 0..4);
+    cancel(&market, "night-to-1");
+    cancel(&market, "night-to-2");
+    assert_eq!(due(filer, &market.via(1)), "night-to-3");
+}
+
+#[test]
+fn a_newcomer_repeats_the_book_that_has_its_receipt_without_a_name() {
+    let market = Market::open();
+    let filer = &market.filers[0];
+    market.finish();
+    open(&market, "night-2", now() + HOUR_S, 0..4);
+    file(filer, &market.via(0), "night-2", BOOK);
+    assert_eq!(retried(filer, &market.via(1), BOOK, false), "night-2");
+    assert_eq!(retried(filer, &market.via(2), OTHER, true), missed(NIGHT));
+    assert_eq!(due(filer, &market.via(3)), missed(NIGHT));
+}
+
+#[test]
+fn the_figures_of_a_draft_without_a_receipt_stay_out_of_later_nights() {
+    let market = Market::open();
+    let filer = &market.filers[0];
+    draft(&market, 0, BOOK);
+    market.finish();
+    open(&market, "night-2", now() + HOUR_S, 0..4);
+    assert_eq!(retried(filer, &market.via(0), BOOK, false), missed(NIGHT));
+    file(filer, &market.via(1), "night-2", [0, 0, 3]);
+    cancel(&market, "night-2");
+    open(&market, "night-3", now() + HOUR_S, 0..4);
+    assert_eq!(due(filer, &market.via(2)), "night-3");
+    let cause = retried(filer, &market.via(3), BOOK, false);
+    assert_eq!(cause, "these very figures were sent for night-1");
+}
+
+#[test]
+fn a_liar_that_hides_a_late_night_is_passed_over_for_an_honest_listener() {
+    let market = for_today();
+    let [first, second, _] = &market.filers[..] else { unreachable!() };
+    open_late(&market, "night-today", 0..4);
+    let hides_all_but = |name| {
+        let kept = kept_offer(&market.filers[2], name);
+        let terms = [json!({ "roster": kept["roster"], "succession": null })];
+        let offer = json!({ "terms": terms, "nights": [kept["offered"]] });
+        [liar(move |_| offer.clone()), market.via(1)[0].clone()]
+    };
+    open(&market, "night-to-come", now() + 48 * HOUR_S, 0..4);
+    assert_eq!(due(first, &hides_all_but("night-to-come")), "night-today");
+    open(&market, "night-tomorrow", now() + 23 * HOUR_S, 0..4);
+    let cause = due(second, &hides_all_but("night-tomorrow"));
+    assert_eq!(cause, "these are open: night-today, night-to-come, night-tomorrow");
+}
+
+#[test]
 fn the_first_night_of_a_later_roster_must_be_named() {
     let mut market = Market::open();
     market.finish();
@@ -190,14 +282,15 @@ fn a_lone_liar_that_offers_only_the_next_night_sends_no_book_there() {
     open(&market, "night-tomorrow", at, [0]);
     let tomorrow = Listed { session: "night-tomorrow".into(), cutoff: Cutoff::At(at) };
     let today = Listed { session: "night-today".into(), cutoff: Cutoff::At(now()) };
+    let over = Span { session: "night-today".into(), id: 0, until: 1 };
     let kept = kept_offer(&market.filers[2], "night-tomorrow");
     let terms = [json!({ "roster": kept["roster"], "succession": null })];
     let offer = json!({ "terms": terms, "nights": [kept["offered"]] });
     let [own, other] = [0, 1].map(|seat| market.filers[seat].secrets().public_key());
     // It passes on what a quorum would sign for this filer now, signed earlier, or signs for another.
     for (key, is_fresh, open, closed, expected) in [
-        (own, true, vec![today.clone(), tomorrow.clone()], vec![], BOTH),
-        (own, true, vec![tomorrow.clone()], vec![today], "no receipt for night-today"),
+        (own, true, vec![today, tomorrow.clone()], vec![], BOTH),
+        (own, true, vec![tomorrow.clone()], vec![over], "no receipt for night-today"),
         (own, false, vec![tomorrow.clone()], vec![], "another question"),
         (other, true, vec![tomorrow], vec![], "another question"),
     ] {
@@ -207,7 +300,7 @@ fn a_lone_liar_that_offers_only_the_next_night_sends_no_book_there() {
                 let asked = serde_json::from_value(json!(asked)).unwrap();
                 let challenge = if is_fresh { asked } else { Digest::default() };
                 let (open, closed) = (open.clone(), closed.clone());
-                sign(Agenda { filer: key, challenge, open, closed, has_older: false })
+                sign(Agenda { filer: key, challenge, open, closed, older_until: None })
             }
             None => offer.clone(),
         });

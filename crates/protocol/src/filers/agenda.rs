@@ -1,21 +1,23 @@
 //! Which sessions take a filer's books, and which last did. A filer that names no night chooses by a
 //! quorum's word on that, since one member may lack a night's terms, do no work for it, or lie.
 
-use super::{Agenda, Inquiry, Listed, carrier::Carrier, state::Closed};
-use crate::{MAX_SESSIONS, SessionId, Terms, ledger::Session, runtime::view::View};
+use super::{Agenda, Inquiry, Listed, Span, carrier::Carrier};
+use crate::{MAX_SESSIONS, SessionId, Terms, ledger::{Record, Session}, runtime::view::View};
 use std::collections::BTreeMap;
 
 /// They have the registers of the sessions that this member has worked on.
 pub(crate) type Carriers = BTreeMap<SessionId, Carrier>;
 
-impl Closed {
+impl Record {
     /// Notes that a session takes no more books.
-    pub(crate) fn note(&mut self, terms: &Terms) {
-        self.last.extend(terms.filers.is_some().then(|| listed(terms)));
+    pub(crate) fn close_to_filers(&mut self, session: &Session) {
+        let SessionId(until) = self.next_id.id();
+        let span = || Span { session: session.terms.name.clone(), id: session.id.0, until };
+        let closed = &mut self.closed_to_filers;
+        closed.last.extend(session.terms.filers.is_some().then(span));
         // It keeps more than can be at work together, and so overtake each other.
-        if self.last.len() > 2 * MAX_SESSIONS {
-            self.last.pop_front();
-            self.has_dropped = true;
+        if closed.last.len() > 2 * MAX_SESSIONS {
+            closed.older_until = closed.last.pop_front().map(|dropped| dropped.until);
         }
     }
 }
@@ -41,6 +43,6 @@ pub(super) fn agenda(view: &View, carriers: &Carriers, inquiry: Inquiry, is_whol
         challenge,
         open: open.map(|session| listed(&session.terms)).collect(),
         closed: closed.last.iter().cloned().collect(),
-        has_older: closed.has_dropped || view.identity.roster.predecessor().is_some(),
+        older_until: closed.older_until.or(view.identity.roster.predecessor().map(|_| 0)),
     }
 }

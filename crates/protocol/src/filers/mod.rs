@@ -48,7 +48,7 @@ pub use receipts::Counter;
 pub use rules::{Barred, Motion};
 pub use state::FilerTerms;
 pub use tidewater_evidence::{
-    Agenda, Confirmation, Current, Filed, FilerReceipt, Listed, Opened, Seat,
+    Agenda, Confirmation, Current, Filed, FilerReceipt, Listed, Opened, Seat, Span,
 };
 
 use crate::SessionId;

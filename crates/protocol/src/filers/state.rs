@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidewater_algebra::ring::Extent;
 use tidewater_base::{Digest, Party, PartySet};
-use tidewater_evidence::{Listed, Seat};
+use tidewater_evidence::{Span, Seat};
 use tidewater_sharing::dealing::Shape;
 
 /// What the ledger needs to know about a job's filers.
@@ -37,11 +37,12 @@ impl FilerTerms {
     }
 }
 
-/// The last sessions with filers to be sealed or cancelled, in that order.
+/// The last sessions with filers to be sealed, cancelled or to lapse, in that order.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Closed {
-    pub(super) last: VecDeque<Listed>,
-    pub(super) has_dropped: bool,
+    pub(super) last: VecDeque<Span>,
+    /// That of the last one that was dropped.
+    pub(super) older_until: Option<u64>,
 }
 
 /// A session's filers.

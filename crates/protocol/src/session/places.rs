@@ -88,8 +88,10 @@ impl Ledger {
                 && session.input_ids().next().is_none()
                 && !session.has_receipts()
         };
-        let lapsed = self.sessions.extract_if(.., is_empty).take(excess);
-        self.ended.extend(lapsed.map(|(_, session)| (session.terms.name, Ending::Lapsed)));
+        for (_, session) in self.sessions.extract_if(.., is_empty).take(excess) {
+            self.record.close_to_filers(&session);
+            self.ended.insert(session.terms.name, Ending::Lapsed);
+        }
     }
 
     /// Shares the places out again, as this commit's books and seals may have changed the order.

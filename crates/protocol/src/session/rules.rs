@@ -122,7 +122,7 @@ impl Session {
         self.enter_phase(SessionPhase::Sealed(env.record.sealed));
         env.record.sealed += 1;
         env.record.spoilage.forgive(env.record.sealed);
-        env.record.closed_to_filers.note(&self.terms);
+        env.record.close_to_filers(self);
         let late: Vec<_> = self.filings.values().filter_map(|filing| filing.pending).collect();
         late.into_iter().for_each(|id| self.remove_dealing(id));
         let contributors: PartySet = self.accepted().map(|input| input.dealer).collect();
@@ -165,7 +165,7 @@ impl Ledger {
     pub(crate) fn end_sessions(&mut self, committee: Committee) {
         for (_, session) in self.sessions.extract_if(.., |_, session| session.is_over(committee)) {
             if !session.is_sealed() {
-                self.record.closed_to_filers.note(&session.terms);
+                self.record.close_to_filers(&session);
                 self.ended.insert(session.terms.name, Ending::Cancelled);
             }
         }
