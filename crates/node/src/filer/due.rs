@@ -7,7 +7,7 @@
 
 use super::{
     Carrier, Filer, FilingError, Night,
-    find::{graver, no_carrier, patiently},
+    find::{graver, no_carrier, not_yet, patiently},
 };
 use tidewater_base::{Digest, fresh_entropy};
 use tidewater_protocol::{
@@ -48,7 +48,8 @@ impl Filer {
         let at = |carrier: &Carrier| {
             let (roster, _) = self.offer_of(carrier)?;
             let challenge = Digest(fresh_entropy());
-            let answer = patiently(carrier, || Ok(carrier.agenda(self.secrets(), challenge)?))?;
+            let answer =
+                patiently(carrier, || carrier.agenda(self.secrets(), challenge).map_err(not_yet))?;
             let mut agenda = answer.statement.clone();
             let is_own = agenda.filer == self.secrets().public_key();
             carrier.check_answer(&roster, &answer, is_own && agenda.challenge == challenge)?;

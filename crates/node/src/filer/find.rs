@@ -92,13 +92,7 @@ impl Filer {
         &self,
         carrier: &Carrier,
     ) -> Result<(Arc<Roster>, Vec<Offered>), FilingError> {
-        let mut offer = patiently(carrier, || {
-            carrier.offer(self.secrets()).map_err(|cause| match cause.code() {
-                // Before its first night opens, a filer is a stranger.
-                Some(Code::Unauthorized) => FilingError::NoNight(cause.to_string()),
-                _ => cause.into(),
-            })
-        })?;
+        let mut offer = patiently(carrier, || carrier.offer(self.secrets()).map_err(not_yet))?;
         let roster = self.follow(carrier, &offer.terms)?;
         let pins = self.pins()?;
         offer.nights.retain(|night| pins.allows(&night.opened.statement.session));
@@ -147,6 +141,14 @@ impl Filer {
             save(&path, &bytes, Readers::Owner).map_err(|cause| Error::file(path, cause))?;
         }
         Ok(night)
+    }
+}
+
+/// Before its first night opens, a filer is a stranger.
+pub(super) fn not_yet(cause: ClientError) -> FilingError {
+    match cause.code() {
+        Some(Code::Unauthorized) => FilingError::NoNight(cause.to_string()),
+        _ => cause.into(),
     }
 }
 

@@ -241,8 +241,8 @@ impl Filing<'_> {
     fn refusal(&self, cause: String) -> FilingError {
         if self.made_before > 0 && self.receipt.is_none() && !self.is_settled() {
             return FilingError::Refused(format!(
-                "{cause}. Members answer only for their last eight results, of nights on which they \
-                 served. If {} is none of those, ask them whether the book counted",
+                "{cause}. A member answers only for results that it has kept, of nights on which it \
+                 served. If {} is none of those, try another, or ask whether the book counted",
                 self.night.name()
             ));
         }
@@ -256,7 +256,7 @@ impl Filing<'_> {
         FilingError::Refused(format!(
             "no member confirms this folder's receipt for {} ({cause}). If that night was \
              cancelled, given up or abandoned, the book does not count: file it for the night \
-             that takes its place. Members confirm only their last eight results",
+             that takes its place. A member confirms only results that it has kept",
             self.night.name()
         ))
     }

@@ -2,6 +2,7 @@
 
 use super::{
     nights::{Night, Nights, refresh},
+    older::Wanted,
     places::{Place, Places, Transfer},
     rations::{Costly, Rations},
 };
@@ -26,6 +27,7 @@ pub(super) struct Desk {
     pub address: String,
     pub spool_bytes: u64,
     pub nights: watch::Sender<Arc<Nights>>,
+    pub wanted: Wanted,
     pub rations: Rations,
     pub uploads: Places,
     pub downloads: Places,
@@ -43,7 +45,7 @@ pub(super) struct Guest {
 pub(super) async fn keep(desk: Arc<Desk>) {
     loop {
         let known = desk.nights.borrow().clone();
-        if let Ok(nights) = refresh(desk.hub.clone(), known).await {
+        if let Ok(nights) = refresh(desk.clone(), known).await {
             desk.rations.tidy(|proposal| nights.all.contains_key(proposal));
             desk.nights.send_replace(nights.into());
         }
@@ -56,6 +58,10 @@ impl Guest {
     pub fn night(&self, proposal: Digest) -> Result<(Night, u32), Problem> {
         let nights = self.desk.nights.borrow();
         let night = nights.all.get(&proposal).cloned();
+        if night.is_none() && nights.older.is_shelved(proposal) {
+            self.desk.wanted.join(self.key, proposal);
+            return Err(Problem::new(Code::Unavailable, "this member is looking that night up"));
+        }
         let seat = night.as_ref().and_then(|night| night.seats.get(&self.key).copied());
         let unknown = || Problem::new(Code::NotFound, "this member knows no such night of yours");
         night.zip(seat).ok_or_else(|| nights.doubt().unwrap_or_else(unknown))

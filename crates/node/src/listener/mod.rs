@@ -4,6 +4,7 @@
 mod desk;
 mod download;
 mod nights;
+mod older;
 mod places;
 mod rations;
 mod routes;
@@ -70,6 +71,7 @@ impl Listener {
             address: config.address.clone().unwrap_or_else(|| address.to_string()),
             spool_bytes: config.spool_mib.saturating_mul(1 << 20),
             nights: Default::default(),
+            wanted: Default::default(),
             rations: Default::default(),
             uploads: places::Places::new(PLACES),
             downloads: places::Places::new(PLACES),

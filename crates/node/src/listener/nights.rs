@@ -1,6 +1,7 @@
 //! What the listener knows of the sessions with filers, so that no stranger's request reaches the
 //! engine or the disk.
 
+use super::{desk::Desk, older::Older};
 use crate::{
     api::{Code, Problem, Term},
     hub::{Hub, blocking},
@@ -25,8 +26,9 @@ pub(super) struct Nights {
     pub terms: Arc<Vec<Term>>,
     /// The fingerprint of the last of them, if each has its predecessor's signatures.
     proven: Option<Digest>,
-    /// The unfinished sessions with filers and the latest results, by proposal.
+    /// The unfinished sessions with filers, the latest results and a few older ones, by proposal.
     pub all: BTreeMap<Digest, Night>,
+    pub older: Older,
     /// Whether that lacks none. A node that has lost its disk must first fetch their terms.
     is_whole: bool,
 }
@@ -76,7 +78,15 @@ impl Night {
 
 impl Nights {
     pub fn knows(&self, key: &PublicKey) -> bool {
-        self.all.values().any(|night| night.seats.contains_key(key))
+        self.older.knows(key) || self.is_current(key)
+    }
+
+    /// Whether a key is in the register of an unfinished night, or of one of the latest results.
+    pub fn is_current(&self, key: &PublicKey) -> bool {
+        let has_key = |(proposal, night): (&Digest, &Night)| {
+            night.seats.contains_key(key) && self.older.recalled().all(|it| it.0 != *proposal)
+        };
+        self.all.iter().any(has_key)
     }
 
     /// The disk that packets must leave free for those that are unfinished.
@@ -90,13 +100,15 @@ impl Nights {
     }
 }
 
-pub(super) async fn refresh(hub: Arc<Hub>, known: Arc<Nights>) -> Result<Nights, Problem> {
+pub(super) async fn refresh(desk: Arc<Desk>, known: Arc<Nights>) -> Result<Nights, Problem> {
+    let hub = desk.hub.clone();
     let view = hub.view();
     // A node that is catching up would turn filers away as strangers.
     let service = view.service().ok().filter(|_| view.engine.active);
     let service = service.ok_or_else(Problem::interrupted)?.clone();
     let lacks_results = view.engine.lacks.iter().any(|lack| lack.what == Missing::Results);
-    let words = service.query(|engine, _| words(engine)).await?;
+    let (mut words, older) =
+        service.query(|engine, _| (words(engine), engine.older_results())).await?;
     blocking(move || {
         let mut nights = Nights { is_whole: !lacks_results, ..Nights::default() };
         if known.proven == Some(service.identity.roster.id()) {
@@ -106,6 +118,15 @@ pub(super) async fn refresh(hub: Arc<Hub>, known: Arc<Nights>) -> Result<Nights,
             nights.terms = hub.archive.terms().map_err(|cause| hub.disk_failed(cause))?.into();
             nights.proven = last_if_proven(&nights.terms);
         }
+        nights.older = known.older.clone();
+        nights.older.follow(&hub, older, &desk.wanted)?;
+        nights.is_whole &= nights.older.is_whole();
+        words.extend(nights.older.recalled().map(|(proposal, place)| Word {
+            proposal,
+            counter: None,
+            is_unsealed: false,
+            place: Some(place),
+        }));
         for word in words {
             match night(&hub, &word, known.all.get(&word.proposal))? {
                 Some(night) => _ = nights.all.insert(word.proposal, night),

@@ -194,8 +194,8 @@ mod tests {
     }
 
     /// Plays uploads to 64 places, whose link takes `link` bytes a tick, for an hour. Returns when each
-    /// filer was done. Nobody is rationed.
-    fn play(filers: &[Filer], link: u64) -> Vec<Option<Duration>> {
+    /// filer was done, and stops once the `awaited` one is. Nobody is rationed.
+    fn play(filers: &[Filer], link: u64, awaited: Option<usize>) -> Vec<Option<Duration>> {
         let start = Instant::now();
         let key = |nth: usize| PublicKey(tidewater_base::Digest::of("test filer", &nth).0);
         let keys = Vec::from_iter((0..filers.len()).map(key));
@@ -224,7 +224,7 @@ mod tests {
                 done_at[*nth] = (transfer.done() >= 1.0).then_some(time);
             }
             running.retain(|(_, transfer)| transfer.done() < 1.0);
-            if done_at[0].is_some() && filers[0].comes_at > Duration::ZERO {
+            if awaited.is_some_and(|nth| done_at[nth].is_some()) {
                 break;
             }
         }
@@ -241,16 +241,28 @@ mod tests {
             let comes_at = Duration::from_secs(120);
             let mut filers = vec![Filer { comes_at, sends: |_| 200_000 }];
             filers.extend((0..cheats).map(|_| Filer { comes_at: Duration::ZERO, sends }));
-            let took = play(&filers, u64::MAX)[0].expect("it gets through") - comes_at;
+            let took = play(&filers, u64::MAX, Some(0))[0].expect("it gets through") - comes_at;
             assert!(took < Duration::from_secs(70), "{took:?} beside {cheats}");
         }
+    }
+
+    /// A known bug: a cheat that comes for the first time looks honest, and uses up a trial.
+    #[test]
+    #[should_panic(expected = "cheats held it up")]
+    fn an_honest_filer_is_not_held_up_by_thousands_that_come_just_before_it() {
+        let comes_at = Duration::from_secs(1);
+        let cheat = |_| Filer { comes_at: Duration::ZERO, sends: |_| 10_000 };
+        let mut filers = Vec::from_iter((0..2000).map(cheat));
+        filers.push(Filer { comes_at, sends: |_| 200_000 });
+        let took = play(&filers, u64::MAX, Some(2000))[2000].expect("it gets through");
+        assert!(took - comes_at < Duration::from_secs(70), "cheats held it up: {took:?}");
     }
 
     /// The link needs 26 minutes for them all.
     #[test]
     fn a_crowd_of_honest_filers_does_not_push_each_other_out_for_ever() {
         let filer = |_| Filer { comes_at: Duration::ZERO, sends: |_| u64::MAX };
-        let done_at = play(&Vec::from_iter((0..150).map(filer)), 1_250_000);
+        let done_at = play(&Vec::from_iter((0..150).map(filer)), 1_250_000, None);
         let last = done_at.into_iter().map(|it| it.expect("each gets through")).max().unwrap();
         assert!(last < Duration::from_secs(35 * 60), "{last:?}");
     }

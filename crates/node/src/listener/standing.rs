@@ -92,6 +92,11 @@ pub(super) async fn agenda(
     Extension(guest): Extension<Guest>,
     Path(challenge): Path<Digest>,
 ) -> Result<Json<Attested<Agenda>>, Problem> {
+    let nights = guest.desk.nights.borrow().clone();
+    if !nights.is_current(&guest.key) {
+        let former = || Problem::new(Code::Unauthorized, "no recent night has that key");
+        return Err(nights.doubt().unwrap_or_else(former));
+    }
     let service = guest.desk.hub.view().service()?.clone();
     let is_answer = |kept: &Attested<Agenda>| kept.statement.challenge == challenge;
     let kept = |wait| service.receipts.agendas.wait(guest.key, is_answer, wait);

@@ -17,6 +17,7 @@ use tidewater_node::{
     api::*,
     filer::{FilingError, Pins, Wishes},
 };
+use tidewater_protocol::filers::FilerReceipt;
 
 /// Makes a packet and leaves it unsent, as the listener claims to take it.
 pub fn draft(market: &Market, seat: usize, figures: [i128; 3]) {
@@ -154,21 +155,48 @@ fn a_correction_counts_while_too_few_members_vote_to_cancel() {
     assert_eq!(market.file(0, 2, [222, 0, 0], true).unwrap().statement.seat.count, 2);
 }
 
-/// A known bug: members sign only for their last eight results.
 #[test]
-#[should_panic(expected = "the book counted, and gets no receipt")]
 fn a_filer_gets_its_receipt_after_eight_later_results() {
-    let market = Market::open();
-    let filer = &market.filers[0];
-    submit(filer, &market.via(0)).unwrap();
-    fs::remove_file(filer.receipt_path(NIGHT)).unwrap();
-    market.finish();
+    let (mut market, first) = without_receipt();
     for later in 0..8 {
         market.consortium.night(&clearing(&format!("other-{later}"), CATALOGUE), "");
     }
     // The listener looks at its engine four times a second.
     thread::sleep(Duration::from_secs(3));
-    submit(filer, &market.via(0)).expect("the book counted, and gets no receipt");
+    assert_eq!(submit(&market.filers[0], &market.via(0)).unwrap().statement, first.statement);
+
+    // A member that has started since knows the key too, and one without a book is told so.
+    market.consortium.banks[1].stop();
+    market.consortium.banks[1].start();
+    submit(&market.filers[0], &market.via(1)).unwrap();
+    let absent = submit(&market.filers[2], &market.via(1));
+    assert!(matches!(absent, Err(FilingError::Refused(_))), "{absent:?}");
+}
+
+/// A market in which the first filer's book has counted, and it lacks the receipt.
+fn without_receipt() -> (Market, FilerReceipt) {
+    let market = Market::open();
+    let receipt = submit(&market.filers[0], &market.via(0)).unwrap();
+    fs::remove_file(market.filers[0].receipt_path(NIGHT)).unwrap();
+    market.finish();
+    (market, receipt)
+}
+
+#[test]
+fn a_filer_gets_its_receipt_while_more_than_t_of_its_nights_members_remain() {
+    let (mut market, first) = without_receipt();
+    market.consortium.replace(3, "new-1");
+    market.consortium.replace(2, "new-2");
+    assert_eq!(submit(&market.filers[0], &market.via(0)).unwrap().statement, first.statement);
+}
+
+/// A known bug: a member that has joined since gets no earlier result.
+#[test]
+#[should_panic(expected = "the book counted, and gets no receipt")]
+fn a_filer_gets_its_receipt_when_only_one_of_its_nights_members_remains() {
+    let (mut market, _) = without_receipt();
+    (1..4).rev().for_each(|bank| market.consortium.replace(bank, &format!("new-{bank}")));
+    submit(&market.filers[0], &market.via(0)).expect("the book counted, and gets no receipt");
 }
 
 #[test]

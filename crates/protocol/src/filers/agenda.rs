@@ -2,7 +2,11 @@
 //! quorum's word on that, since one member may lack a night's terms, do no work for it, or lie.
 
 use super::{Agenda, Inquiry, Listed, Span, carrier::Carrier};
-use crate::{MAX_SESSIONS, SessionId, Terms, ledger::{Record, Session}, runtime::view::View};
+use crate::{
+    MAX_SESSIONS, SessionId, Terms,
+    ledger::{Record, Session},
+    runtime::view::View,
+};
 use std::collections::BTreeMap;
 
 /// They have the registers of the sessions that this member has worked on.

@@ -19,10 +19,12 @@
 //! | `fold` | Computes each fold |
 //! | `debts` | Notices what this member vouched for and has lost |
 //! | `receipts`, `agenda`, `gathering` | Signs and gathers what filers are told |
+//! | `archived`, `vouchers` | Finds a seat in a delivered result, here or at t+1 others |
 //! | `misgivings` | Notes the sessions that this member has voted to end |
 //! | `unfinished` | Notes the sessions that an upgrade must not interrupt |
 
 mod agenda;
+mod archived;
 pub(crate) mod carrier;
 mod cutter;
 pub(crate) mod debts;
@@ -40,6 +42,7 @@ pub(crate) mod state;
 #[cfg(test)]
 mod tests;
 pub(crate) mod unfinished;
+mod vouchers;
 
 pub use docket::{Docket, Entry, Posted};
 pub use form::{Form, Unfit};
@@ -80,17 +83,12 @@ pub struct Inquiry {
 pub enum Request {
     /// On the statement that this session has [`Opened`].
     Opened(SessionId),
-    /// On the statement that this book is [`Filed`].
-    Receipt {
-        /// The digest of the session's proposal.
-        proposal: Digest,
-        /// The filer's position in the register.
-        seat: u32,
-        /// The book's digest.
-        book: Digest,
-    },
+    /// On the receipt for a seat, if that has this digest as a [`Filed`].
+    Receipt(Question, Digest),
     /// On the answer to a filer's question, if that has this digest as a [`Current`].
     Confirmation(Question, Digest),
     /// On the answer to a filer's inquiry, if that has this digest as an [`Agenda`].
     Agenda(Inquiry, Digest),
+    /// On a voucher, if a delivered result gives a receipt or a confirmation with this digest.
+    Voucher(Question, Digest),
 }

@@ -1,25 +1,29 @@
 //! What members sign for filers: that a session has opened, that a book is folded, and that it still
 //! stands. Any member signs from its ledger or from a delivered outcome, and any member gathers a
-//! quorum. After a handover the new roster signs, from the outcomes that its members have kept.
+//! quorum. After a handover the new roster signs, from the outcomes that t+1 of its members have kept.
 
 use super::{
     Agenda, Inquiry, Question, Request,
     agenda::{Carriers, agenda},
+    archived::Archived,
     form::Form,
     gathering::Line,
     misgivings::Misgivings,
     unfinished::UnfinishedNames,
+    vouchers::{Voucher, Vouchers},
 };
 use crate::{
-    Attested, SessionId, Statement,
-    archive::{OUTCOMES, Place},
+    Attested, Ledger, SessionId, Statement,
     ledger::Session,
     runtime::{context::Cx, serving::Serve, view::View},
     session::results::{Results, Signatures},
 };
-use std::collections::{BTreeMap, btree_map::Entry};
-use tidewater_base::{Digest, PartySet};
+use std::collections::BTreeMap;
+use tidewater_base::{Digest, Party, PartySet};
 use tidewater_evidence::{Confirmation, Current, Filed, FilerReceipt, Opened, Seat};
+
+/// Others can have this member read so many older outcomes a second.
+const READS_PER_S: usize = 2;
 
 /// What a member's listener needs to take packets for one session.
 #[derive(Clone)]
@@ -46,6 +50,7 @@ pub(crate) struct Receipts {
     for_confirmations: Line<Question>,
     for_agendas: Line<Inquiry>,
     archived: Archived,
+    vouchers: Vouchers,
     misgivings: Misgivings,
     unfinished: UnfinishedNames,
     /// Receipts for the driver.
@@ -55,10 +60,6 @@ pub(crate) struct Receipts {
     /// Agendas for the driver.
     pub agendas: Vec<Attested<Agenda>>,
 }
-
-/// The seats of those of the latest results that were asked about. An abandoned one lists none.
-#[derive(Default)]
-struct Archived(BTreeMap<Place, Option<BTreeMap<u32, Seat>>>);
 
 impl Receipts {
     /// Gathers the receipt of a seat's newest book, if it has one.
@@ -81,21 +82,26 @@ impl Receipts {
         self.misgivings.follow(cx);
         self.gather_openings(cx);
         let archived = &mut self.archived;
-        archived.0.retain(|kept, _| results.latest().any(|(place, _)| place == *kept));
 
         self.gathered.extend(self.for_receipts.advance(cx, |view, question, _| {
-            let filed = archived.filed(view, results, question)?;
-            let Question { proposal, seat, .. } = question;
-            Some((Request::Receipt { proposal, seat, book: filed.seat.book }, filed))
+            let filed = filed(standing(archived, view, results, question)?)?;
+            Some((Request::Receipt(question, filed.digest()), filed))
         }));
         self.confirmed.extend(self.for_confirmations.advance(cx, |view, question, _| {
-            let (_, current) = archived.current(view, results, question)?;
+            let (_, current) = standing(archived, view, results, question)?;
             Some((Request::Confirmation(question, current.digest()), current))
         }));
         self.agendas.extend(self.for_agendas.advance(cx, |view, inquiry, falls_back| {
             let agenda = agenda(view, carriers, inquiry, falls_back);
             Some((Request::Agenda(inquiry, agenda.digest()), agenda))
         }));
+        self.archived.tidy(results);
+        self.vouchers.advance(cx);
+    }
+
+    /// Whether a request has left work for another turn.
+    pub fn has_new_work(&self) -> bool {
+        self.vouchers.has_new
     }
 
     fn gather_openings(&mut self, cx: &mut Cx) {
@@ -119,28 +125,32 @@ impl Receipts {
         results: &Results,
         carriers: &Carriers,
         request: Request,
+        asker: Party,
     ) -> Serve {
         let statement = match request {
             Request::Opened(id) => match view.ledger.sessions.get(&id) {
                 Some(session) => opening_of(session).map(|opened| opened.digest()),
                 None => return view.absent(id),
             },
-            Request::Receipt { proposal, seat, book } => {
-                let question = Question { proposal, seat, challenge: Digest::default() };
-                let filed = self.archived.filed(view, results, question);
-                filed.filter(|filed| filed.seat.book == book).map(|filed| filed.digest())
-            }
-            Request::Confirmation(question, claimed) => {
-                let mut asked = view
-                    .ledger
-                    .sessions
-                    .values()
-                    .filter(|it| it.terms.proposal == question.proposal);
-                if asked.any(|session| !self.misgivings.allows(view, session, question)) {
-                    return Serve::Later;
-                }
-                let own = self.archived.current(view, results, question);
-                own.map(|(_, current)| current.digest()).filter(|own| *own == claimed)
+            Request::Receipt(question, claimed)
+            | Request::Confirmation(question, claimed)
+            | Request::Voucher(question, claimed) => {
+                let Some(session) = unfinished(view.ledger, question) else {
+                    let is_voucher = matches!(request, Request::Voucher(..));
+                    let voucher = is_voucher.then(|| Voucher(claimed).digest());
+                    return self.serve_past(view, results, asker, question, claimed, voucher);
+                };
+                let own = standing(&mut self.archived, view, results, question);
+                let own = match request {
+                    Request::Receipt(..) => own.and_then(filed).map(|filed| filed.digest()),
+                    Request::Confirmation(..)
+                        if self.misgivings.allows(view, session, question) =>
+                    {
+                        own.map(|(_, current)| current.digest())
+                    }
+                    _ => None,
+                };
+                own.filter(|own| *own == claimed)
             }
             Request::Agenda(inquiry, claimed) => {
                 let own = |is_whole| agenda(view, carriers, inquiry, is_whole).digest();
@@ -149,42 +159,62 @@ impl Receipts {
         };
         statement.map(|digest| view.sign(digest)).into()
     }
-}
 
-impl Archived {
-    /// The name of a session that is in the ledger or among the latest results, and where a filer
-    /// stands in it. One that is abandoned gives nothing.
-    fn current(
+    /// Signs what a delivered result bears out, or else the `voucher` for that.
+    fn serve_past(
         &mut self,
         view: &mut View,
         results: &Results,
-        Question { proposal, seat: position, challenge }: Question,
-    ) -> Option<(String, Current)> {
-        let current = |seats: &BTreeMap<u32, Seat>, open_until| {
-            let seat = seats.get(&position).copied();
-            Current { proposal, position, challenge, seat, open_until }
-        };
-        let mut sessions = view.ledger.sessions.values();
-        if let Some(session) = sessions.find(|session| session.terms.proposal == proposal) {
-            let open_until = session.sequence().is_none().then_some(session.closing.cutoff);
-            let answer = (session.terms.name.clone(), current(&session.filers.seats, open_until));
-            return (!session.is_abandoned()).then_some(answer);
+        asker: Party,
+        question: Question,
+        claimed: Digest,
+        voucher: Option<Digest>,
+    ) -> Serve {
+        let is_dear = self.archived.is_dear(view, results, question.proposal);
+        if is_dear && !view.paid {
+            return Serve::Dear(view.limits.tuning.spare_bytes_per_s as usize / READS_PER_S);
         }
-        let (place, verdict) = results.latest().find(|(_, it)| it.proposal == proposal)?;
-        let seats = match self.0.entry(place) {
-            Entry::Occupied(kept) => kept.into_mut(),
-            // One that is missing or damaged may be fetched again.
-            Entry::Vacant(free) => free.insert(OUTCOMES.salvage(view.disk, &place)?.seats()),
+        let is_true = match standing(&mut self.archived, view, results, question) {
+            Some(own) => {
+                own.1.digest() == claimed || filed(own).is_some_and(|it| it.digest() == claimed)
+            }
+            None => voucher.is_none() && self.vouchers.take(view, asker, question, claimed),
         };
-        let seats = seats.as_ref()?;
-        Some((verdict.session.clone(), current(seats, None)))
+        let signature = is_true.then(|| view.sign(voucher.unwrap_or(claimed)));
+        // Only an answer is charged for.
+        signature.or(is_dear.then(Default::default)).into()
     }
+}
 
-    fn filed(&mut self, view: &mut View, results: &Results, question: Question) -> Option<Filed> {
-        let (session, Current { proposal, position, seat, .. }) =
-            self.current(view, results, question)?;
-        Some(Filed { session, proposal, position, seat: seat? })
+fn unfinished(ledger: &Ledger, question: Question) -> Option<&Session> {
+    ledger.sessions.values().find(|session| session.terms.proposal == question.proposal)
+}
+
+/// The name of a session that is in the ledger or has a result here, and where a filer stands in it.
+/// One that is abandoned gives nothing.
+fn standing(
+    archived: &mut Archived,
+    view: &mut View,
+    results: &Results,
+    question: Question,
+) -> Option<(String, Current)> {
+    let Question { proposal, seat: position, challenge } = question;
+    let current = |seats: &BTreeMap<u32, Seat>, open_until| {
+        let seat = seats.get(&position).copied();
+        Current { proposal, position, challenge, seat, open_until }
+    };
+    if let Some(session) = unfinished(view.ledger, question) {
+        let open_until = session.sequence().is_none().then_some(session.closing.cutoff);
+        let answer = (session.terms.name.clone(), current(&session.filers.seats, open_until));
+        return (!session.is_abandoned()).then_some(answer);
     }
+    let (name, seats) = archived.seats(view, results, proposal)?;
+    Some((name, current(seats, None)))
+}
+
+fn filed((session, current): (String, Current)) -> Option<Filed> {
+    let Current { proposal, position, seat, .. } = current;
+    Some(Filed { session, proposal, position, seat: seat? })
 }
 
 fn opening_of(session: &Session) -> Option<Opened> {

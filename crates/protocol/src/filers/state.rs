@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidewater_algebra::ring::Extent;
 use tidewater_base::{Digest, Party, PartySet};
-use tidewater_evidence::{Span, Seat};
+use tidewater_evidence::{Seat, Span};
 use tidewater_sharing::dealing::Shape;
 
 /// What the ledger needs to know about a job's filers.

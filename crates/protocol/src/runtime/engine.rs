@@ -294,6 +294,14 @@ impl Engine {
         open.map(|it| (it.terms.proposal, None)).chain(latest).collect()
     }
 
+    /// The proposals and places of the results before those, newest first.
+    pub fn older_results(&self) -> Vec<(Digest, crate::archive::Place)> {
+        let abandoned = crate::Verdict::abandoned();
+        let older = self.tasks.results.newest_first().skip(crate::MAX_SESSIONS);
+        let older = older.filter(|(_, it)| it.outcome != abandoned);
+        older.map(|(place, it)| (it.proposal, place)).collect()
+    }
+
     /// Whether a book with this entry may still come to count, and if so, whether it needs an undo.
     pub fn admits(&self, session: SessionId, entry: &Entry) -> Result<bool, Barred> {
         let session = self.ledger().sessions.get(&session).ok_or(Barred::Closed)?;
@@ -475,7 +483,8 @@ impl Conduct for Engine {
         };
         self.serving.answer(clock.now, limits, links, &mut effects, serve);
         let has_answered_itself = self.loop_back(clock, &mut effects.sends);
-        let at_once = has_answered_itself.then_some(clock.now);
+        let at_once =
+            (has_answered_itself || self.tasks.receipts.has_new_work()).then_some(clock.now);
         let wakes = [at_once, effects.wake, self.shared.io.wake.take(), self.review.wake()];
         effects.wake = wakes.into_iter().flatten().min();
         effects.receipts = std::mem::take(&mut self.tasks.receipts.gathered);

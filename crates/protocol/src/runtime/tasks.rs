@@ -125,7 +125,7 @@ impl Tasks {
             Request::In(id, topic) => self.serve_in(view, *id, *topic, asker),
             Request::Session(request) => self.results.serve(view, request, asker),
             Request::Filers(request) => {
-                self.receipts.serve(view, &self.results, &self.carriers, *request)
+                self.receipts.serve(view, &self.results, &self.carriers, *request, asker)
             }
             Request::Membership(membership::Request::Transfer) => {
                 let transfer =

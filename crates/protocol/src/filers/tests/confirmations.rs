@@ -2,7 +2,7 @@ use super::*;
 use crate::{
     Statement,
     bench::Station,
-    filers::{Current, Question, Request, receipts::Receipts},
+    filers::{Current, Question, Request, receipts::Receipts, vouchers::Voucher},
     runtime::serving::Serve,
     session::{self, Stance, results::Results},
 };
@@ -28,7 +28,8 @@ fn a_member_that_has_voted_to_end_a_night_confirms_only_what_was_asked_before_it
                 let current = Current { proposal, position: 0, challenge, seat: None, open_until };
                 let question = Question { proposal, seat: 0, challenge };
                 let request = Request::Confirmation(question, current.digest());
-                let answer = receipts.serve(&mut cx.view(), &results, &Default::default(), request);
+                let answer =
+                    receipts.serve(&mut cx.view(), &results, &Default::default(), request, 0);
                 !matches!(answer, Serve::Later)
             })
         };
@@ -44,4 +45,28 @@ fn a_member_that_has_voted_to_end_a_night_confirms_only_what_was_asked_before_it
         station.order(&mut rig.bench);
         assert!(confirms(&mut station, &rig, 4, None));
     }
+}
+
+#[test]
+fn nobody_vouches_for_a_night_that_has_no_result() {
+    let rig = Rig::new();
+    let mut station = Station::new(&rig.bench, 0);
+    let results = Results::load(&mut station.disk, &rig.bench.members[0]);
+    let mut receipts = Receipts::default();
+    station.turn(&rig.bench, |cx, session| {
+        let challenge = Digest::default();
+        let mut serve = |proposal, request: fn(Question, Digest) -> Request| {
+            let open_until = Some(session.closing.cutoff);
+            let current = Current { proposal, position: 0, challenge, seat: None, open_until };
+            assert_ne!(Voucher(current.digest()).digest(), current.digest());
+            let request = request(Question { proposal, seat: 0, challenge }, current.digest());
+            let answer = receipts.serve(&mut cx.view(), &results, &Default::default(), request, 1);
+            matches!(answer, Serve::Now(_))
+        };
+        assert!(serve(session.terms.proposal, Request::Confirmation));
+        assert!(!serve(session.terms.proposal, Request::Voucher));
+        for request in [Request::Voucher, Request::Confirmation, Request::Confirmation] {
+            assert!(!serve(Digest([9; 32]), request), "nor signs for an unknown one unvouched");
+        }
+    });
 }

@@ -27,11 +27,16 @@ impl Results {
 
     /// The latest few results that are here, newest first, whichever roster made them.
     pub fn latest(&self) -> impl Iterator<Item = (Place, &Verdict)> {
+        self.newest_first().take(MAX_SESSIONS)
+    }
+
+    /// All of them, likewise.
+    pub fn newest_first(&self) -> impl Iterator<Item = (Place, &Verdict)> {
         let earlier = self.past.iter().map(|term| &self.earlier[&term.roster.id()]);
         let all = earlier.chain([&self.chain]).flat_map(|chain| {
             chain.verdicts.iter().map(|verdict| (chain.place(verdict.sequence), verdict))
         });
-        all.rev().take(MAX_SESSIONS)
+        all.rev()
     }
 
     /// The earlier rosters whose results are not all here, and may yet come.

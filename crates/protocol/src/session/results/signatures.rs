@@ -15,6 +15,10 @@ pub(super) const SIGNATURE_BYTES: usize = 128;
 pub(crate) struct Signatures(BTreeMap<Party, Signature>);
 
 impl Signatures {
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn collect<S: Statement>(
         &mut self,
         cx: &mut Cx,
