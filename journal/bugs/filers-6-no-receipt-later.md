@@ -1,15 +1,17 @@
-# A filer whose book counted cannot always get its receipt later
+# A filer whose book counted could not get its receipt later
 
-**Still open.** Found by reading, and shown by a model acting as a tester. A filer is killed before its receipt comes. It cannot get one after eight later results, from a member that has joined since, or once fewer than
-a quorum of that night's members are up and in the roster. The book counts all the same.
+**Found by** reading, and shown by a model acting as a tester. A filer is killed before its receipt comes. It could not get one after eight later results, or once fewer than
+a quorum of that night's members were up and in the roster. The book counted all the same. [A part stays open](open-filers-6-too-few-members-remain.md).
 
-**Cause.** A receipt is signed when it is asked for, by members that hold the night's outcome among their last eight.
+**Cause.** A receipt is signed when it is asked for. Members signed only from their last eight outcomes, and the listener knew only those registers.
 
-**Done so far.** The command now always ends, and a refusal says that the members may no longer know. Such filers hold up no open night.
+**Fix.** A member signs from any outcome that it keeps. The listener learns the keys of all older registers, one a quarter of a second, and reads a night again when such a key asks for it.
+A member that lacks the outcome signs once t+1 others have vouched for the statement. A voucher has its own domain, or t+1 signatures on an open night could stand in for a member that has voted to cancel it.
 
-**Why not the certificate.** A verdict covers one digest of the whole outcome. A filer could check its seat against that only with every output, and filers get no result.
+**Attacks weighed.** A member that asks about one old result after another pays for each read from the budget for dear answers, and may have only so many vouchers sought. Filers can have eight nights read in 30 s.
 
-**What is left.** Have a quorum sign the root of a hash tree over the seats, with each result, and keep that in the archive. One member could then prove any seat at any age. That needs a new archive table, its
-fetching and expiry, and a listener that admits the keys of old registers. It was not attempted, for lack of time.
+**Test.** `a_filer_gets_its_receipt_after_eight_later_results`, which was expected to fail, `a_filer_gets_its_receipt_while_more_than_t_of_its_nights_members_remain` and `nobody_vouches_for_a_night_that_has_no_result`.
 
-**Test.** `a_filer_gets_its_receipt_after_eight_later_results`, which is expected to fail.
+The test of a crowd that no quorum can answer relied on this bug, and now replaces a second member to get there.
+
+**Cost.** A new request between members. A listener reads each kept proposal once after a start, and tells strangers to wait until it has. A key that has left the register still passes its gate, for all but an agenda.

@@ -11,6 +11,6 @@ An offer is no proof, so it never chooses a night.
 
 **Not taken.** Asking for the name after any failed run: each passing fault would then end a job that retries on exit 3.
 
-**Test.** `a_run_that_reaches_no_quorum_is_not_repeated_into_the_next_night`.
+**Test.** It went with the fix. `a_filer_that_left_no_trace_of_its_night_must_name_the_next` now covers the case.
 
 **Cost.** A listener that lags or lies can make the retry ask for the name. A run that is offered its night by no listener still leaves no trace of it.

@@ -27,7 +27,7 @@ pub(super) struct Desk {
     pub address: String,
     pub spool_bytes: u64,
     pub nights: watch::Sender<Arc<Nights>>,
-    pub wanted: Wanted,
+    pub wanted: Arc<Wanted>,
     pub rations: Rations,
     pub uploads: Places,
     pub downloads: Places,
@@ -45,7 +45,7 @@ pub(super) struct Guest {
 pub(super) async fn keep(desk: Arc<Desk>) {
     loop {
         let known = desk.nights.borrow().clone();
-        if let Ok(nights) = refresh(desk.clone(), known).await {
+        if let Ok(nights) = refresh(desk.hub.clone(), known, desk.wanted.clone()).await {
             desk.rations.tidy(|proposal| nights.all.contains_key(proposal));
             desk.nights.send_replace(nights.into());
         }

@@ -1,7 +1,7 @@
 //! What the listener knows of the sessions with filers, so that no stranger's request reaches the
 //! engine or the disk.
 
-use super::{desk::Desk, older::Older};
+use super::older::{Older, Wanted};
 use crate::{
     api::{Code, Problem, Term},
     hub::{Hub, blocking},
@@ -100,8 +100,11 @@ impl Nights {
     }
 }
 
-pub(super) async fn refresh(desk: Arc<Desk>, known: Arc<Nights>) -> Result<Nights, Problem> {
-    let hub = desk.hub.clone();
+pub(super) async fn refresh(
+    hub: Arc<Hub>,
+    known: Arc<Nights>,
+    wanted: Arc<Wanted>,
+) -> Result<Nights, Problem> {
     let view = hub.view();
     // A node that is catching up would turn filers away as strangers.
     let service = view.service().ok().filter(|_| view.engine.active);
@@ -119,7 +122,7 @@ pub(super) async fn refresh(desk: Arc<Desk>, known: Arc<Nights>) -> Result<Night
             nights.proven = last_if_proven(&nights.terms);
         }
         nights.older = known.older.clone();
-        nights.older.follow(&hub, older, &desk.wanted)?;
+        nights.older.follow(&hub, older, &wanted)?;
         nights.is_whole &= nights.older.is_whole();
         words.extend(nights.older.recalled().map(|(proposal, place)| Word {
             proposal,

@@ -27,13 +27,13 @@ pub struct Market {
     pub consortium: Consortium,
 }
 
-fn listen(bank: &Bank, config: FilersConfig) {
+pub fn listen(bank: &Bank, config: FilersConfig) {
     bank.folder
         .set_config(&Config { filers: Some(config), ..bank.folder.config().unwrap() })
         .unwrap();
 }
 
-fn anywhere() -> FilersConfig {
+pub fn anywhere() -> FilersConfig {
     FilersConfig::at("127.0.0.1:0".parse().unwrap())
 }
 

@@ -30,7 +30,7 @@ fn file(filer: &Filer, via: &[Carrier], night: &Night, patience: Duration) -> bo
     filer.file(night, via, &[1, 0, 0], wishes).is_ok() && start.elapsed() <= patience
 }
 
-/// One member has joined since the crowd's night and one is down, so no quorum signs for that.
+/// Two members have joined since the crowd's night and one is down, so no quorum signs for that.
 #[test]
 fn a_crowd_that_asks_about_a_finished_night_keeps_no_receipt_of_the_next_waiting() {
     let mut market = Market::open();
@@ -56,8 +56,9 @@ fn a_crowd_that_asks_about_a_finished_night_keeps_no_receipt_of_the_next_waiting
     market.consortium.running().for_each(|bank| drop(bank.file("night-2", "")));
     market.consortium.finish("night-2");
     market.consortium.replace(3, "newcomer");
+    market.consortium.replace(2, "another");
     market.consortium.running().for_each(Bank::ready);
-    market.consortium.banks[2].stop();
+    market.consortium.banks[1].stop();
     market.approve("night-3", None);
 
     let (fund, old) = (&market.filers[0], market.filers[3].kept_night("night-2").unwrap());

@@ -2,7 +2,7 @@
 //! on a folder that is damaged.
 
 use crate::{
-    filers::{Market, NIGHT},
+    filers::{Market, NIGHT, anywhere, listen},
     filers_nights::{BOOK, kept_offer, liar, submit},
     harness::*,
 };
@@ -191,6 +191,20 @@ fn a_filer_gets_its_receipt_while_more_than_t_of_its_nights_members_remain() {
 }
 
 /// A known bug: a member that has joined since gets no earlier result.
+#[test]
+#[should_panic(expected = "the book counted, and gets no receipt")]
+fn a_filer_gets_its_receipt_through_a_member_that_has_joined_since() {
+    let (mut market, _) = without_receipt();
+    market.consortium.replace(3, "newcomer");
+    let newcomer = &mut market.consortium.banks[3];
+    newcomer.stop();
+    listen(newcomer, anywhere());
+    newcomer.start();
+    newcomer.ready();
+    submit(&market.filers[0], &market.via(3)).expect("the book counted, and gets no receipt");
+}
+
+/// The same bug: one member's word is too little.
 #[test]
 #[should_panic(expected = "the book counted, and gets no receipt")]
 fn a_filer_gets_its_receipt_when_only_one_of_its_nights_members_remains() {
