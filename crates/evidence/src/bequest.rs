@@ -2,10 +2,7 @@
 
 use crate::{Attested, Statement, Succession, Transfer};
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Digest, Party, codec};
 
 /// A short digest of a session's name, so that all of a roster's fit one message.
@@ -59,20 +56,20 @@ pub struct LoggedWords {
     pub floor: u64,
 }
 
-/// A short digest that tells one of a bank's standing orders from its others.
+/// A short digest of a standing order's prefix, or of one of a bank's words on that order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OrderTag(#[serde(with = "codec::hex_array")] [u8; 8]);
 
 impl OrderTag {
-    /// The tag of whatever sets an order apart.
+    /// The tag of whatever sets it apart.
     pub fn of(order: &impl Serialize) -> Self {
         let digest = Digest::of("tidewater 1 order tag", order);
         Self(std::array::from_fn(|at| digest.0[at]))
     }
 }
 
-/// A bank's standing orders.
-pub type OrderTags = BTreeSet<OrderTag>;
+/// By the tag of each prefix, that of a bank's newest word on it: a standing order, or its end.
+pub type OrderTags = BTreeMap<OrderTag, OrderTag>;
 
 /// A [`Transfer`], and what the old roster's ledger leaves to the new.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

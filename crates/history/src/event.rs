@@ -345,7 +345,7 @@ pub(crate) struct Transfer {
     #[serde(default)]
     pub trails: std::collections::BTreeMap<String, Vec<u8>>,
     #[serde(default)]
-    pub orders: std::collections::BTreeMap<String, Vec<String>>,
+    pub orders: std::collections::BTreeMap<String, std::collections::BTreeMap<String, String>>,
     #[serde(default)]
     pub words: Vec<Words>,
 }

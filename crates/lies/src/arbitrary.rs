@@ -58,7 +58,9 @@ impl<'a> Arbitrary<'a> {
                 0 => Vote::Session(session::Vote::Approve(self.terms(), self.number())),
                 1 if self.below(3) == 0 => Vote::Orders(session::Edition {
                     serial: self.number(),
-                    orders: (0..self.below(12)).map(|at| OrderTag::of(&at)).collect(),
+                    orders: (0..self.below(12))
+                        .map(|at| (OrderTag::of(&at), OrderTag::of(&0)))
+                        .collect(),
                 }),
                 1 if self.flip() => Vote::Session(session::Vote::Shed(self.name())),
                 1 => Vote::Session(session::Vote::Cancel(self.name(), self.number())),

@@ -57,7 +57,9 @@ pub(super) fn transfer_digest(said: &Transfer) -> String {
     let names = Vec::from_iter(names.iter().map(|(tag, usage)| (bytes(tag), code(usage))));
     let by_place = trails.iter().map(|(bank, own)| (bank.parse().unwrap_or(usize::MAX), own));
     let trails = BTreeSet::from_iter(by_place);
-    let tags = |tags: &[String]| Vec::from_iter(tags.iter().map(|tag| bytes(tag)));
+    let tags = |tags: &std::collections::BTreeMap<String, String>| {
+        Vec::from_iter(tags.iter().map(|(prefix, tag)| (bytes(prefix), bytes(tag))))
+    };
     let orders = Vec::from_iter(orders.iter().map(|(bank, own)| (bank, tags(own))));
     let words = Vec::from_iter(words.iter().map(|own| {
         (Vec::from_iter(own.last.iter().map(|(tag, word)| (bytes(tag), word))), own.floor)

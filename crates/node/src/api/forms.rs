@@ -88,7 +88,7 @@ pub(crate) struct Transfer {
     /// By an old member's place: bytes from which it reads its submissions' keys back after a lost disk.
     trails: Option<std::collections::BTreeMap<String, Vec<u32>>>,
     /// The tags of the standing orders of each bank that changed them under the old roster.
-    orders: Option<std::collections::BTreeMap<String, Vec<String>>>,
+    orders: Option<std::collections::BTreeMap<String, std::collections::BTreeMap<String, String>>>,
     /// For each member of the old roster, if there are `names`.
     words: Option<Vec<LoggedWords>>,
 }

@@ -35,8 +35,6 @@ pub(crate) struct Hub {
     pub audit: Arc<AuditLog>,
     pub changes: Arc<Changes>,
     pub recent: Recent,
-    /// Held while a standing order is set, first in the log and then on the disk.
-    pub ordering: tokio::sync::Mutex<()>,
     writing: Mutex<()>,
     view: watch::Sender<View>,
     /// Set once, when the node must stop.
@@ -49,6 +47,7 @@ impl Hub {
             results: archive.summaries(unix_ms())?.into(),
             orders: OrdersView {
                 all: archive.transact(store::all)?.into(),
+                changes: archive.transact(store::changes)?.into(),
                 ..OrdersView::default()
             },
             fates: archive.transact(fates)?.into(),
@@ -65,7 +64,6 @@ impl Hub {
             recent: Recent::default(),
             folder,
             archive,
-            ordering: Default::default(),
             writing: Mutex::default(),
             view,
             end,

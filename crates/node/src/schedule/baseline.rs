@@ -113,7 +113,7 @@ pub(super) fn latest(hub: &Hub, order: &Standing) -> Result<Option<Baseline>, Pr
 /// The job of a prefix's order, or else that of its last night.
 pub(crate) fn job_of(hub: &Hub, prefix: &str) -> Result<Arc<Job>, Problem> {
     let view = hub.view();
-    if let Some(order) = view.orders.all.get(prefix) {
+    if let Some(order) = view.newest_order(prefix) {
         return Ok(order.job.clone());
     }
     let nights = view.results.iter().filter(|it| !it.abandoned && is_of_series(&it.name, prefix));

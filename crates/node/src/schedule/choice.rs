@@ -53,8 +53,8 @@ pub(super) enum ApprovalStage {
 /// Where an order gets its tables.
 #[derive(Clone, Copy)]
 pub(super) enum OrderRole {
-    /// From its own job, whose terms have this digest, unless the order is outdated.
-    Proposer(Option<Digest>),
+    /// From its own job, whose terms have this digest.
+    Proposer(Digest),
     /// From another member, whose offer this is.
     Follower(Option<OfferedTerms>),
 }
@@ -90,7 +90,7 @@ impl Situation<'_> {
         let is_late = self.stage >= ApprovalStage::Halfway;
         let rallying = self.rallying_point().filter(|_| is_late).map(|offer| offer.digest);
         let usual = match self.role {
-            OrderRole::Proposer(own) => own,
+            OrderRole::Proposer(own) => Some(own),
             OrderRole::Follower(offer) => offer.filter(|it| self.is_enough(it)).map(|it| it.digest),
         };
         rallying.or(usual).or(self.fallback.filter(|_| is_late))
@@ -201,7 +201,7 @@ mod tests {
             let follower = OrderRole::Follower(self.approved[2].map(offer));
             let situation = Situation {
                 committee: Committee { n: 7 },
-                role: self.own[bank].map_or(follower, |own| OrderRole::Proposer(Some(digest(own)))),
+                role: self.own[bank].map_or(follower, |own| OrderRole::Proposer(digest(own))),
                 stage,
                 offers: &offers,
                 approved: self.approved[bank].map(offer),

@@ -31,22 +31,17 @@ use tidewater_protocol::{Input, OrderTag, Phase};
 /// How long after its cut-off a bank that was away still joins by itself a night that has not opened.
 const LATEST_JOIN_S: u64 = 7 * 86_400;
 const PAUSE: Duration = Duration::from_secs(1);
-pub(crate) const OUTDATED: &str = "the bank has replaced or cleared this order, which a restore may \
-    have brought back; set it again. Until then it only joins others, and falls back on last \
-    night's tables";
+pub(crate) const OUTDATED: &str = "the bank has replaced or cleared this order, which a restore has \
+    brought back. It approves nothing, so set it again";
+const CHANGING: &str = "a change of this order waits for the members' log";
 
 /// Makes the order that stands for the session of this name pass over it.
 pub(crate) async fn skip(hub: &Arc<Hub>, name: String) -> Result<(), Problem> {
-    let orders = hub.view().orders.all;
+    let orders = hub.view().given_orders();
     let Some(order) = orders.values().find(|order| order.named(&name).is_some()) else {
         return Ok(());
     };
-    let prefix = order.timetable.prefix.clone();
-    record::change(hub, prefix.clone(), move |view| {
-        let order = view.orders.all.get(&prefix);
-        Ok(order.map(|order| Arc::new(Standing::clone(order).skipping(Some(name)))))
-    })
-    .await
+    record::skip(hub, order.timetable.prefix.clone(), name).await
 }
 
 /// Approves each session when it is due, for as long as the node runs.
@@ -69,25 +64,35 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
         let mut remarks = BTreeMap::new();
         for order in view.orders.all.values() {
             save_last_night(&hub, order, now_s, &mut last_saved).await;
-            let is_current = !view.is_outdated(order);
+            let next = order.upcoming(&view, now_s);
+            let is_changing = view.change_of(&order.timetable.prefix).is_some();
+            if is_changing || view.is_outdated(order) {
+                let remark = if is_changing {
+                    Remark::note(CHANGING.into())
+                } else {
+                    Remark::error(OUTDATED.into())
+                };
+                remarks.insert(next.name, remark);
+                continue;
+            }
             for due in due_sessions(&view, order, now_s) {
                 let name = due.name.clone();
                 let known = earlier.remove(&name).filter(|night| night.is_of(order));
                 let mut night = known.unwrap_or_else(|| DueSession::new(order.clone(), due));
-                remarks.insert(name.clone(), night.attend(&hub, now_s, is_current).await);
+                remarks.insert(name.clone(), night.attend(&hub, now_s).await);
                 nights.insert(name, night);
             }
-            let next = order.upcoming(&view, now_s);
             seek_followed_terms(&view, order, &next.name);
             let fault = fault_of(&view, order, &next, &mut faults).await;
-            let fault = fault.or((!is_current).then(|| Remark::error(OUTDATED.into())));
             remarks.extend(fault.map(|remark| (next.name, remark)));
         }
         publish(&hub, &view, remarks);
         let offers =
             |view: &View| Vec::from_iter(view.engine.approvals.iter().map(|it| it.proposal));
         let has_news = |new: &View| {
-            !Arc::ptr_eq(&new.orders.all, &view.orders.all) || offers(new) != offers(&view)
+            !Arc::ptr_eq(&new.orders.all, &view.orders.all)
+                || new.engine.edition != view.engine.edition
+                || offers(new) != offers(&view)
         };
         hub.view_when(PAUSE, has_news).await;
     }
@@ -106,17 +111,20 @@ fn seek_followed_terms(view: &View, order: &Standing, name: &str) {
     }
 }
 
+/// An order's tag, and a roster's fingerprint.
+type Case = (Option<OrderTag>, Digest);
+
 /// Why an order's job cannot run under the roster in service, if it cannot. `known` has the answer for
 /// each prefix, with the order and the roster that it is for.
 async fn fault_of(
     view: &View,
     order: &Standing,
     night: &Scheduled,
-    known: &mut BTreeMap<String, ((OrderTag, Digest), Option<Remark>)>,
+    known: &mut BTreeMap<String, (Case, Option<Remark>)>,
 ) -> Option<Remark> {
     let service = view.service.as_ref()?;
     let prefix = &order.timetable.prefix;
-    let case = (order.tag(), service.identity.roster.id());
+    let case = (order.tag, service.identity.roster.id());
     if known.get(prefix).is_none_or(|(checked, _)| *checked != case) {
         let (proposal, banks) = (order.proposal(night), service.banks());
         let refusal = blocking(move || proposals::preview(&proposal, &banks)).await.err();

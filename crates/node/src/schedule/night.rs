@@ -57,11 +57,10 @@ impl DueSession {
         Arc::ptr_eq(&self.order, order)
     }
 
-    /// An outdated order only joins others, and falls back.
-    pub async fn attend(&mut self, hub: &Arc<Hub>, now_s: u64, is_current: bool) -> Remark {
+    pub async fn attend(&mut self, hub: &Arc<Hub>, now_s: u64) -> Remark {
         let is_paused = self.refusal.as_ref().is_some_and(|(at, _)| at.elapsed() < RETRY);
         if !is_paused {
-            match self.advance(hub, now_s, is_current).await {
+            match self.advance(hub, now_s).await {
                 Err(problem) if problem.code != Code::Unavailable => {
                     self.refusal = Some((Instant::now(), Remark::refusal(&problem)));
                 }
@@ -74,12 +73,7 @@ impl DueSession {
         self.refusal.as_ref().map(|(_, remark)| remark.clone()).unwrap_or_default()
     }
 
-    async fn advance(
-        &mut self,
-        hub: &Arc<Hub>,
-        now_s: u64,
-        is_current: bool,
-    ) -> Result<Remark, Problem> {
+    async fn advance(&mut self, hub: &Arc<Hub>, now_s: u64) -> Result<Remark, Problem> {
         let scales = self.scales(hub).await?;
         let view = hub.view();
         if let Some(digest) = terms::opened(&view, &self.night.name) {
@@ -116,8 +110,8 @@ impl DueSession {
         let situation = Situation {
             committee,
             role: match self.followed() {
-                Some(_) => OrderRole::Follower(leaders.filter(|_| is_current)),
-                None => OrderRole::Proposer(is_current.then_some(scales.own.digest)),
+                Some(_) => OrderRole::Follower(leaders),
+                None => OrderRole::Proposer(scales.own.digest),
             },
             stage,
             offers: &offers,
@@ -281,6 +275,7 @@ impl DueSession {
         // The bank may have changed the order, or cancelled this session, while terms were weighed.
         let present = view.orders.all.get(&self.order.timetable.prefix);
         let session = &self.night.name;
+        let present = present.filter(|order| view.change_of(&order.timetable.prefix).is_none());
         if !present.is_some_and(|order| self.is_of(order)) || view.declined.contains(session) {
             return Ok(());
         }

@@ -1,142 +1,237 @@
 //! Which of the orders on this disk are the bank's newest word.
 //!
 //! A restored disk brings back orders that the bank may have replaced or cleared since, and nothing on
-//! it says so. So an order goes on the disk only once the log lists it, and acts by itself only for as
-//! long as the log does.
+//! it says so. So each word on a prefix has a tag of its own, and the log lists the newest. A change is
+//! saved first, and takes effect once the log lists it. An order acts only for as long as the log does.
 
 use crate::{
     api::{Code, Problem},
     hub::{Hub, View, blocking, unix_ms},
     mandate,
-    standing::{Standing, store},
+    standing::{Change, Standing, StandingOrders, store},
 };
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tidewater_protocol::{Input, OrderTags, session::Edition};
+use tidewater_base::fresh_entropy;
+use tidewater_protocol::{Input, MAX_ORDERS, OrderTag, OrderTags, session::Edition};
 
-/// How long a change waits for the log.
+/// How long a request waits for the log.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// The pause before a vote is cast again, as the ledger may have had no allowance left for it.
-const AGAIN: Duration = Duration::from_secs(1);
+
+fn slot(prefix: &str) -> OrderTag {
+    OrderTag::of(&prefix)
+}
 
 impl View {
-    /// The orders that the bank last listed, under this roster or an earlier one.
-    fn listed_orders(&self) -> Option<&OrderTags> {
+    /// What the bank last listed, under this roster or an earlier one.
+    fn logged_orders(&self) -> Option<&OrderTags> {
         let logged = self.engine.edition.as_ref().map(|edition| &edition.orders);
         logged.or(self.orders.inherited.as_deref())
     }
 
-    /// Whether the bank is known to have replaced or cleared this order. If it has never listed any, its
-    /// orders are from a release that kept no list.
-    pub fn is_outdated(&self, order: &Standing) -> bool {
-        self.engine.active && self.listed_orders().is_some_and(|all| !all.contains(&order.tag()))
+    /// The same. If the bank has never listed any, its orders are from a release that kept no list.
+    fn listed_orders(&self) -> OrderTags {
+        let own =
+            self.orders.all.iter().filter_map(|(prefix, order)| Some((slot(prefix), order.tag?)));
+        self.logged_orders().cloned().unwrap_or_else(|| own.collect())
     }
 
-    /// The orders on this disk that still stand, but for that of one prefix.
-    fn orders_to_list(&self, but: Option<&str>) -> OrderTags {
-        let others = self.orders.all.values().filter(|it| Some(&*it.timetable.prefix) != but);
-        others.filter(|order| !self.is_outdated(order)).map(|order| order.tag()).collect()
+    fn listed(&self, prefix: &str) -> Option<OrderTag> {
+        self.listed_orders().get(&slot(prefix)).copied()
     }
 
-    /// Whether the log lists exactly these orders. If not, this asks it to.
-    fn lists(&self, orders: OrderTags) -> bool {
-        let Some(service) = self.service.as_ref().filter(|_| self.engine.active) else {
-            return false;
-        };
-        if self.listed_orders().map_or(orders.is_empty(), |listed| *listed == orders) {
-            return true;
+    /// The change of a prefix's order that is under way, unless the log has a later word.
+    pub(super) fn change_of(&self, prefix: &str) -> Option<&Arc<Change>> {
+        self.orders.changes.get(prefix).filter(|change| {
+            let listed = self.listed(prefix);
+            !self.engine.active || listed == Some(change.tag) || change.replaces.contains(&listed)
+        })
+    }
+
+    /// Whether the bank is known to have replaced or cleared this order by a word that the disk lacks.
+    pub(super) fn is_outdated(&self, order: &Standing) -> bool {
+        let prefix = &order.timetable.prefix;
+        let is_listed = self.listed(prefix) == order.tag;
+        self.engine.active && !is_listed && self.change_of(prefix).is_none()
+    }
+
+    /// The order that the bank gave last for a prefix, if this disk has it. It may not be in effect yet.
+    pub fn newest_order(&self, prefix: &str) -> Option<&Arc<Standing>> {
+        match self.change_of(prefix) {
+            Some(change) => change.order.as_ref(),
+            None => self.orders.all.get(prefix).filter(|order| !self.is_outdated(order)),
         }
-        let serial = self.engine.edition.as_ref().map_or(0, |last| last.serial + 1);
-        service.tell(Input::Orders(service.identity.roster.id(), Edition { serial, orders }));
-        false
+    }
+
+    /// The orders on this disk, with those that are not in effect yet.
+    pub fn given_orders(&self) -> StandingOrders {
+        let changes = self.orders.changes.iter();
+        let coming = changes.filter_map(|(prefix, it)| Some((prefix.clone(), it.order.clone()?)));
+        StandingOrders::clone(&self.orders.all).into_iter().chain(coming).collect()
+    }
+
+    /// Asks the log to list the changes that are under way, and the orders of an earlier release.
+    fn ask_to_list(&self) {
+        let Some(service) = self.service.as_ref().filter(|_| self.engine.active) else { return };
+        let mut orders = self.listed_orders();
+        let changes = self.orders.changes.keys().filter_map(|prefix| self.change_of(prefix));
+        orders.extend(changes.map(|change| (slot(&change.prefix), change.tag)));
+        // A prefix that this disk has no order for keeps its word while there is room, as a backup may.
+        let kept = Vec::from_iter(self.given_orders().keys().map(|prefix| slot(prefix)));
+        let is_awaited = |tag: &OrderTag| self.orders.changes.values().any(|it| it.tag == *tag);
+        let mut spare = Vec::from_iter(orders.clone());
+        spare.sort_by_key(|(slot, tag)| (kept.contains(slot), is_awaited(tag)));
+        for (slot, _) in spare.iter().take(orders.len().saturating_sub(MAX_ORDERS)) {
+            orders.remove(slot);
+        }
+        if self.logged_orders().map_or(!orders.is_empty(), |logged| *logged != orders) {
+            let serial = self.engine.edition.as_ref().map_or(0, |last| last.serial + 1);
+            service.tell(Input::Orders(service.identity.roster.id(), Edition { serial, orders }));
+        }
+    }
+
+    /// Whether the log has said all that it will of this change.
+    fn has_settled(&self, change: &Change) -> bool {
+        let logged = self.logged_orders().and_then(|all| all.get(&slot(&change.prefix)));
+        // A prefix without a word has no order either.
+        let is_listed = logged.map_or(change.order.is_none(), |tag| *tag == change.tag);
+        self.engine.active && (is_listed || self.change_of(&change.prefix).is_none())
     }
 }
 
-/// A view in which no order is half set. This also has the log drop the orders that the disk lacks, and
-/// take those of an earlier release.
-pub(super) async fn settled_view(hub: &Hub) -> View {
-    let _turn = hub.ordering.lock().await;
+/// Puts the changes that the log lists into effect, drops those of a backup, and asks for the rest.
+pub(super) async fn settled_view(hub: &Arc<Hub>) -> View {
     let view = hub.view();
-    view.lists(view.orders_to_list(None));
+    for change in view.orders.changes.values().filter(|change| view.has_settled(change)) {
+        let settle = |view: &View, entry: &mut Entry| {
+            if let Some(change) = entry.change.take_if(|change| view.has_settled(change))
+                && view.change_of(&change.prefix).is_some()
+            {
+                entry.order = change.order.clone();
+            }
+            Ok(())
+        };
+        // A failed disk has stopped the node.
+        drop(edit(hub, change.prefix.clone(), settle).await);
+    }
+    let view = hub.view();
+    view.ask_to_list();
     view
 }
 
-/// Durably sets the order of a prefix. `make` gets the present orders and the time, and no other order is
-/// set meanwhile.
+/// Durably sets the order of a prefix to what `make` gives for the present orders and the time.
 pub(crate) async fn set(
     hub: &Arc<Hub>,
-    make: impl Fn(&View, u64) -> Result<Standing, Problem> + Send + 'static,
+    prefix: String,
+    make: impl FnOnce(&View, u64) -> Result<Standing, Problem> + Send + 'static,
 ) -> Result<Arc<Standing>, Problem> {
-    let deadline = Instant::now() + PATIENCE;
-    let unrecorded = || {
-        let cause = "the order is not set, as the members' log has not taken it: fewer than a quorum \
-                     can be reached, this node is catching up, or the roster is changing. Set it \
-                     again; the order that it replaces may propose nothing until then";
-        Problem::new(Code::Unavailable, cause)
-    };
-    let turn = tokio::time::timeout(PATIENCE, hub.ordering.lock()).await;
-    let _turn = turn.map_err(|_| unrecorded())?;
-    let left = || deadline.saturating_duration_since(Instant::now());
-    let seen = hub.view_when(left(), |view| view.engine.active).await;
-    if !seen.engine.active {
-        return Err(unrecorded());
-    }
-    let order = make(&seen, unix_ms())?;
-    let prefix = order.timetable.prefix.clone();
-    mandate::exercise().await?;
-    mandate::note(format_args!("the earlier order for {prefix} may no longer stand"));
-    loop {
-        let view = hub.view();
-        let mut orders = view.orders_to_list(Some(&prefix));
-        orders.insert(order.tag());
-        if view.lists(orders) {
-            break;
+    let began = Instant::now();
+    hub.view_when(PATIENCE, |view| view.engine.active).await;
+    let own = prefix.clone();
+    let order = edit(hub, prefix.clone(), move |view, entry| {
+        if !view.engine.active {
+            return Err(tidewater_protocol::Refusal::CatchingUp.into());
         }
-        if left().is_zero() {
-            return Err(unrecorded());
-        }
-        hub.view_when(AGAIN, |new| new.engine.edition != view.engine.edition).await;
+        let tag = OrderTag::of(&fresh_entropy());
+        let order = Arc::new(make(view, unix_ms())?.tagged(tag));
+        entry.begin(view, own, tag, Some(order.clone()));
+        Ok(order)
+    });
+    let order = order.await?;
+    mandate::note(format_args!("the order for {prefix}"));
+    let is_this = |other: &Arc<Standing>| other.tag == order.tag;
+    let is_over =
+        |view: &View| view.orders.changes.get(&prefix).is_none_or(|it| Some(it.tag) != order.tag);
+    let view = hub.view_when(PATIENCE.saturating_sub(began.elapsed()), is_over).await;
+    if view.orders.all.get(&prefix).is_some_and(is_this) {
+        return Ok(order);
     }
-    // The bank may have cancelled a night while the log was asked.
-    let skipped = |view: &View| view.orders.all.get(&prefix).map(|it| it.skipped.clone());
-    let known = skipped(&seen).unwrap_or_default();
-    let since = skipped(&hub.view()).into_iter().flatten().filter(|name| !known.contains(name));
-    let order = Arc::new(since.fold(order, |order, name| order.skipping(Some(name))));
-    let new = order.clone();
-    change(hub, prefix, move |_| Ok(Some(new))).await?;
-    Ok(order)
+    if is_over(&view) {
+        return Err(Problem::new(Code::Conflict, "a later change has replaced this order"));
+    }
+    let cause = "the order is saved, and takes effect once the members' log has it. That needs a \
+                 quorum, and waits for a change of roster; repeat this to be sure";
+    Err(Problem::new(Code::Unavailable, cause))
 }
 
 /// Durably ends the order of a prefix. That needs no quorum, so the log may hear of it later.
-pub(crate) async fn clear(hub: &Arc<Hub>, order: &Standing) -> Result<(), Problem> {
-    change(hub, order.timetable.prefix.clone(), |_| Ok(None)).await?;
-    hub.view_when(PATIENCE / 4, |view| view.is_outdated(order)).await;
+pub(crate) async fn clear(hub: &Arc<Hub>, prefix: String) -> Result<(), Problem> {
+    let own = prefix.clone();
+    let end = move |view: &View, entry: &mut Entry| {
+        entry.begin(view, own, OrderTag::of(&fresh_entropy()), None);
+        entry.order = None;
+        Ok(())
+    };
+    edit(hub, prefix.clone(), end).await?;
+    hub.view_when(PATIENCE / 4, |view| !view.orders.changes.contains_key(&prefix)).await;
     Ok(())
 }
 
-/// Durably replaces or ends the order of a prefix, as `change` says. It sees all the present orders.
-pub(super) async fn change(
+/// Makes a prefix's order pass over the session of this name, as well as any that is about to replace it.
+pub(super) async fn skip(hub: &Arc<Hub>, prefix: String, name: String) -> Result<(), Problem> {
+    edit(hub, prefix, move |_, entry| {
+        let skipping = |order: &Arc<Standing>| Standing::clone(order).skipping(Some(name.clone()));
+        entry.order = entry.order.as_ref().map(|order| skipping(order).into());
+        if let Some(change) = entry.change.as_mut().map(Arc::make_mut) {
+            change.order = change.order.as_ref().map(|order| skipping(order).into());
+        }
+        Ok(())
+    })
+    .await
+}
+
+/// What the disk has for one prefix.
+struct Entry {
+    order: Option<Arc<Standing>>,
+    change: Option<Arc<Change>>,
+}
+
+impl Entry {
+    /// Starts a change in place of any other, whose vote the log may yet take.
+    fn begin(&mut self, view: &View, prefix: String, tag: OrderTag, order: Option<Arc<Standing>>) {
+        let mut replaces = vec![self.order.as_ref().and_then(|order| order.tag)];
+        replaces.extend(view.engine.active.then(|| view.listed(&prefix)));
+        if let Some(earlier) = view.change_of(&prefix) {
+            replaces.extend(earlier.replaces.iter().copied().chain([Some(earlier.tag)]));
+        }
+        let replaces = replaces.into_iter().collect();
+        self.change = Some(Change { prefix, tag, replaces, order }.into());
+    }
+}
+
+/// Changes the disk and the view together.
+async fn edit<T: Send + 'static>(
     hub: &Arc<Hub>,
     prefix: String,
-    change: impl FnOnce(&View) -> Result<Option<Arc<Standing>>, Problem> + Send + 'static,
-) -> Result<(), Problem> {
+    edit: impl FnOnce(&View, &mut Entry) -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
     mandate::exercise().await?;
     let hub = hub.clone();
     blocking(move || {
         let _writing = hub.writing();
-        let new = change(&hub.view())?;
-        hub.transact(|disk| match &new {
-            Some(order) => store::put(disk, order),
-            None => store::remove(disk, &prefix),
+        let view = hub.view();
+        let order = view.orders.all.get(&prefix).cloned();
+        let mut entry = Entry { order, change: view.orders.changes.get(&prefix).cloned() };
+        let answer = edit(&view, &mut entry)?;
+        let Entry { order, change } = entry;
+        hub.transact(|disk| {
+            match &order {
+                Some(order) => store::put(disk, order),
+                None => store::remove(disk, &prefix),
+            }
+            store::set_change(disk, &prefix, change.as_deref());
         })?;
         hub.update(|view| {
             let all = Arc::make_mut(&mut view.orders.all);
             all.remove(&prefix);
-            all.extend(new.map(|order| (prefix, order)));
+            all.extend(order.map(|order| (prefix.clone(), order)));
+            let changes = Arc::make_mut(&mut view.orders.changes);
+            changes.remove(&prefix);
+            changes.extend(change.map(|change| (prefix, change)));
         });
-        Ok(())
+        Ok(answer)
     })
     .await
 }

@@ -10,7 +10,7 @@ use crate::{
     hub::{Hub, View, blocking, parsing, unix_ms},
     proposals,
     schedule::{self, OUTDATED, job_of},
-    standing::Standing,
+    standing::{Standing, StandingOrders},
     terms,
 };
 use axum::{
@@ -36,7 +36,14 @@ pub(super) struct WhichOrder {
 
 impl WhichOrder {
     fn find(&self, view: &View) -> Result<Option<Arc<Standing>>, Problem> {
-        let all = &view.orders.all;
+        self.find_among(&view.orders.all, view)
+    }
+
+    fn find_among(
+        &self,
+        all: &StandingOrders,
+        view: &View,
+    ) -> Result<Option<Arc<Standing>>, Problem> {
         match &self.prefix {
             Some(prefix) => Ok(all.get(prefix).cloned()),
             None if all.len() <= 1 => Ok(all.values().next().cloned()),
@@ -89,9 +96,10 @@ pub(super) async fn set_schedule(
     let any = turn.heed(Subject::Order(None)).await?;
     let turn = turn.take(Subject::Order(Some(prefix.clone()))).await?;
     let earlier = hub.view().orders.all.get(&prefix).cloned();
-    let order = schedule::set(&hub, move |view, now_ms| source.apply(&order, view, now_ms)).await?;
+    let order =
+        schedule::set(&hub, prefix.clone(), move |view, now_ms| source.apply(&order, view, now_ms))
+            .await?;
     drop((any, turn));
-    crate::mandate::note(format_args!("the order for {prefix}"));
     if let Some(earlier) = earlier {
         replace_early_approvals(&hub, earlier, order.clone()).await?;
     }
@@ -118,11 +126,12 @@ impl JobSource {
     /// The order as it is to stand, in place of any other of its prefix.
     fn apply(&self, order: &Standing, view: &View, now_ms: u64) -> Result<Standing, Problem> {
         let conflict = |cause: String| Err(Problem::new(Code::Conflict, cause));
-        let earlier = view.orders.all.get(&order.timetable.prefix).map(Arc::as_ref);
-        if earlier.is_none() && view.orders.all.len() >= MAX_ORDERS {
+        let given = view.given_orders();
+        let earlier = given.get(&order.timetable.prefix);
+        if earlier.is_none() && given.len() >= MAX_ORDERS {
             return conflict(format!("a bank has at most {MAX_ORDERS} standing orders; clear one"));
         }
-        let current = earlier.filter(|earlier| !view.is_outdated(earlier));
+        let current = view.newest_order(&order.timetable.prefix).map(Arc::as_ref);
         let set = |order: &Standing| order.clone().set_at(now_ms, current);
         match self {
             Self::Request => Ok(set(order)),
@@ -134,7 +143,7 @@ impl JobSource {
                     Ok(set(&new.map_err(Problem::invalid)?).without_own_job(current))
                 }
             },
-            Self::Kept if earlier.is_some_and(|earlier| earlier.job != order.job) => {
+            Self::Kept if current.is_some_and(|current| current.job != order.job) => {
                 conflict("the order got another job meanwhile; try again".into())
             }
             Self::Kept
@@ -214,7 +223,7 @@ pub(super) async fn clear_schedule(
 ) -> Result<(Extension<Detail>, StatusCode), Problem> {
     let _turn = turn.take(Subject::Order(which.prefix.clone())).await?;
     let view = hub.view();
-    let Some(order) = which.find(&view)? else {
+    let Some(order) = which.find_among(&view.given_orders(), &view)? else {
         // A mistyped prefix must not pass for an order that has ended.
         return match which.prefix {
             Some(prefix) if !view.orders.all.is_empty() => {
@@ -225,7 +234,7 @@ pub(super) async fn clear_schedule(
         };
     };
     let prefix = order.timetable.prefix.clone();
-    schedule::clear(&hub, &order).await?;
+    schedule::clear(&hub, prefix.clone()).await?;
     Ok((detail(format_args!("the order for {prefix}")), StatusCode::NO_CONTENT))
 }
 

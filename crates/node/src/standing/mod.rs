@@ -28,6 +28,8 @@ pub(crate) type StandingOrders = BTreeMap<String, Arc<Standing>>;
 #[derive(Clone, Default)]
 pub(crate) struct OrdersView {
     pub all: Arc<StandingOrders>,
+    /// By prefix, the changes that the log has yet to list.
+    pub changes: Arc<BTreeMap<String, Arc<Change>>>,
     /// The bank's orders by the last transfer that lists any of its own.
     pub inherited: Option<Arc<OrderTags>>,
     /// The orders as they were when their sessions were last attended to.
@@ -36,6 +38,17 @@ pub(crate) struct OrdersView {
     pub ended_at: Arc<BTreeMap<String, u64>>,
     /// By the name of the session.
     pub remarks: Arc<BTreeMap<String, Remark>>,
+}
+
+/// A word of the bank's on one prefix, until the log lists it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Change {
+    pub prefix: String,
+    pub tag: OrderTag,
+    /// What the log may list meanwhile. Any other word is later, and shows this one to be a backup's.
+    pub replaces: BTreeSet<Option<OrderTag>>,
+    /// The new order, unless the bank has cleared it.
+    pub order: Option<Arc<Standing>>,
 }
 
 /// What the status says of a session that is due.
@@ -85,6 +98,9 @@ pub(crate) struct Standing {
     pub cold: bool,
     /// The sessions that this bank cancelled, which the order must not approve again.
     pub skipped: Vec<String>,
+    /// What the log knows it by, once it has been saved. The store keeps this apart.
+    #[serde(skip)]
+    pub tag: Option<OrderTag>,
 }
 
 impl Standing {
@@ -93,7 +109,15 @@ impl Standing {
         if timetable.max_change_percent.is_some() && timetable.follow.is_none() {
             return Err("max_change_percent needs a member to follow".into());
         }
-        Ok(Self { timetable, set_unix_ms: 0, since_unix_ms: 0, job, cold, skipped: Vec::new() })
+        Ok(Self {
+            timetable,
+            set_unix_ms: 0,
+            since_unix_ms: 0,
+            job,
+            cold,
+            skipped: Vec::new(),
+            tag: None,
+        })
     }
 
     /// An order like this, with the holidays added and removed that make `before` into `after`.
@@ -141,9 +165,8 @@ impl Standing {
         (due_s..=now_unix_s + CLOCK_SLACK_S).contains(&(self.set_unix_ms / 1000))
     }
 
-    /// What the log knows this order by. It leaves out the job, which changes only with the times.
-    pub fn tag(&self) -> OrderTag {
-        OrderTag::of(&(&self.timetable, self.cold, self.set_unix_ms, self.since_unix_ms))
+    pub fn tagged(self, tag: OrderTag) -> Self {
+        Self { tag: Some(tag), ..self }
     }
 
     /// The same order, also passing over the session of this name.

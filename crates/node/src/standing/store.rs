@@ -1,15 +1,19 @@
 //! Standing orders in the archive.
 
-use super::{Standing, StandingOrders};
+use super::{Change, Standing, StandingOrders};
 use crate::{api::Timetable, stored_jobs::revived};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Digest, Disk, Table};
 use tidewater_program::Job;
-use tidewater_protocol::name_digest;
+use tidewater_protocol::{OrderTag, name_digest};
 
 /// By the digest of the prefix.
 const ORDERS: Table<Digest, Standing> = Table::public("orders", 1);
+/// Their tags, likewise.
+const TAGS: Table<Digest, OrderTag> = Table::public("order-tags", 1);
+/// The changes that are under way, likewise.
+const CHANGES: Table<Digest, Change> = Table::public("order-changes", 1);
 /// The one order that the second release kept.
 const SOLE_ORDER: Table<(), SoleOrder> = Table::public("schedule", 1);
 
@@ -30,15 +34,44 @@ pub(crate) fn all(disk: &mut dyn Disk) -> StandingOrders {
 }
 
 pub(crate) fn as_stored(disk: &mut dyn Disk) -> Vec<Standing> {
-    ORDERS.keys(disk).iter().filter_map(|key| ORDERS.get(disk, key)).collect()
+    let keys = ORDERS.keys(disk);
+    let read = |key| {
+        let order = ORDERS.get(disk, key)?;
+        // Each backup of an earlier release's order must give it the same tag.
+        let derived = || OrderTag::of(&(&order.timetable, order.cold, &order.job));
+        let tag = TAGS.get(disk, key).unwrap_or_else(derived);
+        Some(order.tagged(tag))
+    };
+    keys.iter().filter_map(read).collect()
+}
+
+pub(crate) fn changes(disk: &mut dyn Disk) -> BTreeMap<String, Arc<Change>> {
+    let keys = CHANGES.keys(disk);
+    let changes = keys.iter().filter_map(|key| CHANGES.get(disk, key)).map(|mut change| {
+        change.order = change.order.map(|it| Arc::unwrap_or_clone(it).tagged(change.tag).into());
+        (change.prefix.clone(), change.into())
+    });
+    changes.collect()
+}
+
+pub(crate) fn set_change(disk: &mut dyn Disk, prefix: &str, change: Option<&Change>) {
+    match change {
+        Some(change) => CHANGES.put(disk, &name_digest(prefix), change),
+        None => CHANGES.remove(disk, &name_digest(prefix)),
+    }
 }
 
 pub(crate) fn put(disk: &mut dyn Disk, order: &Standing) {
-    ORDERS.put(disk, &name_digest(&order.timetable.prefix), order);
+    let key = name_digest(&order.timetable.prefix);
+    ORDERS.put(disk, &key, order);
+    if let Some(tag) = &order.tag {
+        TAGS.put(disk, &key, tag);
+    }
 }
 
 pub(crate) fn remove(disk: &mut dyn Disk, prefix: &str) {
     ORDERS.remove(disk, &name_digest(prefix));
+    TAGS.remove(disk, &name_digest(prefix));
 }
 
 /// Files the second release's order under its prefix.
@@ -51,10 +84,11 @@ pub(crate) fn migrate(disk: &mut dyn Disk) {
         job: old.job,
         cold: old.cold,
         skipped: old.skipped.into_iter().collect(),
+        tag: None,
     };
     put(disk, &order);
     SOLE_ORDER.remove(disk, &());
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(ORDERS), table(SOLE_ORDER));
+tidewater_golden::pin!(table(ORDERS), table(TAGS), table(CHANGES), table(SOLE_ORDER));

@@ -22,7 +22,7 @@ fn approved(bank: &Bank) -> Option<String> {
 
 /// Sets an order whose night is due in some seconds, and gives its cut-off.
 fn set_ahead(bank: &Bank, catalogue: &str) -> u64 {
-    let cutoff = now() + 600 + 15;
+    let cutoff = now() + 600 + 30;
     bank.client().set_schedule(&order(cutoff, catalogue, None)).unwrap();
     cutoff
 }
@@ -330,4 +330,83 @@ fn an_order_joins_a_night_that_has_opened_on_terms_that_its_bank_approved_before
     bank.reach(&name, Milestone::Open);
     bank.restore(&backup);
     eventually("it joins", || approved(bank) == Some(limit(100)));
+}
+
+#[test]
+fn an_outdated_order_does_not_fall_back_on_its_own_job() {
+    let mut consortium = Consortium::found(4);
+    let leader = &mut consortium.banks[0];
+    let cutoff = now() + 60 + 30;
+    let with_limit = |amount| {
+        let mut request = order(cutoff, &limit(amount), None);
+        request.timetable.lead_minutes = Some(1);
+        request
+    };
+    leader.client().set_schedule(&with_limit(1000)).unwrap();
+    let backup = leader.back_up();
+    leader.client().set_schedule(&with_limit(100)).unwrap();
+    leader.stop();
+    eventually("it is due", || now() >= cutoff - 60);
+    eventually("halfway", || now() > cutoff - 30);
+    leader.restore(&backup);
+    assert_is_held(leader);
+}
+
+#[test]
+fn a_change_of_holidays_that_fails_in_an_outage_stops_no_order() {
+    let mut consortium = Consortium::found(4);
+    let request = order(now() + 7200, &limit(100), None);
+    consortium.banks[0].client().set_schedule(&request).unwrap();
+    consortium.banks[2..].iter_mut().for_each(Bank::stop);
+    let program = Program::Order("night".into());
+    let mut amended = ScheduleRequest { program, holidays_before: Some(vec![]), ..request };
+    amended.timetable.holidays.push("2099-12-25".into());
+    let bank = &mut consortium.banks[0];
+    assert_eq!(code(bank.client().set_schedule(&amended)), Code::Unavailable);
+    bank.stop();
+    consortium.banks.iter_mut().filter(|bank| bank.node.is_none()).for_each(Bank::start);
+
+    let client = consortium.banks[0].client();
+    eventually("it takes effect by itself", || {
+        client.schedule().is_ok_and(|it| it.unwrap().timetable == amended.timetable)
+    });
+    assert_eq!(client.set_schedule(&amended).unwrap().timetable, amended.timetable);
+    assert_eq!(client.status().unwrap().scheduled.unwrap().error, None);
+}
+
+#[test]
+fn a_backups_unfinished_change_does_not_replace_a_later_order() {
+    let mut consortium = Consortium::found(4);
+    let cutoff = now() + 7200;
+    consortium.banks[2..].iter_mut().for_each(Bank::stop);
+    let bank = &mut consortium.banks[0];
+    assert_eq!(
+        code(bank.client().set_schedule(&order(cutoff, &limit(1000), None))),
+        Code::Unavailable
+    );
+    bank.stop();
+    let backup = tempfile::TempDir::new().unwrap();
+    copy_folder(&bank.folder.data_path(), &backup.path().join("data"));
+    consortium.banks.iter_mut().filter(|bank| bank.node.is_none()).for_each(Bank::start);
+    let bank = &mut consortium.banks[0];
+    bank.ready();
+    bank.client().set_schedule(&order(cutoff, &limit(100), None)).unwrap();
+    let newest = bank.back_up();
+
+    bank.restore(&backup);
+    // This waits for the log, and so for any earlier vote of that disk.
+    let mut other = order(cutoff, &limit(100), None);
+    other.timetable.prefix = "other".into();
+    bank.client().set_schedule(&other).unwrap();
+    assert!(bank.client().schedule_of("night").unwrap().is_none());
+
+    // Neither that disk nor an empty one has struck the newest order from the log.
+    bank.stop();
+    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    bank.start();
+    bank.ready();
+    bank.client().set_schedule(&other).unwrap();
+    bank.restore(&newest);
+    let program = Program::Order("night".into());
+    bank.client().set_schedule(&ScheduleRequest { program, ..order(cutoff, "", None) }).unwrap();
 }

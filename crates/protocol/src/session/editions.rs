@@ -40,7 +40,9 @@ mod tests {
     fn only_a_banks_next_edition_counts_and_none_after_the_choice_of_a_successor() {
         let member = Identity::for_tests(4, 1).remove(0);
         let ledger = &mut Ledger::new(member.committee());
-        let tags = |count: usize| OrderTags::from_iter((0..count).map(|at| OrderTag::of(&at)));
+        let tags = |count: usize| {
+            OrderTags::from_iter((0..count).map(|at| (OrderTag::of(&at), OrderTag::of(&0))))
+        };
         let cast = |ledger: &mut Ledger, serial, count| {
             let vote = Vote::Orders(Edition { serial, orders: tags(count) }).encode();
             ledger.apply(&member.roster, &Limits::tiny(), &[(2, vote)]).pop().map(|(_, why)| why)
