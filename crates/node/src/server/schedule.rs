@@ -94,7 +94,16 @@ pub(super) async fn set_schedule(
     let (order, source) = parsing(move || read_order(&own, &body)).await?;
     let prefix = order.timetable.prefix.clone();
     let any = turn.heed(Subject::Order(None)).await?;
-    let turn = turn.take(Subject::Order(Some(prefix.clone()))).await?;
+    let (whole, holidays) =
+        (Subject::Order(Some(prefix.clone())), Subject::Holidays(prefix.clone()));
+    let turn = if let JobSource::Holidays(_) = source {
+        let guard = turn.heed(whole).await?;
+        turn.join(holidays).await;
+        guard
+    } else {
+        turn.heed(holidays).await?;
+        turn.take(whole).await?
+    };
     let earlier = hub.view().orders.all.get(&prefix).cloned();
     let order =
         schedule::set(&hub, prefix.clone(), move |view, now_ms| source.apply(&order, view, now_ms))

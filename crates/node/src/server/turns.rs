@@ -24,6 +24,8 @@ pub(super) enum Subject {
     Session(String),
     /// The standing order of a prefix, or without one the bank's only order.
     Order(Option<String>),
+    /// The holidays of a prefix's order. Changes of those merge, so none overrules another.
+    Holidays(String),
     Roster,
 }
 
@@ -39,13 +41,23 @@ pub(super) struct Turns {
 pub(super) struct Turn(Arc<Turns>, u64);
 
 impl Turn {
-    /// Refuses this request if a later one has spoken on the subject. Others wait until the guard goes.
-    pub async fn heed(&self, subject: Subject) -> Result<OwnedMutexGuard<u64>, Problem> {
+    async fn wait_for(&self, subject: Subject) -> OwnedMutexGuard<u64> {
         let gate = {
             let mut gates = self.0.last.lock().expect("the lock is not poisoned");
             gates.entry(subject).or_default().clone()
         };
-        let last = gate.lock_owned().await;
+        gate.lock_owned().await
+    }
+
+    /// Notes that this request speaks on the subject, whichever others have.
+    pub async fn join(&self, subject: Subject) {
+        let mut last = self.wait_for(subject).await;
+        *last = self.1.max(*last);
+    }
+
+    /// Refuses this request if a later one has spoken on the subject. Others wait until the guard goes.
+    pub async fn heed(&self, subject: Subject) -> Result<OwnedMutexGuard<u64>, Problem> {
+        let last = self.wait_for(subject).await;
         let cause =
             "a request that came after this one has overruled it, so it was not carried out";
         if *last > self.1 { Err(Problem::new(Code::Conflict, cause)) } else { Ok(last) }
