@@ -1,7 +1,7 @@
 # A node whose own check is wrong
 
 > **Since then.** The rule for complaints holds. Nobody raises the rulebook's `REVISION` any more, as it
-> [hashes the recorded ledgers](upgrade-path.md).
+> [hashes the recorded ledgers](upgrade-path.md). A dealer now [checks its dealings for lots too](bugs/core-K22-faulty-processor-convicts-its-bank.md).
 
 **Problem.** A complaint publishes the complainer's share before anyone has judged it. A review by a model gave one of seven
 parties a check that always failed, and two others then read all four honest books. Another release or a bad kernel
@@ -28,7 +28,7 @@ version number would have to be remembered. The rehearsal stops at the cutting o
 
 **The dealer's own check** adds up all n parties' shares and checks the sum once, as the check is linear and a fault is
 no adversary. At 100 banks and the default level it takes 0.15 CPU-s, against 0.28 for all n checks and 0.49 for the
-dealing (one thread of a busy machine). Lots are not checked: a bad one costs a conviction but shows no book.
+dealing (one thread of a busy machine). Lots were left unchecked then, since a bad one costs a conviction but shows no book.
 
 **Found on the way.** A test changed a dealer's saved figures and expected its dispersal to be refused. Instead the
 restarted dealer dealt again from the same seed, which uses the pads twice and shows the difference of the two books. It

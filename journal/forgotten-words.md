@@ -1,6 +1,7 @@
 # Words that a restore or a change of mind must undo
 
 > The first part is outdated. The log now [chooses before anybody signs](bugs/record-2-result-and-abandonment.md), and nothing doubts a disk.
+> A change of roster [no longer gives up an overdue night](bugs/record-10-roster-change-voids-receipts.md).
 
 A review by a model found three votes that outlived what their banks meant. Each had a test or a script that failed.
 

@@ -1,5 +1,8 @@
 # A session and a book keep their identity
 
+> **Since then.** The transfer now [lists the used names](bugs/record-13-cancelled-name-reopens.md), and recalls serve only for those from before an upgrade.
+> [No timer](bugs/rosters-absentee-loses-results-in-steps.md) ends the wait for an earlier roster's results.
+
 Real nodes under handovers and restores showed a bank the wrong book's positions, a void receipt, and `closed` for a book that counted.
 There were two causes. The node knew a book by its session's name and its version, and both repeat. And only names with a result outlived a roster.
 

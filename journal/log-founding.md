@@ -1,5 +1,7 @@
 # Founding the coin key
 
+> **Since then.** Before a change of roster the founding is [only a rehearsal](bugs/rosters-two-charters.md). Nights wait for a second one after the switch.
+
 The founding before a change of roster is now [only a rehearsal](bugs/rosters-two-charters.md).
 
 ## The problem

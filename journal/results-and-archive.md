@@ -1,7 +1,7 @@
 # Where results live
 
 > **Since then.** The wait for an earlier roster's results no longer ends after 20 s. It
-> [depends on how many members may have them](identity-across-rosters.md#the-order-of-results). The rest holds.
+> [lasts while any member may have them](bugs/rosters-absentee-loses-results-in-steps.md). The rest holds.
 
 ## Problem
 

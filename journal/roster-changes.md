@@ -1,8 +1,8 @@
 # Changing the roster
 
 > **Since then.** The name of a cancelled session [can no longer come back](identity-across-rosters.md#names). A handover also waits for an
-> [extended](late-sessions.md) session, and can [give up an overdue one](forgotten-words.md#a-liars-book-in-the-way-of-a-handover). The rest
-> holds.
+> [extended](late-sessions.md) session, and [gives up none that has a receipt](bugs/record-10-roster-change-voids-receipts.md). The founding
+> before a change is [only a rehearsal](bugs/rosters-two-charters.md).
 
 ## Problem
 
