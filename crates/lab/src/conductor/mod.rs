@@ -85,7 +85,11 @@ impl<'a> Conductor<'a> {
         }
         let cards: Vec<_> = facts.into_values().filter_map(|facts| facts.card).collect();
         run.board.post(|agenda| agenda.cards = cards.clone());
+        // A founding shows no progress until it ends, so a short patience cannot judge it.
+        let patience = self.patience;
+        self.patience = patience.max(Duration::from_secs(crate::args::PATIENCE_S.into()));
         self.barrier("founding", |facts| facts.founded)?;
+        self.patience = patience;
         let roster = roster(cards)?;
         write_roster(&self.out.join("roster.json"), &roster)?;
         Ok(roster)

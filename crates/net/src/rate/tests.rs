@@ -332,3 +332,20 @@ fn a_minimum_above_what_the_uplink_delivered_yields_to_a_standing_queue() {
     after(&mut model, PEERS, &[transfer(0, 45)]);
     assert!(model.uplink.budget < minimum);
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the liars lowered the budget")]
+fn t_liars_cannot_lower_a_budget_beside_one_narrow_peer() {
+    let mut model = Model::new();
+    let ballot = |lost| {
+        let mut ballot = UplinkBallot::default();
+        ballot.sent(100);
+        ballot.hear(model.now, &Sample { node_pace: CEILING, ..transfer(lost, 0) });
+        ballot
+    };
+    let [lying, narrow, clear] = [100, 50, 0].map(ballot);
+    let ballots = [vec![&lying; T], vec![&narrow], vec![&clear; PEERS - T - 1]].concat();
+    model.uplink.review(model.now, T, &ballots);
+    assert!(model.uplink.budget == CEILING, "the liars lowered the budget");
+}
