@@ -64,16 +64,16 @@ def test_a_night_that_is_approved_as_advised_fills_no_disk(consortium: Consortiu
     alder, *others = nodes = consortium.found()
     job: list[object] = ["--program", consortium.write("job.tw", LARGE)]
     with disk_for(1.03, job, alder):
-        with racing():
-            cutoff = time.time() + 45
-            consortium.open("a", nodes, [*job, "--cutoff", utc("%FT%TZ", cutoff)])
-            assert soon(lambda: "stock 100%" in alder.ok("status"), 40, step=1)
-            assert alder.answer("approve", "b", *job, "--yes").returncode != 0
-            consortium.open("b", others, job)
-            assert time.time() < cutoff - 2
-            time.sleep(cutoff + 4 - time.time())
-            consortium.open("b", nodes, job)
-            consortium.file("b", nodes, consortium.write("book.csv", "x\n3\n"))
-            each(lambda node: node.run("cutoff", "b"), nodes)
-        stopped = soon(lambda: alder.process and alder.process.poll() is not None, 60)
-        expect(not stopped, alder.log.read_text()[-300:])
+        consortium.open("a", nodes, job)
+        assert soon(lambda: "stock 100%" in alder.ok("status"), 300, step=1)
+        assert alder.answer("approve", "b", *job, "--yes").returncode != 0
+        consortium.open("b", others, job)
+        alder.ok("watch", "b", "--until", "open")
+        # The first night is overdue once a quorum has cut it off, and then leaves its disk.
+        each(lambda node: node.ok("cutoff", "a"), nodes)
+        assert soon(lambda: alder.answer("approve", "b", *job, "--yes").returncode == 0, 60, step=1)
+        consortium.file("b", nodes, consortium.write("book.csv", "x\n3\n"))
+        # With one member gone, the result needs the small disk.
+        others.pop().kill()
+        consortium.finish("b", [alder, *others])
+        assert alder.process and alder.process.poll() is None, alder.log.read_text()[-300:]

@@ -86,14 +86,25 @@ impl Plan {
         self.for_filers().map_or(0, |theirs| theirs.filers_needs().spooled)
     }
 
+    /// The least disk that a run takes besides the banks' books, if its `estimate` is so much. Its
+    /// wires are saved only at a checkpoint, and are there twice only for a moment.
+    pub fn least_disk(&self, estimate: u64, checkpoint_bytes: u64) -> u64 {
+        let wires = self.most_in_wires();
+        let rest = estimate.saturating_sub(self.input_bytes() * 3 / 2 + 2 * wires);
+        if rest < checkpoint_bytes { rest } else { rest + wires }
+    }
+
+    /// A bank sends shares to all but itself and the t that get a seed, and on average gets as many.
+    pub fn input_bytes(&self) -> u64 {
+        let committee = Committee { n: self.banks() };
+        (ring::bytes(&self.sections().concat()) * (committee.n - committee.t() - 1)) as u64
+    }
+
     /// Estimates what a run takes of each node.
     pub fn footprint(&self) -> Footprint {
         let n = self.banks() as u64;
-        let t = Committee { n: self.banks() }.t() as u64;
         let dealt = ring::bytes(&self.sections().concat()) as u64;
-        // A bank sends shares to all but itself and the t that get a seed, and on average gets as
-        // many.
-        let inputs = dealt * (n - t - 1);
+        let inputs = self.input_bytes();
         let Cost { demand, opened_bytes: opened, .. } = self.cost();
         let each_kind = || demand.iter().map(|(item, count)| sent_to_make(item) * count);
         let making: u64 = each_kind().sum();

@@ -89,7 +89,7 @@ impl Tasks {
             }
         }
         if let Some(plan) = self.proposals.plan(proposal) {
-            self.desk.weigh(session, plan);
+            self.desk.weigh(cx.limits, session, plan);
         }
     }
 

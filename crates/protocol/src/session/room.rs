@@ -1,13 +1,15 @@
 //! Which sessions this party has room for, as its disk and memory must cover them all together.
 //!
 //! Books cannot be given back, so it takes a session's only while that session and each one ahead of
-//! it could still run alone. Stock can, but only by the ledger's leave and at the cost of making it
-//! again. It makes stock and evaluates in the sessions that fit together. Results are delivered in
-//! order, so if the first sealed one does not fit, it votes for the later ones to make way.
+//! it could still run alone. A refusal may stall a session, so that is judged by the least that each
+//! takes, and not by its estimate. Stock can be given back, but only by the ledger's leave and at the
+//! cost of making it again. It makes stock and evaluates in the sessions that fit together. Results
+//! are delivered in order, so if the first sealed one does not fit, it votes for the later ones to
+//! make way.
 
 use super::{Motion, means::Means};
 use crate::{
-    DealingId, Ledger, SessionId, Terms,
+    Cutoff, DealingId, Ledger, Limits, SessionId, Terms,
     ledger::Session,
     runtime::{
         context::{Cx, Timer},
@@ -16,8 +18,9 @@ use crate::{
 };
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_algebra::ring::{self, Extent};
-use tidewater_base::{Committee, Digest, Disk, Party, Table};
+use tidewater_base::{Committee, Digest, Disk, Table};
 use tidewater_program::{Footprint, Plan};
+use tidewater_sharing::blob;
 
 const HOLDERS: Table<(), BTreeSet<SessionId>> = Table::public("room", 1);
 
@@ -29,21 +32,34 @@ pub(crate) struct Room {
     /// The disk that each session's books take, or are about to.
     books: BTreeMap<SessionId, u64>,
     /// The needs of each proposal that is approved or open, once its plan is here.
-    needs: BTreeMap<Digest, Footprint>,
+    needs: BTreeMap<Digest, Needs>,
     /// For each session, runs from the first vote to make way for it.
     pleas: BTreeMap<SessionId, Timer>,
 }
 
-/// The disk that a party's shares of a session's books take, counting those that `counts` holds for.
-fn disk_for_books(session: &Session, me: Party, counts: impl Fn(DealingId) -> bool) -> u64 {
-    let is_saved = |id: &DealingId| !session.avss.dealings[id].seeded.contains(me) && counts(*id);
-    // Fragments of others' shares add half, as in the plan's estimate.
-    let each = |sections: &[Vec<Extent>]| {
-        sections.iter().map(|columns| ring::bytes(columns) as u64).sum::<u64>() * 3 / 2
+#[derive(Clone, Copy, Default)]
+struct Needs {
+    estimate: Footprint,
+    /// The disk for the shares that the other banks send.
+    books: u64,
+    /// The least disk that a run takes besides the books.
+    rest: u64,
+}
+
+/// The disk that a party's shares and fragments of a session's books take, counting the books that
+/// `counts` holds for.
+fn disk_for_books(cx: &Cx, session: &Session, counts: impl Fn(DealingId) -> bool) -> u64 {
+    let of = |id: DealingId, sections: &[Vec<Extent>]| {
+        let dealing = &session.avss.dealings[&id];
+        let shares: usize = sections.iter().map(|columns| ring::bytes(columns)).sum();
+        let fragments = dealing.dispersed.len() * blob::fragment_len(cx.committee, shares as u64);
+        (fragments + if dealing.seeded.contains(cx.me) { 0 } else { shares }) as u64
     };
-    let of_filers = session.terms.filers.as_ref().map_or(0, |terms| each(&terms.sections));
-    session.input_ids().filter(is_saved).count() as u64 * each(&session.terms.sections)
-        + session.filers.dealings().filter(is_saved).count() as u64 * of_filers
+    let of_banks = session.input_ids().map(|id| (id, &session.terms.sections));
+    let of_filers = (session.terms.filers.iter())
+        .flat_map(|terms| session.filers.dealings().map(|id| (id, &terms.sections)));
+    let books = of_banks.chain(of_filers).filter(|(id, _)| counts(*id));
+    books.map(|(id, sections)| of(id, sections)).sum()
 }
 
 impl Room {
@@ -65,12 +81,25 @@ impl Room {
     }
 
     /// What a proposal needs. It is estimated only once.
-    pub fn weigh(&mut self, terms: &Terms, plan: &Plan) -> Footprint {
-        *self.needs.entry(terms.proposal).or_insert_with(|| plan.footprint().when(terms.cold))
+    pub fn weigh(&mut self, limits: &Limits, terms: &Terms, plan: &Plan) -> Footprint {
+        let needs = self.needs.entry(terms.proposal).or_insert_with(|| {
+            let estimate = plan.footprint().when(terms.cold);
+            let rest = plan.least_disk(estimate.disk, limits.checkpoint_bytes);
+            Needs { estimate, books: plan.input_bytes(), rest }
+        });
+        needs.estimate
     }
 
     fn needs_of(&self, terms: &Terms) -> Footprint {
-        self.needs.get(&terms.proposal).copied().unwrap_or_default()
+        self.needs.get(&terms.proposal).copied().unwrap_or_default().estimate
+    }
+
+    /// The least that a session takes of the disk beyond so much for its `books`.
+    fn least(&self, session: &Session, committee: Committee, books: u64) -> u64 {
+        let needs = self.needs.get(&session.terms.proposal).copied().unwrap_or_default();
+        let awaits_books = !session.is_sealed() && !session.is_overdue(committee);
+        let to_come = if awaits_books { needs.books.saturating_sub(books) } else { 0 };
+        needs.rest.saturating_add(to_come).min(needs.estimate.disk.saturating_sub(books))
     }
 
     /// What a session may take of the disk beyond the books that are counted for it.
@@ -112,9 +141,9 @@ impl Room {
         self.needs.retain(|proposal, _| live.contains(proposal));
         // A disk that has filled up since the bank's approval is no reason to stop: the estimate
         // may be high, and the quorum may need this party.
+        let is_approved = |it: &Session| approvals.get(&it.terms.name) == Some(&it.terms);
         let disk_for = |room: &Self, session: &Session| {
-            let is_approved = approvals.get(&session.terms.name) == Some(&session.terms);
-            let least = if is_approved { room.needs_of(&session.terms).disk } else { 0 };
+            let least = if is_approved(session) { room.needs_of(&session.terms).disk } else { 0 };
             means.disk.unwrap_or(u64::MAX).max(least)
         };
 
@@ -126,28 +155,41 @@ impl Room {
         let (mut holders, waiting): (Vec<&Session>, Vec<_>) =
             running.into_iter().partition(|it| self.has(it));
 
-        let me = cx.me;
-        let named = |session: &Session| disk_for_books(session, me, |_| true);
-        let held = |session: &Session| disk_for_books(session, me, |id| holds(session.id, id));
+        let committee = cx.committee;
+        let held = |it: &Session| disk_for_books(cx, it, |id| holds(it.id, id));
+        let named: BTreeMap<_, _> =
+            sessions.iter().map(|it| (it.id, disk_for_books(cx, it, |_| true))).collect();
         self.books = sessions.iter().map(|it| (it.id, held(it))).collect();
-        self.books.extend(holders.iter().map(|it| (it.id, named(it))));
+        self.books.extend(holders.iter().map(|it| (it.id, named[&it.id])));
+        let least = |room: &Self, it: &Session| room.least(it, committee, named[&it.id]);
+        // The cut-offs that this bank has promised to meet, and the disk that each may yet take.
+        let promised = sessions.iter().filter(|it| is_approved(it) && !it.is_sealed());
+        let promised = promised.filter(|it| !it.is_parked() && !it.is_overdue(committee));
+        let promised = promised.filter_map(|it| match it.closing.cutoff {
+            Cutoff::At(time) => Some((time, self.to_run(it))),
+            Cutoff::Manual => None,
+        });
+        let promised: Vec<_> = promised.collect();
         let mut full = BTreeSet::new();
         // The most that a session which is ahead still needs, and the stock that is being made.
         let mut ahead = 0;
         let mut taken = self.disk_with([]);
-        let stock = self.disk_with(holders.iter().copied()) - taken;
+        let stock = holders.iter().map(|it| least(self, it)).fold(0, u64::saturating_add);
         for session in &sessions {
-            let more = named(session) - self.books[&session.id];
-            let alone = self.to_run(session).saturating_sub(more);
+            let more = named[&session.id] - self.books[&session.id];
+            let alone = least(self, session);
+            let is_earlier = |time| matches!(session.closing.cutoff, Cutoff::At(own) if time < own);
+            let earlier = promised.iter().filter(|it| !session.is_sealed() && is_earlier(it.0));
+            let kept = earlier.map(|it| it.1).fold(alone.max(ahead).max(stock), u64::max);
             let spare = disk_for(self, session).saturating_sub(taken);
-            let fits = more.saturating_add(alone.max(ahead).max(stock)) <= spare;
-            if more > 0 && !fits {
+            if more > 0 && more.saturating_add(kept) > spare {
                 full.insert(session.id);
                 continue;
             }
             taken += more;
-            self.books.insert(session.id, named(session));
-            if !session.is_parked() && named(session) > 0 && alone <= spare - more {
+            self.books.insert(session.id, named[&session.id]);
+            let is_expected = !session.is_parked() && !session.is_overdue(committee);
+            if is_expected && named[&session.id] > 0 && alone <= spare - more {
                 ahead = ahead.max(alone);
             }
         }
@@ -174,10 +216,16 @@ impl Room {
             if first.is_some_and(|first| first.id == session.id) {
                 let disk = disk_for(self, session);
                 if all.disk > disk {
-                    if self.disk_with([session]) <= disk {
-                        ask_for_way(cx, session);
+                    // Books do not make way, so beside them it runs if it can at all.
+                    let refused = named[&session.id] - self.books[&session.id];
+                    let books = self.disk_with([]).saturating_add(refused);
+                    if books.saturating_add(least(self, session)) > disk {
+                        break;
                     }
-                    break;
+                    if !holders.is_empty() {
+                        ask_for_way(cx, session);
+                        break;
+                    }
                 }
             } else if means.shortfall(&all).is_some() {
                 break;

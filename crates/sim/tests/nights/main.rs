@@ -34,6 +34,7 @@ mod sessions;
 mod spoiling;
 mod stranded;
 mod traps;
+mod waiting_books;
 mod words;
 
 use std::time::Duration;

@@ -136,10 +136,10 @@ impl Desk {
 
     /// Works out whether this party can afford a session. Once it has approved one, a disk that has
     /// filled up since is no reason to stop: the estimate may be high, and the quorum may need it.
-    pub fn weigh(&mut self, session: &Session, plan: &Plan) {
+    pub fn weigh(&mut self, limits: &crate::Limits, session: &Session, plan: &Plan) {
         if !self.affords.contains_key(&session.id) {
             let disk = self.means.disk.filter(|_| !self.approves(&session.terms));
-            let needs = self.room.weigh(&session.terms, plan);
+            let needs = self.room.weigh(limits, &session.terms, plan);
             let shortfall = Means { disk, ..self.means.clone() }.shortfall(&needs);
             if let Some(cause) = &shortfall {
                 tracing::warn!(

@@ -19,7 +19,7 @@ impl Desk {
     ) {
         for terms in self.orders.approvals.values() {
             if let Some(plan) = proposals.plan(terms.proposal) {
-                self.room.weigh(terms, plan);
+                self.room.weigh(cx.limits, terms, plan);
             }
         }
         let sessions = cx.ledger.sessions.values().filter(|it| !results.has_delivered(it));
