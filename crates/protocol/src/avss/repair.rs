@@ -3,6 +3,7 @@
 //! Nobody can tell a true loss from a false one, and each repair costs every party three times the
 //! inputs. So only a few are dealt at once, and the party that has had the fewest goes first. A
 //! party that has used up its ration over all sessions waits for the seal: only then can a night need it.
+//! One that has used up its ration for a bank's input needs t+1 parties' leave, which comes ever later.
 
 use crate::{
     DealingId, Limits, LotId, MAX_SESSIONS, RATION, Rejected,
@@ -51,10 +52,28 @@ impl Session {
 
     /// Whether a party has any of its ration left for repairs of this bank's input.
     pub fn may_repair(&self, party: Party, bank: Party) -> bool {
-        self.filings
-            .get(&bank)
-            .and_then(|filing| filing.repairs.get(&party))
-            .is_none_or(|count| *count < RATION)
+        self.repairs_of(party, bank) < RATION
+    }
+
+    fn repairs_of(&self, party: Party, bank: Party) -> u8 {
+        self.filings.get(&bank).and_then(|filing| filing.repairs.get(&party)).map_or(0, |it| *it)
+    }
+
+    /// If a party's request passes its ration, how many such repairs it has had.
+    pub(super) fn past_ration(&self, party: Party) -> Option<u8> {
+        let inputs = self.avss.repairs.asked.get(&party)?.iter();
+        let banks = inputs.filter_map(|id| self.avss.dealings.get(id)).map(|input| input.dealer);
+        banks.map(|bank| self.repairs_of(party, bank)).max()?.checked_sub(RATION)
+    }
+
+    pub(super) fn seconds_of(&self, party: Party) -> PartySet {
+        self.avss.repairs.seconds.get(&party).copied().unwrap_or_default()
+    }
+
+    pub(super) fn second_repair(&mut self, author: Party, party: Party) -> Result<(), Rejected> {
+        Rejected::WrongPhase.unless(self.past_ration(party).is_some())?;
+        Rejected::Repeated
+            .unless(self.avss.repairs.seconds.entry(party).or_default().insert(author))
     }
 
     /// How many inputs one repair may cover.
@@ -78,8 +97,8 @@ impl Session {
             let bank = self.avss.dealings.get(id).ok_or(Rejected::NoDealing)?.dealer;
             Rejected::WrongPhase
                 .unless(self.accepted_of(bank).is_some_and(|input| input.id == *id))?;
-            Rejected::Rationed.unless(self.may_repair(party, bank))?;
         }
+        self.avss.repairs.seconds.remove(&party);
         self.avss.repairs.asked.insert(party, inputs);
         Ok(())
     }
@@ -109,7 +128,10 @@ impl Session {
     }
 
     fn next_to_repair(&self, env: &Env, most: u64) -> Option<Party> {
-        let asked = self.avss.repairs.asked.iter();
+        let has_leave = |party| {
+            self.past_ration(party).is_none() || self.seconds_of(party).len() > env.committee.t()
+        };
+        let asked = self.avss.repairs.asked.iter().filter(|(party, _)| has_leave(**party));
         let asked =
             asked.map(|(party, inputs)| (!has_ration(env, *party, inputs.len(), most), *party));
         let due = asked.filter(|(is_over, _)| !is_over || self.is_sealed());
@@ -134,7 +156,8 @@ impl Session {
         for input in inputs {
             let bank = self.avss.dealings.get(&input).ok_or(Rejected::NoDealing)?.dealer;
             let filing = self.filings.get_mut(&bank).ok_or(Rejected::NoDealing)?;
-            *filing.repairs.entry(party).or_default() += 1;
+            let count = filing.repairs.entry(party).or_default();
+            *count = count.saturating_add(1);
         }
         self.remove_lots(|lot| lot.id == id);
         Ok(())

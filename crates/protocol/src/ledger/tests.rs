@@ -130,6 +130,10 @@ fn corrections_do_not_renew_the_ration_of_repairs() {
             bench.motion(2..3, Motion::Avss(avss::Motion::Repaired(lot)));
         }
     }
+    bench.motion(0..2, Motion::Avss(avss::Motion::Second(2)));
+    assert!(bench.session().repair_of(2).is_none(), "liars alone have seconded it");
+    bench.motion(3..4, Motion::Avss(avss::Motion::Second(2)));
+    assert!(bench.session().repair_of(2).is_some());
 }
 
 #[test]

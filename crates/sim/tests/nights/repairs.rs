@@ -50,9 +50,7 @@ fn banks_that_lose_their_disks_in_turn_catch_up_in_several_open_nights() -> Outc
     world.finish().map(drop)
 }
 
-/// A known issue: nobody can tell a fifth loss in one night from a liar's needless request.
 #[test]
-#[should_panic(expected = "loss 5 is not made good")]
 fn a_bank_catches_up_however_often_it_loses_its_disk_in_one_night() {
     let mut world = World::new(long_night(4, SUMS, 900));
     await_receipts(&mut world, everyone(4)).unwrap();
