@@ -4,6 +4,8 @@
 
 **Found by** reading, by a model. [Shorter inputs are fixed](core-K15-gross-was-partly-proven.md).
 
+The same holds for [a bound too large for two entries to be added](core-whole-gross-refused-large-bounds.md). `nor_can_those_under_a_huge_bound` shows that.
+
 **What it can do.** The compiler takes every range from what is proven, and uses the gross only to size an honest bank's proof. So nothing overflows, and every output is exact for the figures that were dealt. But the liar's book is `counted` where it should be `out-of-range`. In clearing that gains it nothing: within the bound it can already put 450 million in each of 200,000 cells. A program that relies on the bound can have it proven, by making an output depend on the bank's sum of `abs`.
 
 **The attempt.** The whole proof was built for every length, and passed the differential test and the forgeries. These are the compiler's estimates for level `groups`, in MiB. None of these nights was run.

@@ -94,7 +94,11 @@ impl Builder {
         }
         // No sum may wrap round, so one that could is taken in stages.
         let room: i128 = if self.has_digits() { 1 << 125 } else { 1 << 60 };
-        let most_terms = usize::try_from(room / gross).unwrap_or(usize::MAX).max(2);
+        // A stage needs room for two entries. Without it, the proof is that of a long input.
+        if gross >= room / 2 {
+            return Ok(());
+        }
+        let most_terms = usize::try_from(room / gross).unwrap_or(usize::MAX);
         let mut source = self.abs(node)?;
         while self.len(source) > 1 {
             let from = self.len(source);

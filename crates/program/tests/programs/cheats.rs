@@ -82,6 +82,23 @@ fn entries_that_cancel_cannot_pass_the_gross_bound_together() {
     }
 }
 
+/// A long input has no whole proof, so it compiles as it did before there was one.
+#[test]
+fn the_whole_proof_of_a_gross_refuses_no_bound() {
+    for other in ["", "input f: field"] {
+        for gross in (50..127).flat_map(|bits| [-1, 0, 1].map(|step| (1i128 << bits) + step)) {
+            let [short, long] = [150, 16_385].map(|len| {
+                let source = format!(
+                    "axis k = {len}  input x[k]: integer gross {gross}  {other}
+                     output signs[k]: integer = sum(x >= 0, bank)"
+                );
+                tidewater_program::compile(job(&source).into(), 4).is_ok()
+            });
+            assert!(short || !long, "gross {gross} {other}");
+        }
+    }
+}
+
 /// A known issue: the proof of a longer input bounds only each entry and each sum.
 #[test]
 #[should_panic(expected = "a gross above the bound counts")]
@@ -91,6 +108,20 @@ fn nor_can_those_of_a_long_input() {
     let book = [vec![1; 1500], vec![0; 16385 - 1500]].concat();
     let books: Books = vec![Some(vec![0; 16385]), Some(book)];
     let outcome = run(&plan(job(source), 2), &books, &Setup::default()).outcome;
+    assert_eq!(outcome.statuses[0], Status::Counted);
+    assert!(outcome.statuses[1] == Status::OutOfRange, "a gross above the bound counts");
+}
+
+/// A known issue: the sum of two entries could wrap round.
+#[test]
+#[should_panic(expected = "a gross above the bound counts")]
+fn nor_can_those_under_a_huge_bound() {
+    let gross = 1i128 << 124;
+    let source = format!(
+        "axis k = 2  input x[k]: integer gross {gross}  output total[k]: integer = sum(x, bank)"
+    );
+    let books: Books = vec![Some(vec![0; 2]), Some(vec![gross, -gross])];
+    let outcome = run(&plan(job(&source), 2), &books, &Setup::default()).outcome;
     assert_eq!(outcome.statuses[0], Status::Counted);
     assert!(outcome.statuses[1] == Status::OutOfRange, "a gross above the bound counts");
 }

@@ -11,7 +11,7 @@ pub struct Spoilage {
     /// For each dealer, the burnt lots for which it owes a true seed. Once such a lot is gone, its
     /// debt stays for a while.
     pub debts: BTreeMap<Party, u32>,
-    /// For each of those dealers, how many sessions were sealed when it came to owe its oldest.
+    /// For each of those dealers, how many sessions were sealed when it was last charged.
     charged_at: BTreeMap<Party, u64>,
     /// The kings whose slices have failed since the last lot was burnt.
     pub(super) failed: PartySet,
@@ -38,7 +38,7 @@ impl Spoilage {
 
     pub(super) fn charge(&mut self, dealer: Party, sealed: u64) {
         *self.debts.entry(dealer).or_default() += 1;
-        self.charged_at.entry(dealer).or_insert(sealed);
+        self.charged_at.insert(dealer, sealed);
     }
 
     /// A debt may have lapsed while its lot stayed.
@@ -48,10 +48,26 @@ impl Spoilage {
         self.charged_at.retain(|dealer, _| self.debts.contains_key(dealer));
     }
 
-    /// Drops the debts of those that have owed for many sessions. A dealer that was
+    /// Drops the debts of those that have not been charged for many sessions. A dealer that was
     /// down until its lot had gone has no way to pay.
     pub(crate) fn forgive(&mut self, sealed: u64) {
         self.charged_at.retain(|_, charged| sealed - *charged < MAX_SESSIONS as u64);
         self.debts.retain(|dealer, _| self.charged_at.contains_key(dealer));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fresh_debt_does_not_lapse_with_an_old_one() {
+        let mut spoilage = Spoilage::default();
+        spoilage.charge(3, 0);
+        spoilage.charge(3, 7);
+        spoilage.forgive(8);
+        assert!(spoilage.debts.contains_key(&3));
+        spoilage.forgive(15);
+        assert!(spoilage.debts.is_empty());
     }
 }
