@@ -10,6 +10,7 @@ use crate::{
     mixture::Traits,
     mixture::names::is_currency,
     rows::{Rows, ends_in_quotes},
+    sheet::beside::{check_misnamed, check_second_table},
     sheet::outside::{check_above, check_unread},
     sheet::{Sheet, Text, check_filters, decode, find, find_all},
 };
@@ -50,6 +51,13 @@ pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book
         maps.chain(params).flatten().collect()
     };
     check_files(files, &parts, &headers)?;
+    let spare_places = |sheet: &Sheet| -> Vec<_> {
+        let tables = parts.iter().flatten().filter(|own| ptr::eq(own.text, sheet.text));
+        let mut used = public_places(sheet.text);
+        used.extend(tables.flat_map(Sheet::used_places));
+        sheet.unread().map(|(place, _)| place).filter(|place| !used.contains(place)).collect()
+    };
+    check_misnamed(&parts, &headers, spare_places)?;
 
     let wants_rejects = files.iter().any(|file| file.reading.rejects);
     let rejects = wants_rejects.then(|| Rejects::new(inputs));
@@ -87,6 +95,7 @@ pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book
             }
             unread_sheets.extend_from_slice(&sheet.text.hidden);
             let read = entries.add(part, &mut book.rejects)?;
+            check_second_table(sheet, &keys, &spare_places(sheet))?;
             if read.rows == 0 {
                 check_nil_return(sheet, &keys, read.notices)?;
             }

@@ -1,5 +1,6 @@
 //! Finds the table in a file as a spreadsheet or ledger saved it.
 
+pub(crate) mod beside;
 pub(crate) mod outside;
 
 use crate::{

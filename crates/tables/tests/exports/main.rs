@@ -1,5 +1,6 @@
 //! Files as ledgers export them: each gives its right value, or a refusal with the way out.
 
+mod beside;
 mod books;
 mod columns;
 mod layouts;
