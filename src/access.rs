@@ -1,12 +1,12 @@
 //! Tokens, and the audit log of what their holders did.
 
 use crate::context::{Context, aligned, listed, word_parser, write_file};
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use std::path::PathBuf;
 use tidewater_node::api::{AuditEntry, Grant, Right, word};
-use tidewater_tables::Readers;
+use tidewater_tables::{Readers, try_saving};
 
 /// The `token` commands.
 #[derive(Subcommand)]
@@ -38,9 +38,16 @@ impl TokenCommand {
         match self {
             Self::New { name, allow, out } => {
                 let grant = Grant { name, rights: allow.into_iter().collect() };
+                // The node ends the old token as it makes the new one, and shows that only once.
+                if let Some(path) = &out {
+                    try_saving(path, Readers::Owner).with_context(|| {
+                        format!("cannot write {}, so no token was changed", path.display())
+                    })?;
+                }
                 let new = context.ask(|node| node.new_token(&grant))?;
                 let Some(path) = out else { return context.print(&new, &new.token) };
-                write_file(&path, (new.token + "\n").as_bytes(), Readers::Owner)?;
+                write_file(&path, (new.token + "\n").as_bytes(), Readers::Owner)
+                    .context("the new token is lost, and any old one has ended; make it again")?;
                 let text = format!("The token {} is in {}.", grant.name, path.display());
                 context.print(&json!({ "grant": grant }), text)
             }

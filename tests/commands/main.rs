@@ -14,6 +14,7 @@ mod means;
 mod orders;
 mod paths;
 mod rosters;
+mod tokens;
 mod upgrade;
 
 use desk::Desk;

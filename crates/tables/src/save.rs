@@ -7,8 +7,9 @@ use std::{
         fd::AsFd,
         unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
     },
-    path::Path,
+    path::{Path, PathBuf},
 };
+use tempfile::NamedTempFile;
 
 /// Who may read a saved file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,14 +31,36 @@ pub fn save(path: &Path, bytes: &[u8], readers: Readers) -> io::Result<()> {
     if fs::metadata(path).is_ok_and(|found| !found.is_file()) {
         return fs::write(path, bytes);
     }
-    let path = &fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
+    let path = &resolved(path);
+    draft(path, bytes, readers)?.persist(path)?;
+    File::open(parent(path))?.sync_all()
+}
+
+/// Tries whether [`save`] could put a small file there, and leaves any file as it is. A pipe or a
+/// device cannot be tried.
+pub fn try_saving(path: &Path, readers: Readers) -> io::Result<()> {
+    let is_folder = || Err(io::ErrorKind::IsADirectory.into());
+    match fs::metadata(path) {
+        Ok(found) if found.is_dir() => is_folder(),
+        Ok(found) if !found.is_file() || own_stream(path).is_some() => Ok(()),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ if path.as_os_str().as_encoded_bytes().ends_with(b"/") => is_folder(),
+        _ => draft(&resolved(path), b"\n", readers).map(drop),
+    }
+}
+
+fn resolved(path: &Path) -> PathBuf {
+    fs::canonicalize(path).unwrap_or_else(|_| path.to_owned())
+}
+
+/// A file beside `path`, on disk, that is removed unless it takes that name.
+fn draft(path: &Path, bytes: &[u8], readers: Readers) -> io::Result<NamedTempFile> {
     make_folder(parent(path), readers)?;
     let mode = Permissions::from_mode(if readers == Readers::Owner { 0o600 } else { 0o666 });
     let mut file = tempfile::Builder::new().permissions(mode).tempfile_in(parent(path))?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
-    file.persist(path)?;
-    File::open(parent(path))?.sync_all()
+    Ok(file)
 }
 
 /// The standard output or error, if the path leads to it, as `/dev/stdout` does.
