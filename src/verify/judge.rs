@@ -79,6 +79,10 @@ impl FileJudge<'_> {
     /// Checks whatever the path holds.
     pub fn any(&self) -> Result<Proven> {
         if self.path.is_dir() {
+            let has = |name| self.path.join(name).try_exists();
+            if !has(EVIDENCE)? && has(CERTIFICATE)? {
+                return self.discarded();
+            }
             return self.result(&open(&self.path.join(EVIDENCE))?, Some(self.path));
         }
         let file = open(self.path)?;
@@ -134,6 +138,21 @@ impl FileJudge<'_> {
         Ok(format!("version {version} of the book of {bank} was accepted for {session}"))
     }
 
+    /// Of a discarded result only the certificate is saved, and that vouches for no table.
+    fn discarded(&self) -> Result<Proven> {
+        let proven = self.certificate(&open(&self.path.join(CERTIFICATE))?)?;
+        let certificate = proven.certificate.as_ref().expect("a verdict has its certificate");
+        let mut files = FolderFiles::default();
+        self.look_for_strays(certificate, self.path, &mut files)?;
+        if !files.unchecked.is_empty() {
+            let unchecked = listed(&files.unchecked);
+            return Err(
+                self.unsound(&format!("without {EVIDENCE}, nothing vouches for {unchecked}"))
+            );
+        }
+        Ok(proven)
+    }
+
     fn certificate(&self, file: &Source) -> Result<Proven> {
         let certificate: Certificate = parse_json(file, "a certificate")?;
         self.signers(&certificate)?;
@@ -142,7 +161,7 @@ impl FileJudge<'_> {
         }
         let text = format!(
             "{} has the outcome with digest {}.\nNo table was checked: \
-             for that, verify the folder that `tidewater result --out` writes",
+             for that, verify the folder that `tidewater result --out` writes while the result is kept",
             certificate.statement.session, certificate.statement.outcome
         );
         self.verdict("certificate", &certificate, text, json!({}))
@@ -168,7 +187,7 @@ impl FileJudge<'_> {
             let mut files = FolderFiles::default();
             if let Some(folder) = folder {
                 self.compare_certificate(&evidence, folder)?;
-                self.look_for_strays(&evidence, folder, &mut files)?;
+                self.look_for_strays(&evidence.certificate, folder, &mut files)?;
             }
             if !files.unchecked.is_empty() {
                 return Err(self.unsound("its session was abandoned, and has no tables"));
@@ -183,7 +202,7 @@ impl FileJudge<'_> {
         let mut files = FolderFiles::default();
         if let Some(folder) = folder {
             self.compare(&evidence, &roster, folder, &mut files, &mut text)?;
-            self.look_for_strays(&evidence, folder, &mut files)?;
+            self.look_for_strays(&evidence.certificate, folder, &mut files)?;
         }
         if !files.unchecked.is_empty() {
             let unchecked = listed(&files.unchecked);
@@ -270,7 +289,7 @@ impl FileJudge<'_> {
     /// A reader takes every file in a valid folder to be valid. The session's receipts may be there.
     fn look_for_strays(
         &self,
-        evidence: &Evidence,
+        certificate: &Certificate,
         folder: &Path,
         files: &mut FolderFiles,
     ) -> Result<()> {
@@ -282,7 +301,7 @@ impl FileJudge<'_> {
             let is_receipt = || {
                 let receipt = read_if_there::<Receipt>(folder, &name).ok().flatten();
                 receipt.is_some_and(|receipt| {
-                    receipt.statement.proposal == evidence.certificate.statement.proposal
+                    receipt.statement.proposal == certificate.statement.proposal
                         && self.signers(&receipt).is_ok()
                 })
             };

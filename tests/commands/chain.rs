@@ -91,3 +91,27 @@ fn an_abandoned_night_is_saved_and_keeps_the_chain_whole() {
     desk.write("quarter/stuck/cells.csv", "invented\n");
     desk.fails("-C a verify quarter/stuck", 6, "has no tables");
 }
+
+#[test]
+fn the_folder_of_a_discarded_result_verifies_and_keeps_the_chain_whole() {
+    let mut desk = Desk::running();
+    night(&desk, "old");
+    let mut node = desk.nodes.remove(0);
+    node.kill().and_then(|()| node.wait()).unwrap();
+    desk.write("a/node.toml", &format!("keep_results = \"1s\"\n{}", desk.read("a/node.toml")));
+    desk.start("a", "roster.json");
+    desk.each("status --wait --timeout 60");
+    desk.each("approve new --catalogue catalogue.csv --yes");
+    desk.each("submit new book.csv --timeout 60");
+    desk.vote("cutoff new");
+    desk.ok("-C b result new --wait --timeout 60 --out kept/new");
+    desk.eventually("-C a result old", |code, _| code == Some(4));
+    desk.fails("-C a result old --out kept/old", 4, "the certificate is saved");
+    desk.ok("-C a receipt old --out kept/old/receipt.json");
+    assert_eq!(desk.list("kept/old"), ["certificate.json", "receipt.json"]);
+    assert!(desk.ok("-C a verify kept/old").contains("No table was checked"));
+    desk.ok("-C a verify --chain kept");
+    desk.write("kept/old/cells.csv", "invented\n");
+    desk.fails("-C a verify kept/old", 6, "nothing vouches for cells.csv");
+    desk.fails("-C a verify kept/old --certified-only", 6, "nothing vouches for cells.csv");
+}
