@@ -13,7 +13,7 @@ use tidewater_base::{Party, PartySet};
 use tidewater_net::{LinkError, PeerStatus};
 use tidewater_protocol::{self as protocol, Missing, SessionStatus};
 
-const RELEASE: &str = env!("CARGO_PKG_VERSION");
+pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// A log that waits this many seconds for one round is reported as stalled.
 const LOG_STALL_S: u64 = 10;
 

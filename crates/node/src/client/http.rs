@@ -3,9 +3,10 @@
 use super::loopback::{Stranger, Wary};
 use crate::{
     api::{Code, Problem},
+    report::RELEASE,
     trust::Trusting,
 };
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, de::DeserializeOwned};
 use std::{net::IpAddr, time::Duration};
 use ureq::{
     http::{Request, StatusCode, Uri},
@@ -51,6 +52,12 @@ pub enum ClientError {
     /// The answer is not of this API.
     #[error("the answer is not that of a Tidewater node of this release: {0}")]
     Malformed(String),
+    /// The node names another version, and its answer cannot be read.
+    #[error(
+        "the node runs version {0} of Tidewater, and this is {RELEASE}; use the binary of the \
+         node's version until the node is upgraded"
+    )]
+    OtherRelease(String),
 }
 
 impl ClientError {
@@ -165,5 +172,29 @@ fn of_a_proxy(status: StatusCode) -> Option<Problem> {
 }
 
 pub(crate) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
-    serde_json::from_slice(body).map_err(|cause| ClientError::Malformed(cause.to_string()))
+    /// Every release has this in its status.
+    #[derive(Deserialize)]
+    struct Named {
+        release: String,
+    }
+    serde_json::from_slice(body).map_err(|cause| match serde_json::from_slice(body) {
+        Ok(Named { release }) if release != RELEASE => ClientError::OtherRelease(release),
+        _ => ClientError::Malformed(cause.to_string()),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::Status;
+
+    #[test]
+    fn the_status_of_another_release_is_called_so() {
+        let refusal = |release: &str| {
+            let body = format!(r#"{{"release": "{release}", "bank": "a"}}"#);
+            parse::<Status>(body.as_bytes()).unwrap_err().to_string()
+        };
+        assert!(refusal("0.2.0").starts_with("the node runs version 0.2.0"));
+        assert!(refusal(RELEASE).contains("missing field"));
+    }
 }
