@@ -245,3 +245,36 @@ fn upgrade_under_kills(case: &str, old_disk: &str) {
     let cells = desk.ok("-C alder result next --wait --timeout 60 --table cells");
     assert!(cells.contains("acme/fx,0,300.75,"), "{cells}");
 }
+
+#[test]
+fn a_folder_that_has_lost_its_engine_is_not_upgraded() {
+    for case in ["midnight", "second-midnight", "third-midnight"] {
+        let desk = unpack(case);
+        let roster = desk.ok("roster fingerprint alder/roster.json");
+        let engine = desk.path(&format!("alder/data/{}/engine", roster.trim()));
+        fs::remove_file(engine.join("index")).unwrap();
+        desk.fails("-C alder upgrade --check", 1, "engine/index");
+        desk.fails("-C alder node", 1, "engine/index");
+        fs::remove_dir_all(engine).unwrap();
+        desk.fails("-C alder upgrade --check", 1, "engine/index");
+    }
+}
+
+#[test]
+fn an_interrupted_night_is_listed_again_once_its_rerun_is_withdrawn() {
+    let mut desk = unpack("third-midnight");
+    BANKS.iter().for_each(|bank| start(&mut desk, bank));
+    let listed = |wanted| {
+        desk.eventually("-C alder status", |code, status| {
+            code == Some(0) && status.contains("open: interrupted") == wanted
+        });
+    };
+    listed(true);
+    desk.ok("-C alder approve again --from open --yes");
+    listed(false);
+    desk.ok("-C alder cancel again");
+    listed(true);
+    desk.fails("-C alder watch open", 4, "approve NEW --from open");
+    desk.ok("-C alder cancel open");
+    listed(false);
+}

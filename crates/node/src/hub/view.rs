@@ -116,14 +116,22 @@ impl View {
     pub fn interrupted_sessions(&self) -> impl Iterator<Item = &String> {
         let is_sure = self.engine.active && self.engine.awaited.is_empty();
         let waits = move |(name, fate): &(&String, &Fate)| {
-            let is_undecided = match fate {
-                Fate::Waiting => true,
-                Fate::Rerun(new) => self.ending(new).is_some(),
-                Fate::Settled => false,
-            };
-            is_sure && is_undecided && !self.has_run(name)
+            is_sure && self.is_undecided(fate) && !self.has_run(name)
         };
         self.fates.iter().filter(waits).map(|(name, _)| name)
+    }
+
+    /// A rerun decides nothing if it has ended unsealed, or the bank withdrew from it before it opened.
+    fn is_undecided(&self, fate: &Fate) -> bool {
+        match fate {
+            Fate::Waiting => true,
+            Fate::Rerun(new) => {
+                let stands =
+                    self.session(new).is_some() || self.has_run(new) || self.ran_earlier(new);
+                !stands || self.ending(new).is_some()
+            }
+            Fate::Settled => false,
+        }
     }
 
     /// Whether a session of this name has a result, or has opened under the roster in service. Two
@@ -141,12 +149,12 @@ impl View {
             _ if !self.engine.active || !self.engine.awaited.is_empty() => {
                 return Some(Refusal::CatchingUp.into());
             }
-            Fate::Waiting => format!(
+            fate if self.is_undecided(fate) => format!(
                 "; a standing order goes on with the following night, and `tidewater approve NEW \
                  --from {name}` runs this one again"
             ),
             Fate::Rerun(new) => format!(", and this bank has approved it again as {new:?}"),
-            Fate::Settled => String::new(),
+            Fate::Waiting | Fate::Settled => String::new(),
         };
         let message = format!("session {name:?} was interrupted by the upgrade{advice}");
         Some(Problem::new(Code::Closed, message))

@@ -37,12 +37,16 @@ impl Released {
         let mut archive = released::read(&data.join("archive"), "node");
         let mut rosters = Vec::new();
         let mut engines = Vec::new();
-        for term in load::<Vec<Term>>(&mut archive, "terms").unwrap_or_default() {
+        let terms = load::<Vec<Term>>(&mut archive, "terms").unwrap_or_default();
+        for (at, term) in terms.iter().enumerate() {
             let roster =
                 term.roster().ok_or_else(|| DiskError("a stored roster is invalid".into()));
             let roster = Arc::new(roster?);
             let store = data.join(roster.id().to_string());
-            if released::has(&store, "engine").map_err(|cause| DiskError(cause.to_string()))? {
+            let has = |name| released::has(&store, name).map_err(|it| DiskError(it.to_string()));
+            // That release left no mark of a disk, but made the engine's before the log's. An
+            // earlier roster's store may be half erased.
+            if has("engine")? || (at + 1 == terms.len() && has("log")?) {
                 engines.push((roster.clone(), released::read(&store, "engine")));
             }
             rosters.push(roster);
