@@ -1,12 +1,13 @@
 """A node's API."""
 
+import shutil
 import socket
 import subprocess
 import time
 from contextlib import suppress
 
-from consortium import CATALOGUE, Consortium, order, soon
-from expected import expect
+from consortium import CATALOGUE, Consortium, order, soon, start
+from expected import expect, known_issue
 
 
 def test_a_token_that_may_only_file_cannot_test_guesses_at_a_book(consortium: Consortium) -> None:
@@ -50,3 +51,20 @@ def test_a_readers_slow_preview_keeps_no_order_waiting(consortium: Consortium) -
                 job.kill()
         expect(status is not None, "`schedule set` has no answer after 45 s")
         assert status == 0
+
+
+@known_issue("only the folder records that a token was revoked")
+def test_a_restored_folder_revives_no_revoked_token(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    token = alder.token("read")
+    alder.kill()
+    backup = consortium.root / "backup"
+    shutil.copytree(alder.folder, backup, ignore=shutil.ignore_patterns("api.sock"))
+    start([alder])
+    alder.ok("token", "revoke", "weak")
+    assert "Bearer" in alder.answer("--token-file", token, "results").stderr
+    alder.kill()
+    shutil.rmtree(alder.folder)
+    backup.rename(alder.folder)
+    start([alder])
+    expect(alder.answer("--token-file", token, "results").returncode, "the token reads results")
