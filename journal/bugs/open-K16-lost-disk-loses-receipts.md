@@ -8,7 +8,7 @@
 
 **Cause.** Only the bank's node had the signatures. A peer signs a receipt only for whoever shows its version, header and label, and those were lost too.
 
-**Fix.** The certificate already names the input, so only its version was missing. Each member now keeps the versions of every sealed night. A node that finds a result with its input and no receipt asks the others, and adds its own signature once a quorum less one have named the same version. The statement is the one that it had before.
+**Fix.** The certificate already names the input, so only its version was missing. Each member now keeps the versions of every sealed night. A node that finds a result with its input and no receipt takes the version from t+1 others that agree, and adds its own signature to those of a quorum less one. The statement is the one that it had before.
 
 **Test.** `test_receipts_outlast_lost_disks_in_turn` and `a_restored_node_does_not_vouch_for_a_book_that_was_corrected`.
 
@@ -17,6 +17,6 @@
 **What stays lost.**
 
 - The receipts of earlier rosters. Their members may have left or erased their keys, so nobody can sign for them. The certificate, which the node does get back, names the same input under a quorum's signatures. Members could instead store each other's whole receipts, at about 400 kB a night among 100 banks. That was not built.
-- A receipt whose version more than t of the others lack, as they too have lost their disks or missed the night.
+- A receipt whose version too few of the others know, as more than t lacked it at once. Disks that are [lost in turn](books-third-lost-disk-loses-receipts.md) do not add up.
 - The receipts of drafts, which bind nobody, and the salt for `receipt --proof`.
 - Own positions. They are the bank's figures, and the others erase their shares of those when the night ends. To keep them anywhere else would let a stolen key open every past book.

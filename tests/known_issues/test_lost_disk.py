@@ -9,12 +9,12 @@ def has_receipt(node: Node, night: str) -> bool:
 
 
 def test_receipts_outlast_lost_disks_in_turn(consortium: Consortium) -> None:
-    alder, birch, *_ = nodes = consortium.found()
+    nodes = consortium.found()
     nights = ["monday", "tuesday"]
     for night in nights:
         consortium.night(night, nodes)
 
-    for node in [alder, birch]:
+    for node in nodes:
         before = [node.json("receipt", night)["receipt"]["statement"] for night in nights]
         node.lose_disk()
         start([node])

@@ -85,8 +85,10 @@ pub enum Request {
         /// How many there are.
         count: u8,
     },
-    /// The version of the asker's input to the result at this place, and a signature on its acceptance.
+    /// A signature on the acceptance of the asker's input to the result at this place.
     LostReceipt(u64),
+    /// The versions of the inputs to the result at this place, if the peer knows them.
+    Versions(u64),
 }
 
 impl Request {

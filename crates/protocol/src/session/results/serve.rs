@@ -44,6 +44,7 @@ impl Results {
                 place.and_then(|place| CERTIFICATES.get_bytes(view.disk, &place)).into()
             }
             Request::LostReceipt(sequence) => self.sign_lost_receipt(view, sequence, asker),
+            Request::Versions(sequence) => self.serve_versions(view, sequence),
             Request::Signature(sequence) => self.signature(view, sequence).into(),
             Request::Abandonment(sequence) => {
                 self.abandonment(view, sequence).map(|verdict| view.sign(verdict)).into()
