@@ -4,7 +4,7 @@ import time
 
 import pytest
 from consortium import Consortium, Node, order, soon, start, utc
-from expected import expect, racing
+from expected import expect, known_issue, racing
 
 OVER_BANKS = """param limit[bank]: integer
 input exposure: integer in 0 .. 1000
@@ -73,3 +73,28 @@ def test_an_outdated_table_over_the_banks_hides_no_order(consortium: Consortium)
     listed = alder.answer("schedule", "list")
     expect("nightly" in listed.stdout and "It cannot approve" in listed.stdout, listed.stderr)
     expect(soon(lambda: any(it["error"] for it in alder.json("status")["orders"]), 30), "no error")
+
+
+# A node that is slow to catch up sees the night open, and then its end.
+@known_issue("a node knows when a night ended only if it saw that", race=True)
+def test_a_night_that_is_cancelled_while_the_node_is_down_is_the_last(
+    consortium: Consortium,
+) -> None:
+    """The status page's tile of the last night compares these two times."""
+    alder, *others = nodes = consortium.found()
+    cutoff = time.time() + 3600
+    tonight = utc("nightly-%F", cutoff)
+    for node in nodes:
+        node.ok(*order("nightly", cutoff, lead_minutes=120), *consortium.clearing)
+    assert soon(lambda: all(node.session(tonight).get("phase") == "open" for node in nodes), 60)
+    consortium.night("noon", nodes)
+    alder.kill()
+    for node in others:
+        node.ok("cancel", tonight)
+    assert soon(lambda: not any(node.session(tonight) for node in others), 60)
+
+    start([alder])
+    assert soon(lambda: alder.json("status")["scheduled"].get("ended"), 60)
+    status = alder.json("status")
+    ended = status["scheduled"]["ended"]["due_unix_ms"]
+    expect(ended > status["last_result"]["delivered_unix_ms"], "noon passes for the last night")

@@ -99,3 +99,25 @@ def test_a_backup_that_is_upgraded_at_once_files_no_corrected_draft(consortium: 
     consortium.finish("again", nodes)
     cells = alder.ok("result", "again", "--table", "cells")
     expect("3111.00" not in cells, "the draft counts")
+
+
+@known_issue("the log forgets the books of a session that a quorum has cancelled")
+def test_a_restored_node_files_no_draft_that_it_corrected_in_a_cancelled_rerun(
+    consortium: Consortium,
+) -> None:
+    alder, *others = nodes = interrupt(consortium)
+    consortium.upgrade()
+    alder.back_up()
+    start([alder])
+    rerun("again", nodes)
+    consortium.file("again", [alder], consortium.book("222.00"))
+    for node in others:
+        node.ok("cancel", "again")
+    assert soon(lambda: not any(node.session("again") for node in nodes), 60)
+    alder.lose_disk()
+    start([alder])
+    rerun("third", nodes)
+    consortium.night("other", nodes)
+    consortium.finish("third", nodes)
+    cells = alder.ok("result", "third", "--table", "cells")
+    expect("3111.00" not in cells, "the draft counts")

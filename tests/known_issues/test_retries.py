@@ -7,7 +7,7 @@ import time
 
 import pytest
 from consortium import Consortium, Node, each, start, utc
-from expected import expect, racing
+from expected import expect, known_issue, racing
 
 THIRTEEN_HOURS_AHEAD = """
 #define _GNU_SOURCE
@@ -71,6 +71,31 @@ def test_keys_outlast_a_cancelled_approval_and_a_lost_disk(consortium: Consortiu
     alder, *_ = nodes = consortium.found()
     correct_a_draft_before_the_night_opens(consortium, nodes)
     alder.ok("cancel", "night")
+    consortium.night("later", nodes)
+    alder.lose_disk()
+    start([alder])
+    expect_the_correction_to_count(consortium, nodes)
+
+
+@known_issue("nothing is left of a key that only the lost disk had")
+def test_a_key_that_never_reached_the_log_undoes_no_correction(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.open("night", nodes, [*consortium.clearing, "--disclose", "cells"])
+    each(Node.kill, others)
+    alder.ok(*submit(consortium, "draft"), "--no-wait")
+    alder.lose_disk()
+    start(nodes)
+    expect_the_correction_to_count(consortium, nodes)
+
+
+@known_issue("the ledger keeps a bank's keys for only 32 withdrawn approvals")
+def test_keys_outlast_many_cancelled_approvals_and_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    correct_a_draft_before_the_night_opens(consortium, nodes)
+    alder.ok("cancel", "night")
+    for number in range(32):
+        consortium.open(f"idle-{number}", [alder])
+        alder.ok("cancel", f"idle-{number}")
     consortium.night("later", nodes)
     alder.lose_disk()
     start([alder])
