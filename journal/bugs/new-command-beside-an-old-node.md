@@ -9,6 +9,6 @@ A model acting as a tester left this as a lead, and a developer reproduced it on
 **Fix.** If an answer cannot be read and names another version, the error gives both, and says to use the node's own binary. The upgrade's steps say so too.
 A default for the one field was not chosen: it would serve only one old release, and `doctor` would judge that node by today's rules.
 
-**Test.** `the_status_of_another_release_is_called_so`, and by hand against a node of version 0.2.0.
+**Test.** `the_status_of_another_release_is_called_so`, and by hand against nodes of the second and third releases.
 
 **What is left.** The first release has no socket in its folder, so the new command says that such a node gives no answer.
