@@ -32,7 +32,9 @@ One check had been loosened to hide a fault of the product's, and is strict agai
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `an_order_from_before_the_catalogue_changed_waits_to_be_set_again` | It restores a real backup, where it only stopped the node | Stricter. The nights' tables no longer give the restore away |
+| `an_order_from_before_the_catalogue_changed_waits_to_be_set_again` | It restores a real backup, where it only stopped the node | Stricter. The nights' tables no longer give the restore away. A bank that was only down now keeps its order, which `a_backup_with_the_banks_newest_order_goes_on` asserts |
+| `test_a_restored_order_does_not_bring_back_a_limit_that_was_put_back` | It was deleted for the test above | Sound. That one also puts the limit back. No night runs on the raised limit there, which no longer matters to an order |
+| `set_ahead`, in `orders_restored.rs` | The night is due in 30 s, and not 15 | As strict. That is only the time for setting up, and the tests still wait until the night is due |
 | `one_member_cannot_undo_a_regrouping_whose_first_session_was_cancelled` | An expected failure now passes, and expects another message | Stricter. It still forbids the approval, and shows that one more member opens the night |
 | `a_token_that_may_only_file_cannot_find_last_nights_gross` | The two grosses are nearly a factor of two apart, where they differed by 0.4% | Stricter. What the token still learns has an expected failure of its own |
 | `a_figure_that_is_set_against_a_range_of_values_is_flagged` | It replaces the expected failure for a histogram | Stricter: six programs must get the warning, and six must not |
