@@ -76,8 +76,12 @@ impl Traits {
         Ok(())
     }
 
+    /// Without times of day, which may be the export's own.
     fn days(&self) -> impl Iterator<Item = &str> {
-        self.columns.values().filter(|(role, _)| *role == Role::Date).map(|(_, day)| &**day)
+        self.columns
+            .values()
+            .filter(|(role, day)| *role == Role::Date && !day.contains(':'))
+            .map(|(_, day)| &**day)
     }
 
     /// Whether a book has an earlier one's reporting date, given the dates noted of each.
@@ -178,9 +182,15 @@ impl<'a> Mixture<'a> {
         let amounts = || sheet.places.last().into_iter().flatten().map(|at| &sheet.fields[*at]);
         let unit = amounts().find_map(|name| currency_in(name));
         let is_converted = unit.is_some() || amounts().any(|name| names_the_base(name));
+        // `base_ccy` may be the first of a pair, unless the amounts are named after it.
+        let has = |name: &str, word| names::words(name).concat().contains(word);
+        let is_target = |name: &str| {
+            let is_base = has(name, "base") && amounts().any(|amount| has(amount, "base"));
+            is_base || has(name, "report") || has(name, "converted")
+        };
         let columns = sheet.unread().filter_map(|(place, name)| {
             // Converted amounts still differ if the currency that they were converted to does.
-            let is_converted = is_converted && (unit.is_some() || !names_the_base(name));
+            let is_converted = is_converted && (unit.is_some() || !is_target(name));
             let named = (date_rank(name).map(|_| Role::Date))
                 .or((!is_converted && names_currencies(name)).then_some(Role::Currency));
             let may_be_dates = named.is_none() && !is_own_date(name);

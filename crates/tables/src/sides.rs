@@ -73,19 +73,23 @@ fn is_spelled(word: &str) -> bool {
     word.len() > 1 && word != "-1"
 }
 
-/// The side that a column such as `is_short` or `short_sale_flag` marks. A bare `short` is one only
-/// if it holds yes or no, and no amounts.
-fn flagged_side(name: &str) -> Option<&'static str> {
-    let mut words = words(name);
-    words.retain(|word| !["is", "flag", "ind", "indicator", "position", "sale"].contains(&&**word));
-    ["long", "short", "buy", "sell"].into_iter().find(|side| words == [*side])
+/// The side that a column such as `is_short` or `short_sale_flag` marks, and whether its name says
+/// that it is a flag. A bare `short` may hold amounts.
+fn flagged_side(name: &str) -> Option<(&'static str, bool)> {
+    let whole = words(name).concat();
+    let rest = whole.strip_prefix("is").unwrap_or(&whole);
+    let rest =
+        ["flag", "indicator", "ind"].iter().find_map(|end| rest.strip_suffix(end)).unwrap_or(rest);
+    let stem = ["position", "sale"].iter().find_map(|end| rest.strip_suffix(end)).unwrap_or(rest);
+    let side = ["long", "short", "buy", "sell"].into_iter().find(|side| *side == stem)?;
+    Some((side, rest != whole))
 }
 
 /// Whether a column of this name holds sides, whatever they are called.
 fn names_sides(name: &str) -> bool {
     let mut words = words(name);
     let endings = ["ind", "indicator", "flag", "code", "cd", "type", "id"];
-    let ending = words.pop_if(|last| endings.contains(&&**last));
+    words.pop_if(|last| endings.contains(&&**last));
     let whole = words.concat();
     let has = |word: &str| words.iter().any(|own| own == word);
     let is_pair = |[a, b]: &[&str; 2]| {
@@ -95,7 +99,7 @@ fn names_sides(name: &str) -> bool {
     let is_named_pair =
         |pair: &[&str; 2]| is_pair(pair) && (is_spelled(pair[0]) || words.len() == 2);
     words.last().is_some_and(|last| ["side", "direction", "sign"].contains(&&**last))
-        || (flagged_side(name).is_some() && (has("is") || ending.is_some()))
+        || flagged_side(name).is_some_and(|(_, is_flag)| is_flag)
         || whole == "cdtdbt"
         || PAIRS.iter().any(is_named_pair)
 }

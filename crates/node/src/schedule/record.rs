@@ -122,13 +122,16 @@ pub(super) async fn settled_view(hub: &Arc<Hub>) -> View {
 }
 
 /// Durably sets the order of a prefix to what `make` gives for the present orders and the time.
-pub(crate) async fn set(
+/// `turn` is held only while the change is saved, so that nothing else waits for the log.
+pub(crate) async fn set<T>(
     hub: &Arc<Hub>,
     prefix: String,
+    turn: impl Future<Output = Result<T, Problem>>,
     make: impl FnOnce(&View, u64) -> Result<Standing, Problem> + Send + 'static,
 ) -> Result<Arc<Standing>, Problem> {
     let began = Instant::now();
     hub.view_when(PATIENCE, |view| view.engine.active).await;
+    let turn = turn.await?;
     let own = prefix.clone();
     let order = edit(hub, prefix.clone(), move |view, entry| {
         if !view.engine.active {
@@ -140,6 +143,7 @@ pub(crate) async fn set(
         Ok(order)
     });
     let order = order.await?;
+    drop(turn);
     mandate::note(format_args!("the order for {prefix}"));
     let is_this = |other: &Arc<Standing>| other.tag == order.tag;
     let is_over =

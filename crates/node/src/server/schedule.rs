@@ -93,22 +93,22 @@ pub(super) async fn set_schedule(
     let own = hub.clone();
     let (order, source) = parsing(move || read_order(&own, &body)).await?;
     let prefix = order.timetable.prefix.clone();
-    let any = turn.heed(Subject::Order(None)).await?;
-    let (whole, holidays) =
-        (Subject::Order(Some(prefix.clone())), Subject::Holidays(prefix.clone()));
-    let turn = if let JobSource::Holidays(_) = source {
-        let guard = turn.heed(whole).await?;
-        turn.join(holidays).await;
-        guard
-    } else {
+    let is_holidays = matches!(source, JobSource::Holidays(_));
+    let turns = async {
+        let any = turn.heed(Subject::Order(None)).await?;
+        let whole = Subject::Order(Some(prefix.clone()));
+        let holidays = Subject::Holidays(prefix.clone());
+        if is_holidays {
+            let own = turn.heed(whole).await?;
+            turn.join(holidays).await;
+            return Ok((any, own));
+        }
         turn.heed(holidays).await?;
-        turn.take(whole).await?
+        Ok((any, turn.take(whole).await?))
     };
     let earlier = hub.view().orders.all.get(&prefix).cloned();
-    let order =
-        schedule::set(&hub, prefix.clone(), move |view, now_ms| source.apply(&order, view, now_ms))
-            .await?;
-    drop((any, turn));
+    let make = move |view: &View, now_ms| source.apply(&order, view, now_ms);
+    let order = schedule::set(&hub, prefix.clone(), turns, make).await?;
     if let Some(earlier) = earlier {
         replace_early_approvals(&hub, earlier, order.clone()).await?;
     }

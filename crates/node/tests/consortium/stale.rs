@@ -60,3 +60,19 @@ fn a_slow_approval_or_order_does_not_undo_the_word_that_came_after_it() {
     assert!(client.schedules().unwrap().is_empty());
     client.set_schedule(&order).unwrap();
 }
+
+#[test]
+fn clearing_an_order_does_not_wait_for_a_change_that_lacks_its_quorum() {
+    let mut consortium = Consortium::found(4);
+    let order = order(tidewater_clock::unix().as_secs() + 3600, CATALOGUE, None);
+    consortium.banks[1..].iter_mut().for_each(Bank::stop);
+    let bank = &consortium.banks[0];
+    let (token, body) = (bank.folder.token().unwrap(), serde_json::to_string(&order).unwrap());
+    let set = Held::begin(bank, &token, "PUT /v1/schedule", "", &body);
+    std::thread::scope(|scope| {
+        // Had it kept its turn while it waited for the log, it would end as `unavailable`.
+        scope.spawn(|| set.ends_with(409, "conflict"));
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        bank.client().clear_schedule().unwrap();
+    });
+}

@@ -46,7 +46,7 @@ impl Sum {
     fn is(self, amount: i128) -> bool {
         let (off, rows) = (self.amount.abs_diff(amount), u128::from(self.rows));
         let rounding = (rows * FINE.unsigned_abs() / 2).min(amount.unsigned_abs() / NEARLY);
-        off <= rows || (rows > 1 && off <= rounding)
+        off <= rows.max(rounding)
     }
 }
 
@@ -130,7 +130,7 @@ impl Marks {
             is_telling |= own.is_telling;
         }
         let repeats = misses == 0 && (is_telling || (of_one > 1 && !is_remark));
-        first.filter(|_| of_several >= misses.max(1) || repeats)
+        first.filter(|_| of_several >= (misses + i32::from(is_remark)).max(1) || repeats)
     }
 }
 

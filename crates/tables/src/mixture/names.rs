@@ -45,7 +45,10 @@ pub(crate) fn names_dates(name: &str) -> bool {
 
 /// Whether dates under this name belong to single trades, as a maturity does.
 pub(crate) fn is_own_date(name: &str) -> bool {
-    let words = words(name);
+    let mut words = words(name);
+    if words.iter().any(|word| word == "business") {
+        words.retain(|word| !["last", "prev", "previous", "next"].contains(&&**word));
+    }
     let is_own = |word: &String| {
         let stem = DATE_ENDINGS.iter().find_map(|ending| word.strip_suffix(ending));
         OWN_WORDS.contains(&stem.unwrap_or(word))
@@ -56,7 +59,6 @@ pub(crate) fn is_own_date(name: &str) -> bool {
     let is_general = |word: &String| {
         ["as", "asof", "cob", "eod", "period", "month", "quarter", "day", "reporting", "snapshot"]
             .contains(&&**word)
-            || word == "business"
     };
     words.iter().any(is_own) && !words.iter().any(is_general)
 }

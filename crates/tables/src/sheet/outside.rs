@@ -148,7 +148,7 @@ pub(crate) fn check_public(declared: &Declarations, texts: &[Text]) -> Result<()
     Ok(())
 }
 
-/// Whether a sheet's own header says that it lists dates, and shares no name with the table's.
+/// Whether a sheet's own header has dates where the table has its columns, and shares no name with it.
 fn is_log(other: &Text, table: &Sheet) -> bool {
     let continued = table.continued_in(other);
     let mut rows = continued.rows();
@@ -157,8 +157,8 @@ fn is_log(other: &Text, table: &Sheet) -> bool {
     let is_own = |name| !table.has(name) && !name.contains(char::is_numeric);
     has_row
         && !table.fields.iter().any(|name| names_dates(name))
-        && names.clone().all(is_own)
-        && names.any(names_dates)
+        && names.all(is_own)
+        && table.places.iter().flatten().any(|place| names_dates(rows.at(*place)))
 }
 
 /// The tables that are read. One that is missing is refused where it is read.

@@ -22,6 +22,8 @@ pub(super) struct Negation<'a> {
     sum: i128,
     /// How many of the other rows are positive, and how many negative.
     others: [u64; 2],
+    /// Where the first of those is.
+    other: Option<usize>,
     /// Where the first row is that has nothing in the column.
     blank: Option<usize>,
     /// Whether any row has a side that is known to be the opposite one.
@@ -55,6 +57,7 @@ impl<'a> Negation<'a> {
             self.sum = self.sum.saturating_add(amount.units);
             return Ok(amount.negated());
         }
+        self.other.get_or_insert(rows.offset);
         self.others[usize::from(amount.sign() == Ordering::Less)] += 1;
         let differ = |a, b| is_spelled_as(a, 0) && is_spelled_as(b, 1);
         let is_flag = |[a, b]: &[&str; 2]| {
@@ -117,7 +120,7 @@ impl<'a> Negation<'a> {
             let cause = format!("the {value:?} rows are negative already; leave out --negate");
             return Some((offset, cause));
         }
-        if let Some(offset) = self.matched.filter(|_| self.others[1] > 2 * self.others[0]) {
+        if let Some(offset) = self.other.filter(|_| self.others[1] > 2 * self.others[0]) {
             let cause = "the other side's rows are negative, so both would be; leave out --negate";
             return Some((offset, cause.into()));
         }

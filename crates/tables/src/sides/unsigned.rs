@@ -37,10 +37,11 @@ fn side_of_phrase(field: &str) -> Option<&'static str> {
     })
 }
 
-/// Whether a flag's value says yes. A mark such as `X` does.
-fn is_set(value: &str) -> bool {
-    let is_unset = ["false", "f", "no", "n", "0"].iter().any(|unset| is_same_word(value, unset));
-    !is_unset && !is_missing(value)
+/// Whether a flag's value says yes or no, if it is known to say either. A blank says no.
+fn says(value: &str) -> Option<bool> {
+    let is_among = |words: &str| words.split(' ').any(|word| is_same_word(value, word));
+    let is_no = is_missing(value) || is_among("false f no n 0 falsch nein faux non");
+    (is_no || is_among("true t yes y 1 x wahr ja j vrai oui")).then_some(!is_no)
 }
 
 /// The columns that an input's files have had so far, by their names.
@@ -107,11 +108,10 @@ impl Suspect {
             rows.check_calculated(self.place)?;
         }
         let field = rows.at(self.place);
-        let says = |word: &&str| word.eq_ignore_ascii_case(field);
-        self.is_named |= self.is_flag && ["true", "false", "yes", "no", "y", "n"].iter().any(says);
         let side = side(field).or_else(|| side_of_phrase(field));
         let Column { values, others } = &mut self.column;
-        if side.is_none() && !self.is_named {
+        let may_be_side = self.is_flag || (self.is_position && is_missing(field));
+        if side.is_none() && !self.is_named && !may_be_side {
             *others += u64::from(!self.is_position && !is_missing(field));
             return Ok(());
         }
@@ -147,8 +147,16 @@ impl Suspect {
         if is_scale && !self.is_named && column.has_other_steps() {
             return Ok(());
         }
-        let flagged = flagged_side(name).filter(|_| self.is_named);
-        let Some((word, offset)) = column.unsigned(self.is_named, flagged) else {
+        let said = || column.values.iter().filter(|own| !is_missing(&own.text));
+        let has_flags = said().next().is_some() && said().all(|own| says(&own.text).is_some());
+        let has_sides = said().any(|own| own.side.is_some_and(is_spelled));
+        let is_named =
+            self.is_named || (self.is_flag && has_flags) || (self.is_position && has_sides);
+        if self.is_flag && !is_named && !has_sides {
+            return Ok(());
+        }
+        let flagged = flagged_side(name).map(|(side, _)| side).filter(|_| is_named);
+        let Some((word, offset)) = column.unsigned(is_named, flagged) else {
             return Ok(());
         };
         // With columns out of place, another value could be an amount.
@@ -195,7 +203,8 @@ impl Column {
             let is_sign = is_named && ["s", "-1"].contains(&word);
             let starts =
                 |own: &&str| word.get(..own.len()).is_some_and(|s| s.eq_ignore_ascii_case(own));
-            let is_flagged = flagged.is_some_and(|side| is_set(word) == NEGATIVE.contains(&side));
+            let is_flagged =
+                flagged.is_some_and(|side| says(word) != Some(!NEGATIVE.contains(&side)));
             is_sign || is_flagged || (NEGATIVE.iter().any(starts) && is_sure)
         };
         // An `S` beside an `H` is a debit.

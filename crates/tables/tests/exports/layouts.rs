@@ -50,6 +50,10 @@ fn sides_are_known_in_phrases_flags_and_classes() {
         ("is_short", "False:9|True:8"),
         ("short_flag", "0:9|1:8"),
         ("short", "N:9|Y:8"),
+        ("short", "0:9|1:8"),
+        ("short", "f:9|t:8"),
+        ("ISSHORT", "false:9|true:8"),
+        ("position", "Long:9|:8"),
         ("is_short_position", "False:9|True:8"),
         ("short_sale_flag", "N:9|Y:8"),
         ("side_id", "1:9|2:8"),
@@ -65,7 +69,13 @@ fn sides_are_known_in_phrases_flags_and_classes() {
 
 #[test]
 fn a_flag_that_says_short_in_every_row_is_a_side() {
-    for (name, value) in [("is_long", "False"), ("buy_flag", "0.0"), ("is_short", "X")] {
+    for (name, value) in [
+        ("is_long", "False"),
+        ("buy_flag", "0.0"),
+        ("is_short", "X"),
+        ("is_long", "FALSCH"),
+        ("is_long", "nie"),
+    ] {
         let text = book(name, &format!("{value}:9|{value}:8"));
         refused(&*text, "", &["gives sides"]);
         gives(&*text, &format!("negate {name}={value}"), "-17.00");
@@ -80,6 +90,7 @@ fn a_blank_beside_longs_may_be_a_short_or_cash() {
         gives(book("side", rows), "negate side=", "2.00");
         gives(book("side", rows), "ignore side", "18.00");
     }
+    refused(book("long", ":5|:3|Y:1"), "", &["gives sides"]);
     refused(book("side", "Long:9|NULL:8"), "", &["gives sides"]);
 }
 
@@ -118,6 +129,13 @@ fn plain_books_need_no_option() {
         ("side", "Long:1000|:-100"),
         ("is_long", "True:450|True:450"),
         ("short", "0:450|1:400|30:50"),
+        ("long", "Acme plc:450|Zenith Ltd:450"),
+        ("long", ":450|:450"),
+        ("is_short", "FALSCH:450|FALSCH:450"),
+        ("position", "17:450|:450"),
+        ("comment", "roll:200|hedge:200|:400|:100"),
+        ("business_unit_code", "10.1.20:400|10.2.20:500"),
+        ("maturity_business_date", "2030-01-30:400|2030-01-31:500"),
         ("short_position", "-1:450|20:450"),
         ("is_short_term", "Y:450|N:450"),
         ("is_short", ":450|:450"),
@@ -161,6 +179,7 @@ fn a_catalogue_may_have_a_log_but_no_further_rows() {
         "2030-01-31,zenith,5\n",
         "date,group,limit\n2030-01-31,zenith,5\n",
         "date/fx,zenith,5\n",
+        "Instrument,Counterparty,Max,Review date\nzenith/fx,zenith,5,2030-01-31\n",
     ] {
         assert!(read(rows).is_err_and(|error| error.cause.contains("hide this sheet")), "{rows}");
     }
@@ -175,6 +194,7 @@ fn a_subtotal_is_known_although_parts_of_a_cent_carry() {
     for rows in [
         "a,100.1262|b,200.1273|,300.2535",
         "a,0.1262|b,0.1273|All,0.2535",
+        "a,1000.004|NULL,1000.00",
         "a,0.1|b,0.2|,0.30000000000000004",
         "a,100.13|b,200.13|,300.25",
         "a,100|b,200|,300|,7",
@@ -200,6 +220,8 @@ fn amounts_in_two_reporting_currencies_do_not_add_up() {
         refused(book(amount, name, "JPY"), &options, &[name, "several currencies"]);
         gives(book(amount, name, "USD"), &options, "901.00");
     }
+    gives(book("amount_reporting", "base_ccy", "JPY"), "column amount=amount_reporting", "901.00");
+    refused(book("amount_base", "BASECURRENCY", "JPY"), "column amount=amount_base", &["several"]);
     gives(book("amount_usd", "base_ccy", "JPY"), "column amount=amount_usd", "901.00");
 }
 
@@ -266,6 +288,7 @@ fn a_known_number_in_another_spelling_is_not_set_aside() {
 #[test]
 fn negate_does_not_make_both_sides_negative() {
     refused(book("side", "DR:-9|CR:8"), "negate side=CR", &["both would be"]);
+    refused(book("side", "Receive:-5"), "negate side=Pay", &["both would be"]);
     gives(book("side", "DR:-9|DR:20|CR:8"), "negate side=CR", "3.00");
 }
 
@@ -284,5 +307,7 @@ fn files_of_two_days_do_not_add_up_whatever_their_dates_are_called() {
         read_book(&catalogue(CATALOGUE).unwrap(), &[], &books.map(|text| file("f", text, "")))
     };
     assert!(read("2030-01-30").is_err_and(|error| error.cause.contains("another date")));
-    assert_eq!(read("31/01/2030").unwrap().totals[0].net, "17.00");
+    for day in ["31/01/2030", "2030-02-01 02:00"] {
+        assert_eq!(read(day).unwrap().totals[0].net, "17.00");
+    }
 }
