@@ -82,7 +82,13 @@ fn commands(engine: &Engine, tick: usize, bank: Party) -> Vec<Command> {
         1 => {
             let figures = vec![bank as i128 + 1; 8];
             let origin = engine.origin(proposal.digest());
-            vec![Command::Submit { session: SESSION.into(), key: None, figures, origin }]
+            vec![Command::Submit {
+                session: SESSION.into(),
+                key: None,
+                figures,
+                origin,
+                overtakes: Vec::new(),
+            }]
         }
         CUTOFF_TICK => vec![Command::CutOff(SESSION.into())],
         _ => Vec::new(),

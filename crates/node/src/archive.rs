@@ -33,6 +33,8 @@ pub(crate) const DELIVERED_AT: Table<u64, u64> = Table::public("delivered-at", 1
 const SUBMISSIONS: Table<(Digest, Digest), Vec<OldSubmission>> = Table::public("submissions", 1);
 /// The lies that earlier releases had proven, by the roster that took its members over.
 pub(crate) const ACCUSATIONS: Table<Digest, Vec<Accusation>> = Table::public("accusations", 1);
+/// The name of the bank whose results these are.
+pub(crate) const BANK: Table<(), String> = Table::public("bank", 1);
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "Submission")]
@@ -265,7 +267,8 @@ tidewater_golden::pin!(
     table(CARRIED),
     table(DELIVERED_AT),
     table(SUBMISSIONS),
-    table(ACCUSATIONS)
+    table(ACCUSATIONS),
+    table(BANK)
 );
 
 #[cfg(test)]

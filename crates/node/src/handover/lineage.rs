@@ -7,7 +7,7 @@ use super::orders::proven;
 use crate::{
     Error, Folder, RosterFile,
     api::{ResultSummary, Term, verify_lineage},
-    archive::ACCUSATIONS,
+    archive::{ACCUSATIONS, BANK},
     driver::EngineSeat,
     files,
     hub::{Approved, Declined, Hub},
@@ -157,6 +157,8 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
     let rosters = terms.iter().map(|term| term.roster.roster().map(Arc::new));
     let rosters = rosters.collect::<Result<_, _>>().map_err(DiskError)?;
     let lineage = Lineage { rosters, terms, is_behind: !later.is_empty() };
+    let keeper = hub.archive.transact(|disk| BANK.get(disk, &()))?;
+    keeper.as_ref().map_or(Ok(()), |keeper| check_keeper(folder, keeper, &lineage, &written))?;
     // A backup from before an upgrade finds that upgrade certified in the history, as a peer would tell it.
     let history = folder.history().unwrap_or_default();
     if let Some(terms) = history.iter().find_map(|term| lineage.amended(term, &hub.view().results))
@@ -228,6 +230,9 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         next.succession.as_ref().is_none_or(|it| it.statement.last != roster.id())
     });
     let bank = identity.as_ref().map(|own| &current.cards()[own.me].name);
+    if let Some(bank) = bank.filter(|bank| keeper.as_ref() != Some(bank)) {
+        hub.archive.transact(|disk| BANK.put(disk, &(), bank))?;
+    }
     let declined = bank.map(|bank| Declined::listed(&lineage.terms, bank));
     hub.update(|view| {
         view.declined_earlier = declined.unwrap_or_default().into();
@@ -239,6 +244,30 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         view.old_liars = old_liars.unwrap_or_default().into();
     });
     Ok((lineage, identity))
+}
+
+/// Refuses another bank's archive. All banks share a lineage, and one that has left has no store to
+/// tell by. A bank that was renamed still has a key of the earlier name.
+fn check_keeper(
+    folder: &Folder,
+    keeper: &str,
+    lineage: &Lineage,
+    written: &Roster,
+) -> Result<(), Error> {
+    let name = |own: Identity| own.roster.cards()[own.me].name.clone();
+    let own = folder.identity_in(written.clone().into())?.map(name);
+    if own.is_none_or(|own| own == keeper) {
+        return Ok(());
+    }
+    for roster in &lineage.rosters {
+        if folder.identity_in(roster.clone())?.map(name).is_some_and(|own| own == keeper) {
+            return Ok(());
+        }
+    }
+    let cause = format!(
+        "it belongs to the member {keeper:?}. Restore this bank's own, or move it away to start afresh"
+    );
+    Err(Error::file(folder.data_path(), cause))
 }
 
 /// Whether `roster.json` may come after the whole lineage, as it does beside an old backup of `data/`.

@@ -375,12 +375,28 @@ fn data_that_no_key_in_the_folder_opens_is_refused_after_a_change_too() {
     eventually("the old key is erased", || keys(bank) == 1);
     bank.stop();
     let data = bank.folder.data_path();
-    for backup in backups {
+    for (backup, owner) in backups.iter().zip(["roster", "the member"]) {
         fs::remove_dir_all(&data).unwrap();
         copy_folder(&backup.path().join("data"), &data);
         let started = tidewater_node::Node::start_with(&bank.folder, Default::default());
-        assert!(started.is_err_and(|cause| cause.to_string().contains("it belongs to roster")));
+        let refusal = format!("it belongs to {owner}");
+        assert!(started.is_err_and(|cause| cause.to_string().contains(&refusal)));
     }
+}
+
+#[test]
+fn the_data_of_a_bank_that_has_left_is_refused_at_another() {
+    let mut consortium = Consortium::found(5);
+    let without = consortium.successor(consortium.roster.cards()[..4].to_vec());
+    (0..4).for_each(|bank| consortium.approve_at(bank, &without));
+    consortium.banks[4].stop_once_left();
+    consortium.await_switch(&without);
+    consortium.banks[0].stop();
+    let folder = &consortium.banks[0].folder;
+    fs::remove_dir_all(folder.data_path()).unwrap();
+    copy_folder(&consortium.banks[4].folder.data_path(), &folder.data_path());
+    let started = tidewater_node::Node::start_with(folder, Default::default());
+    assert!(started.is_err_and(|cause| cause.to_string().contains("member \"bank-004\"")));
 }
 
 #[test]

@@ -30,6 +30,7 @@ pub(super) struct Timing {
 pub(super) struct Held {
     /// In seconds since the Unix epoch.
     pub since: u64,
-    /// Whether its cut-off came meanwhile, or a book of the bank's waited for it.
+    /// Whether its cut-off came meanwhile or found it without a quorum of books, or a book of the
+    /// bank's waited for it.
     pub was_due: bool,
 }

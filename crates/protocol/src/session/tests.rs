@@ -377,41 +377,49 @@ fn a_member_waives_the_wait_at_the_nights_own_cut_off_or_after_half_a_day() {
     }
 }
 
-/// It is held for two seconds, until its cut-off, and gets a quorum of books 200 s after that.
-#[test]
-fn a_night_that_was_held_until_its_cut_off_waits_for_the_last_members_as_a_late_one_does() {
-    for (books, sealed_at) in [(5, 600), (7, 300)] {
-        let mut bench = put_off(NOON);
-        bench.limits.tuning.grace = std::time::Duration::from_secs(1);
-        open(&mut bench, "later", Cutoff::At(100));
-        let station = &mut Station::new(&bench, 0);
-        let mut desk = Desk::load(&mut station.disk);
-        let terms = bench.ledger.approvals[0].0.clone();
-        desk.orders.approvals.insert(terms.name.clone(), terms);
-        // The start that follows gives the approval its place for books.
+/// It is held from 98 s to 101 s, and gets a quorum of books at 300 s.
+fn held_night_seals_at(cutoff: u64, books: usize, sealed_at: u64) {
+    let mut bench = put_off(NOON);
+    bench.limits.tuning.grace = std::time::Duration::from_secs(1);
+    open(&mut bench, "later", Cutoff::At(cutoff));
+    let station = &mut Station::new(&bench, 0);
+    let mut desk = Desk::load(&mut station.disk);
+    let terms = bench.ledger.approvals[0].0.clone();
+    desk.orders.approvals.insert(terms.name.clone(), terms);
+    // The start that follows gives the approval its place for books.
+    station.turn(&bench, |cx, _| {
+        cx.clock.unix = std::time::Duration::from_secs(98);
+        desk.follow_held(cx);
+    });
+    desk = Desk::load(&mut station.disk);
+    for now in [98, 100, 101, 102, 103, 299, 300, 599, 600] {
+        match now {
+            101 => cast_in(&mut bench, "stuck", 1..3, Motion::Waive),
+            300 => file(&mut bench, "later", 0..books),
+            _ => {}
+        }
+        station.now = std::time::Duration::from_secs(now);
         station.turn(&bench, |cx, _| {
-            cx.clock.unix = std::time::Duration::from_secs(98);
+            cx.clock.unix = cx.clock.now;
+            desk.follow_cutoffs(cx);
             desk.follow_held(cx);
         });
-        desk = Desk::load(&mut station.disk);
-        for now in [98, 100, 101, 299, 300, 599, 600] {
-            match now {
-                101 => cast_in(&mut bench, "stuck", 1..3, Motion::Waive),
-                300 => file(&mut bench, "later", 0..books),
-                _ => {}
-            }
-            station.now = std::time::Duration::from_secs(now);
-            station.turn(&bench, |cx, _| {
-                cx.clock.unix = cx.clock.now;
-                desk.follow_cutoffs(cx);
-                desk.follow_held(cx);
-            });
-            station.order(&mut bench);
-            let later = bench.ledger.session_named("later");
-            let has_voted = later.is_some_and(|session| session.closing.seals.contains(0));
-            assert_eq!(has_voted, now >= sealed_at, "{books} books at {now} s");
-        }
+        station.order(&mut bench);
+        let later = bench.ledger.session_named("later");
+        let has_voted = later.is_some_and(|session| session.closing.seals.contains(0));
+        assert_eq!(has_voted, now >= sealed_at, "{books} books at {now} s");
     }
+}
+
+#[test]
+fn a_night_that_was_held_until_its_cut_off_waits_for_the_last_members_as_a_late_one_does() {
+    held_night_seals_at(100, 5, 600);
+    held_night_seals_at(100, 7, 300);
+}
+
+#[test]
+fn so_does_one_whose_cut_off_comes_while_it_gets_its_time_back() {
+    held_night_seals_at(103, 5, 600);
 }
 
 #[test]

@@ -31,11 +31,15 @@ impl Desk {
                 ORDERS.put(cx.disk, &(), &self.orders);
             }
         }
-        // Once they have had their time, a restart must not give it to them again.
-        for name in cx.ledger.sessions.values().map(|session| &session.terms.name) {
-            if !self.times(name).makes_amends
-                && self.orders.timings.get_mut(name).and_then(|own| own.held.take()).is_some()
-            {
+        for session in cx.ledger.sessions.values() {
+            let times = self.times(&session.terms.name);
+            let Some(own) = self.orders.timings.get_mut(&session.terms.name) else { continue };
+            // Without its votes to seal, the ledger cannot see that a session is late.
+            let is_late = times.due.is_some() && !session.has_books(cx.committee);
+            let held = own.held.map(|held| Held { was_due: held.was_due || is_late, ..held });
+            // Once they have had their time, a restart must not give it to them again.
+            let held = held.filter(|_| times.makes_amends);
+            if std::mem::replace(&mut own.held, held) != held {
                 ORDERS.put(cx.disk, &(), &self.orders);
             }
         }
