@@ -1,7 +1,8 @@
 """Plain HTTP to a port of this host, which any local user can take while the node is down.
 
 The kernel knows which user has accepted a connection, so nothing is sent until it has named one who
-could read the token and the book anyway.
+could read the token and the book anyway. A proxy may accept only once data come, so one that is
+slow to accept gets the first letter of the request's method.
 """
 
 import http.client
@@ -14,6 +15,7 @@ import time
 from contextlib import suppress
 from ipaddress import IPv6Address
 from pathlib import Path
+from typing import Any
 
 from ._errors import TidewaterError
 
@@ -22,19 +24,26 @@ _NODE_UID = "TIDEWATER_NODE_UID"
 # The package's node has its folder here. Only root can make it.
 _PACKAGED = Path("/var/lib/tidewater")
 _LOOK_AGAIN_MS = 20
+_PROMPT_S = 0.25
 
 
 class WaryConnection(http.client.HTTPConnection):
     """Connects only to this user, to root and to the node's user."""
 
-    def connect(self) -> None:
+    def send(self, data: Any) -> None:
+        if self.sock is None:
+            data = data[self._connect_warily(data[:1]) :]
+        super().send(data)
+
+    def _connect_warily(self, first: bytes) -> int:
+        """Returns how much of `first` it has sent."""
         where = f"http://{self.host}:{self.port}"
         if not Path("/proc/net/tcp").exists():
             cause = "nothing was sent, as /proc/net/tcp does not say who answers; use https://"
             raise TidewaterError(f"cannot trust {where}: {cause}")
-        super().connect()
+        self.connect()
         try:
-            user = _await_acceptor(self.sock, self.timeout or math.inf)
+            user, sent = _await_acceptor(self.sock, first, self.timeout or math.inf)
             if user not in _trusted():
                 raise TidewaterError(
                     f"cannot trust {where}: user {user} answers on that port, so nothing was sent; "
@@ -43,6 +52,7 @@ class WaryConnection(http.client.HTTPConnection):
         except BaseException:
             self.close()
             raise
+        return sent
 
 
 def _trusted() -> set[int]:
@@ -54,15 +64,17 @@ def _trusted() -> set[int]:
     return users
 
 
-def _await_acceptor(link: socket.socket, timeout: float) -> int:
-    deadline, watch = time.monotonic() + timeout, select.poll()
+def _await_acceptor(link: socket.socket, first: bytes, timeout: float) -> tuple[int, int]:
+    start, sent, watch = time.monotonic(), 0, select.poll()
     watch.register(link, select.POLLIN)
     while (user := _acceptor(link)) is None:
         if watch.poll(_LOOK_AGAIN_MS):
             raise ConnectionResetError("it hung up")
-        if time.monotonic() >= deadline:
+        if time.monotonic() >= start + timeout:
             raise TimeoutError("timed out")
-    return user
+        if not sent and time.monotonic() >= start + _PROMPT_S:
+            sent = link.send(first)
+    return user, sent
 
 
 def _acceptor(link: socket.socket) -> int | None:

@@ -1,18 +1,19 @@
 //! Plain HTTP to a port of this host, which any local user can take while the node is down.
 //!
 //! The kernel knows which user has accepted a connection, so nothing is sent until it has named one who
-//! could read the token and the book anyway.
+//! could read the token and the book anyway. A proxy may accept only once data come, so one that is slow
+//! to accept gets the first letter of the request's method.
 
 use crate::socket::SocketTransport;
 use std::{
     env, fs,
-    io::{self, BufRead, BufReader},
+    io::{self, BufRead, BufReader, Write},
     net::{IpAddr, SocketAddr, TcpStream},
     os::unix::fs::MetadataExt,
     thread,
     time::{Duration, Instant},
 };
-use ureq::unversioned::transport::{ConnectionDetails, Connector};
+use ureq::unversioned::transport::{Buffers, ConnectionDetails, Connector, NextTimeout, Transport};
 
 /// Names the node's user by number, where that is not the package's.
 const NODE_UID: &str = "TIDEWATER_NODE_UID";
@@ -20,6 +21,7 @@ const NODE_UID: &str = "TIDEWATER_NODE_UID";
 const PACKAGED: &str = "/var/lib/tidewater";
 const DIAL: Duration = Duration::from_secs(10);
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
+const PROMPT: Duration = Duration::from_millis(250);
 
 /// Why a port is not trusted.
 #[derive(Debug, thiserror::Error)]
@@ -38,38 +40,85 @@ pub(super) enum Stranger {
 pub(super) struct Wary;
 
 impl Connector for Wary {
-    type Out = SocketTransport;
+    type Out = Unchecked;
 
     fn connect(
         &self,
         to: &ConnectionDetails,
         _: Option<()>,
-    ) -> Result<Option<SocketTransport>, ureq::Error> {
-        let deadline = to.timeout.not_zero().and_then(|after| Instant::now().checked_add(*after));
+    ) -> Result<Option<Unchecked>, ureq::Error> {
         let dial = |address| TcpStream::connect_timeout(address, DIAL.min(*to.timeout.after));
         let mut tries = to.addrs.iter().map(dial);
         let first = tries.next().ok_or(ureq::Error::HostNotFound)?;
         let stream = first.or_else(|cause| tries.flatten().next().ok_or(cause))?;
         stream.set_nodelay(true)?;
-        let (theirs, own) = (stream.peer_addr()?, stream.local_addr()?);
-        let user = loop {
-            match acceptor(theirs, own).map_err(|it| io::Error::other(Stranger::Unknown(it)))? {
-                Some(user) => break user,
-                None if deadline.is_some_and(|at| Instant::now() >= at) => {
-                    return Err(ureq::Error::Timeout(to.timeout.reason));
-                }
-                None => wait_while_open(&stream)?,
-            }
-        };
-        let named = env::var(NODE_UID).ok().and_then(|text| text.parse().ok());
-        let packaged = fs::metadata(PACKAGED).ok().map(|folder| folder.uid());
-        if ![Some(0), Some(rustix::process::geteuid().as_raw()), named, packaged]
-            .contains(&Some(user))
-        {
-            return Err(io::Error::other(Stranger::User(user)).into());
-        }
-        Ok(Some(SocketTransport::new(stream.into(), to)))
+        let transport = SocketTransport::new(stream.try_clone()?.into(), to);
+        Ok(Some(Unchecked { transport, stream: Some(stream), patience: to.timeout }))
     }
+}
+
+/// A connection whose other end is checked when there is first something to send.
+#[derive(Debug)]
+pub(super) struct Unchecked {
+    transport: SocketTransport,
+    /// Until it has passed.
+    stream: Option<TcpStream>,
+    patience: NextTimeout,
+}
+
+impl Transport for Unchecked {
+    fn buffers(&mut self) -> &mut dyn Buffers {
+        self.transport.buffers()
+    }
+
+    fn transmit_output(&mut self, amount: usize, timeout: NextTimeout) -> Result<(), ureq::Error> {
+        let mut sent = 0;
+        if let Some(stream) = &self.stream {
+            let output = &mut self.transport.buffers().output()[..amount];
+            sent = check(stream, &output[..amount.min(1)], self.patience)?;
+            output.copy_within(sent.., 0);
+            self.stream = None;
+        }
+        self.transport.transmit_output(amount - sent, timeout)
+    }
+
+    fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, ureq::Error> {
+        self.transport.await_input(timeout)
+    }
+
+    fn is_open(&mut self) -> bool {
+        self.transport.is_open()
+    }
+}
+
+/// Waits until a trusted user has accepted the connection. Returns how much of `first` that took.
+fn check(
+    mut stream: &TcpStream,
+    first: &[u8],
+    patience: NextTimeout,
+) -> Result<usize, ureq::Error> {
+    let (theirs, own) = (stream.peer_addr()?, stream.local_addr()?);
+    let start = Instant::now();
+    let mut sent = 0;
+    let user = loop {
+        match acceptor(theirs, own).map_err(|it| io::Error::other(Stranger::Unknown(it)))? {
+            Some(user) => break user,
+            None if patience.not_zero().is_some_and(|after| start.elapsed() >= *after) => {
+                return Err(ureq::Error::Timeout(patience.reason));
+            }
+            None if sent < first.len() && start.elapsed() >= PROMPT => {
+                sent = stream.write(first)?
+            }
+            None => wait_while_open(stream)?,
+        }
+    };
+    let named = env::var(NODE_UID).ok().and_then(|text| text.parse().ok());
+    let packaged = fs::metadata(PACKAGED).ok().map(|folder| folder.uid());
+    if ![Some(0), Some(rustix::process::geteuid().as_raw()), named, packaged].contains(&Some(user))
+    {
+        return Err(io::Error::other(Stranger::User(user)).into());
+    }
+    Ok(sent)
 }
 
 /// Waits a moment, and fails if the other end has gone.
