@@ -120,7 +120,7 @@ impl Filer {
         Ok(())
     }
 
-    /// A night in its folder, unless that is of an earlier release or no longer fits the pins.
+    /// A night in its folder, unless that no longer fits the pins.
     fn readable(&self, session: &str) -> Result<Option<Night>, FilingError> {
         match self.night_if_kept(session) {
             Err(FilingError::Untrusted(_)) => Ok(None),

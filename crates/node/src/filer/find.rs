@@ -132,6 +132,7 @@ impl Filer {
         // No signature covers the offer's copy of the cut-off.
         let offered = Offered { cutoff_unix_s: cutoff_unix_s(proposal.cutoff), ..offered.clone() };
         let night = verify(&self.pins()?, roster.clone(), offered.clone(), &proposal)?;
+        night.check_release()?;
         night.form.entry(self.secrets().public_key(), None)?;
 
         let kept = Kept { roster: (&**roster).into(), offered };
@@ -197,6 +198,6 @@ fn verify(
         let cause = "the night runs another program than the one that this filer has pinned";
         return Err(FilingError::Untrusted(cause.into()));
     }
-    let form = Form::verify(roster, &Limits::default(), &offered.opened, proposal);
+    let form = Form::of_any_release(roster, &Limits::default(), &offered.opened, proposal);
     Ok(Night { offered, form: form.map_err(|cause| FilingError::Untrusted(cause.to_string()))? })
 }

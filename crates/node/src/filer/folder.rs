@@ -171,7 +171,7 @@ impl Filer {
         let numbers = 0..self.count_packets(session)?;
         let all = numbers.map(|number| load(&self.packet_path(session, number)));
         let mut all = all.collect::<Result<Vec<_>, _>>()?;
-        all.retain(|made: &Made| form.check(&made.packet.docket).is_ok());
+        all.retain(|made: &Made| form.is_signed(&made.packet.docket));
         Ok(all)
     }
 

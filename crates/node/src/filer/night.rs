@@ -1,5 +1,6 @@
 //! A night as a filer has it.
 
+use super::FilingError;
 use crate::filing::Offered;
 use tidewater_base::{Digest, PartySet};
 use tidewater_program::Plan;
@@ -26,6 +27,11 @@ impl Night {
     /// What its packets must fit.
     pub fn form(&self) -> &Form {
         &self.form
+    }
+
+    /// Whether a book can be sent for it. The receipt of another release's night holds all the same.
+    pub(super) fn check_release(&self) -> Result<(), FilingError> {
+        self.form.check_release().map_err(|cause| FilingError::Untrusted(cause.to_string()))
     }
 
     /// What to read a book by.

@@ -346,6 +346,7 @@ impl Filing<'_> {
         if night.form().roster().id() != self.filer.pins()?.roster {
             return Err(FilingError::HandedOver);
         }
+        night.check_release()?;
         let undo = self.undo()?;
         let replaces = self.seat().map(|seat| seat.book);
         let can_count = |made: &Made| made.packet.docket.entry.replaces == replaces;

@@ -10,12 +10,13 @@ use serde_json::json;
 use std::{
     fs,
     os::unix::fs::symlink,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
 };
 use tidewater_node::{
     api::*,
-    filer::{FilingError, Pins, Wishes},
+    filer::{FilingError, Pins, Stage, Wishes},
 };
 use tidewater_protocol::filers::FilerReceipt;
 
@@ -225,4 +226,27 @@ fn a_repeat_succeeds_beside_one_vote_to_cancel_and_one_dead_member() {
             receipt.statement
         );
     }
+}
+
+#[test]
+fn a_book_that_is_first_sent_beside_one_vote_to_cancel_and_one_dead_member_is_confirmed() {
+    let mut market = Market::open();
+    market.consortium.banks[3].stop();
+    market.consortium.banks[2].client().cancel(NIGHT).unwrap();
+    let (filer, via) = (&market.filers[0], market.via(0));
+    let night = filer.find(&via, NIGHT).unwrap();
+    // The first run ends once its carrier has the packet.
+    let is_sent = AtomicBool::new(false);
+    let watches = |stage: Stage| is_sent.store(matches!(stage, Stage::Waiting(_)), Relaxed);
+    let gives_up = || is_sent.load(Relaxed);
+    let wishes = Wishes { replace: false, gives_up: Some(&gives_up), watches: Some(&watches) };
+    let first = filer.file(&night, &via, &BOOK, wishes);
+    assert!(matches!(first, Err(FilingError::Timeout { .. })), "{first:?}");
+    eventually("it is folded", || {
+        let progress = market.consortium.banks[0].client().session(NIGHT).unwrap();
+        matches!(progress, Progress::Running(it) if it.filers.as_ref().is_some_and(|it| it.filed == 1))
+    });
+    let start = Instant::now();
+    assert_eq!(submit(filer, &via).unwrap().statement.seat.count, 1);
+    assert!(start.elapsed() < Duration::from_secs(40));
 }

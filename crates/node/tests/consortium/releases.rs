@@ -1,14 +1,15 @@
 //! Folders of the second and third releases, and the way from this release to the next.
 //! `tests/golden/folders/record.py` tells each folder's story.
 
-use crate::{harness::*, upgrade::*};
+use crate::{filers::anywhere, harness::*, upgrade::*};
 use std::{
     collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
+    time::Instant,
 };
 use tidewater_base::{Digest, Release, Upgrade};
-use tidewater_node::{Client, Config, Hooks, Node, RELEASE, api::*, check_upgrade};
+use tidewater_node::{Client, Config, Hooks, Node, RELEASE, api::*, check_upgrade, filer};
 use tidewater_program::{Filer, library};
 use tidewater_protocol::this_release;
 
@@ -303,6 +304,38 @@ fn the_third_releases_nights_with_filers_are_kept_and_an_open_one_holds_the_upgr
     consortium.running().for_each(assert_reads_the_same);
     assert!(consortium.banks[1].table("night-done", "cells").contains("acme/fx,1,1100.80,"));
     assert_runs_the_next_night(&consortium);
+}
+
+#[test]
+fn a_filers_receipt_of_the_third_release_verifies_and_its_repeat_succeeds() {
+    let mut consortium = unpack("third-filers");
+    let filer = filer::Filer::open(&consortium.root.path().join("fund")).unwrap();
+    let night = filer.kept_night("night-done").unwrap();
+    let figures = |amount: &str| {
+        let files = [book(&format!("acme/fx,{amount}\n"))];
+        tidewater_tables::read_book(night.plan(), &[], &files).unwrap().figures
+    };
+    let receipt = filer.kept_receipt(&night).unwrap().expect("it verifies");
+    let is_for = |amount| filer.is_for(&night, &receipt, &figures(amount)).unwrap();
+    assert!(is_for("7.00") && !is_for("8.00"));
+
+    for bank in &consortium.banks {
+        let may_interrupt = ["night-open".into()].into();
+        let config =
+            Config { may_interrupt, filers: Some(anywhere()), ..bank.folder.config().unwrap() };
+        bank.folder.set_config(&config).unwrap();
+    }
+    start(&mut consortium, &[0, 1, 2, 3]);
+    let address = consortium.banks[0].node.as_ref().unwrap().filers_address().unwrap();
+    let via = [filer::Carrier::new(&format!("http://{address}"), None).unwrap()];
+    let began = Instant::now();
+    let wishes = filer::Wishes { gives_up: Some(&|| began.elapsed() > WAIT), ..Default::default() };
+    let file = |name, amount| filer.file(&filer.find(&via, name)?, &via, &figures(amount), wishes);
+    assert_eq!(file("night-done", "7.00").unwrap().statement, receipt.statement);
+    for (name, amount) in [("night-done", "8.00"), ("night-open", "7.00")] {
+        let refused = file(name, amount);
+        assert!(matches!(refused, Err(filer::FilingError::Refused(_))), "{name}: {refused:?}");
+    }
 }
 
 #[test]

@@ -56,6 +56,8 @@ pub struct Form {
     terms: FilerTerms,
     /// The filers' side of the plan.
     plan: Plan,
+    /// Whether the session's members deal and prove as this release does.
+    is_of_this_release: bool,
 }
 
 impl FilerTerms {
@@ -80,6 +82,18 @@ impl Form {
         opened: &Attested<Opened>,
         proposal: &Proposal,
     ) -> Result<Self, Unfit> {
+        let form = Self::of_any_release(roster, limits, opened, proposal)?;
+        form.check_release().map(|()| form)
+    }
+
+    /// The same for a session that another release may have run. Its receipts can be checked, but no
+    /// book can be dealt for it then.
+    pub fn of_any_release(
+        roster: Arc<Roster>,
+        limits: &Limits,
+        opened: &Attested<Opened>,
+        proposal: &Proposal,
+    ) -> Result<Self, Unfit> {
         opened.verify(&roster).map_err(Unfit::Unattested)?;
         let opened = &opened.statement;
         if opened.proposal != proposal.digest() {
@@ -89,12 +103,15 @@ impl Form {
         let plan = plan.map_err(|error| Unfit::Program(error.to_string()))?;
         let (terms, plan) =
             FilerTerms::of(&plan).zip(plan.for_filers()).ok_or(Unfit::Unregistered)?;
-        if terms.method != opened.method {
-            return Err(Unfit::OtherRelease);
-        }
+        let is_of_this_release = terms.method == opened.method;
         let session = SessionId(opened.id);
         let context = Session::context_of(&roster, opened.proposal, session);
-        Ok(Self { roster, session, context, terms, plan })
+        Ok(Self { roster, session, context, terms, plan, is_of_this_release })
+    }
+
+    /// Whether this release can deal for the session.
+    pub fn check_release(&self) -> Result<(), Unfit> {
+        if self.is_of_this_release { Ok(()) } else { Err(Unfit::OtherRelease) }
     }
 
     /// A member's form, if the session has filers.
@@ -105,6 +122,7 @@ impl Form {
             context: session.context,
             terms: *session.terms.filers.clone()?,
             plan: plan.for_filers()?,
+            is_of_this_release: true,
         })
     }
 
@@ -151,6 +169,7 @@ impl Form {
         seeded: PartySet,
         figures: &[i128],
     ) -> Result<(Packet, Digest), Unfit> {
+        self.check_release()?;
         let entry = self.entry(secrets.public_key(), replaces)?;
         let shape = self.shape(&entry);
         let committee = self.roster.committee();
@@ -184,11 +203,16 @@ impl Form {
         docket
     }
 
+    /// Whether a docket is signed for this session, by whichever release.
+    pub fn is_signed(&self, docket: &Docket) -> bool {
+        docket.session == self.session && docket.is_signed(self.context)
+    }
+
     /// Whether honest members would adopt a docket.
     pub fn check(&self, docket: &Docket) -> Result<(), Unfit> {
         if !docket.entry.is_in(self.plan.register()) {
             Err(Unfit::Unregistered)
-        } else if docket.session != self.session || !docket.is_signed(self.context) {
+        } else if !self.is_signed(docket) {
             Err(Unfit::Unsigned)
         } else if !docket.header.is_well_formed(&self.roster, &self.shape(&docket.entry)) {
             Err(Unfit::IllFormed)
