@@ -78,5 +78,5 @@ def test_another_user_is_sent_nothing_unless_named_as_the_nodes(
     if is_named:
         assert heard.startswith(b"GET /") and b"the-secret" in heard
     else:
-        assert heard in (b"", b"G")
+        assert bytes(heard) in (b"", b"G")
     assert (f"user {NOBODY} answers on that port" in said) != is_named, said
