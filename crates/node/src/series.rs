@@ -26,6 +26,14 @@ pub(crate) fn is_of_series(name: &str, prefix: &str) -> bool {
     date_in(name, prefix).is_some()
 }
 
+/// Whether an order with this prefix could give a night this very name, under some timetable.
+pub(crate) fn is_night_of(name: &str, prefix: &str) -> bool {
+    let Some(date) = date_in(name, prefix) else { return false };
+    let rest = &name[prefix.len() + 1 + DATE.len()..];
+    let time = ["-%H%M%S", "-%H%M"].iter().find_map(|shape| Time::strptime(shape, rest).ok());
+    name == session_name(prefix, date, time)
+}
+
 /// A name such as `nightly-2030-01-31-1700-rerun`, or `night-7`, taken apart. No order need have
 /// given it, so the prefix is not known, and is guessed from the name's shape.
 #[derive(Clone, Copy)]
@@ -34,8 +42,8 @@ pub(crate) struct Series<'a> {
     pub prefix: &'a str,
     pub date: Option<&'a str>,
     time: Option<&'a str>,
-    /// Whether it ends with its date or time, as an order's names do and a rerun's does not.
-    pub is_plain: bool,
+    /// The name up to the end of its date or time. For a rerun, that is the name of its night.
+    pub night: Option<&'a str>,
 }
 
 impl<'a> Series<'a> {
@@ -44,11 +52,11 @@ impl<'a> Series<'a> {
         let Some((at, date)) = found else {
             let prefix = name.trim_end_matches(|c: char| c.is_ascii_digit());
             let prefix = prefix.trim_end_matches(|c: char| !c.is_alphanumeric());
-            return Self { prefix, date: None, time: None, is_plain: false };
+            return Self { prefix, date: None, time: None, night: None };
         };
         let time = TIMES.iter().find_map(|shape| start(&name[at + date.len()..], shape));
-        let is_plain = at + date.len() + time.map_or(0, str::len) == name.len();
-        Self { prefix: &name[..at], date: Some(date), time, is_plain }
+        let night = Some(&name[..at + date.len() + time.map_or(0, str::len)]);
+        Self { prefix: &name[..at], date: Some(date), time, night }
     }
 
     pub fn is_with(self, other: Self) -> bool {
@@ -85,6 +93,14 @@ mod tests {
         assert!(series.is_sorted_by(|a, b| a.is_with(*b) && a.cutoff() < b.cutoff()));
         assert!(!series[0].is_with(Series::of("n3-2030-01-30")));
         assert!(Series::of("night-9").is_with(Series::of("night-10")));
+    }
+
+    #[test]
+    fn only_an_orders_own_names_are_nights() {
+        let is_night = |rest| is_night_of(&format!("n-2030-01-31{rest}"), "n");
+        assert!(["", "-0000", "-1700", "-0905", "-170005"].into_iter().all(is_night));
+        let others = ["-whatif", "-1700-rerun", "-2", "-9000", "-170000", "x", "é"];
+        assert!(!others.into_iter().any(is_night) && !is_night_of("n2-2030-01-31", "n"));
     }
 
     #[test]

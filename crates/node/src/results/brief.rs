@@ -87,7 +87,11 @@ pub(super) fn previous_cutoff(
     }
     // A rerun stands for its night, and so has the same night before.
     let is_own_night = |it: &&ResultSummary| Series::of(&it.name).cutoff() == own.cutoff();
-    if earlier.iter().any(|it| is_own_night(it) && Series::of(&it.name).is_plain) {
+    let was_held = |night: &str| {
+        let has_ended = view.ending(night).is_some() || view.interruption(night).is_some();
+        has_ended || earlier.iter().any(|result| result.name == night)
+    };
+    if own.night.is_some_and(was_held) {
         earlier.retain(|result| !is_own_night(result));
     }
     earlier.sort_by_key(|result| Series::of(&result.name).cutoff());

@@ -1,4 +1,6 @@
 //! Last night's job, which an order compares with and falls back on.
+//!
+//! Only a name that an order could give counts. Nothing tells a rerun's name from that of a what-if.
 
 use super::changes::with_tables;
 use crate::{
@@ -6,7 +8,7 @@ use crate::{
     hub::{Hub, View, unix_ms},
     proposals::{cutoff_unix_s, stored},
     results,
-    series::{Series, is_of_series},
+    series::is_night_of,
     standing::Standing,
     stored_jobs::revived,
 };
@@ -39,7 +41,7 @@ impl Standing {
         view.results.iter().filter(move |it| *it.name < *name && self.is_of_series(&it.name))
     }
 
-    /// The sessions before `name` that a quorum has opened, and that have no result yet. With several
+    /// The nights before `name` that a quorum has opened, and that have no result yet. With several
     /// cut-offs a day there usually is one. Were it passed over, one member could go back to the
     /// catalogue before it.
     pub(super) fn running_before<'a>(
@@ -48,7 +50,7 @@ impl Standing {
         name: &str,
     ) -> impl Iterator<Item = &'a SessionStatus> {
         let opened = view.engine.sessions.iter().filter(|it| it.phase != Phase::Approving);
-        opened.filter(move |it| *it.name < *name && self.is_of_series(&it.name))
+        opened.filter(move |it| *it.name < *name && self.is_night(&it.name))
     }
 }
 
@@ -86,11 +88,13 @@ pub(super) fn delivered_before(
 ) -> Result<Option<Baseline>, Problem> {
     let key = name_digest(&order.timetable.prefix);
     let saved = hub.transact(|disk| LAST_NIGHTS.salvage(disk, &key))?;
-    let saved = fitted(hub, saved.filter(|saved| *saved.name < *name), order)?;
+    // An earlier release saved other sessions of the series too.
+    let saved = saved.filter(|saved| *saved.name < *name && order.is_night(&saved.name));
+    let saved = fitted(hub, saved, order)?;
     let view = hub.view();
     let since = saved.as_ref().map(|saved| &saved.name);
     let later = order.results_before(&view, name).filter(|it| Some(&it.name) > since);
-    let mut later = Vec::from_iter(later.filter(|result| !result.abandoned));
+    let mut later = Vec::from_iter(later.filter(|it| !it.abandoned && order.is_night(&it.name)));
     later.sort_by_key(|result| Reverse(&result.name));
     for result in later.into_iter().take(LOOK_BACK) {
         let Some(night) = read(hub, result)? else { continue };
@@ -116,9 +120,8 @@ pub(crate) fn job_of(hub: &Hub, prefix: &str) -> Result<Arc<Job>, Problem> {
     if let Some(order) = view.newest_order(prefix) {
         return Ok(order.job.clone());
     }
-    let nights = view.results.iter().filter(|it| !it.abandoned && is_of_series(&it.name, prefix));
-    // A name with more after its date may be that of another program.
-    let last = nights.max_by_key(|night| (Series::of(&night.name).is_plain, &night.name));
+    let nights = view.results.iter().filter(|it| !it.abandoned && is_night_of(&it.name, prefix));
+    let last = nights.max_by_key(|night| &night.name);
     let last = last.map_or(Ok(None), |last| read(hub, last))?.ok_or_else(|| {
         let cause = format!(
             "this bank has no standing order for {prefix:?}, and no result of such a night to take \

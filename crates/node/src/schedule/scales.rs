@@ -24,7 +24,8 @@ pub(super) struct Scales {
     /// The jobs that this bank has vouched for itself.
     vouched: Vec<Arc<Job>>,
     /// A later night than the last that ran, if a quorum opened it with another grouping, and that.
-    unrun: Option<(String, Digest)>,
+    /// A grouping that this node does not know may have been another.
+    unrun: Option<(String, Option<Digest>)>,
     banks: Vec<String>,
     percent: u32,
 }
@@ -79,10 +80,14 @@ impl Scales {
             view.ending(name).is_some() || view.result(name).is_some_and(|it| it.abandoned)
         };
         let since = last.as_ref().map_or("", |last| &last.name);
-        let unrun = groupings::approved(hub)?.into_iter().filter(|(name, _)| {
-            order.is_of_series(name) && since < &**name && *name < night.name && has_not_run(name)
+        let abandoned = view.results.iter().filter(|it| it.abandoned && it.roster == roster.id());
+        let ended = view.engine.ended.keys().chain(abandoned.map(|result| &result.name));
+        let known = groupings::approved(hub)?.into_iter().map(|(name, it)| (name, Some(it)));
+        // Of two entries for one name, the known grouping is the greater.
+        let unrun = ended.map(|name| (name.clone(), None)).chain(known).filter(|(name, _)| {
+            order.is_night(name) && since < &**name && *name < night.name && has_not_run(name)
         });
-        let unrun = unrun.max().filter(|(_, other)| *other != groupings::of(&fallback.job));
+        let unrun = unrun.max().filter(|(_, other)| *other != Some(groupings::of(&fallback.job)));
         let digest = fallback.digest();
         let fallback = Weighed {
             proposal: fallback,
@@ -112,10 +117,11 @@ impl Scales {
         let undone = self.unrun.as_ref().filter(|(_, grouping)| {
             objection.is_none()
                 && !self.vouched.contains(&proposal.job)
-                && *grouping != groupings::of(&proposal.job)
+                && *grouping != Some(groupings::of(&proposal.job))
         });
-        let objection = objection.or(undone.map(|(name, _)| {
-            format!("have other cells or groups than {name}, which opened and did not run")
+        let objection = objection.or(undone.map(|(name, grouping)| {
+            let have = if grouping.is_some() { "have" } else { "may have" };
+            format!("{have} other cells or groups than {name}, which opened and did not run")
         }));
         Weighed { digest: proposal.digest(), proposal, kind, objection, undoes: undone.is_some() }
     }

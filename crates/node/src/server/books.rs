@@ -5,6 +5,7 @@ use super::{
     arrivals::Arrived,
     bodies::measure,
     description::FileBytes,
+    guesses::Guess,
     wire::{Wait, json},
 };
 use crate::{
@@ -109,6 +110,7 @@ pub(super) async fn submit(
     Path(session): Path<String>,
     Query(options): Query<Pairs>,
     Extension(arrived): Extension<Arrived>,
+    Extension(guess): Extension<Guess>,
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Submitted>), Problem> {
@@ -126,8 +128,8 @@ pub(super) async fn submit(
     let found = BookCheck::of(&book);
     let key = arrived.key.clone();
     let overtakes = arrived.overtakes().await?;
-    let (version, id) =
-        own_books::submit(&hub, session.clone(), key, book.figures, origin, overtakes).await?;
+    let filed = own_books::submit(&hub, session.clone(), key, book.figures, origin, overtakes);
+    let (version, id) = filed.await.inspect_err(|refusal| guess.note(refusal))?;
     crate::upgrade::interrupted::outdate(&hub, &session).await?;
     arrived.forget().await?;
     usual::note(&hub, sketch, origin.roster, version).await?;

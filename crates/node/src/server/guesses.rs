@@ -1,11 +1,11 @@
 //! Keeps a token that may not read the bank's book from finding it by guesses.
 //!
 //! A repeat of the book succeeds where other figures are refused: after the cut-off, under a used key,
-//! or behind a later request. So such a token gets few of those refusals in one session, and after the
-//! cut-off it is heard only if it sent a book before.
+//! behind a later request, or once the session takes no more versions. So such a token gets few of those
+//! refusals in one session, and after the cut-off it is heard only if it sent a book before.
 
 use crate::{
-    api::{Code, Problem, Right},
+    api::{Code, Problem, Right, Term},
     hub::Hub,
     mandate,
 };
@@ -16,20 +16,48 @@ use axum::{
     middleware::Next,
     response::Response,
 };
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use tidewater_base::{Digest, Table};
 use tidewater_protocol::{Phase, name_digest};
 
 /// By the digests of a session's name and a token's, once that has sent a book in time: how many of its
-/// books were refused as conflicting or late, or have no answer yet.
+/// books were refused as conflicting, late or too many, or have no answer yet.
 const MISSES: Table<(Digest, Digest), u32> = Table::public("missed-books", 1);
 const MAX_MISSES: u32 = 16;
+/// The last release that did not note which tokens sent books.
+const LAST_UNNOTED_RELEASE: u32 = 3;
+
+/// Goes with a book's request, to hear whether its refusal may tell that the figures are not the bank's.
+#[derive(Clone, Default)]
+pub(super) struct Guess(Arc<OnceLock<()>>);
+
+impl Guess {
+    /// Notes a refusal of figures that were read, and so may have been compared.
+    pub fn note(&self, refusal: &Problem) {
+        // A client repeats its book for as long as the node is unavailable.
+        if refusal.code != Code::Unavailable {
+            self.0.get_or_init(|| ());
+        }
+    }
+
+    fn has_missed(&self) -> bool {
+        self.0.get().is_some()
+    }
+}
+
+/// Whether this roster served under a release that noted no tokens, so that any may have sent a book.
+fn is_unnoted(terms: &[Term], roster: Digest) -> bool {
+    let mut later = terms.iter().skip_while(|term| term.roster.predecessor != Some(roster));
+    later.any(|term| term.roster.step().is_some_and(|step| step.from <= LAST_UNNOTED_RELEASE))
+}
 
 pub(super) async fn ration(
     State(hub): State<Arc<Hub>>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
+    let guess = Guess::default();
+    request.extensions_mut().insert(guess.clone());
     let route = request.extensions().get().map_or("", MatchedPath::as_str);
     let is_book = request.method() == Method::POST && route == "/v1/sessions/{name}/submissions";
     let Some(token) = mandate::token().filter(|_| is_book && !mandate::has_any(&[Right::Read]))
@@ -43,11 +71,16 @@ pub(super) async fn ration(
         (None, Some(session)) => session.phase > Phase::Open,
         (None, None) => return Err(view.missing(&name)),
     };
+    let roster = view.result(&name).map(|result| result.roster);
     let key = (name_digest(&name), name_digest(&token));
     // Each counts as a miss until it is answered, or many guesses could be sent at once.
     let charge = hub.with_archive(move |hub| {
+        let is_heard = match roster {
+            Some(roster) => is_unnoted(&hub.archive.terms()?, roster),
+            None => !is_closed,
+        };
         hub.archive.transact(|disk| {
-            let misses = MISSES.salvage(disk, &key).or((!is_closed).then_some(0))?;
+            let misses = MISSES.salvage(disk, &key).or(is_heard.then_some(0))?;
             MISSES.put(disk, &key, &MAX_MISSES.min(misses + 1));
             Some(misses)
         })
@@ -55,8 +88,8 @@ pub(super) async fn ration(
     match charge.await? {
         None => {
             let cause = format!(
-                "session {name:?} takes no more books, and this token sent none in time; \
-                 `tidewater receipt` says which book counts"
+                "session {name:?} takes no more books, and no token of this name sent one in \
+                 time; `tidewater receipt` says which book counts"
             );
             return Err(Problem::new(Code::Closed, cause));
         }
@@ -73,7 +106,7 @@ pub(super) async fn ration(
         Some(_) => {}
     }
     let response = next.run(request).await;
-    if response.status() != StatusCode::CONFLICT {
+    if response.status() != StatusCode::CONFLICT && !guess.has_missed() {
         let refund = hub.with_archive(move |hub| {
             hub.archive.transact(|disk| {
                 let misses = MISSES.salvage(disk, &key).unwrap_or_default();

@@ -5,7 +5,7 @@ pub(crate) mod store;
 
 use crate::{
     api::{Code, Problem, Scheduled, Timetable},
-    series::{date_in, is_of_series},
+    series::{date_in, is_night_of, is_of_series},
 };
 use calendar::Calendar;
 use serde::{Deserialize, Serialize};
@@ -205,6 +205,11 @@ impl Standing {
     /// [`is_of_series`] for this order's prefix.
     pub fn is_of_series(&self, name: &str) -> bool {
         is_of_series(name, &self.timetable.prefix)
+    }
+
+    /// [`is_night_of`] for this order's prefix.
+    pub fn is_night(&self, name: &str) -> bool {
+        is_night_of(name, &self.timetable.prefix)
     }
 
     pub fn proposal(&self, night: &Scheduled) -> Proposal {

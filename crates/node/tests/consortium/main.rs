@@ -20,6 +20,7 @@ mod keys;
 mod listener;
 mod night;
 mod orders;
+mod orders_last_night;
 mod orders_restored;
 mod page;
 mod releases;

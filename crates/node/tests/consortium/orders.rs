@@ -274,7 +274,7 @@ fn last_nights_catalogue_outlasts_its_result_and_a_restart() {
     let mut consortium = Consortium::found(4);
     let far = now() + 7200;
     consortium.banks[1..].iter().for_each(|bank| drop(set(bank, far, &catalogue(), LEADER)));
-    consortium.night(&clearing("night-2020-01-01-rerun", &regrouped()), "");
+    consortium.night(&clearing("night-2020-01-01", &regrouped()), "");
     consortium.night(&clearing("other", CATALOGUE), "");
     for bank in &mut consortium.banks[1..] {
         bank.stop();

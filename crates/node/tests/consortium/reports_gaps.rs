@@ -61,6 +61,21 @@ fn a_rerun_is_compared_with_the_night_before_its_own() {
 }
 
 #[test]
+fn each_rerun_of_a_cancelled_night_is_compared_with_the_night_before() {
+    let consortium = Consortium::found(4);
+    consortium.night(&clearing("night-2020-01-01", CATALOGUE), "acme-fx,1\n");
+    let cancelled = "night-2020-01-02";
+    consortium.approve(&clearing(cancelled, CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.reach(cancelled, Milestone::Open)));
+    consortium.running().take(3).for_each(|bank| bank.client().cancel(cancelled).unwrap());
+    for name in ["night-2020-01-02-rerun", "night-2020-01-02-rerun2"] {
+        consortium.night(&clearing(name, CATALOGUE), "acme-fx,1\n");
+        let report = consortium.banks[0].client().report(name, &Selection::default()).unwrap();
+        assert_eq!(report.previous.as_deref(), Some("night-2020-01-01"));
+    }
+}
+
+#[test]
 fn the_summary_does_not_count_a_suppressed_alert_as_checked() {
     let consortium = Consortium::found(4);
     let source = "input cash: integer in 0 .. 1000

@@ -1,6 +1,10 @@
 //! Secrets that a token with too few rights must not reach by a side door.
 
-use crate::{access::with_rights, harness::*};
+use crate::{
+    access::with_rights,
+    harness::*,
+    upgrade::{start, unpack},
+};
 use tidewater_node::api::*;
 
 #[test]
@@ -92,6 +96,55 @@ fn a_token_that_may_only_file_gets_few_guesses_at_a_book_and_none_if_it_sent_no_
     (100..116).for_each(|guess| assert_eq!(code(send(&job, guess)), Code::Closed));
     assert_eq!(refusal(send(&job, 137)).message, refusal(send(&job, 136)).message);
     assert_eq!(send(&bank.client(), 137).unwrap(), version);
+}
+
+#[test]
+fn a_session_that_takes_no_more_submissions_gives_no_more_guesses() {
+    let consortium = Consortium::found(4);
+    consortium.approve(&clearing("night", CATALOGUE));
+    let bank = &consortium.banks[0];
+    let (owner, job) = (bank.client(), with_rights(bank, "job", &[Right::File]));
+    let send = |client: &tidewater_node::Client, amount: u32| {
+        client.submit_csv("night", &book(&format!("acme-fx,{amount}\n")), None)
+    };
+    (1..=64).for_each(|amount| assert_eq!(send(&owner, amount).unwrap().version, amount));
+    // A file that cannot be read is no guess.
+    let unread = || code(job.submit_csv("night", &book("acme-fx,many\n"), None));
+    (0..20).for_each(|_| assert_eq!(unread(), Code::Invalid));
+    assert_eq!(send(&job, 64).unwrap().version, 64);
+    (100..116).for_each(|guess| assert_eq!(code(send(&job, guess)), Code::Invalid));
+    assert_eq!(refusal(send(&job, 64)).message, refusal(send(&job, 63)).message);
+}
+
+#[test]
+fn a_token_that_may_only_file_repeats_a_book_from_before_the_upgrade() {
+    let mut consortium = unpack("third-settled");
+    start(&mut consortium, &[0, 1, 2]);
+    let job = with_rights(&consortium.banks[0], "job", &[Right::File]);
+    let send = |rows: &str| job.submit_csv("monday", &book(rows), None);
+    let counted = "acme/fx,123.45\nzen/fx,-0.50\n";
+    assert_eq!(send(counted).unwrap().version, 2);
+    (100..116)
+        .for_each(|guess| assert_eq!(code(send(&format!("acme/fx,{guess}\n"))), Code::Closed));
+    assert!(refusal(send(counted)).message.contains("guessing"));
+}
+
+/// A known issue: the node cannot tell a job's new token from a stranger's.
+#[test]
+#[should_panic(expected = "the repeat is refused")]
+fn a_job_repeats_its_book_with_a_token_of_a_new_name() {
+    let consortium = Consortium::found(4);
+    consortium.approve(&clearing("night", CATALOGUE));
+    let send = |name| {
+        let job = with_rights(&consortium.banks[0], name, &[Right::File]);
+        let version = job.submit_csv("night", &book("acme-fx,137\n"), None)?.version;
+        job.wait_submission("night", version, WAIT)
+    };
+    send("job").unwrap().receipt.unwrap();
+    consortium.banks[1..].iter().for_each(|bank| drop(bank.file("night", "")));
+    consortium.finish("night");
+    send("job").expect("a new token of the same name is heard");
+    assert!(send("job-2").is_ok(), "the repeat is refused");
 }
 
 #[test]
