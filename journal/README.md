@@ -72,7 +72,7 @@ For the shape of the whole, start with [pull-exchange](pull-exchange.md), [ring]
 | [log-commit-rule](log-commit-rule.md) | Most slots are decided without the coin, and the order waits only for the quickest quorum. | A seal takes 0.91 s, against a floor of 0.85 (simulated). | In part. See [log-fates](log-fates.md) |
 | [log-fates](log-fates.md) | A skip is voted on and certified like a block. | With a forker and two deaths, a seal takes 1.3 s in place of 4.0 (simulated). | Holds |
 | [log-encoding](log-encoding.md) | A block names its parents by their lags and one hash. | An empty block has under 300 bytes, where its parents' digests would take 3,200. | Holds |
-| [log-founding](log-founding.md) | A throwaway log makes the coin's key. | Founding needs only a quorum, and no dealer. | Holds |
+| [log-founding](log-founding.md) | A throwaway log makes the coin's key. | Founding needs only a quorum, and no dealer. | In part |
 | [log-private-chains](log-private-chains.md) | Blocks are small, and long votes travel in parcels. A party avoids blocks with a late history. | Under that attack a vote takes 1.6 s in place of 805 (simulated). | Holds |
 | [log-patient-liars](log-patient-liars.md) | Each author has a ration of bytes, and a laggard fetches from many peers at once. | A liar adds 5 KiB to a round in place of 160 kB. Far laggards catch up. | Holds |
 | [rounds-for-forks](rounds-for-forks.md) | The rounds that prune a pile of forks end with the next snapshot. | An idle log makes under 24 empty rounds in its test, where it made 109. | Holds |
@@ -99,18 +99,18 @@ For the shape of the whole, start with [pull-exchange](pull-exchange.md), [ring]
 | [pull-exchange](pull-exchange.md) | All bulk data is pulled, by tasks that compare the ledger with what they hold. | Recovery needs no code of its own. | In part. See [headers-and-dispersal](headers-and-dispersal.md) |
 | [charging-peers](charging-peers.md) | Each peer has a share of the work that it can cause. | Floods of requests and votes slow a night, and freeze no node. | Holds |
 | [memory-under-liars](memory-under-liars.md) | A link has one window, and approval asks for what t liars can fill. | A liar can queue 77 MiB in place of 137 (calculated). | Holds |
-| [faulty-checks](faulty-checks.md) | A node complains only once its check has passed for t other dealers. | One faulty machine no longer opens every book. | Holds |
+| [faulty-checks](faulty-checks.md) | A node complains only once its check has passed for t other dealers. | One faulty machine no longer opens every book. | In part |
 | [liars](liars.md) | Forkers are ignored, and dealers wait less for parties that never ack. | 33 liars made a night 2.1 to 2.4 times as long, where they had made it 4.3 to 5.9. | Replaced by [dealt-masks](dealt-masks.md), [spoilt-lots](spoilt-lots.md) and [log-fates](log-fates.md) |
 
 ## Sessions, rosters and releases
 
 | Entry | Decided | Gained | Today |
 | --- | --- | --- | --- |
-| [stuck-sessions](stuck-sessions.md) | A night without books is parked, and a quorum can abandon a sealed one. | Holidays block no later night. | Holds |
+| [stuck-sessions](stuck-sessions.md) | A night without books is parked, and a quorum can abandon a sealed one. | Holidays block no later night. | In part |
 | [late-sessions](late-sessions.md) | A late session waits five minutes for the remaining books. A quorum can move a cut-off. | A feed that is late everywhere no longer shuts out t banks. | Holds |
-| [forgotten-words](forgotten-words.md) | A restored node refuses to abandon. Cancelling and approving a roster can be taken back. | Restores no longer give one session two verdicts, but for one stated case. | Holds |
+| [forgotten-words](forgotten-words.md) | A restored node refuses to abandon. Cancelling and approving a roster can be taken back. | Restores no longer give one session two verdicts, but for one stated case. | In part |
 | [roster-changes](roster-changes.md) | The next roster is founded while the old one serves. | A change needs only a quorum, and a member that was away follows by itself. | In part. See [identity-across-rosters](identity-across-rosters.md) |
-| [identity-across-rosters](identity-across-rosters.md) | A book is known by its input's digest, and the next roster recalls the names of ended sessions. | Reports and receipts are right after a handover or a restore. | Holds |
+| [identity-across-rosters](identity-across-rosters.md) | A book is known by its input's digest, and the next roster recalls the names of ended sessions. | Reports and receipts are right after a handover or a restore. | In part |
 | [results-and-archive](results-and-archive.md) | The engine writes results straight into the archive, which outlives a roster. | A member that was away loses no result, and fetches up to 32 at a time. | In part. See [identity-across-rosters](identity-across-rosters.md) |
 | [upgrade](upgrade.md) | An upgrade is a handover to the same cards. | No old vote is replayed. | In part. See [upgrade-path](upgrade-path.md) |
 | [upgrade-path](upgrade-path.md) | Every release upgrades that way, on a copy of the archive. | A changed rule loses no night, and a lone bank can go back. | Holds |
@@ -165,6 +165,7 @@ A model made each of these by reading code that it had not written. None is an a
 | [liveness-review](liveness-review.md) | Caps, queues and waits | Fifteen faults, mostly waits that an answer renews. | Fixed, and so is part of what it left |
 | [review-of-patient-liars](review-of-patient-liars.md) | The new commit rule, rations and burnt lots | Three ways for liars to cost time. | Fixed. Piles of forks are now [bounded](trips-in-a-flood.md#piles-of-forks), and the rest that it left is open |
 | [review-of-filers](review-of-filers.md) | Filers, their listener and their commands | A wiped member upgraded past their receipts, and a lying carrier could hold an upload for 22 minutes. | Fixed, and what it left in [filers-held-up](filers-held-up.md) |
+| [review-of-changed-tests](review-of-changed-tests.md) | Tests that were changed after they failed, or with a fix | One check had been loosened to hide a bug, and is strict again. | Three could be stricter |
 | [planted-leaks](planted-leaks.md) | The whole protocol again, and its privacy tests | No flaw for t parties. Half of 32 planted leaks passed the privacy tests, and a backup could pass for a restart. | Fixed |
 
 ## Measurements
@@ -184,7 +185,16 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [audit-readers-take-any-memory](bugs/audit-readers-take-any-memory.md) | Readers of the audit log took any amount of memory |
 | [books-answers-of-two-moments](bugs/books-answers-of-two-moments.md) | `submit --no-wait` made up its state, and `receipt` could save two versions' files |
 | [books-bare-figures-retried-in-another-order](bugs/books-bare-figures-retried-in-another-order.md) | A keyed retry filed bare figures under other members, or other terms |
+| [books-broken-off-draft-outlives-a-restore](bugs/books-broken-off-draft-outlives-a-restore.md) | The retry of a draft that broke off replaced its correction, after a restore or a restart |
+| [books-failed-look-taken-for-absence](bugs/books-failed-look-taken-for-absence.md) | Four commands took a failed look at a file for its absence |
+| [books-interrupted-night-resumes-wrongly](bugs/books-interrupted-night-resumes-wrongly.md) | A node took up an interrupted night that its bank had cancelled, corrected or already run |
+| [books-keyed-repeat-fails-after-a-change](bugs/books-keyed-repeat-fails-after-a-change.md) | The keyed repeat of a corrected draft failed once the roster had changed |
+| [books-keyless-book-told-to-drop-its-key](bugs/books-keyless-book-told-to-drop-its-key.md) | `submit` without a key was refused with "submit it without a key" |
+| [books-keys-lost-with-disk-and-roster](bugs/books-keys-lost-with-disk-and-roster.md) | A lost disk and a change of roster let a draft's retry undo its correction |
 | [books-repeat-refused-as-unlike](bugs/books-repeat-refused-as-unlike.md) | The repeat of an accepted book was refused as unlike the last |
+| [books-result-out-races-the-result](bugs/books-result-out-races-the-result.md) | `result --out` without `--wait` could save a good night with no tables |
+| [books-saved-figures-outdated-wrongly](bugs/books-saved-figures-outdated-wrongly.md) | A refused book erased an interrupted night's figures, and a restored node filed them over a later book |
+| [books-third-lost-disk-loses-receipts](bugs/books-third-lost-disk-loses-receipts.md) | Of three disks lost in turn, the third lost its receipts for good |
 | [clients-1-book-filed-under-other-catalogue](bugs/clients-1-book-filed-under-other-catalogue.md) | A book was filed under another catalogue than it was read with |
 | [clients-2-stopped-draft-overtakes-correction](bugs/clients-2-stopped-draft-overtakes-correction.md) | A draft that was stopped with Ctrl-C overtook its correction |
 | [clients-3-old-key-confirms-unfiled-book](bugs/clients-3-old-key-confirms-unfiled-book.md) | A new book under an old key was reported accepted, and never filed |
@@ -203,8 +213,11 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [clients-17-file-token-gets-proof](bugs/clients-17-file-token-gets-proof.md) | A token that may only file could fetch the book's proof |
 | [clients-18-large-result-cannot-be-verified](bugs/clients-18-large-result-cannot-be-verified.md) | `verify` refused a genuine result of half the allowed size |
 | [clients-20-line-break-in-label-escapes-guard](bugs/clients-20-line-break-in-label-escapes-guard.md) | A line break in a label got a formula past the guard in CSV |
+| [clients-21-bad-tls-key-not-reported](bugs/clients-21-bad-tls-key-not-reported.md) | A TLS key that no longer fitted was not reported, and the next start failed |
 | [clients-22-result-wait-gives-up-midway](bugs/clients-22-result-wait-gives-up-midway.md) | `result --wait --out` gave up at a restart, and left two nights' files |
 | [clients-23-packed-files-exhaust-memory](bugs/clients-23-packed-files-exhaust-memory.md) | One preview of 8 MB made the node abort |
+| [clients-K18-port-taken-while-down](bugs/clients-K18-port-taken-while-down.md) | Another local user took a stopped node's port, and got the token and a book |
+| [clients-deferred-accept-hangs](bugs/clients-deferred-accept-hangs.md) | Behind a loopback proxy that defers accepting, each request waited 30 s |
 | [clients-timeout-is-not-kept](bugs/clients-timeout-is-not-kept.md) | A timeout of seconds took minutes when the node hung |
 | [core-1-wiped-dealer-never-catches-up](bugs/core-1-wiped-dealer-never-catches-up.md) | A node that lost its disk in mid-dealing never caught up |
 | [core-2-wait-grows-with-the-outage](bugs/core-2-wait-grows-with-the-outage.md) | After an outage, a night waited for a dead bank for an eighth of the outage's length |
@@ -212,20 +225,32 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [core-4-jitter-sinks-the-budget](bugs/core-4-jitter-sinks-the-budget.md) | Jitter drove every node's budget to 256 kbit/s |
 | [core-5-last-book-is-not-dealt-again](bugs/core-5-last-book-is-not-dealt-again.md) | A bank's 64th book was not dealt again after a restart |
 | [core-6-reordered-copies-count-as-loss](bugs/core-6-reordered-copies-count-as-loss.md) | A millisecond of reordering counted as heavy loss |
+| [core-K15-gross-was-partly-proven](bugs/core-K15-gross-was-partly-proven.md) | A liar could file a book whose gross was above the bound |
+| [core-K22-faulty-processor-convicts-its-bank](bugs/core-K22-faulty-processor-convicts-its-bank.md) | A faulty processor could have its own bank convicted |
+| [core-K28-fifth-lost-disk](bugs/core-K28-fifth-lost-disk.md) | A node that lost its disk a fifth time in one night did not catch up in it |
+| [core-K38-absent-dealer-stays-a-debtor](bugs/core-K38-absent-dealer-stays-a-debtor.md) | An honest bank that was down during an audit stayed a debtor until the roster changed |
+| [core-books-of-waiting-nights-fill-the-disk](bugs/core-books-of-waiting-nights-fill-the-disk.md) | The books of waiting nights could fill a node's disk |
+| [core-contradicting-certificate-was-ignored](bugs/core-contradicting-certificate-was-ignored.md) | A node ignored a certificate that contradicted its own results |
 | [core-lost-disks-use-up-repairs](bugs/core-lost-disks-use-up-repairs.md) | Disks lost in turn used up the ration of repairs |
-| [core-no-room-for-the-first-sealed-night](bugs/core-no-room-for-the-first-sealed-night.md) | A node with memory for one night never worked for a sealed night that its bank had not approved |
+| [core-more-than-t-lost-disks-stall-a-night](bugs/core-more-than-t-lost-disks-stall-a-night.md) | After more than t lost disks a night stood still, and the status gave the wrong reason |
+| [core-no-room-for-the-first-sealed-night](bugs/core-no-room-for-the-first-sealed-night.md) | A node with room for one night never worked for a sealed night that its bank had not approved |
 | [core-one-lost-disk-remakes-the-stock](bugs/core-one-lost-disk-remakes-the-stock.md) | One lost disk on narrow links had the finished stock thrown away, up to four times |
 | [core-open-nights-slow-every-later-one](bugs/core-open-nights-slow-every-later-one.md) | Nights that one bank kept open slowed every later night |
 | [core-repaired-shares-were-acked](bugs/core-repaired-shares-were-acked.md) | A cheat's victim acked its repaired shares, so the cheat went free, and the victim later halted |
+| [core-second-night-fills-the-disk](bugs/core-second-night-fills-the-disk.md) | A second night filled a disk that had room for one |
 | [core-terms-are-never-fetched-again](bugs/core-terms-are-never-fetched-again.md) | A node that once asked in vain for a member's terms never got them |
+| [core-waiting-books-stall-another-night](bugs/core-waiting-books-stall-another-night.md) | The books of a waiting night stalled another that every bank had approved |
+| [core-whole-gross-refused-large-bounds](bugs/core-whole-gross-refused-large-bounds.md) | Programs with a very large gross no longer compiled |
 | [dots-pass-the-limit-on-work](bugs/dots-pass-the-limit-on-work.md) | A loop of products of matrices passed the limit on work |
 | [extension-seals-a-late-night](bugs/extension-seals-a-late-night.md) | A vote to extend a late night sealed it at once, and shut the voter out |
+| [figures-in-columns-that-are-not-read](bugs/figures-in-columns-that-are-not-read.md) | A misnamed input, and a second table beside the first, were left out in silence |
+| [file-token-tests-guesses](bugs/file-token-tests-guesses.md) | A token that may only `file` could find a sealed bid |
 | [filers-1-repeat-files-next-night](bugs/filers-1-repeat-files-next-night.md) | A repeated `filer submit` filed its book in the next night |
 | [filers-2-refusal-never-ends](bugs/filers-2-refusal-never-ends.md) | With one listener down, `filer submit` never learnt that its night was over |
 | [filers-3-report-says-cured](bugs/filers-3-report-says-cured.md) | The report called a breach cured when the filer that held it had only missed the night |
 | [filers-4-counted-book-refused](bugs/filers-4-counted-book-refused.md) | After a late correction, `filer submit` refused the book that counted |
 | [filers-5-member-hides-late-night](bugs/filers-5-member-hides-late-night.md) | An honest member hid a late night, so the book counted in the next one |
-| [filers-6-no-receipt-later](bugs/filers-6-no-receipt-later.md) | A filer whose book counted cannot always get its receipt later |
+| [filers-6-no-receipt-later](bugs/filers-6-no-receipt-later.md) | A filer whose book counted could not get its receipt later |
 | [filers-7-cancelled-night-confirmed](bugs/filers-7-cancelled-night-confirmed.md) | `filer submit` said that a book counted after its night was cancelled |
 | [filers-8-verify-ignores-pinned-roster](bugs/filers-8-verify-ignores-pinned-roster.md) | `filer verify` passed a receipt that the pinned roster never signed |
 | [filers-9-waiting-roster-shuts-filers-out](bugs/filers-9-waiting-roster-shuts-filers-out.md) | While a change of roster waited for one night, another ran without its filers |
@@ -233,8 +258,14 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [filers-11-never-files-again](bugs/filers-11-never-files-again.md) | On a thin link, or with a rotten packet, `filer submit` failed however often it was run |
 | [filers-failed-read-taken-for-absence](bugs/filers-failed-read-taken-for-absence.md) | A filer took a file that it could not read for one that was not there |
 | [filers-held-night-blocks-agendas](bugs/filers-held-night-blocks-agendas.md) | A member that held another night signed no agenda |
+| [filers-missed-night-is-not-seen](bugs/filers-missed-night-is-not-seen.md) | A retry without a name filed a missed night's book in the next, if nights closed out of order or lapsed |
 | [filers-no-agenda-leaves-no-trace](bugs/filers-no-agenda-leaves-no-trace.md) | A run that reached no quorum left no trace, and its retry filed in the next night |
+| [filers-one-cancel-vote-hides-a-receipt](bugs/filers-one-cancel-vote-hides-a-receipt.md) | With one vote to cancel and one member down, a filer was told that it had no receipt yet |
+| [filers-repeat-after-a-long-extension](bugs/filers-repeat-after-a-long-extension.md) | A book without a name went to the next night after a long extension, or after a run that left no trace |
 | [filers-spool-fills-the-disk](bugs/filers-spool-fills-the-disk.md) | Honest filers' packets filled a member's disk, and stopped its node |
+| [filers-spool-too-small-beside-open-nights](bugs/filers-spool-too-small-beside-open-nights.md) | With several nights open on a small disk, filers waited |
+| [filers-timeout-not-kept-without-a-name](bugs/filers-timeout-not-kept-without-a-name.md) | `filer submit --timeout` was not kept without `--session` |
+| [filers-upgrade-voids-old-receipts](bugs/filers-upgrade-voids-old-receipts.md) | After the upgrade no filer could verify a receipt of the third release, or repeat its book |
 | [files-1-first-row-thousands](bugs/files-1-first-row-thousands.md) | An unquoted 1,234.50 in the first row was read as 1 |
 | [files-2-lost-line-ends-nil-return](bugs/files-2-lost-line-ends-nil-return.md) | A book without line ends counted as a nil return |
 | [files-3-where-drops-same-day](bugs/files-3-where-drops-same-day.md) | `--where` dropped rows of the wanted day |
@@ -255,43 +286,68 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [files-18-grouped-workbook-quadratic](bugs/files-18-grouped-workbook-quadratic.md) | A grouped workbook took quadratic time |
 | [files-19-name-value-row-is-zero](bugs/files-19-name-value-row-is-zero.md) | A single figure saved as `name,value` counted as zero |
 | [files-20-refusal-quotes-amounts](bugs/files-20-refusal-quotes-amounts.md) | A refusal quoted amounts |
+| [files-blank-beside-longs](bugs/files-blank-beside-longs.md) | A ledger that marks only its longs was added up as all long |
 | [files-catalogue-with-a-log-was-refused](bugs/files-catalogue-with-a-log-was-refused.md) | `check` refused a catalogue with a log of changes, and its advice did not work |
 | [files-class-turned-off-sides](bugs/files-class-turned-off-sides.md) | A name with `class` and one third value turned off the check for sides |
+| [files-dated-sheet-taken-for-a-log](bugs/files-dated-sheet-taken-for-a-log.md) | A catalogue's further sheet was left out if its labels were dates |
+| [files-false-flag-counts-as-long](bugs/files-false-flag-counts-as-long.md) | A book with `is_long` false in every row was added up as long |
+| [files-further-sheets-still-dropped](bugs/files-further-sheets-still-dropped.md) | A second sheet was left out if its cells were numbers or joined, or its amounts were formulas |
+| [files-id-hid-dates](bugs/files-id-hid-dates.md) | `id` in a date's name turned off the check for dates |
+| [files-merged-group-limit-lost](bugs/files-merged-group-limit-lost.md) | A group's limit was lost with a row that was left out, and a breach certified as none |
+| [files-more-flags-and-double-negation](bugs/files-more-flags-and-double-negation.md) | Shorts counted as longs under more names, and `--negate` could make both sides negative |
+| [files-nil-return-with-a-numbered-name](bugs/files-nil-return-with-a-numbered-name.md) | A nil return was refused for a column named `dv01_usd` |
 | [files-page-missed-a-cancelled-night](bugs/files-page-missed-a-cancelled-night.md) | The page stayed green where the bank had voted to cancel, and judged the last night by its prefix |
 | [files-pence-were-added-to-pounds](bugs/files-pence-were-added-to-pounds.md) | `GBp` was added to `GBP` |
 | [files-plain-books-were-refused](bugs/files-plain-books-were-refused.md) | The new checks refused plain books |
 | [files-python-changed-exact-values](bugs/files-python-changed-exact-values.md) | Python changed an exact float32, and a moment in another zone picked the wrong day |
+| [files-respelled-number-set-aside](bugs/files-respelled-number-set-aside.md) | `--unknown set-aside` left out the known cell 1001 as `1001.0` |
+| [files-round-hid-subtotals](bugs/files-round-hid-subtotals.md) | With `--round`, a subtotal was added to its rows |
 | [files-sheet-with-a-group-column-was-dropped](bugs/files-sheet-with-a-group-column-was-dropped.md) | A further sheet was dropped if it had a column `group`, or began in column B |
+| [files-third-pass-of-sides-and-subtotals](bugs/files-third-pass-of-sides-and-subtotals.md) | More shorts counted as longs, and the last fixes misread or refused some files |
+| [files-two-reporting-currencies](bugs/files-two-reporting-currencies.md) | Amounts in two reporting currencies were added |
 | [files-usual-subtotals-were-added](bugs/files-usual-subtotals-were-added.md) | The usual layouts of subtotals were still added |
+| [files-where-drops-other-zones](bugs/files-where-drops-other-zones.md) | `--where` dropped rows of the wanted moment in another zone, or of a day that it could not read |
 | [files-where-midnight-kept-every-snapshot](bugs/files-where-midnight-kept-every-snapshot.md) | `--where` with a time of midnight kept every snapshot of the day |
 | [files-where-took-codes-for-dates](bugs/files-where-took-codes-for-dates.md) | `--where` took codes for dates, and `2.0` for `2` |
+| [fine-bins-get-no-warning](bugs/fine-bins-get-no-warning.md) | Approval gave no warning for fine bins, or a `when` with one holder |
+| [holidays-at-once](bugs/holidays-at-once.md) | Of two changes of holidays at once, one was lost |
 | [holidays-refused-after-the-followed-member-left](bugs/holidays-refused-after-the-followed-member-left.md) | An order's holidays could not be changed once the followed member had left |
 | [keys-read-only-keys-stop-the-node](bugs/keys-read-only-keys-stop-the-node.md) | With a read-only `keys/`, a rotation ended the node at every start |
 | [keys-renamed-key-is-never-erased](bugs/keys-renamed-key-is-never-erased.md) | A retired key was never erased if its file had another name |
 | [keys-retired-key-serves-again](bugs/keys-retired-key-serves-again.md) | With `key_command`, `rotate-key` put a retired key back into service |
 | [keys-store-outage-ends-the-node](bugs/keys-store-outage-ends-the-node.md) | An outage of the secret store ended a running node that held the key it needed |
+| [lab-founding-taken-for-a-stall](bugs/lab-founding-taken-for-a-stall.md) | The lab took a slow founding for a stall |
 | [liars-1-filers-starved-by-stock](bugs/liars-1-filers-starved-by-stock.md) | After a large stock no filer got a receipt, and its book was left out |
+| [net-K39-narrow-uplink-overshot](bugs/net-K39-narrow-uplink-overshot.md) | A narrow uplink's budget sometimes stayed too high, or leapt far past it |
+| [net-K42-thin-night-lost-a-fifth](bugs/net-K42-thin-night-lost-a-fifth.md) | A night on 10 Mbit/s uplinks lost 22% of its packets |
+| [net-loose-frame-voids-a-transfer](bugs/net-loose-frame-voids-a-transfer.md) | One lost probe could make a whole urgent message be sent again |
+| [new-command-beside-an-old-node](bugs/new-command-beside-an-old-node.md) | Beside an older node, `status` said "missing field needs_key" |
 | [old-backup-overwrites-the-roster](bugs/old-backup-overwrites-the-roster.md) | An old backup overwrote the folder's roster, and the node never caught up |
-| [open-clients-21-bad-tls-key-not-reported](bugs/open-clients-21-bad-tls-key-not-reported.md) | A TLS key that no longer fits is not reported, and the next start fails |
-| [open-clients-K18-port-taken-while-down](bugs/open-clients-K18-port-taken-while-down.md) | Another local user takes a stopped node's port, and gets the token and a book |
-| [open-clients-K21-file-token-finds-gross](bugs/open-clients-K21-file-token-finds-gross.md) | A token that may only `file` finds last night's gross |
-| [open-file-token-tests-guesses](bugs/open-file-token-tests-guesses.md) | A token that may only `file` can find a sealed bid |
-| [open-filer-repeat-after-a-long-extension](bugs/open-filer-repeat-after-a-long-extension.md) | After an extension of over 12 hours, a filer's repeat goes to the next night |
-| [open-fine-bins-get-no-warning](bugs/open-fine-bins-get-no-warning.md) | Approval gives no warning for fine bins, or a `when` with one holder |
-| [open-holidays-at-once](bugs/open-holidays-at-once.md) | Of two changes of holidays at once, one is lost |
-| [open-keyed-repeat-fails-after-a-change](bugs/open-keyed-repeat-fails-after-a-change.md) | The keyed repeat of a corrected draft fails once the roster has changed |
-| [open-keys-lost-with-disk-and-roster](bugs/open-keys-lost-with-disk-and-roster.md) | A lost disk and a change of roster let a draft's retry undo its correction |
-| [open-old-report-keeps-a-wrong-cure](bugs/open-old-report-keeps-a-wrong-cure.md) | A report of 0.2.0 still calls another series' breach cured |
-| [open-one-cancel-vote-hides-a-receipt](bugs/open-one-cancel-vote-hides-a-receipt.md) | With one vote to cancel and one member down, a filer is told that it has no receipt yet |
-| [open-operator-13-going-back-leaves-figures](bugs/open-operator-13-going-back-leaves-figures.md) | Going back leaves the open night's book on the disk |
-| [open-outdated-table-fails-schedule-list](bugs/open-outdated-table-fails-schedule-list.md) | One order with an outdated table over `bank` makes `schedule list` fail |
-| [open-restored-order-heeds-an-old-catalogue](bugs/open-restored-order-heeds-an-old-catalogue.md) | A restored order brings an old limit back, if the bank had returned to an earlier catalogue |
-| [open-result-out-races-the-result](bugs/open-result-out-races-the-result.md) | `result --out` without `--wait` can save a good night with no tables |
-| [core-second-night-fills-the-disk](bugs/core-second-night-fills-the-disk.md) | A second night fills a disk that has room for one |
-| [open-slow-preview-blocks-schedule-set](bugs/open-slow-preview-blocks-schedule-set.md) | One slow preview keeps `schedule set` waiting |
-| [open-spool-too-small-beside-open-nights](bugs/open-spool-too-small-beside-open-nights.md) | With several nights open on a small disk, filers wait |
-| [open-status-quotes-limits](bugs/open-status-quotes-limits.md) | The status quotes a proposal's cells and limits to a token without rights |
-| [open-upgrade-backup-brings-old-limits](bugs/open-upgrade-backup-brings-old-limits.md) | The backup that is taken at the upgrade brings old limits back |
+| [old-report-keeps-a-wrong-cure](bugs/old-report-keeps-a-wrong-cure.md) | A report of 0.2.0 still called another series' breach cured |
+| [open-K16-lost-disk-loses-receipts](bugs/open-K16-lost-disk-loses-receipts.md) | A lost disk lost the bank's receipts, and its positions in past reports |
+| [open-backup-lacks-a-cancelled-night](bugs/open-backup-lacks-a-cancelled-night.md) | A vote to cancel is lost if the node missed a change of roster and its backup never knew the night |
+| [open-cheats-victim-stalls-after-lost-disks](bugs/open-cheats-victim-stalls-after-lost-disks.md) | A cheat's victim can stall if the other holders have been repaired |
+| [open-clients-K21-file-token-finds-gross](bugs/open-clients-K21-file-token-finds-gross.md) | A token that may only `file` finds the size of last night's gross |
+| [open-filers-6-too-few-members-remain](bugs/open-filers-6-too-few-members-remain.md) | A filer gets no receipt from a member that has joined since, or once at most t of its night's members remain |
+| [open-filers-K36-cheats-delay-filers](bugs/open-filers-K36-cheats-delay-filers.md) | Registered filers that cheat together delay an honest one at a listener |
+| [open-founding-needs-a-timely-network](bugs/open-founding-needs-a-timely-network.md) | A network that works against a founding can hold it up |
+| [open-gross-of-a-long-input](bugs/open-gross-of-a-long-input.md) | The gross of an input of over 16,384 entries is only partly proven |
+| [open-keys-that-leave-no-trace](bugs/open-keys-that-leave-no-trace.md) | A draft's retry replaces its correction if a lost disk left no trace of its key |
+| [open-last-holder-holds-results-back](bugs/open-last-holder-holds-results-back.md) | A bank gets no newer result while the only holder of an older one is down |
+| [open-liars-lower-a-budget](bugs/open-liars-lower-a-budget.md) | Open: t liars beside one narrow peer can lower an honest node's uplink budget |
+| [open-night-beside-acked-books](bugs/open-night-beside-acked-books.md) | A night that does not fit beside another's books waits for an operator |
+| [open-nights-with-few-books-pile-up](bugs/open-nights-with-few-books-pile-up.md) | Nothing limits the nights that stay open with a few books |
+| [open-old-name-with-few-witnesses](bugs/open-old-name-with-few-witnesses.md) | A name from before 0.3.0 can be used again if t or fewer members know it |
+| [open-own-figures-are-not-counted](bugs/open-own-figures-are-not-counted.md) | A bank's own figures for waiting nights can fill its disk |
+| [open-port-taken-from-a-browser](bugs/open-port-taken-from-a-browser.md) | A browser or Prometheus sends its token to whoever has a stopped node's port |
+| [open-removed-while-away](bugs/open-removed-while-away.md) | A bank that is removed while it is away cannot fetch its last results |
+| [open-repair-starts-again-with-new-stock](bugs/open-repair-starts-again-with-new-stock.md) | A restore on a narrow link can have the stock made several times |
+| [open-rerun-files-a-backups-draft](bugs/open-rerun-files-a-backups-draft.md) | `approve --from` can file a corrected draft from a backup that never caught up |
+| [open-restored-folder-revives-tokens](bugs/open-restored-folder-revives-tokens.md) | Restoring a whole folder brings back the tokens that were revoked since the backup |
+| [open-second-release-pad-is-guessed](bugs/open-second-release-pad-is-guessed.md) | A private output of the second release can be read wrongly, once in 2^32 times |
+| [open-slip-of-units](bugs/open-slip-of-units.md) | A book in the wrong units is not always refused |
+| [open-slow-cold-night](bugs/open-slow-cold-night.md) | A long cold night on very slow links misses the simulator's limit |
+| [open-tile-stays-green-after-downtime](bugs/open-tile-stays-green-after-downtime.md) | The page's tile stays green if a night was cancelled while the node was down |
 | [operator-1-slow-fetch-gives-up-results](bugs/operator-1-slow-fetch-gives-up-results.md) | A restored node gave up every old result if one took over a minute to fetch |
 | [operator-2-late-upgrader-locked-out](bugs/operator-2-late-upgrader-locked-out.md) | A bank that upgraded after the others was locked out of tonight's session |
 | [operator-3-wrong-private-output-after-upgrade](bugs/operator-3-wrong-private-output-after-upgrade.md) | A private output of the second release could be unpadded wrongly, every time |
@@ -303,6 +359,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [operator-10-interrupted-receipt](bugs/operator-10-interrupted-receipt.md) | `receipt` no longer gave the receipt of a night that an upgrade interrupted |
 | [operator-11-doctor-misses-loose-permissions](bugs/operator-11-doctor-misses-loose-permissions.md) | `doctor` passed a folder that all users may write |
 | [operator-12-lost-result-blocks-later-reports](bugs/operator-12-lost-result-blocks-later-reports.md) | A damaged result that no peer kept blocked the next night's report |
+| [operator-13-going-back-leaves-figures](bugs/operator-13-going-back-leaves-figures.md) | Going back left the open night's book on the disk |
 | [operator-14-crash-in-discard-keeps-tables](bugs/operator-14-crash-in-discard-keeps-tables.md) | A crash in the middle of a discard kept the result on disk for ever |
 | [operator-15-one-stat-error-loses-tokens](bugs/operator-15-one-stat-error-loses-tokens.md) | One I/O error made `token new` erase all other named tokens |
 | [operator-16-drifting-clock-is-trusted](bugs/operator-16-drifting-clock-is-trusted.md) | A clock that drifted was never noticed while the links stayed up |
@@ -310,8 +367,12 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [operator-K5-result-not-inherited](bugs/operator-K5-result-not-inherited.md) | After an upgrade one bank had a night's certified result, and the others had none |
 | [operator-K6-two-rosters-after-upgrade](bugs/operator-K6-two-rosters-after-upgrade.md) | Two rosters served after an upgrade |
 | [operator-K25-sessions-together-fill-the-disk](bugs/operator-K25-sessions-together-fill-the-disk.md) | Sessions that each fit a node's disk together stopped it at every start |
+| [operator-K38-one-twin-is-never-told](bugs/operator-K38-one-twin-is-never-told.md) | Of two nodes with one key, one was never told |
 | [operator-empty-archive-passes-for-new](bugs/operator-empty-archive-passes-for-new.md) | An empty `data/archive` passed for a new one |
+| [order-log-first-version](bugs/order-log-first-version.md) | The log's list of orders stopped good orders, and let an outdated one act |
+| [outdated-table-fails-schedule-list](bugs/outdated-table-fails-schedule-list.md) | An order with an outdated table over `bank` made `schedule list` fail |
 | [page-1-status-page-shows-false-green](bugs/page-1-status-page-shows-false-green.md) | The status page showed false green |
+| [posted-job-takes-negative-limits](bugs/posted-job-takes-negative-limits.md) | A posted clearing job could have a negative limit |
 | [programs-1-program-without-input-kills-every-node](bugs/programs-1-program-without-input-kills-every-node.md) | A program without an input killed every node, at every start |
 | [programs-2-compile-exhausts-memory](bugs/programs-2-compile-exhausts-memory.md) | Previewing a job that was too large killed the node |
 | [programs-3-slow-compile-blocks-books](bugs/programs-3-slow-compile-blocks-books.md) | Two previews of a slow program stopped a node from taking books |
@@ -335,7 +396,12 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [record-15-backup-revives-withdrawn-approval](bugs/record-15-backup-revives-withdrawn-approval.md) | A restored backup cast a withdrawn approval again, and the withdrawn book counted |
 | [record-16-lagging-listener-called-unsound](bugs/record-16-lagging-listener-called-unsound.md) | A filer exited 6 because one honest member had yet to follow a change of roster |
 | [record-17-false-twin-alarm](bugs/record-17-false-twin-alarm.md) | A node that restarted while a peer was paused was told that another node uses its key |
+| [rerun-is-compared-with-its-own-night](bugs/rerun-is-compared-with-its-own-night.md) | A rerun's report compared it with its own night |
+| [restore-of-a-leavers-data](bugs/restore-of-a-leavers-data.md) | A node served the private outputs of a bank that had left, from that bank's `data/` |
+| [restored-node-answers-from-its-backup](bugs/restored-node-answers-from-its-backup.md) | A restored node gave an old night as `latest`, and a corrected draft as accepted |
 | [restored-order-brings-old-limits-back](bugs/restored-order-brings-old-limits-back.md) | A restored order brought old limits back |
+| [restored-order-heeds-an-old-catalogue](bugs/restored-order-heeds-an-old-catalogue.md) | A restored order still brought an old limit back, in three ways |
+| [restored-order-overrules-an-approval-by-hand](bugs/restored-order-overrules-an-approval-by-hand.md) | After a restore, an order cast again an approval that the bank had replaced by hand |
 | [results-keyless-result-cannot-be-saved](bugs/results-keyless-result-cannot-be-saved.md) | Without the key of its day, `result --out` saved nothing of a night |
 | [roster-change-drops-open-nights](bugs/roster-change-drops-open-nights.md) | A change of roster dropped open nights if more than 16 were open |
 | [rosters-1-bank-table-shifts](bugs/rosters-1-bank-table-shifts.md) | After a member was replaced, a table over `bank` gave each bank another bank's row |
@@ -348,23 +414,41 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [rosters-9-leaver-loses-its-last-result](bugs/rosters-9-leaver-loses-its-last-result.md) | A bank that left could not read the night that the change had waited for |
 | [rosters-10-newcomer-splits-the-night](bugs/rosters-10-newcomer-splits-the-night.md) | A newcomer fell back on its own file, and the night never opened |
 | [rosters-11-late-renewal-overrides-newer-word](bugs/rosters-11-late-renewal-overrides-newer-word.md) | After a change of roster, a late renewal overrode what the bank had said since |
+| [rosters-12-cancelled-night-resets-the-baseline](bugs/rosters-12-cancelled-night-resets-the-baseline.md) | After a cancelled night, one member could take the followers back to an older grouping |
 | [rosters-12-five-smaller-ones](bugs/rosters-12-five-smaller-ones.md) | Five smaller faults of rosters and timetables |
 | [rosters-13-orders-run-a-night-twice](bugs/rosters-13-orders-run-a-night-twice.md) | Standing orders ran one night twice across a change of roster |
 | [rosters-14-chosen-roster-skips-nights](bugs/rosters-14-chosen-roster-skips-nights.md) | A night was skipped if a chosen roster was still waiting at its cut-off |
 | [rosters-K30-overlapping-nights-starve-a-change](bugs/rosters-K30-overlapping-nights-starve-a-change.md) | Overlapping nights put a change of roster off until its approvals lapsed |
+| [rosters-absentee-loses-results-in-steps](bugs/rosters-absentee-loses-results-in-steps.md) | A bank that was away for several changes got an old result after a newer one, or never |
 | [rosters-backup-before-upgrade-ignores-history](bugs/rosters-backup-before-upgrade-ignores-history.md) | A backup from before the upgrade did not follow the folder's history |
+| [rosters-filer-puts-a-change-off](bugs/rosters-filer-puts-a-change-off.md) | One filer put a change of roster off from night to night |
+| [rosters-held-night-is-not-seen-as-late](bugs/rosters-held-night-is-not-seen-as-late.md) | A held night lost its five minutes if its cut-off came while it got its time back |
+| [rosters-held-night-shuts-a-bank-out](bugs/rosters-held-night-shuts-a-bank-out.md) | A night that a change of roster had held back was sealed without a bank that submitted in time |
 | [rosters-held-night-shuts-filers-out](bugs/rosters-held-night-shuts-filers-out.md) | A night that a change of roster held back ran without its filers |
 | [rosters-leaver-fails-doctor](bugs/rosters-leaver-fails-doctor.md) | A leaver's `doctor` called its folder unsound |
+| [rosters-leaver-keeps-its-book](bugs/rosters-leaver-keeps-its-book.md) | A bank that left kept its book of a night that never ran |
 | [rosters-moved-members-pass-for-stayers](bugs/rosters-moved-members-pass-for-stayers.md) | Members that moved to new folders passed for stayers, and one dead member ended the consortium |
 | [rosters-recalled-name-opens](bugs/rosters-recalled-name-opens.md) | The ledger let a recalled name open |
+| [rosters-restore-after-two-rotations-has-left](bugs/rosters-restore-after-two-rotations-has-left.md) | A member that restored a backup from before two rotations said that it had left |
+| [rosters-restore-takes-foreign-data](bugs/rosters-restore-takes-foreign-data.md) | After a change of roster, a node served another bank's `data/`, or erased a backup's receipts |
+| [rosters-two-charters](bugs/rosters-two-charters.md) | Restores in turn gave a pending roster two charters |
 | [saving-replaces-the-log](bugs/saving-replaces-the-log.md) | Saving to `/dev/stdout` replaced the log that a job appended to |
+| [schedule-clear-waited-for-the-log](bugs/schedule-clear-waited-for-the-log.md) | In an outage, `schedule clear` waited 20 s for each `schedule set` before it |
 | [sheet-under-a-title-left-out](bugs/sheet-under-a-title-left-out.md) | A table that went on in a second sheet under a title lost those rows |
+| [side-session-sends-followers-to-their-first-file](bugs/side-session-sends-followers-to-their-first-file.md) | A session of another program sent the followers back to their first catalogue |
+| [slow-preview-blocks-schedule-set](bugs/slow-preview-blocks-schedule-set.md) | A reader's slow preview kept `schedule set` waiting |
+| [status-quotes-limits](bugs/status-quotes-limits.md) | The status quoted a proposal's cells and limits to a token without rights |
+| [stopped-approval-overtakes-cancel](bugs/stopped-approval-overtakes-cancel.md) | An `approve` that was stopped with Ctrl-C undid the `cancel` that followed it |
+| [strangers-token-list-is-believed](bugs/strangers-token-list-is-believed.md) | A list of tokens that another user had put in the folder was believed |
 | [subtotal-row-added](bugs/subtotal-row-added.md) | A subtotal that repeated its cell was added |
+| [token-lost-to-an-unwritable-file](bugs/token-lost-to-an-unwritable-file.md) | `token new --out` ended the old token, and then could not save the new one |
+| [unknown-alerts-read-as-not-raised](bugs/unknown-alerts-read-as-not-raised.md) | A result's summary took unknown alerts for ones that are not raised |
 | [upgrade-abandonment-not-inherited](bugs/upgrade-abandonment-not-inherited.md) | The others upgraded past an abandonment that one bank held certified |
 | [upgrade-cancelled-rerun-keeps-figures](bugs/upgrade-cancelled-rerun-keeps-figures.md) | A cancelled rerun left the interrupted book on disk, unlisted |
 | [upgrade-check-advises-a-restore](bugs/upgrade-check-advises-a-restore.md) | `upgrade --check` beside a busy node said that the disk had failed |
 | [upgrade-first-release-order-misses-a-night](bugs/upgrade-first-release-order-misses-a-night.md) | After the upgrade from the first release, `doctor` missed a night from before the order was set |
 | [upgrade-interrupted-name-gets-the-old-book](bugs/upgrade-interrupted-name-gets-the-old-book.md) | A later roster opened an interrupted session's name, and a founder's node filed its old book unasked |
+| [upgrade-interrupted-name-opens-again](bugs/upgrade-interrupted-name-opens-again.md) | An interrupted session's name could be used again |
 | [upgrade-late-upgraders-book-is-erased](bugs/upgrade-late-upgraders-book-is-erased.md) | A late upgrader's saved book was erased when the others opened that night |
 | [upgrade-read-only-settings](bugs/upgrade-read-only-settings.md) | With a read-only `node.toml`, the upgrade from the first release ended the node at every start |
 | [upgrade-refused-rerun-erases-figures](bugs/upgrade-refused-rerun-erases-figures.md) | A refused `approve --from` erased the saved figures of the session that it named |
@@ -373,10 +457,15 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [upgrade-rerun-refiles-by-position](bugs/upgrade-rerun-refiles-by-position.md) | After an upgrade and a change of members, `approve --from` booked each debt to another bank |
 | [upgrade-second-rerun-undoes-correction](bugs/upgrade-second-rerun-undoes-correction.md) | A second `approve --from` filed the draft that the bank had corrected in the first rerun |
 | [upgrade-start-erases-other-folders](bugs/upgrade-start-erases-other-folders.md) | Every start deleted any other folder in `data/archive` |
+| [upgrade-takes-a-lost-engine-for-none](bugs/upgrade-takes-a-lost-engine-for-none.md) | A folder of the first release was upgraded although its engine's index was gone |
 | [verify-believes-unsigned-succession](bugs/verify-believes-unsigned-succession.md) | `verify --history` believed an unsigned succession, and called a genuine result late |
 | [verify-passes-without-private-table](bugs/verify-passes-without-private-table.md) | `verify` passed a folder whose private table had been deleted |
 | [verify-private-result-fails-its-roster](bugs/verify-private-result-fails-its-roster.md) | A genuine result with a private table failed under its own roster, if it was saved after a change |
+| [verify-refuses-a-discarded-results-folder](bugs/verify-refuses-a-discarded-results-folder.md) | `verify` failed on the folder that `result --out` saves for a discarded result |
+| [withdrawn-rerun-hides-the-saved-figures](bugs/withdrawn-rerun-hides-the-saved-figures.md) | After a withdrawn rerun, an interrupted night's figures stayed on disk and were not listed |
 | [words-backup-revives-word-across-rosters](bugs/words-backup-revives-word-across-rosters.md) | After a change of roster, a backup cast a vote or an approval that its bank had taken back |
+| [words-lost-by-a-node-that-missed-the-change](bugs/words-lost-by-a-node-that-missed-the-change.md) | A node that was down at a change of roster carried no approval or cancellation over |
 | [words-order-promises-cancelled-night](bugs/words-order-promises-cancelled-night.md) | An order passed over a cancelled night while every tool said that it would approve it |
 | [words-order-takes-cancel-back](bugs/words-order-takes-cancel-back.md) | At a change of roster, a standing order took a cancellation back |
 | [words-restored-node-drops-cancel-vote](bugs/words-restored-node-drops-cancel-vote.md) | A restored node did not learn its vote to cancel, and a change of roster dropped the vote |
+| [words-restored-node-drops-its-timing](bugs/words-restored-node-drops-its-timing.md) | A restored node dropped its vote to extend, or its word on a cut-off, at the next change of roster |

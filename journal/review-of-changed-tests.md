@@ -21,7 +21,7 @@ One check had been loosened to hide a fault of the product's, and is strict agai
 | Test | Change | Verdict |
 | --- | --- | --- |
 | The simulator's check of erasure | `input-versions/` may outlast a night | Sound. The table has each input's version and digest, which the log shows to all. It has no share and no figure |
-| `a_restored_node_does_not_vouch_for_a_book_that_was_corrected` | After the result it expects the correction's receipt, and not "receipt is lost" | Stricter, as the loss was the bug. But there it no longer asserts `counts` |
+| `a_restored_node_does_not_vouch_for_a_book_that_was_corrected` | After the result it expects the correction's receipt, and not "receipt is lost" | Stricter, as the loss was the bug. It had dropped `counts` there, and asserts that again |
 | `test_receipts_outlast_lost_disks_in_turn` | It replaces an expected failure, and waits up to 60 s | Stricter: two banks, two nights, equal statements and `verify`. The wait is fair, as the receipt comes from peers |
 | `a_bank_with_no_version_left_is_refused_a_correction` | The test takes the liar over before it plants the input | As strict. An honest engine now retracts that input |
 | `a_quorum_abandons_a_session_that_cannot_finish_and_the_next_one_runs` | It once waited for the restarted party to join, which dropped a case. It now runs both | As strict as is promised. A party that is still starting counts exactly if it has a receipt |
@@ -38,7 +38,7 @@ One check had been loosened to hide a fault of the product's, and is strict agai
 | `one_member_cannot_undo_a_regrouping_whose_first_session_was_cancelled` | An expected failure now passes, and expects another message | Stricter. It still forbids the approval, and shows that one more member opens the night |
 | `a_token_that_may_only_file_cannot_find_last_nights_gross` | The two grosses are nearly a factor of two apart, where they differed by 0.4% | Stricter. What the token still learns has an expected failure of its own |
 | `a_figure_that_is_set_against_a_range_of_values_is_flagged` | It replaces the expected failure for a histogram | Stricter: six programs must get the warning, and six must not |
-| `each_prefix_has_its_own_order_and_an_order_may_have_several_cut_offs` | The banks set their orders side by side | As strict. But setting an order now waits for the log, and must still end within 6 s |
+| `each_prefix_has_its_own_order_and_an_order_may_have_several_cut_offs` | The banks set their orders side by side | As strict. But setting an order now waits for the log, so on this advice the first cut-off went from 6 s to 20 s ahead |
 | `assert_reads_the_same` | One corrected note is mapped back before comparing | As strict. The old wording was the bug, and only that phrase is mapped |
 | The three tests of a table over the members, in `jobs.rs` | They stand for a tester's script whose job is now refused | Sound. They cover an order and an approval by hand, and assert each bank's row after the change |
 

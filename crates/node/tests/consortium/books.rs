@@ -48,6 +48,7 @@ fn a_restored_node_does_not_vouch_for_a_book_that_was_corrected() {
     let restored = &consortium.banks[3];
     eventually("the correction's receipt", || signed(restored).is_some());
     assert_eq!(signed(restored).unwrap().statement, correction.statement);
+    assert!(restored.client().own_book("night").unwrap().counts);
     assert_lost(restored);
     assert_eq!(own_position(restored, "night"), None);
     for rows in ["acme-fx,100\n", "acme-fx,777\n"] {

@@ -295,7 +295,7 @@ fn last_nights_catalogue_outlasts_its_result_and_a_restart() {
 fn each_prefix_has_its_own_order_and_an_order_may_have_several_cut_offs() {
     let mut consortium = Consortium::found(4);
     consortium.running().for_each(|bank| drop(set(bank, now() + 7200, CATALOGUE, None)));
-    let first = now() + 6;
+    let first = now() + 20;
     let mut twice = order(first, CATALOGUE, None);
     twice.timetable.prefix = "intraday".into();
     twice.timetable.cutoff =
