@@ -157,7 +157,9 @@ fn a_request_that_is_older_than_a_lost_disks_last_book_does_not_replace_it() -> 
 
 #[test]
 fn a_repeat_that_a_backup_lacks_still_overtakes_an_older_request() -> Outcome {
-    for key in [None, Some("again".to_owned())] {
+    // A backup that is made with the node stopped is followed by a later start.
+    for (key, started) in [(None, 500), (Some("again"), 500), (None, 550), (Some("again"), 550)] {
+        let key = key.map(str::to_owned);
         let mut world = filed()?;
         let own = origin(&world);
         let at = |started, at| Origin {
@@ -168,7 +170,7 @@ fn a_repeat_that_a_backup_lacks_still_overtakes_an_older_request() -> Outcome {
         world.play([Step::Wait(seconds(10)), Step::Backup(BANK)])?;
         let (session, figures) = (Scenario::name(0), vec![1, 0, 0, 2]);
         let repeat =
-            Command::Submit { session, key, figures, origin: at(500, 600), overtakes: vec![] };
+            Command::Submit { session, key, figures, origin: at(started, 600), overtakes: vec![] };
         assert_eq!(world.command(BANK, repeat), Ok(Reply::Submitted(2)));
         world.run_for(seconds(10))?;
         come_back(&mut world, Loss::Old)?;

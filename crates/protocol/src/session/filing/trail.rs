@@ -174,7 +174,8 @@ impl OwnTrail {
         // A trail that was cut down to its stamp may stand for any last word.
         let is_unheard = logged.last.map_or(logged.lacks_keys, |last| !is_known(last.id));
         let arrival = Arrival { started: logged.started, at: logged.arrived };
-        if !fresh && (is_unheard || self.arrival.is_before(arrival)) {
+        // Both are on file, and perhaps from different starts, so only their times can order them.
+        if !fresh && (is_unheard || self.arrival.at < arrival.at) {
             self.last = logged.last;
             self.arrival = arrival;
         }
