@@ -29,6 +29,17 @@ def test_submit_keeps_its_timeout_when_the_node_hangs(consortium: Consortium) ->
     assert time.monotonic() - began < 40
 
 
+@known_issue("the wait for `100 Continue` does not count as silence")
+def test_submit_gives_a_node_that_hangs_only_10_s_more(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("monday", nodes)
+    assert alder.process
+    alder.process.send_signal(signal.SIGSTOP)
+    began = time.monotonic()
+    assert alder.run("submit", "monday", consortium.book("1.00"), "--timeout", 3).returncode == 3
+    expect(time.monotonic() - began < 20, "a timeout of 3 s took over 20 s")
+
+
 def test_both_nodes_with_one_key_are_told(consortium: Consortium) -> None:
     dogwood = consortium.found()[-1]
     twin = consortium.adopt("twin")

@@ -9,6 +9,7 @@ use std::{
     io::{self, Read, Write},
     os::{fd::AsRawFd, unix::net::UnixStream},
     path::{Path, PathBuf},
+    time::Instant,
 };
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, LazyBuffers, NextTimeout, Transport,
@@ -67,8 +68,8 @@ impl Transport for SocketTransport {
 
     fn transmit_output(&mut self, amount: usize, timeout: NextTimeout) -> Result<(), ureq::Error> {
         let timeout = timeout.for_write();
-        self.stream.set_write_timeout(timeout.not_zero().map(|after| *after))?;
-        let sent = self.stream.write_all(&self.buffers.output()[..amount]);
+        let deadline = timeout.not_zero().and_then(|after| Instant::now().checked_add(*after));
+        let sent = Until(&self.stream, deadline).write_all(&self.buffers.output()[..amount]);
         sent.map_err(|cause| or_timeout(cause, timeout))
     }
 
@@ -91,9 +92,46 @@ impl Transport for SocketTransport {
     }
 }
 
+/// Writes up to a deadline. A socket's own timeout begins anew after a write that it has cut short.
+struct Until<'a>(&'a Socket, Option<Instant>);
+
+impl Write for Until<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let left = self.1.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+        // A socket takes less than a microsecond for no limit.
+        if left.is_some_and(|left| left.as_micros() == 0) {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        self.0.set_write_timeout(left)?;
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 fn or_timeout(cause: io::Error, timeout: NextTimeout) -> ureq::Error {
     match cause.kind() {
         io::ErrorKind::WouldBlock => ureq::Error::Timeout(timeout.reason),
         _ => cause.into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ureq::unversioned::transport::time::Duration;
+
+    #[test]
+    fn a_write_to_a_node_that_hangs_waits_for_its_timeout_once() {
+        const BYTES: usize = 16 << 20;
+        let (stream, _hung) = UnixStream::pair().unwrap();
+        let buffers = LazyBuffers::new(BYTES, BYTES);
+        let mut transport = SocketTransport { stream: stream.into(), buffers };
+        let timeout = NextTimeout { after: Duration::from_secs(5), ..NextTimeout::default() };
+        let began = Instant::now();
+        assert!(matches!(transport.transmit_output(BYTES, timeout), Err(ureq::Error::Timeout(_))));
+        assert!((4..9).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
     }
 }
