@@ -75,8 +75,11 @@ impl Holidays {
         dates.extend(&self.add);
         let prefix = order.timetable.prefix.clone();
         let holidays = dates.iter().map(Date::to_string).collect();
+        // The node applies the difference to its newest order, which may lack a date that this one has.
+        let mut before = order.timetable.holidays.clone();
+        before.retain(|text| self.add.iter().all(|date| date.to_string() != *text));
         let request = ScheduleRequest {
-            holidays_before: Some(order.timetable.holidays.clone()),
+            holidays_before: Some(before),
             timetable: Timetable { holidays, ..order.timetable },
             program: Program::Order(prefix.clone()),
             cold: order.next.cold,

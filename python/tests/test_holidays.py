@@ -27,3 +27,19 @@ def test_two_changes_of_holidays_at_once_are_both_kept(
     finally:
         second.clear_schedule("overlap")
     assert holidays == ["2099-12-25", "2099-12-26"]
+
+
+def test_a_holiday_is_added_even_if_the_order_that_was_read_has_it(
+    folders: list[Path], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client, day = Client.from_folder(folders[3]), "2099-12-25"
+    catalogue = pandas.DataFrame({"cell": ["c"], "group": ["g"], "limit": ["1"]})
+    read = client.set_schedule(
+        "stale", catalogue, cutoff="17:00 UTC", lead_minutes=1, holidays=[day]
+    )
+    try:
+        client.change_holidays("stale", remove=[day])
+        monkeypatch.setattr(client, "schedule", lambda prefix: read)
+        assert client.change_holidays("stale", add=[day])["timetable"]["holidays"] == [day]
+    finally:
+        client.clear_schedule("stale")

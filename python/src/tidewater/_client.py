@@ -162,14 +162,15 @@ class Client:
             raise ValueError("there is no such standing order")
         timetable = order["timetable"]
         holidays = set(timetable["holidays"])
-        removed = set(_days(remove))
+        added, removed = set(_days(add)), set(_days(remove))
         if not removed <= holidays:
             raise ValueError(f"{min(removed - holidays)} is no holiday of this order")
         request = {
-            "timetable": timetable | {"holidays": sorted((holidays - removed).union(_days(add)))},
+            "timetable": timetable | {"holidays": sorted((holidays - removed) | added)},
             "program": {"order": timetable["prefix"]},
             "cold": order["next"]["cold"],
-            "holidays_before": timetable["holidays"],
+            # The node's newest order may lack a date that this one has.
+            "holidays_before": sorted(holidays - added),
         }
         return dict(self._line.ask("PUT", "/v1/schedule", request))
 

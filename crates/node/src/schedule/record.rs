@@ -42,12 +42,19 @@ impl View {
         self.listed_orders().get(&slot(prefix)).copied()
     }
 
-    /// The change of a prefix's order that is under way, unless the log has a later word.
+    /// The change of a prefix's order that is under way, unless the log has a later word. A `clear` always
+    /// stands: it can be given before the node knows the log's word, and at worst has an order set again.
     pub(super) fn change_of(&self, prefix: &str) -> Option<&Arc<Change>> {
         self.orders.changes.get(prefix).filter(|change| {
             let listed = self.listed(prefix);
-            !self.engine.active || listed == Some(change.tag) || change.replaces.contains(&listed)
+            let is_newest = listed == Some(change.tag) || change.replaces.contains(&listed);
+            !self.engine.active || change.order.is_none() || is_newest
         })
+    }
+
+    /// Whether the log may have a word on this prefix, of which the disk need know nothing.
+    pub fn may_list(&self, prefix: &str) -> bool {
+        !self.engine.active || self.listed(prefix).is_some()
     }
 
     /// Whether the bank is known to have replaced or cleared this order by a word that the disk lacks.
@@ -95,8 +102,7 @@ impl View {
     /// Whether the log has said all that it will of this change.
     fn has_settled(&self, change: &Change) -> bool {
         let logged = self.logged_orders().and_then(|all| all.get(&slot(&change.prefix)));
-        // A prefix without a word has no order either.
-        let is_listed = logged.map_or(change.order.is_none(), |tag| *tag == change.tag);
+        let is_listed = logged == Some(&change.tag);
         self.engine.active && (is_listed || self.change_of(&change.prefix).is_none())
     }
 }
@@ -156,7 +162,7 @@ pub(crate) async fn set<T>(
         return Err(Problem::new(Code::Conflict, "a later change has replaced this order"));
     }
     let cause = "the order is saved, and takes effect once the members' log has it. That needs a \
-                 quorum, and waits for a change of roster; repeat this to be sure";
+                 quorum, and waits for a change of roster; `tidewater schedule show` shows it then";
     Err(Problem::new(Code::Unavailable, cause))
 }
 

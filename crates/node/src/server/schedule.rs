@@ -143,7 +143,15 @@ impl JobSource {
         let current = view.newest_order(&order.timetable.prefix).map(Arc::as_ref);
         let set = |order: &Standing| order.clone().set_at(now_ms, current);
         match self {
-            Self::Request => Ok(set(order)),
+            Self::Request => {
+                let mut new = set(order);
+                // The retry of a change that waits for the log vouches for no more than its first try.
+                let is_waiting = view.orders.changes.contains_key(&order.timetable.prefix);
+                if let Some(first) = current.filter(|it| is_waiting && it.job == order.job) {
+                    new.set_unix_ms = first.set_unix_ms;
+                }
+                Ok(new)
+            }
             Self::Holidays(before) => match (earlier, current) {
                 (None, _) => Err(Problem::new(Code::NotFound, "the order was cleared meanwhile")),
                 (_, None) => conflict(OUTDATED.into()),
@@ -238,6 +246,11 @@ pub(super) async fn clear_schedule(
             Some(prefix) if !view.orders.all.is_empty() => {
                 let cause = format!("there is no order for {prefix:?}; {}", prefixes(&view));
                 Err(Problem::new(Code::NotFound, cause))
+            }
+            // A backup may have the order that this disk has lost.
+            Some(prefix) if view.may_list(&prefix) => {
+                schedule::clear(&hub, prefix.clone()).await?;
+                Ok((detail(format_args!("any order for {prefix}")), StatusCode::NO_CONTENT))
             }
             _ => Ok((detail("there was no order"), StatusCode::NO_CONTENT)),
         };

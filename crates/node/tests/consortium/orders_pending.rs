@@ -1,0 +1,122 @@
+//! Words on an order that the members' log has yet to list.
+
+use crate::{harness::*, orders::order};
+use tidewater_node::api::*;
+
+const OLD: &str = "cell,group,limit\na,g,9\nb,g,9\nc,h,9\n";
+
+fn now() -> u64 {
+    tidewater_clock::unix().as_secs()
+}
+
+fn start_the_rest(consortium: &mut Consortium) {
+    consortium.banks.iter_mut().filter(|bank| bank.node.is_none()).for_each(Bank::start);
+    consortium.running().for_each(Bank::ready);
+}
+
+/// Waits until the log has the bank's words so far, by adding one on another prefix.
+fn await_the_log(bank: &Bank) {
+    let mut other = order(now() + 9000, OLD, None);
+    other.timetable.prefix = "other".into();
+    bank.client().set_schedule(&other).unwrap();
+}
+
+#[test]
+fn an_order_that_is_set_cleared_and_set_again_in_an_outage_takes_effect() {
+    let mut consortium = Consortium::found(4);
+    consortium.banks[2..].iter_mut().for_each(Bank::stop);
+    let client = consortium.banks[0].client();
+    assert_eq!(code(client.set_schedule(&order(now() + 3600, OLD, None))), Code::Unavailable);
+    client.clear_schedule_of("night").unwrap();
+    let last = order(now() + 7200, OLD, None);
+    assert_eq!(code(client.set_schedule(&last)), Code::Unavailable);
+    start_the_rest(&mut consortium);
+    await_the_log(&consortium.banks[0]);
+    assert_eq!(client.schedule_of("night").unwrap().unwrap().timetable, last.timetable);
+}
+
+/// Whether the newest backup's order stands again, after the bank has cleared it on an older disk or
+/// an empty one, before that had caught up.
+fn comes_back(is_empty: bool, clear: impl Fn(&tidewater_node::Client)) -> bool {
+    let mut consortium = Consortium::found(4);
+    let request = order(now() + 7200, OLD, None);
+    let [older, newest] = [(); 2].map(|()| {
+        consortium.banks[0].client().set_schedule(&request).unwrap();
+        consortium.banks[0].back_up()
+    });
+    consortium.banks.iter_mut().for_each(Bank::stop);
+    let bank = &mut consortium.banks[0];
+    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    if !is_empty {
+        copy_folder(&older.path().join("data"), &bank.folder.data_path());
+    }
+    bank.start();
+    clear(&bank.client());
+    start_the_rest(&mut consortium);
+    let bank = &mut consortium.banks[0];
+    await_the_log(bank);
+    bank.restore(&newest);
+    // Only an order that stands can be amended.
+    let amended = ScheduleRequest { program: Program::Order("night".into()), ..request };
+    let stands = bank.client().set_schedule(&amended).is_ok();
+    eventually("an order that does not stand says so", || {
+        let error = bank.client().status().unwrap().scheduled.unwrap().error;
+        stands || error.is_some_and(|it| it.contains("set it again"))
+    });
+    stands
+}
+
+#[test]
+fn an_order_that_is_cleared_on_an_old_disk_stays_so() {
+    assert!(!comes_back(false, |client| client.clear_schedule().unwrap()));
+}
+
+#[test]
+fn an_order_that_is_cleared_on_an_empty_disk_stays_so() {
+    assert!(!comes_back(true, |client| client.clear_schedule_of("night").unwrap()));
+}
+
+/// A known issue: the log has only tags, so an empty disk does not know which prefix is meant.
+#[test]
+#[should_panic(expected = "the order is back")]
+fn an_order_that_is_cleared_on_an_empty_disk_without_its_prefix_stays_so() {
+    assert!(!comes_back(true, |client| client.clear_schedule().unwrap()), "the order is back");
+}
+
+/// Whether a follower's old file vouches, if a request that gives it to move the cut-off comes twice.
+fn repeat_vouches(is_pending: bool) -> bool {
+    let mut consortium = Consortium::found(4);
+    let (leader, follower) = (Some("bank-000"), consortium.banks[1].client());
+    consortium.night(&clearing("night-2020-01-01", OLD), "");
+    let program = Program::Order("night".into());
+    follower.set_schedule(&ScheduleRequest { program, ..order(now() + 7200, "", leader) }).unwrap();
+    consortium.night(&clearing("night-2020-01-02", &OLD.replace("b,g", "b,h")), "");
+    if is_pending {
+        consortium.banks[2..].iter_mut().for_each(Bank::stop);
+    }
+    let cutoff = now() + 590;
+    for _ in 0..2 {
+        assert_eq!(follower.set_schedule(&order(cutoff, OLD, leader)).is_err(), is_pending);
+    }
+    start_the_rest(&mut consortium);
+    let name =
+        consortium.banks[0].client().set_schedule(&order(cutoff, OLD, None)).unwrap().next.name;
+    let has_approved = || follower.status().unwrap().sessions.iter().any(|it| it.name == name);
+    eventually("its approval or its plea", || {
+        let error = follower.status().unwrap().scheduled.unwrap().error;
+        has_approved() || error.is_some_and(|it| it.contains("b: h to g"))
+    });
+    has_approved()
+}
+
+#[test]
+fn the_retry_of_a_change_that_waits_for_the_log_vouches_for_nothing() {
+    assert!(!repeat_vouches(true));
+}
+
+/// A known issue: such a repeat is the same request as a bank's daily one with an unchanged file.
+#[test]
+#[should_panic(expected = "the old file vouches")]
+fn the_retry_of_a_change_that_has_taken_effect_vouches_for_nothing() {
+    assert!(!repeat_vouches(false), "the old file vouches");
+}

@@ -1,0 +1,31 @@
+"""Changes of an order's holidays that wait for the members' log."""
+
+import time
+
+from consortium import Consortium, order, start
+from expected import expect, known_issue
+
+DAY, OTHER = "2099-12-25", "2099-12-26"
+
+
+def is_holiday_after(consortium: Consortium, first: str, second: str) -> bool:
+    """Changes a date without a quorum, and changes it back."""
+    alder, _, *away = consortium.found()
+    listed = ["--holidays", DAY] if first == "--remove" else []
+    alder.ok(*order("nightly", time.time() + 7200), *listed, *consortium.clearing)
+    for node in away:
+        node.kill()
+    assert "is saved" in alder.run("schedule", "holidays", first, DAY).stderr
+    alder.run("schedule", "holidays", second, DAY)
+    start(away)
+    # This is confirmed only once the log has it, and so all that came before.
+    return DAY in alder.json("schedule", "holidays", "--add", OTHER)["timetable"]["holidays"]
+
+
+def test_a_holiday_is_put_back_while_its_removal_waits(consortium: Consortium) -> None:
+    expect(is_holiday_after(consortium, "--remove", "--add"), "the date is no holiday")
+
+
+@known_issue("clients read the order in effect, and not a change that waits for the log")
+def test_a_holiday_is_taken_back_while_its_addition_waits(consortium: Consortium) -> None:
+    expect(not is_holiday_after(consortium, "--add", "--remove"), "the date is a holiday")
