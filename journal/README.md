@@ -192,6 +192,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [books-keyless-book-told-to-drop-its-key](bugs/books-keyless-book-told-to-drop-its-key.md) | `submit` without a key was refused with "submit it without a key" |
 | [books-keys-lost-with-disk-and-roster](bugs/books-keys-lost-with-disk-and-roster.md) | A lost disk and a change of roster let a draft's retry undo its correction |
 | [books-repeat-refused-as-unlike](bugs/books-repeat-refused-as-unlike.md) | The repeat of an accepted book was refused as unlike the last |
+| [books-repeat-undone-after-a-restart-and-restore](bugs/books-repeat-undone-after-a-restart-and-restore.md) | An older draft undid a repeated last word, if the backup was followed by a restart |
 | [books-result-out-races-the-result](bugs/books-result-out-races-the-result.md) | `result --out` without `--wait` could save a good night with no tables |
 | [books-saved-figures-outdated-wrongly](bugs/books-saved-figures-outdated-wrongly.md) | A refused book erased an interrupted night's figures, and a restored node filed them over a later book |
 | [books-third-lost-disk-loses-receipts](bugs/books-third-lost-disk-loses-receipts.md) | Of three disks lost in turn, the third lost its receipts for good |
@@ -230,6 +231,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [core-K28-fifth-lost-disk](bugs/core-K28-fifth-lost-disk.md) | A node that lost its disk a fifth time in one night did not catch up in it |
 | [core-K38-absent-dealer-stays-a-debtor](bugs/core-K38-absent-dealer-stays-a-debtor.md) | An honest bank that was down during an audit stayed a debtor until the roster changed |
 | [core-books-of-waiting-nights-fill-the-disk](bugs/core-books-of-waiting-nights-fill-the-disk.md) | The books of waiting nights could fill a node's disk |
+| [core-books-take-the-last-byte](bugs/core-books-take-the-last-byte.md) | A node took books up to its disk's last byte, and stopped |
 | [core-contradicting-certificate-was-ignored](bugs/core-contradicting-certificate-was-ignored.md) | A node ignored a certificate that contradicted its own results |
 | [core-lost-disks-use-up-repairs](bugs/core-lost-disks-use-up-repairs.md) | Disks lost in turn used up the ration of repairs |
 | [core-more-than-t-lost-disks-stall-a-night](bugs/core-more-than-t-lost-disks-stall-a-night.md) | After more than t lost disks a night stood still, and the status gave the wrong reason |
@@ -295,6 +297,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [files-id-hid-dates](bugs/files-id-hid-dates.md) | `id` in a date's name turned off the check for dates |
 | [files-merged-group-limit-lost](bugs/files-merged-group-limit-lost.md) | A group's limit was lost with a row that was left out, and a breach certified as none |
 | [files-more-flags-and-double-negation](bugs/files-more-flags-and-double-negation.md) | Shorts counted as longs under more names, and `--negate` could make both sides negative |
+| [files-narrowed-rules-let-wrong-sums-in](bugs/files-narrowed-rules-let-wrong-sums-in.md) | Rules that were narrowed to refuse less let shorts, two days and two currencies in again |
 | [files-nil-return-with-a-numbered-name](bugs/files-nil-return-with-a-numbered-name.md) | A nil return was refused for a column named `dv01_usd` |
 | [files-page-missed-a-cancelled-night](bugs/files-page-missed-a-cancelled-night.md) | The page stayed green where the bank had voted to cancel, and judged the last night by its prefix |
 | [files-pence-were-added-to-pounds](bugs/files-pence-were-added-to-pounds.md) | `GBp` was added to `GBP` |
@@ -310,6 +313,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [files-where-midnight-kept-every-snapshot](bugs/files-where-midnight-kept-every-snapshot.md) | `--where` with a time of midnight kept every snapshot of the day |
 | [files-where-took-codes-for-dates](bugs/files-where-took-codes-for-dates.md) | `--where` took codes for dates, and `2.0` for `2` |
 | [fine-bins-get-no-warning](bugs/fine-bins-get-no-warning.md) | Approval gave no warning for fine bins, or a `when` with one holder |
+| [full-session-gives-unlimited-guesses](bugs/full-session-gives-unlimited-guesses.md) | A session with 64 submissions gave a `file` token unlimited guesses at the book |
 | [holidays-at-once](bugs/holidays-at-once.md) | Of two changes of holidays at once, one was lost |
 | [holidays-refused-after-the-followed-member-left](bugs/holidays-refused-after-the-followed-member-left.md) | An order's holidays could not be changed once the followed member had left |
 | [keys-read-only-keys-stop-the-node](bugs/keys-read-only-keys-stop-the-node.md) | With a read-only `keys/`, a rotation ended the node at every start |
@@ -325,13 +329,17 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [old-backup-overwrites-the-roster](bugs/old-backup-overwrites-the-roster.md) | An old backup overwrote the folder's roster, and the node never caught up |
 | [old-report-keeps-a-wrong-cure](bugs/old-report-keeps-a-wrong-cure.md) | A report of 0.2.0 still called another series' breach cured |
 | [open-K16-lost-disk-loses-receipts](bugs/open-K16-lost-disk-loses-receipts.md) | A lost disk lost the bank's receipts, and its positions in past reports |
+| [open-absent-follower-lets-one-member-undo](bugs/open-absent-follower-lets-one-member-undo.md) | A follower that missed a cancelled night let one member undo its regrouping |
 | [open-backup-lacks-a-cancelled-night](bugs/open-backup-lacks-a-cancelled-night.md) | A vote to cancel is lost if the node missed a change of roster and its backup never knew the night |
 | [open-cheats-victim-stalls-after-lost-disks](bugs/open-cheats-victim-stalls-after-lost-disks.md) | A cheat's victim can stall if the other holders have been repaired |
+| [open-clear-is-never-logged](bugs/open-clear-is-never-logged.md) | A `schedule clear` was forgotten before the log had it |
 | [open-clients-K21-file-token-finds-gross](bugs/open-clients-K21-file-token-finds-gross.md) | A token that may only `file` finds the size of last night's gross |
+| [open-file-token-cannot-repeat-its-book](bugs/open-file-token-cannot-repeat-its-book.md) | A `file` token's repeat of the book that counted was refused |
 | [open-filers-6-too-few-members-remain](bugs/open-filers-6-too-few-members-remain.md) | A filer gets no receipt from a member that has joined since, or once at most t of its night's members remain |
 | [open-filers-K36-cheats-delay-filers](bugs/open-filers-K36-cheats-delay-filers.md) | Registered filers that cheat together delay an honest one at a listener |
 | [open-founding-needs-a-timely-network](bugs/open-founding-needs-a-timely-network.md) | A network that works against a founding can hold it up |
 | [open-gross-of-a-long-input](bugs/open-gross-of-a-long-input.md) | The gross of an input of over 16,384 entries is only partly proven |
+| [open-holiday-put-back-is-lost](bugs/open-holiday-put-back-is-lost.md) | A holiday that was put back in an outage was lost |
 | [open-keys-that-leave-no-trace](bugs/open-keys-that-leave-no-trace.md) | A draft's retry replaces its correction if a lost disk left no trace of its key |
 | [open-last-holder-holds-results-back](bugs/open-last-holder-holds-results-back.md) | A bank gets no newer result while the only holder of an older one is down |
 | [open-liars-lower-a-budget](bugs/open-liars-lower-a-budget.md) | Open: t liars beside one narrow peer can lower an honest node's uplink budget |
@@ -344,9 +352,11 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-repair-starts-again-with-new-stock](bugs/open-repair-starts-again-with-new-stock.md) | A restore on a narrow link can have the stock made several times |
 | [open-rerun-files-a-backups-draft](bugs/open-rerun-files-a-backups-draft.md) | `approve --from` can file a corrected draft from a backup that never caught up |
 | [open-restored-folder-revives-tokens](bugs/open-restored-folder-revives-tokens.md) | Restoring a whole folder brings back the tokens that were revoked since the backup |
+| [open-retry-vouches-for-an-old-file](bugs/open-retry-vouches-for-an-old-file.md) | A command's own retry made a follower's old file vouch |
 | [open-second-release-pad-is-guessed](bugs/open-second-release-pad-is-guessed.md) | A private output of the second release can be read wrongly, once in 2^32 times |
 | [open-slip-of-units](bugs/open-slip-of-units.md) | A book in the wrong units is not always refused |
 | [open-slow-cold-night](bugs/open-slow-cold-night.md) | A long cold night on very slow links misses the simulator's limit |
+| [open-submit-waits-past-its-limit](bugs/open-submit-waits-past-its-limit.md) | On a node that hangs, `submit` waited for twice its limit, and still waits 10 s too long |
 | [open-tile-stays-green-after-downtime](bugs/open-tile-stays-green-after-downtime.md) | The page's tile stays green if a night was cancelled while the node was down |
 | [operator-1-slow-fetch-gives-up-results](bugs/operator-1-slow-fetch-gives-up-results.md) | A restored node gave up every old result if one took over a minute to fetch |
 | [operator-2-late-upgrader-locked-out](bugs/operator-2-late-upgrader-locked-out.md) | A bank that upgraded after the others was locked out of tonight's session |
@@ -434,6 +444,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [rosters-two-charters](bugs/rosters-two-charters.md) | Restores in turn gave a pending roster two charters |
 | [saving-replaces-the-log](bugs/saving-replaces-the-log.md) | Saving to `/dev/stdout` replaced the log that a job appended to |
 | [schedule-clear-waited-for-the-log](bugs/schedule-clear-waited-for-the-log.md) | In an outage, `schedule clear` waited 20 s for each `schedule set` before it |
+| [second-rerun-is-compared-with-the-first](bugs/second-rerun-is-compared-with-the-first.md) | The second rerun of a cancelled night was compared with the first |
 | [sheet-under-a-title-left-out](bugs/sheet-under-a-title-left-out.md) | A table that went on in a second sheet under a title lost those rows |
 | [side-session-sends-followers-to-their-first-file](bugs/side-session-sends-followers-to-their-first-file.md) | A session of another program sent the followers back to their first catalogue |
 | [slow-preview-blocks-schedule-set](bugs/slow-preview-blocks-schedule-set.md) | A reader's slow preview kept `schedule set` waiting |
@@ -458,10 +469,12 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [upgrade-second-rerun-undoes-correction](bugs/upgrade-second-rerun-undoes-correction.md) | A second `approve --from` filed the draft that the bank had corrected in the first rerun |
 | [upgrade-start-erases-other-folders](bugs/upgrade-start-erases-other-folders.md) | Every start deleted any other folder in `data/archive` |
 | [upgrade-takes-a-lost-engine-for-none](bugs/upgrade-takes-a-lost-engine-for-none.md) | A folder of the first release was upgraded although its engine's index was gone |
+| [upgrade-takes-another-members-data](bugs/upgrade-takes-another-members-data.md) | At the upgrade, a node took another member's `data/` for its own |
 | [verify-believes-unsigned-succession](bugs/verify-believes-unsigned-succession.md) | `verify --history` believed an unsigned succession, and called a genuine result late |
 | [verify-passes-without-private-table](bugs/verify-passes-without-private-table.md) | `verify` passed a folder whose private table had been deleted |
 | [verify-private-result-fails-its-roster](bugs/verify-private-result-fails-its-roster.md) | A genuine result with a private table failed under its own roster, if it was saved after a change |
 | [verify-refuses-a-discarded-results-folder](bugs/verify-refuses-a-discarded-results-folder.md) | `verify` failed on the folder that `result --out` saves for a discarded result |
+| [what-if-session-becomes-last-night](bugs/what-if-session-becomes-last-night.md) | A what-if run of the clearing job became every bank's catalogue |
 | [withdrawn-rerun-hides-the-saved-figures](bugs/withdrawn-rerun-hides-the-saved-figures.md) | After a withdrawn rerun, an interrupted night's figures stayed on disk and were not listed |
 | [words-backup-revives-word-across-rosters](bugs/words-backup-revives-word-across-rosters.md) | After a change of roster, a backup cast a vote or an approval that its bank had taken back |
 | [words-lost-by-a-node-that-missed-the-change](bugs/words-lost-by-a-node-that-missed-the-change.md) | A node that was down at a change of roster carried no approval or cancellation over |

@@ -76,12 +76,11 @@ impl Traits {
         Ok(())
     }
 
-    /// Without times of day, which may be the export's own.
+    /// Without those that are named as times, which may be the export's own.
     fn days(&self) -> impl Iterator<Item = &str> {
-        self.columns
-            .values()
-            .filter(|(role, day)| *role == Role::Date && !day.contains(':'))
-            .map(|(_, day)| &**day)
+        let dates = self.columns.iter().filter(|(_, (role, _))| *role == Role::Date);
+        let dates = dates.filter(|(name, _)| !name.contains("time") || date_rank(name).is_some());
+        dates.map(|(_, (_, day))| &**day)
     }
 
     /// Whether a book has an earlier one's reporting date, given the dates noted of each.
@@ -182,10 +181,15 @@ impl<'a> Mixture<'a> {
         let amounts = || sheet.places.last().into_iter().flatten().map(|at| &sheet.fields[*at]);
         let unit = amounts().find_map(|name| currency_in(name));
         let is_converted = unit.is_some() || amounts().any(|name| names_the_base(name));
-        // `base_ccy` may be the first of a pair, unless the amounts are named after it.
-        let has = |name: &str, word| names::words(name).concat().contains(word);
+        // `base_ccy` is the first of a pair only beside the second.
+        let has = |name: &str, word: &str| names::words(name).concat().contains(word);
+        let is_second = |name: &String| {
+            names_currencies(name)
+                && ["quote", "term", "counter"].iter().any(|word| has(name, word))
+        };
         let is_target = |name: &str| {
-            let is_base = has(name, "base") && amounts().any(|amount| has(amount, "base"));
+            let is_base = has(name, "base")
+                && (amounts().any(|own| has(own, "base")) || !sheet.fields.iter().any(is_second));
             is_base || has(name, "report") || has(name, "converted")
         };
         let columns = sheet.unread().filter_map(|(place, name)| {

@@ -76,13 +76,17 @@ fn is_spelled(word: &str) -> bool {
 /// The side that a column such as `is_short` or `short_sale_flag` marks, and whether its name says
 /// that it is a flag. A bare `short` may hold amounts.
 fn flagged_side(name: &str) -> Option<(&'static str, bool)> {
-    let whole = words(name).concat();
+    const MARKS: [&str; 4] = ["is", "flag", "indicator", "ind"];
+    let mut words = words(name);
+    let is_marked = words.iter().any(|word| MARKS.contains(&&**word));
+    words.retain(|word| !MARKS.contains(&&**word) && word != "position");
+    // Some databases fold a name into one word.
+    let whole = words.concat();
     let rest = whole.strip_prefix("is").unwrap_or(&whole);
-    let rest =
-        ["flag", "indicator", "ind"].iter().find_map(|end| rest.strip_suffix(end)).unwrap_or(rest);
+    let rest = MARKS[1..].iter().find_map(|end| rest.strip_suffix(end)).unwrap_or(rest);
     let stem = ["position", "sale"].iter().find_map(|end| rest.strip_suffix(end)).unwrap_or(rest);
     let side = ["long", "short", "buy", "sell"].into_iter().find(|side| *side == stem)?;
-    Some((side, rest != whole))
+    Some((side, is_marked || rest != whole))
 }
 
 /// Whether a column of this name holds sides, whatever they are called.

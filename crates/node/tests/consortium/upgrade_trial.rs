@@ -71,3 +71,13 @@ fn the_check_reads_again_what_looked_damaged() {
     assert_eq!(check_upgrade(folder).unwrap().open_sessions, ["lonely", "open", "sealed"]);
     eventually("a reading has met the pipe", || node.is_finished());
 }
+
+#[test]
+fn another_members_data_is_not_upgraded() {
+    let consortium = unpack("third-midnight");
+    let [own, other] = [0, 1].map(|bank| &consortium.banks[bank].folder);
+    fs::remove_dir_all(own.data_path()).unwrap();
+    copy_folder(&other.data_path(), &own.data_path());
+    let started = tidewater_node::Node::start_with(own, Default::default());
+    assert!(started.is_err_and(|cause| cause.to_string().contains("member")));
+}

@@ -7,6 +7,9 @@
 //! are delivered in order, so if the first sealed one does not fit, it votes for the later ones to
 //! make way.
 
+/// Books count at their bare size. So beside another session's, they leave one part in so many of the
+/// disk for the log and the store's own overhead.
+const MARGIN: u64 = 12;
 use super::{Motion, means::Means};
 use crate::{
     Cutoff, DealingId, Ledger, Limits, SessionId, Terms,
@@ -181,7 +184,9 @@ impl Room {
             let is_earlier = |time| matches!(session.closing.cutoff, Cutoff::At(own) if time < own);
             let earlier = promised.iter().filter(|it| !session.is_sealed() && is_earlier(it.0));
             let kept = earlier.map(|it| it.1).fold(alone.max(ahead).max(stock), u64::max);
-            let spare = disk_for(self, session).saturating_sub(taken);
+            let disk = disk_for(self, session);
+            let has_company = taken > self.books[&session.id];
+            let spare = (disk - if has_company { disk / MARGIN } else { 0 }).saturating_sub(taken);
             if more > 0 && more.saturating_add(kept) > spare {
                 full.insert(session.id);
                 continue;

@@ -214,3 +214,24 @@ fn the_books_of_waiting_nights_take_only_the_disk_that_one_night_leaves() -> Out
     (0..NIGHTS).for_each(|night| assert_eq!(tags(&mut world, night), [1; 4], "every book counts"));
     Ok(())
 }
+
+#[test]
+fn the_books_of_several_nights_do_not_take_a_disk_to_its_last_byte() -> Outcome {
+    let mut scenario = Scenario::calm(4, 1, &[Program { lanes: 1200, wide: true, ..SUMS }; 16]);
+    for night in &mut scenario.nights {
+        night.follows = false;
+        night.banks.iter_mut().for_each(|bank| bank.cuts_off = seconds(600));
+    }
+    let means = disk_for(&scenario, 10);
+    let mut world = world_with(scenario, set([0]), &means);
+    world.run_for(seconds(300))?;
+    let books = world.ledger().sessions.values().flat_map(|session| {
+        let held = session.accepted().filter(|it| it.acks.contains(0) && !it.seeded.contains(0));
+        held.map(|_| tidewater_algebra::ring::bytes(&session.terms.sections.concat()) as u64)
+    });
+    let (taken, disk) = (books.sum::<u64>(), means.disk.unwrap());
+    // Over a third of a night's estimate is for its run, and the margin comes on top of that.
+    let most = disk - disk / 5 / 3 - disk / 12;
+    assert!((disk / 2..=most).contains(&taken), "it took {taken} of {disk}");
+    Ok(())
+}

@@ -45,9 +45,10 @@ pub(crate) fn names_dates(name: &str) -> bool {
 
 /// Whether dates under this name belong to single trades, as a maturity does.
 pub(crate) fn is_own_date(name: &str) -> bool {
-    let mut words = words(name);
-    if words.iter().any(|word| word == "business") {
-        words.retain(|word| !["last", "prev", "previous", "next"].contains(&&**word));
+    let words = words(name);
+    let has = |word: &str| words.iter().any(|own| own == word);
+    if has("business") && !has("unit") && !has("maturity") {
+        return false;
     }
     let is_own = |word: &String| {
         let stem = DATE_ENDINGS.iter().find_map(|ending| word.strip_suffix(ending));

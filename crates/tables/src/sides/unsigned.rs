@@ -148,13 +148,14 @@ impl Suspect {
             return Ok(());
         }
         let said = || column.values.iter().filter(|own| !is_missing(&own.text));
-        let has_flags = said().next().is_some() && said().all(|own| says(&own.text).is_some());
+        // Ones and zeros may be amounts, unless there is nothing else.
+        let is_known = |own: &&Value| says(&own.text).is_some();
+        let is_word = |own: &Value| own.text.starts_with(char::is_alphabetic);
+        let has_flags = said().filter(is_known).any(is_word)
+            || (said().next().is_some() && said().all(|own| is_known(&own)));
         let has_sides = said().any(|own| own.side.is_some_and(is_spelled));
         let is_named =
             self.is_named || (self.is_flag && has_flags) || (self.is_position && has_sides);
-        if self.is_flag && !is_named && !has_sides {
-            return Ok(());
-        }
         let flagged = flagged_side(name).map(|(side, _)| side).filter(|_| is_named);
         let Some((word, offset)) = column.unsigned(is_named, flagged) else {
             return Ok(());

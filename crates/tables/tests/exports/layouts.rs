@@ -51,6 +51,10 @@ fn sides_are_known_in_phrases_flags_and_classes() {
         ("short_flag", "0:9|1:8"),
         ("short", "N:9|Y:8"),
         ("short", "0:9|1:8"),
+        ("short", "false:9|true:8|None:5"),
+        ("buy", "B:9|S:8"),
+        ("flag_short", "N:9|Y:8"),
+        ("position_is_short", "false:9|true:8"),
         ("short", "f:9|t:8"),
         ("ISSHORT", "false:9|true:8"),
         ("position", "Long:9|:8"),
@@ -220,7 +224,9 @@ fn amounts_in_two_reporting_currencies_do_not_add_up() {
         refused(book(amount, name, "JPY"), &options, &[name, "several currencies"]);
         gives(book(amount, name, "USD"), &options, "901.00");
     }
-    gives(book("amount_reporting", "base_ccy", "JPY"), "column amount=amount_reporting", "901.00");
+    let unpaired = book("amount_reporting", "base_ccy", "JPY");
+    refused(&*unpaired, "column amount=amount_reporting", &["several currencies"]);
+    gives(unpaired.replace(",ccy,", ",quote_ccy,"), "column amount=amount_reporting", "901.00");
     refused(book("amount_base", "BASECURRENCY", "JPY"), "column amount=amount_base", &["several"]);
     gives(book("amount_usd", "base_ccy", "JPY"), "column amount=amount_usd", "901.00");
 }
@@ -228,9 +234,15 @@ fn amounts_in_two_reporting_currencies_do_not_add_up() {
 #[test]
 fn the_id_of_a_date_is_a_date() {
     let days = "20300130:800|20300131:900";
-    for name in
-        ["business_date_id", "ReportDateID", "date_id", "DT_REF", "date_code", "last_business_date"]
-    {
+    for name in [
+        "business_date_id",
+        "ReportDateID",
+        "date_id",
+        "DT_REF",
+        "date_code",
+        "end_of_business_date",
+        "last_business_date",
+    ] {
         refused(book(name, days), "", &["several dates"]);
         gives(book(name, days), &format!("where {name}=20300131"), "900.00");
     }
@@ -302,12 +314,14 @@ fn a_date_that_is_not_understood_drops_no_day() {
 
 #[test]
 fn files_of_two_days_do_not_add_up_whatever_their_dates_are_called() {
-    let read = |day: &str| {
-        let books = [book("as_of", "2030-01-31:9"), book("ledger_date", &format!("{day}:8"))];
+    let read = |name: &str, day: &str| {
+        let books = [book("as_of", "2030-01-31:9"), book(name, &format!("{day}:8"))];
         read_book(&catalogue(CATALOGUE).unwrap(), &[], &books.map(|text| file("f", text, "")))
     };
-    assert!(read("2030-01-30").is_err_and(|error| error.cause.contains("another date")));
-    for day in ["31/01/2030", "2030-02-01 02:00"] {
-        assert_eq!(read(day).unwrap().totals[0].net, "17.00");
+    for day in ["2030-01-30", "2030-01-30 00:00:00"] {
+        assert!(read("ledger_date", day).is_err_and(|error| error.cause.contains("another date")));
+    }
+    for (name, day) in [("ledger_date", "31/01/2030"), ("timestamp", "2030-02-01 02:00")] {
+        assert_eq!(read(name, day).unwrap().totals[0].net, "17.00");
     }
 }
