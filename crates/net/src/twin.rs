@@ -50,6 +50,22 @@ impl Displaced {
     }
 }
 
+/// The runs that have greeted on a peer's last three links, newest first.
+#[derive(Default)]
+pub(crate) struct Greeted([Option<RunId>; 3]);
+
+impl Greeted {
+    pub fn note(&mut self, run: RunId) {
+        self.0 = [Some(run), self.0[0], self.0[1]];
+    }
+
+    /// Whether a run has come back after another. On quiet links each twin passes for the other's
+    /// successor, and replaces it before it has said which run it is.
+    pub fn take_turns(&self) -> bool {
+        self.0[0] == self.0[2] && self.0[0] != self.0[1]
+    }
+}
+
 /// Closes a connection in favour of one with the run `kept`, if that is known.
 pub(crate) fn yielding(reason: &str, kept: Option<RunId>) -> LinkError {
     LinkError::Closed(match kept {
@@ -58,7 +74,7 @@ pub(crate) fn yielding(reason: &str, kept: Option<RunId>) -> LinkError {
     })
 }
 
-/// Closes a call to the run that is kept.
+/// Closes a call to the run that is kept, or the link of one that takes turns with another.
 pub(crate) fn warning() -> LinkError {
     LinkError::Closed(WARNING.into())
 }

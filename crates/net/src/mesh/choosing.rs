@@ -52,6 +52,7 @@ impl Mesh {
         link.send(now, Turn::Chores, &mut board.wire);
         link.open(now, greeting.unix_ms);
         self.peers[party].run = Some(greeting.run);
+        self.peers[party].greeted.note(greeting.run);
         self.peers[party].up_since = Some(now);
         let mut status =
             PeerStatus { up: true, release: Some(greeting.release), ..PeerStatus::default() };
@@ -88,7 +89,11 @@ impl Mesh {
                 && (link.stage.is_chosen() || link.connection.is_handshaking())
         };
         for other in board.links.find(superseded) {
-            self.end(now, other, twin::yielding("a new connection replaced it", run), board);
+            let reason = match self.peers[party].greeted.take_turns() {
+                true => twin::warning(),
+                false => twin::yielding("a new connection replaced it", run),
+            };
+            self.end(now, other, reason, board);
         }
         let link = board.links.get_mut(id).expect("only others were ended");
         let layout = StreamLayout::new(self.peers.len());

@@ -14,7 +14,7 @@ use crate::{
     shared::{JoinRequest, MeshId, PeerGauges, PortState, Sink},
     switchboard::Switchboard,
     tls::Tls,
-    twin::{self, Displaced, RunId},
+    twin::{self, Displaced, Greeted, RunId},
 };
 use quinn_proto::{ConnectionHandle, ServerConfig, TransportConfig};
 use std::{
@@ -45,6 +45,7 @@ struct Contact {
     /// A further call to that run, which is never chosen, and whose end warns it of its twin.
     errand: Option<usize>,
     displaced: Displaced,
+    greeted: Greeted,
     next_dial: Instant,
     dials: usize,
     resolving: bool,
@@ -84,6 +85,7 @@ impl Mesh {
             ip: None,
             link: None,
             run: None,
+            greeted: Greeted::default(),
             up_since: None,
             errand: None,
             displaced: Displaced::default(),

@@ -264,6 +264,17 @@ fn the_node_that_keeps_its_link_learns_of_its_twin_too() {
     });
 }
 
+#[test]
+fn twins_that_take_a_quiet_link_in_turn_are_both_told() {
+    let cluster = Cluster::new();
+    let (_peer, first) = cluster.pair(wan(0, 0.0));
+    let config = Config { listen: cluster.config(2).listen, ..cluster.config(1) };
+    let second = start(cluster.member(1), config, wan(0, 0.0));
+    eventually("both are told", || {
+        [&first, &second].iter().all(|node| node.network.peers()[0].sees_twin)
+    });
+}
+
 /// To a peer that was paused, a dead run's last packets and its successor's call come together.
 #[test]
 fn a_run_that_the_peer_hears_only_for_a_moment_longer_is_no_twin() {
