@@ -325,6 +325,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [net-K39-narrow-uplink-overshot](bugs/net-K39-narrow-uplink-overshot.md) | A narrow uplink's budget sometimes stayed too high, or leapt far past it |
 | [net-K42-thin-night-lost-a-fifth](bugs/net-K42-thin-night-lost-a-fifth.md) | A night on 10 Mbit/s uplinks lost 22% of its packets |
 | [net-loose-frame-voids-a-transfer](bugs/net-loose-frame-voids-a-transfer.md) | One lost probe could make a whole urgent message be sent again |
+| [net-twins-that-take-turns-are-not-told](bugs/net-twins-that-take-turns-are-not-told.md) | Two nodes with one key took a quiet link in turn, and neither was told |
 | [new-command-beside-an-old-node](bugs/new-command-beside-an-old-node.md) | Beside an older node, `status` said "missing field needs_key" |
 | [old-backup-overwrites-the-roster](bugs/old-backup-overwrites-the-roster.md) | An old backup overwrote the folder's roster, and the node never caught up |
 | [old-report-keeps-a-wrong-cure](bugs/old-report-keeps-a-wrong-cure.md) | A report of 0.2.0 still called another series' breach cured |
