@@ -351,7 +351,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-port-taken-from-a-browser](bugs/open-port-taken-from-a-browser.md) | A browser or Prometheus sends its token to whoever has a stopped node's port |
 | [open-removed-while-away](bugs/open-removed-while-away.md) | A bank that is removed while it is away cannot fetch its last results |
 | [open-repair-starts-again-with-new-stock](bugs/open-repair-starts-again-with-new-stock.md) | A restore on a narrow link can have the stock made several times |
-| [open-rerun-files-a-backups-draft](bugs/open-rerun-files-a-backups-draft.md) | `approve --from` can file a corrected draft from a backup that never caught up |
+| [rerun-files-a-backups-draft](bugs/open-rerun-files-a-backups-draft.md) | `approve --from` can file a corrected draft from a backup that never caught up |
 | [open-restored-folder-revives-tokens](bugs/open-restored-folder-revives-tokens.md) | Restoring a whole folder brings back the tokens that were revoked since the backup |
 | [open-retry-vouches-for-an-old-file](bugs/open-retry-vouches-for-an-old-file.md) | A command's own retry made a follower's old file vouch |
 | [open-second-release-pad-is-guessed](bugs/open-second-release-pad-is-guessed.md) | A private output of the second release can be read wrongly, once in 2^32 times |

@@ -73,7 +73,7 @@ pub struct Approve {
     cutoff: Option<u64>,
     #[command(flatten)]
     terms: TermsArgs,
-    /// Run a session again that an upgrade interrupted, with this bank's saved figures
+    /// Run a session again that an upgrade interrupted. Then submit this bank's book anew
     #[arg(long, value_name = "SESSION", group = "job", conflicts_with_all = ["disclose", "tables"])]
     from: Option<String>,
     /// Approve the terms with this digest, which another member has approved

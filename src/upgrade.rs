@@ -44,7 +44,8 @@ fn describe(check: &UpgradeCheck) -> String {
         (refusal.is_some(), refusal.as_deref().unwrap_or_default()),
         (
             !check.open_sessions.is_empty(),
-            "Finish or cancel the open sessions first, or they are interrupted.",
+            "Finish or cancel the open sessions first, or they are interrupted, and a book counts only if it is \
+             submitted anew.",
         ),
         (
             !check.held_by_filers.is_empty(),

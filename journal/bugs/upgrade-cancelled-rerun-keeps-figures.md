@@ -1,5 +1,7 @@
 # A cancelled rerun left the interrupted book on disk, unlisted
 
+A node [no longer files saved figures](rerun-files-a-backups-draft.md) at all.
+
 **Found by** a model acting as a tester of 0.2.0, on real processes.
 
 **How it showed.** After a quorum cancelled the rerun, `status` named neither session, so nobody knew to erase the figures.

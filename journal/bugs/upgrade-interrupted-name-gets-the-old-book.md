@@ -1,5 +1,7 @@
 # A later roster opened an interrupted session's name, and a founder's node filed its old book unasked
 
+A node [no longer files saved figures](rerun-files-a-backups-draft.md) at all.
+
 **Found by** a model acting as a tester of this round's fixes, on real processes.
 
 **How it showed.** After the upgrade three of four members were replaced in turn. The newcomers approved the name, and the founder's saved book counted.

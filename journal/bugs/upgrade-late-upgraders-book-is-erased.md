@@ -1,5 +1,7 @@
 # A late upgrader's saved book was erased when the others opened that night
 
+A node [no longer files saved figures](rerun-files-a-backups-draft.md) at all.
+
 **Found by** a model acting as a tester of this round's fixes, on real processes.
 
 **How it showed.** Its old node had taken tonight's book. After the upgrade the night was open, and the book was neither filed nor listed.

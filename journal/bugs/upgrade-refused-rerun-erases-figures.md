@@ -1,5 +1,7 @@
 # A refused `approve --from` erased the saved figures of the session that it named
 
+A node [no longer files saved figures](rerun-files-a-backups-draft.md) at all.
+
 **Found by** a model acting as a tester of 0.2.0, on real processes.
 
 **How it showed.** An operator ran two interrupted sessions again under one new name. The second command was refused, and that session was settled with the first one's result.

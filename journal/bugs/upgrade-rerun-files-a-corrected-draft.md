@@ -1,5 +1,7 @@
 # After a restore and an upgrade, `approve --from` filed a draft that the bank had corrected
 
+A node [no longer files saved figures](rerun-files-a-backups-draft.md) at all.
+
 **Found by** a model acting as a tester of 0.2.0, on real processes.
 
 **How it showed.** A bank filed 111.00, was backed up, corrected it to 222.00, was restored and caught up. After the upgrade its rerun counted 111.00.

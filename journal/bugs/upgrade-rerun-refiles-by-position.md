@@ -1,5 +1,7 @@
 # After an upgrade and a change of members, `approve --from` booked each debt to another bank
 
+A node [no longer files saved figures](rerun-files-a-backups-draft.md) at all.
+
 **Found by** a model acting as a tester of 0.2.0, on real processes.
 
 **How it showed.** A bank owed the third member 700.00 in an interrupted netting night. The second member was replaced, and the rerun certified the debt for the fourth.

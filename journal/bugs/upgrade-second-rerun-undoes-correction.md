@@ -1,5 +1,7 @@
 # A second `approve --from` filed the draft that the bank had corrected in the first rerun
 
+A node [no longer files saved figures](rerun-files-a-backups-draft.md) at all.
+
 **Found by** a model acting as a tester of this round's fixes, on real processes.
 
 **How it showed.** A bank corrected 111.00 to 222.00 in a rerun, which was then cancelled. The next rerun certified 111.00. `--from` also replaced a book that the bank had filed after a plain approval.

@@ -95,11 +95,10 @@ fn upgrade_in_mid_night(case: &str) {
 
     for bank in BANKS {
         let (code, _, warning) = desk.run(&format!("-C {bank} approve again --from open --yes"));
-        assert!(code == Some(0) && warning.contains("may be left out"), "{warning}");
+        assert!(code == Some(0) && warning.contains("submit its book anew"), "{warning}");
     }
-    for bank in BANKS {
-        desk.eventually(&format!("-C {bank} receipt again"), |code, _| code == Some(0));
-    }
+    desk.write("anew.csv", "cell,amount\nacme/fx,273.45\n");
+    BANKS.iter().for_each(|bank| drop(desk.ok(&format!("-C {bank} submit again anew.csv"))));
     BANKS[..3].iter().for_each(|bank| drop(desk.ok(&format!("-C {bank} cutoff again"))));
     assert!(
         desk.ok("-C dogwood result again --wait --timeout 60 --table groups").contains("1093.80")

@@ -4,7 +4,6 @@ import time
 
 import pytest
 from consortium import Consortium, Node, order, soon, start, utc
-from expected import expect, known_issue
 
 pytestmark = pytest.mark.usefixtures("old_release")
 
@@ -23,16 +22,13 @@ def rerun(name: str, nodes: list[Node]) -> None:
         node.ok("approve", name, "--from", "night", "--yes")
 
 
-def test_a_refused_book_leaves_the_saved_figures(consortium: Consortium) -> None:
-    alder, *_ = interrupt(consortium)
-    consortium.upgrade()
-    rerun("again", [alder])
-    book = consortium.book("222.00")
-    refused = alder.answer("submit", "again", book, "--key", "interrupted")
-    assert "other figures" in refused.stderr
-    alder.ok("cancel", "again")
-    done = alder.answer("approve", "third", "--from", "night", "--yes")
-    assert "with the figures that this bank last gave it" in done.stderr
+def finish_without_the_first(consortium: Consortium, name: str, nodes: list[Node]) -> None:
+    """Only the others submit their books anew, so only theirs may count."""
+    consortium.file(name, nodes[1:], consortium.book("1000.00"))
+    consortium.night("other", nodes)  # Time for any book of the first node to arrive.
+    consortium.finish(name, nodes)
+    cells = nodes[0].ok("result", name, "--table", "cells")
+    assert "3000.00" in cells, cells
 
 
 def test_a_restored_node_files_no_saved_figures_over_a_later_book(consortium: Consortium) -> None:
@@ -46,6 +42,7 @@ def test_a_restored_node_files_no_saved_figures_over_a_later_book(consortium: Co
     alder.lose_disk()
     start([alder])
     assert "its book anew" in alder.answer("approve", "again", "--from", "night", "--yes").stderr
+    consortium.file("again", others, consortium.book("1000.00"))
     consortium.night("other", nodes)
     consortium.finish("again", nodes)
     assert "3222.00" in alder.ok("result", "again", "--table", "cells")
@@ -86,7 +83,6 @@ def test_an_order_passes_over_an_interrupted_night(consortium: Consortium) -> No
     assert tonight not in alder.ok("schedule", "list")
 
 
-@known_issue("a backup is the same as a node that was stopped then")
 def test_a_backup_that_is_upgraded_at_once_files_no_corrected_draft(consortium: Consortium) -> None:
     alder, *_ = nodes = interrupt(consortium)
     alder.back_up()
@@ -95,13 +91,9 @@ def test_a_backup_that_is_upgraded_at_once_files_no_corrected_draft(consortium: 
     alder.lose_disk()
     consortium.upgrade()
     rerun("again", nodes)
-    consortium.night("other", nodes)
-    consortium.finish("again", nodes)
-    cells = alder.ok("result", "again", "--table", "cells")
-    expect("3111.00" not in cells, "the draft counts")
+    finish_without_the_first(consortium, "again", nodes)
 
 
-@known_issue("the log forgets the books of a session that a quorum has cancelled")
 def test_a_restored_node_files_no_draft_that_it_corrected_in_a_cancelled_rerun(
     consortium: Consortium,
 ) -> None:
@@ -117,7 +109,4 @@ def test_a_restored_node_files_no_draft_that_it_corrected_in_a_cancelled_rerun(
     alder.lose_disk()
     start([alder])
     rerun("third", nodes)
-    consortium.night("other", nodes)
-    consortium.finish("third", nodes)
-    cells = alder.ok("result", "third", "--table", "cells")
-    expect("3111.00" not in cells, "the draft counts")
+    finish_without_the_first(consortium, "third", nodes)

@@ -74,7 +74,7 @@ pub use session::{
     Ending,
     archive::{self, Delivery},
     carried::Carried,
-    filing::{has_book_after, key_digest, name_digest},
+    filing::{key_digest, name_digest},
     means::Means,
     results::pad_seed,
     state::Terms,

@@ -3,8 +3,7 @@
 
 use crate::shared::{Figures, State};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
-use tidewater_base::{Digest, Disk, PartySet, Raw, Roster, Table};
+use tidewater_base::{Digest, Disk, PartySet, Roster, Table};
 use tidewater_evidence::Cutoff;
 use tidewater_protocol::{
     inheritance::{Estate, Unfinished},
@@ -13,7 +12,6 @@ use tidewater_protocol::{
 
 const ENTRIES: Table<Digest, Vec<Entry>> = Table::public("filing", 1);
 const FIGURES: Table<Digest, Figures> = Table::secret("figures", 1);
-const SHELVES: Table<((u64, String), u64), Raw> = Table::public("blobs", 1);
 
 /// The bank's submissions, and those of its approved sessions that `archive` has no result of.
 pub(crate) fn books(
@@ -23,12 +21,7 @@ pub(crate) fn books(
     approvals: impl IntoIterator<Item = (String, Terms)>,
 ) -> Estate {
     let proposals = approvals.into_iter().map(|(name, terms)| (name, terms.proposal));
-    let headers = headers(engine);
-    let figures = |name: &str| {
-        let name = name_digest(name);
-        let is_last_word = ENTRIES.get(engine, &name)?.last()?.is_last_word(&headers);
-        Some(FIGURES.get(engine, &name).filter(|_| is_last_word)?.values)
-    };
+    let figures = |name: &str| Some(FIGURES.get(engine, &name_digest(name))?.values);
     let mut estate = Estate {
         unfinished: Unfinished::among(archive, roster, proposals, figures),
         ..Estate::default()
@@ -39,25 +32,6 @@ pub(crate) fn books(
         estate.submissions.push((name, own.collect()));
     }
     estate
-}
-
-/// The digests of the headers on the disk, which are those of the dealings that the ledger still had.
-fn headers(engine: &mut dyn Disk) -> BTreeSet<Digest> {
-    let keys = SHELVES.keys(engine).into_iter().filter(|((_, shelf), _)| shelf == "header");
-    let headers = keys.filter_map(|key| SHELVES.get_bytes(engine, &key));
-    headers.map(|bytes| Digest::of_bytes("tidewater 1 dealing header", &bytes)).collect()
-}
-
-impl Entry {
-    /// Whether the bank gave no book after this one, which is the newest on its disk. A restored disk
-    /// still calls a draft accepted, although the ledger has dropped it for a correction.
-    fn is_last_word(&self, headers: &BTreeSet<Digest>) -> bool {
-        match self.state {
-            State::Dealing | State::Late => true,
-            State::Accepted(_) => self.dealt.is_some_and(|(_, header)| headers.contains(&header)),
-            State::Replaced => false,
-        }
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,7 +74,7 @@ struct Entry {
     _proposal: Digest,
     _label_and_salt: Option<[Digest; 3]>,
     _version: u32,
-    dealt: Option<(PartySet, Digest)>,
+    _dealt: Option<(PartySet, Digest)>,
     _replaces: [Option<Digest>; 2],
     state: State,
 }

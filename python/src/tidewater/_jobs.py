@@ -23,7 +23,7 @@ class Job(Reading, total=False):
     proposal: str
     """The digest of terms that another member has approved."""
     interrupted: str
-    """A session that an upgrade interrupted, to run again with this bank's saved figures."""
+    """A session that an upgrade interrupted, to run again. Submit its book anew."""
 
 
 def describe_job(catalogue: Data | None, job: Job) -> dict[str, Any]:

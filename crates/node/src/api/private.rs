@@ -23,6 +23,19 @@ struct PostingForm {
     label: BTreeMap<String, String>,
 }
 
+/// The bank's figures for a session that an upgrade interrupted, as the earlier release had saved them.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct SavedBook {
+    /// The version of this format.
+    pub format: u32,
+    /// In the order of those terms, and of the members of that time.
+    pub figures: Vec<i128>,
+    /// The session's terms.
+    #[serde(with = "ProposalForm")]
+    #[schema(value_type = ProposalForm)]
+    pub proposal: Proposal,
+}
+
 /// With the book's file, this shows that a receipt is for that book. It is as secret as the book.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct BookProof {

@@ -40,8 +40,7 @@ pub enum Program {
     #[serde(with = "JobForm")]
     #[schema(value_type = JobForm)]
     Job(Job),
-    /// That of the session of this name, which an upgrade interrupted. Approving it also files the
-    /// figures that this bank had given that session.
+    /// That of the session of this name, which an upgrade interrupted. The bank submits its book anew.
     Interrupted(String),
     /// That of this prefix's standing order, or else of the prefix's last night. A follower that sets
     /// its order with it vouches for no catalogue.

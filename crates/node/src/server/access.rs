@@ -41,6 +41,8 @@ fn needs(method: &Method, route: &str) -> Option<&'static [Right]> {
         ["v1", "tokens", ..] => &[],
         // A proof has the terms, and tells whether a guess at the book is right.
         ["v1", "sessions", _, "proof"] => &[Read],
+        // Not even a report shows a `read` token every figure of every kind of book.
+        ["v1", "sessions", _, "saved"] => &[],
         ["v1", "sessions", _, "submissions" | "book", ..] if reads => &[Read, File],
         ["v1", "sessions", _, "submissions" | "check"] => &[File],
         ["v1", "results" | "audit", ..] => &[Read],
@@ -100,7 +102,8 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
         caller.trust();
     }
     let admitted = holder.clone().and_then(|holder| admit(&holder, &method, &route));
-    let is_secret = route.starts_with("/v1/results/") || route.ends_with("/proof");
+    let is_secret =
+        route.starts_with("/v1/results/") || route.ends_with("/proof") || route.ends_with("/saved");
     let is_audited = admitted.is_err() || method != Method::GET || is_secret;
     let own = hub.clone();
     let mandate = Mandate::new(hub.changes.clone(), entry.clone(), holder.ok(), move || {

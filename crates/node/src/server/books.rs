@@ -13,6 +13,7 @@ use crate::{
     hub::{Hub, blocking, parsing},
     own_books::{self, OwnBooks},
     proposals, results,
+    upgrade::interrupted,
     usual::{self, Sketch},
 };
 use axum::{
@@ -130,7 +131,6 @@ pub(super) async fn submit(
     let overtakes = arrived.overtakes().await?;
     let filed = own_books::submit(&hub, session.clone(), key, book.figures, origin, overtakes);
     let (version, id) = filed.await.inspect_err(|refusal| guess.note(refusal))?;
-    crate::upgrade::interrupted::outdate(&hub, &session).await?;
     arrived.forget().await?;
     usual::note(&hub, sketch, origin.roster, version).await?;
     Ok((detail(format_args!("version {version}")), Json(Submitted { version, id, book: found })))
@@ -203,6 +203,21 @@ pub(super) async fn proof(
         let (Opening { posting, salt, .. }, proposal) =
             kept.ok_or_else(|| Problem::new(Code::NotFound, none))?;
         Ok(json(&BookProof { format: FORMAT, receipt, posting, salt, proposal }))
+    })
+    .await
+}
+
+/// Give the figures that an earlier release had saved for a session that the upgrade interrupted.
+#[utoipa::path(get, path = "/v1/sessions/{name}/saved", params(("name" = String, Path)),
+    responses((status = OK, body = SavedBook, description = "After a restore they may be a draft's.")))]
+pub(super) async fn saved(
+    State(hub): State<Arc<Hub>>,
+    Path(name): Path<String>,
+) -> Result<Response, Problem> {
+    blocking(move || {
+        let none = format!("this node keeps no figures for {name:?} from before an upgrade");
+        let book = hub.transact(|disk| interrupted::saved_book(disk, &name))?;
+        Ok(json(&book.ok_or_else(|| Problem::new(Code::NotFound, none))?))
     })
     .await
 }

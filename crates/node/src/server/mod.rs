@@ -72,6 +72,7 @@ fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {
         .routes(routes!(books::submission))
         .routes(routes!(books::own_book))
         .routes(routes!(books::proof))
+        .routes(routes!(books::saved))
         .routes(routes!(results::results))
         .routes(routes!(results::overview))
         .routes(routes!(results::tables))

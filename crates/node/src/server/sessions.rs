@@ -53,7 +53,6 @@ pub(super) async fn approve(
     Query(caution): Query<Caution>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Preview>), Problem> {
-    let service = hub.view().service()?.clone();
     let Previewed { proposal, preview, rerun_of } = propose(&hub, body).await?;
     if caution.unless_warned == Some(true) && !preview.warnings.is_empty() {
         return Ok((detail("nothing, as there were warnings"), Json(preview)));
@@ -61,7 +60,7 @@ pub(super) async fn approve(
     let _turn = turn.take(Subject::Session(preview.name.clone())).await?;
     proposals::approve(&hub, proposal).await?;
     if let Some(old) = rerun_of {
-        interrupted::refile(&hub, &service, old, preview.name.clone(), preview.proposal).await?;
+        interrupted::note_rerun(&hub, old, preview.name.clone()).await?;
     }
     Ok((detail(format_args!("{} on the terms {}", preview.name, preview.proposal)), Json(preview)))
 }
@@ -93,10 +92,6 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
         })
         .await;
     }
-    let is_outdated = match &program {
-        Program::Interrupted(old) => interrupted::is_outdated(&hub, old, &name).await?,
-        _ => false,
-    };
     let blame = proposals::blame(&program);
     parsing(move || {
         // A session that exists may be approved late, and a lost answer asked for again.
@@ -128,8 +123,8 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
         };
         let proposal = Proposal { name, job, cutoff, cold };
         let mut preview = proposals::preview(&proposal, &banks)?;
-        if let Some(old) = &rerun_of {
-            preview.warnings.push(interrupted::warning(&hub, old, is_outdated)?);
+        if rerun_of.is_some() {
+            preview.warnings.push(interrupted::WARNING.into());
         }
         Ok(Previewed { proposal, preview, rerun_of })
     })

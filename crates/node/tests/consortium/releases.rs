@@ -92,10 +92,7 @@ fn run_again(case: &str) {
     let consortium = upgrade_at_midnight(case);
     let program = Program::Interrupted("open".into());
     consortium.approve(&SessionRequest { program, ..clearing("again", "") });
-    for bank in consortium.running() {
-        let filed = bank.client().wait_submission("again", 1, WAIT).unwrap();
-        assert_eq!(filed.state, SubmissionState::Accepted);
-    }
+    consortium.running().for_each(|bank| submit_saved(bank, "open", "again"));
     consortium.finish("again");
     assert!(consortium.banks[2].table("again", "groups").contains("acme,0,1,1093.80,"));
     assert_runs_the_next_night(&consortium);
@@ -198,9 +195,7 @@ fn a_bank_that_tries_the_next_release_alone_goes_back_and_later_upgrades_with_th
         let again = SessionRequest { program: program.clone(), ..clearing("again", "") };
         bank.client().approve(&again).unwrap();
     }
-    for bank in &consortium.banks[..3] {
-        bank.client().wait_submission("again", 1, WAIT).unwrap();
-    }
+    consortium.banks[..3].iter().for_each(|bank| submit_saved(bank, "open", "again"));
     consortium.banks[3].client().approve(&clearing("again", CATALOGUE)).unwrap();
     consortium.finish("again");
     for bank in consortium.running() {
@@ -360,7 +355,8 @@ fn a_rerun_does_not_file_the_draft_that_a_restore_brought_back() {
     let program = Program::Interrupted("open".into());
     consortium.approve(&SessionRequest { program, ..clearing("again", "") });
     let filed = |bank: &Bank| bank.client().submissions("again").unwrap().len();
-    assert_eq!(consortium.running().map(filed).collect::<Vec<_>>(), [0, 1, 1, 1]);
+    assert_eq!(consortium.running().map(filed).collect::<Vec<_>>(), [0; 4]);
+    assert!(consortium.running().all(|bank| !saved_figures(bank, "open").is_empty()));
 }
 
 /// Starts the banks that are running again, as the next release.
@@ -380,9 +376,8 @@ fn a_bank_that_upgrades_late_joins_the_night_that_it_had_approved_alone() {
     consortium.banks[3].client().submit_csv("tonight", &book("acme-fx,7\n"), None).unwrap();
     upgrade_running(&mut consortium, &[3]);
     let late = consortium.banks[3].client();
-    eventually("a receipt for its saved book", || {
-        late.submissions("tonight").is_ok_and(|all| all.iter().any(|own| own.receipt.is_some()))
-    });
+    eventually("its approval", || late.check_csv("tonight", &book("acme-fx,7\n")).is_ok());
+    submit_saved(&consortium.banks[3], "tonight", "tonight");
     consortium.banks[0].stop();
     consortium.night(&tonight, "acme-fx,1\n");
     assert!(late.status().unwrap().interrupted.is_empty());
@@ -401,14 +396,13 @@ fn an_interrupted_session_is_listed_again_once_its_rerun_is_cancelled() {
     consortium.running().take(3).for_each(|bank| bank.client().cancel("again").unwrap());
     eventually("its listing", is_listed);
 
-    // Alder has corrected its book since, so only the others still have their last.
     let third =
         SessionRequest { program: Program::Interrupted("open".into()), ..clearing("third", "") };
-    for (bank, is_filed) in consortium.banks.iter().zip([false, true]) {
+    for bank in &consortium.banks[..2] {
         eventually("the end of the rerun", || bank.client().approve(&third).is_ok());
         let warning = bank.client().preview(&third).unwrap().warnings.pop().unwrap();
-        assert_eq!(warning.contains("submit its book anew"), !is_filed, "{warning}");
-        assert_eq!(bank.client().submissions("third").unwrap().len(), usize::from(is_filed));
+        assert!(warning.contains("submit its book anew"), "{warning}");
+        assert_eq!(bank.client().submissions("third").unwrap(), []);
     }
 }
 

@@ -66,6 +66,20 @@ pub fn get(bank: &Bank, path: &str) -> String {
     request.call().unwrap().body_mut().read_to_string().unwrap()
 }
 
+/// The figures that an earlier release had saved for a session.
+pub fn saved_figures(bank: &Bank, session: &str) -> Vec<i128> {
+    let saved = get(bank, &format!("/v1/sessions/{session}/saved"));
+    serde_json::from_str::<SavedBook>(&saved).unwrap().figures
+}
+
+/// Submits those to a rerun, which has no book yet, and waits for the receipt.
+pub fn submit_saved(bank: &Bank, old: &str, new: &str) {
+    let client = bank.client();
+    assert_eq!(client.submissions(new).unwrap(), [], "the node has filed a book by itself");
+    client.submit(new, &Book::Figures(saved_figures(bank, old)), None).unwrap();
+    assert_eq!(client.wait_submission(new, 1, WAIT).unwrap().state, SubmissionState::Accepted);
+}
+
 /// What a bank's node answered under the first release, by path.
 pub fn recorded(bank: &Bank) -> BTreeMap<String, String> {
     serde_json::from_slice(&fs::read(bank.folder.path().with_extension("json")).unwrap()).unwrap()
@@ -206,10 +220,7 @@ fn sessions_that_were_open_are_interrupted_and_run_again_only_when_told() {
     consortium.approve(&rerun);
     let twice = SessionRequest { name: "twice".into(), ..rerun.clone() };
     assert_eq!(code(first.approve(&twice)), Code::Closed);
-    for bank in consortium.running() {
-        let filed = bank.client().wait_submission("again", 1, WAIT).unwrap();
-        assert_eq!(filed.state, SubmissionState::Accepted);
-    }
+    consortium.running().for_each(|bank| submit_saved(bank, "open", "again"));
     consortium.finish("again");
     // The rerun has today's text, which hides the sum of squares of a concentrated group.
     assert!(consortium.banks[2].table("again", "groups").contains("acme,0,1,1093.80,\n"));

@@ -2,7 +2,7 @@
 
 use crate::{
     harness::*,
-    upgrade::{start, unpack},
+    upgrade::{saved_figures, start, submit_saved, unpack},
 };
 use std::{fs, path::Path, process::Command, thread};
 use tidewater_node::{RELEASE, api::*, check_upgrade};
@@ -36,8 +36,8 @@ fn no_book_is_copied_until_the_earlier_release_is_shut_out_and_then_none_is_lost
     let rerun =
         SessionRequest { program: Program::Interrupted("open".into()), ..clearing("again", "") };
     consortium.approve(&rerun);
-    let filed = consortium.banks[0].client().wait_submission("again", 1, WAIT).unwrap();
-    assert_eq!(filed.state, SubmissionState::Accepted);
+    assert_eq!(saved_figures(&consortium.banks[0], "open"), [12345, 0, -50]);
+    submit_saved(&consortium.banks[0], "open", "again");
 }
 
 #[test]
@@ -46,13 +46,24 @@ fn a_folder_of_the_first_release_keeps_its_open_book_over_a_restart() {
     consortium.banks[0].start();
     consortium.banks[0].stop();
     start(&mut consortium, &[0, 1, 2, 3]);
-    let rerun =
-        SessionRequest { program: Program::Interrupted("open".into()), ..clearing("again", "") };
-    let warnings = consortium.banks[0].client().preview(&rerun).unwrap().warnings;
-    assert!(
-        warnings.iter().any(|it| it.contains("with the figures that this bank")),
-        "{warnings:?}"
-    );
+    assert_eq!(saved_figures(&consortium.banks[0], "open"), [12345, 0, -50]);
+
+    let alder = consortium.banks[0].client();
+    let rights = [Right::Read, Right::File, Right::Approve].into();
+    let token = alder.new_token(&Grant { name: "all".into(), rights }).unwrap().token;
+    let url =
+        format!("http://{}/v1/sessions/open/saved", consortium.banks[0].folder.endpoint().unwrap());
+    let status = |token: &str| {
+        agent()
+            .get(&url)
+            .header("authorization", format!("Bearer {token}"))
+            .call()
+            .unwrap()
+            .status()
+    };
+    assert_eq!(status(&token), 403);
+    alder.cancel("open").unwrap();
+    assert_eq!(status(&consortium.banks[0].folder.token().unwrap()), 404);
 }
 
 /// A pipe stands in for a file that a busy node changes under the first reading.

@@ -38,7 +38,7 @@ pub struct Estate {
 pub struct Unfinished {
     /// Its terms.
     pub proposal: Proposal,
-    /// The bank's newest figures for it.
+    /// The newest figures for it on the disk.
     pub figures: Option<Vec<i128>>,
 }
 

@@ -10,8 +10,8 @@ use super::{
     results::{Results, Signatures, pad_seed},
 };
 use crate::{
-    Acceptance, Arrival, Label, MAX_SUBMISSIONS, Origin, Posting, Purpose, Receipt, Refusal,
-    Submission, Vote,
+    Acceptance, Label, MAX_SUBMISSIONS, Origin, Posting, Purpose, Receipt, Refusal, Submission,
+    Vote,
     avss::{EarlierTrails, LastWord, Trail},
     ledger::{Dealing, Session},
     runtime::context::Cx,
@@ -30,11 +30,6 @@ const FIGURES: Table<Digest, Figures> = Table::secret("figures", 1);
 /// What tables file a session under.
 pub fn name_digest(session: &str) -> Digest {
     Digest::of("tidewater 1 session name", session)
-}
-
-/// Whether the bank's last book for a session came after a request that arrived then.
-pub fn has_book_after(disk: &mut dyn Disk, session: &str, arrival: Arrival) -> bool {
-    Filings::load(disk, session).saved.trail.has_overtaken(arrival)
 }
 
 /// A book as a client gave it.
@@ -289,7 +284,7 @@ impl Filings {
         }
     }
 
-    /// A backup's figures must not pass for the bank's newest, as in a rerun after an upgrade.
+    /// A backup's figures are of no use once the bank has corrected them.
     fn erase_outdated_figures(&self, cx: &mut Cx) {
         let session = cx.ledger.session_named(&self.name);
         let accepted = session.and_then(|it| it.accepted_of(cx.me)).map(|input| input.digest);
