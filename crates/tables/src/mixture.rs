@@ -11,8 +11,8 @@ use crate::{
 };
 use days::{Moment, is_same_day};
 use names::{
-    currency_in, date_rank, is_currency, is_missing, is_motley, is_own_date, names_currencies,
-    names_the_base, unit,
+    bases_in, currency_in, date_rank, is_currency, is_missing, is_motley, is_own_date,
+    names_currencies, names_the_base, names_the_quote, unit,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -182,16 +182,9 @@ impl<'a> Mixture<'a> {
         let unit = amounts().find_map(|name| currency_in(name));
         let is_converted = unit.is_some() || amounts().any(|name| names_the_base(name));
         // `base_ccy` is the first of a pair only beside the second.
-        let has = |name: &str, word: &str| names::words(name).concat().contains(word);
-        let is_second = |name: &String| {
-            names_currencies(name)
-                && ["quote", "term", "counter"].iter().any(|word| has(name, word))
-        };
-        let is_target = |name: &str| {
-            let is_base = has(name, "base")
-                && (amounts().any(|own| has(own, "base")) || !sheet.fields.iter().any(is_second));
-            is_base || has(name, "report") || has(name, "converted")
-        };
+        let is_paired = sheet.fields.iter().any(|name| names_the_quote(name))
+            && !amounts().flat_map(|name| bases_in(name)).any(|base| base == "base");
+        let is_target = |name| bases_in(name).any(|base| base != "base" || !is_paired);
         let columns = sheet.unread().filter_map(|(place, name)| {
             // Converted amounts still differ if the currency that they were converted to does.
             let is_converted = is_converted && (unit.is_some() || !is_target(name));

@@ -23,6 +23,8 @@ const OWN_WORDS: [&str; 9] =
     ["mty", "ex", "sort", "sortcode", "version", "eff", "stl", "mat", "exp"];
 /// Words that make a number no date, unless the name says that it stands for one, as `date_id` does.
 const IDS: [&str; 6] = ["id", "no", "nr", "number", "code", "ref"];
+/// What the one currency is called to which amounts were converted.
+const BASES: [&str; 3] = ["base", "reporting", "converted"];
 /// What exports write where a value is missing.
 const MISSING: [&str; 12] =
     ["", "-", "?", "null", "(null)", "<null>", "\\N", "nan", "nat", "n/a", "n.a.", "<na>"];
@@ -91,7 +93,20 @@ pub(crate) fn currency_in(name: &str) -> Option<String> {
 
 /// `amount_base` is in one currency whatever the trades were in, and `base_ccy` names that one.
 pub(crate) fn names_the_base(name: &str) -> bool {
-    has_word(name, |word| matches!(word, "base" | "reporting" | "converted")).is_some()
+    has_word(name, |word| BASES.contains(&word)).is_some()
+}
+
+/// Which of those words' stems a name has, even within a word, as `BASECURRENCY` and `report_ccy` do.
+/// That is enough to keep a column watched, but not to take amounts for converted.
+pub(crate) fn bases_in(name: &str) -> impl Iterator<Item = &'static str> {
+    let whole = words(name).concat();
+    BASES.into_iter().filter(move |base| whole.contains(base.trim_end_matches("ing")))
+}
+
+/// Whether a name is that of the second currency of a pair.
+pub(crate) fn names_the_quote(name: &str) -> bool {
+    let whole = words(name).concat();
+    names_currencies(name) && ["quote", "term", "counter"].iter().any(|word| whole.contains(word))
 }
 
 /// A value whose letter case no longer matters. `GBp` is pence, and not pounds.

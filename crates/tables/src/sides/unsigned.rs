@@ -77,42 +77,60 @@ pub(crate) struct Column {
     others: u64,
 }
 
+/// What a column's name says that it holds.
+#[derive(Clone, Copy, PartialEq)]
+enum Name {
+    /// Sides, whatever they are called. With the one that it marks, if it is a flag.
+    Sides(Option<&'static str>),
+    /// A flag that marks this side, or else amounts.
+    Bare(&'static str),
+    /// `position` may hold sizes or ids, but a side in it is one whatever else it holds.
+    Position,
+    Terms,
+    Grades,
+    Other,
+}
+
+impl Name {
+    fn of(name: &str) -> Self {
+        let is_among = |names: &[&str]| words(name).iter().any(|word| names.contains(&&**word));
+        match flagged_side(name).map(|(side, _)| side) {
+            flagged if names_sides(name) => Self::Sides(flagged),
+            Some(side) => Self::Bare(side),
+            None if fold(name) == "position" => Self::Position,
+            None if is_among(&TERMS) => Self::Terms,
+            None if is_among(&GRADES) => Self::Grades,
+            None => Self::Other,
+        }
+    }
+}
+
 /// A column that is not read.
 pub(super) struct Suspect {
     place: usize,
-    is_named: bool,
-    is_grade: bool,
-    is_term: bool,
-    is_flag: bool,
-    /// `position` may hold sizes or ids, but a side in it is one whatever else it holds.
-    is_position: bool,
+    name: Name,
     column: Column,
 }
 
 impl Suspect {
     pub fn new(place: usize, name: &str) -> Self {
-        let is_among = |names: &[&str]| words(name).iter().any(|word| names.contains(&&**word));
-        Self {
-            place,
-            is_named: names_sides(name),
-            is_grade: is_among(&GRADES),
-            is_term: is_among(&TERMS),
-            is_flag: flagged_side(name).is_some(),
-            is_position: fold(name) == "position",
-            column: Column::default(),
-        }
+        Self { place, name: Name::of(name), column: Column::default() }
     }
 
     pub fn note(&mut self, rows: &Rows, sign: Ordering) -> Result<(), Error> {
-        if self.is_named {
+        if matches!(self.name, Name::Sides(_)) {
             rows.check_calculated(self.place)?;
         }
         let field = rows.at(self.place);
         let side = side(field).or_else(|| side_of_phrase(field));
         let Column { values, others } = &mut self.column;
-        let may_be_side = self.is_flag || (self.is_position && is_missing(field));
-        if side.is_none() && !self.is_named && !may_be_side {
-            *others += u64::from(!self.is_position && !is_missing(field));
+        let may_be_side = match self.name {
+            Name::Sides(_) | Name::Bare(_) => true,
+            Name::Position => is_missing(field),
+            _ => false,
+        };
+        if side.is_none() && !may_be_side {
+            *others += u64::from(self.name != Name::Position && !is_missing(field));
             return Ok(());
         }
         let word = side.unwrap_or(field);
@@ -138,13 +156,13 @@ impl Suspect {
         column.values.extend(self.column.values);
         column.others += self.column.others;
         let is_step = |word: &str| match word {
-            "short" | "long" => self.is_term,
+            "short" | "long" => self.name == Name::Terms,
             // It may be a class of assets, and is a side only beside its opposite.
             "credit" => true,
-            _ => !is_spelled(word) && (self.is_term || self.is_grade),
+            _ => !is_spelled(word) && matches!(self.name, Name::Terms | Name::Grades),
         };
         let is_scale = column.values.iter().all(|value| is_step(value.word()));
-        if is_scale && !self.is_named && column.has_other_steps() {
+        if is_scale && !matches!(self.name, Name::Sides(_)) && column.has_other_steps() {
             return Ok(());
         }
         let said = || column.values.iter().filter(|own| !is_missing(&own.text));
@@ -154,9 +172,12 @@ impl Suspect {
         let has_flags = said().filter(is_known).any(is_word)
             || (said().next().is_some() && said().all(|own| is_known(&own)));
         let has_sides = said().any(|own| own.side.is_some_and(is_spelled));
-        let is_named =
-            self.is_named || (self.is_flag && has_flags) || (self.is_position && has_sides);
-        let flagged = flagged_side(name).map(|(side, _)| side).filter(|_| is_named);
+        let (is_named, flagged) = match self.name {
+            Name::Sides(flagged) => (true, flagged),
+            Name::Bare(side) if has_flags => (true, Some(side)),
+            Name::Position => (has_sides, None),
+            _ => (false, None),
+        };
         let Some((word, offset)) = column.unsigned(is_named, flagged) else {
             return Ok(());
         };
