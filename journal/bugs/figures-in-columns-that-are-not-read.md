@@ -1,5 +1,7 @@
 # A misnamed input, and a second table beside the first, were left out in silence
 
+[A later fix](files-adjoining-tables-left-out.md) tells most of what this entry says cannot be told.
+
 A model acting as a tester left both as leads, and a developer reproduced them with `check`.
 
 **How it showed.** Of two files for a program with the inputs `a` and `b`, one had the header `desk,a,bb`. It was read for `a` alone. And under `cell,amount,,Cell 2,Amount 2`, only the left table counted.

@@ -9,7 +9,7 @@ use crate::{
     keys::Keys,
     mixture::Traits,
     mixture::names::is_currency,
-    rows::{Rows, ends_in_quotes},
+    rows::{Rows, check_split, ends_in_quotes},
     sheet::beside::{check_misnamed, check_second_table},
     sheet::outside::{check_above, check_unread},
     sheet::{Sheet, Text, check_filters, decode, find, find_all},
@@ -57,6 +57,10 @@ pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book
         used.extend(tables.flat_map(Sheet::used_places));
         sheet.unread().map(|(place, _)| place).filter(|place| !used.contains(place)).collect()
     };
+    let needed_places = |sheet: &Sheet| -> Vec<_> {
+        let tables = parts.iter().flatten().filter(|own| ptr::eq(own.text, sheet.text));
+        tables.flat_map(|own| own.places.concat()).collect()
+    };
     check_misnamed(&parts, &headers, spare_places)?;
 
     let wants_rejects = files.iter().any(|file| file.reading.rejects);
@@ -95,6 +99,7 @@ pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book
             }
             unread_sheets.extend_from_slice(&sheet.text.hidden);
             let read = entries.add(part, &mut book.rejects)?;
+            check_split(sheet, &needed_places(sheet), &public_places(sheet.text))?;
             check_second_table(sheet, &keys, &spare_places(sheet))?;
             if read.rows == 0 {
                 check_nil_return(sheet, &keys, read.notices)?;

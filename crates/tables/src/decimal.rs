@@ -122,8 +122,12 @@ fn is_grouped(whole: &str, mark: DecimalMark) -> bool {
 
 /// Whether text is a number under either mark.
 pub(crate) fn is_number(text: &str) -> bool {
-    let (text, _) = split_exponent(text);
-    [DecimalMark::Point, DecimalMark::Comma].iter().any(|m| NumberParts::split(text, *m).is_some())
+    has_mark(text, DecimalMark::Point) || has_mark(text, DecimalMark::Comma)
+}
+
+/// Whether text is a number under this mark.
+pub(crate) fn has_mark(text: &str, mark: DecimalMark) -> bool {
+    NumberParts::split(split_exponent(text).0, mark).is_some()
 }
 
 /// How many decimal places a number has under this mark.

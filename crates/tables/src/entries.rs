@@ -1,6 +1,7 @@
 //! Adds up the rows of one input, from all the files that have it.
 
 mod subtotals;
+mod unmarked;
 
 use crate::{
     Error, MAX_ERRORS, MAX_FILE_BYTES, Rejects, Rounding, SetAside, Totals, Unknown,
@@ -21,6 +22,7 @@ use foldhash::quality::RandomState;
 use std::hash::BuildHasher;
 use subtotals::Subtotals;
 use tidewater_program::InputDeclaration;
+use unmarked::Unmarked;
 
 /// Where a row is. The default is no row, since a header comes first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,6 +67,7 @@ pub(crate) struct Entries<'a> {
     aside: Aside,
     traits: Traits,
     sides: Seen,
+    unmarked: Unmarked,
     /// Gives each entry its weight in those digests.
     weights: RandomState,
     /// For each table so far, a weighted sum of what it adds to the entries.
@@ -95,6 +98,7 @@ impl<'a> Entries<'a> {
             aside: Aside::default(),
             traits: Traits::default(),
             sides: Seen::default(),
+            unmarked: Unmarked::default(),
             weights: RandomState::default(),
             digests: Vec::new(),
         }
@@ -180,6 +184,8 @@ impl<'a> Entries<'a> {
             if self.input.rows.unique {
                 return Err(self.repeated(position, origin));
             }
+            let before = (self.last_rows[position], self.entry(position));
+            self.unmarked.note(position, before, (origin, amount));
         }
         let old = self.entry(position);
         let new = old.checked_add(amount).ok_or_else(|| self.too_large(origin))?;
@@ -232,6 +238,7 @@ impl<'a> Entries<'a> {
             let cause = "every row is unknown, so nothing would be filed; check the columns";
             return Err(self.error(Origin::default(), cause.into()));
         }
+        self.check_unmarked()?;
         if let Some(way) = self.round {
             for position in 0..self.units.len() {
                 let entry = Unrounded { units: self.units[position], rest: self.rests[position] };
@@ -262,6 +269,17 @@ impl<'a> Entries<'a> {
             sheets: self.sheets.iter().filter_map(|sheet| sheet.text.sheet.clone()).collect(),
             unread_sheets: Vec::new(),
         })
+    }
+
+    fn check_unmarked(&self) -> Result<(), Error> {
+        let Some(origin) = self.unmarked.first_total() else { return Ok(()) };
+        let sheet = &self.sheets[origin.part as usize];
+        let name = &sheet.fields[sheet.places[self.input.array.axes.len()][0]];
+        let cause = format!(
+            "by its {name:?} this looks like a row of totals, which would count twice; remove \
+             such rows, or give --ignore '{name}' if they are positions"
+        );
+        if sheet.ignores(name) { Ok(()) } else { Err(self.error(origin, cause)) }
     }
 
     fn is_over(&self) -> bool {

@@ -3,7 +3,7 @@
 use crate::{
     DecimalMark, decimal,
     lookalikes::look,
-    mixture::days::{Moment, is_same_day, is_same_moment, without_time},
+    mixture::days::{Moment, is_same_day, is_same_moment, may_be_same_moment, without_time},
     mixture::names::{is_currency, is_missing, names_dates, unit},
 };
 
@@ -43,6 +43,8 @@ const OTHER_TIME: Verdict = Verdict::Doubts(
     "has the wanted day at another time",
     "give the day alone to keep all its rows",
 );
+const OTHER_ZONE: Verdict =
+    Verdict::Doubts("may have the wanted moment in another zone", "write each zone as an offset");
 
 impl<'a> Filter<'a> {
     pub fn new(
@@ -75,6 +77,9 @@ impl<'a> Filter<'a> {
             _ if is_same_text(unit(field), unit(self.value)) => Verdict::Keeps,
             _ if is_missing(field) && !is_missing(self.value) => NO_VALUE,
             _ if is_same_moment(self.value, field) => Verdict::Keeps,
+            _ if may_be_same_moment(self.value, field) && !is_same_day(self.value, field) => {
+                OTHER_ZONE
+            }
             Kind::Day(wanted) => {
                 let Some(found) = Moment::of(field) else { return MISSPELLED };
                 match wanted.day.is(found.day) {

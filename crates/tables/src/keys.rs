@@ -1,8 +1,8 @@
 //! Reads a sheet's fields as labels, and finds the entry that a row names.
 
 use crate::{
-    Error, Labels, MAX_ENTRIES, decimal, lookalikes::look, mixture::names::is_currency, rows::Rows,
-    sheet::Sheet,
+    DecimalMark, Error, Labels, MAX_ENTRIES, decimal, lookalikes::look,
+    mixture::names::is_currency, rounding::Unrounded, rows::Rows, sheet::Sheet,
 };
 use foldhash::{HashMap, HashSet};
 use std::cell::{Cell, OnceCell};
@@ -46,8 +46,8 @@ struct Index<'a> {
     places: OnceCell<HashMap<&'a str, u32>>,
     /// The labels by how they look, for hints.
     looks: OnceCell<HashMap<String, &'a str>>,
-    /// Those that are numbers, each in its shortest spelling.
-    numbers: OnceCell<HashSet<&'a str>>,
+    /// The values of those that are numbers.
+    numbers: OnceCell<HashSet<Unrounded>>,
 }
 
 impl Index<'_> {
@@ -61,10 +61,14 @@ impl Index<'_> {
         Some(place)
     }
 
-    /// Whether this is the same number as one of the labels.
+    /// Whether this may be the same number as one of the labels.
     fn has_number(&self, label: &str) -> bool {
-        let build = || self.labels.iter().filter_map(|own| without_zeros(own)).collect();
-        without_zeros(label).is_some_and(|own| self.numbers.get_or_init(build).contains(own))
+        let known = || {
+            self.numbers.get_or_init(|| self.labels.iter().flat_map(|own| values(own)).collect())
+        };
+        // A spreadsheet writes such an exponent after dropping digits.
+        let is_cut = label.contains("E+") || label.contains("e+");
+        values(label).any(|own| known().contains(&own) || (is_cut && !known().is_empty()))
     }
 
     fn lookalike(&self, label: &str) -> Option<&str> {
@@ -73,16 +77,12 @@ impl Index<'_> {
     }
 }
 
-/// A plain number without the zeros that a spreadsheet drops, or that a column of floats adds.
-fn without_zeros(label: &str) -> Option<&str> {
-    let (whole, part) = label.split_once('.').unwrap_or((label, ""));
-    let is_plain =
-        !whole.is_empty() && whole.bytes().chain(part.bytes()).all(|b| b.is_ascii_digit());
-    let end = match part.trim_end_matches('0').len() {
-        0 => whole.len(),
-        places => whole.len() + 1 + places,
-    };
-    is_plain.then(|| label[..end].trim_start_matches('0'))
+/// What a label is as a number, under either decimal mark. A spreadsheet may mark it as text, as in
+/// `'007` or `="007"`.
+fn values(label: &str) -> impl Iterator<Item = Unrounded> {
+    let number = label.trim_matches(['\'', '=', '"']);
+    let marks = [DecimalMark::Point, DecimalMark::Comma].into_iter();
+    marks.filter_map(move |mark| decimal::parse_unrounded(number, mark, 0).ok())
 }
 
 impl Axis<'_> {
@@ -127,8 +127,8 @@ impl Axis<'_> {
             && index.has_number(label)
         {
             return format!(
-                "unknown {name}; the catalogue has this number with other zeros in front or behind, \
-                 which spreadsheets and floats change; store the column as text"
+                "unknown {name}; the catalogue may have this number with other zeros in front or \
+                 behind, or other signs, which spreadsheets and floats change; store the column as text"
             );
         }
         format!(
@@ -203,7 +203,9 @@ impl<'a> Keys<'a> {
         self.unknown(rows).any(|(axis, column)| {
             let label = rows.field(column);
             let is_slip = match &axis.positions {
-                Positions::Numbered(_) => false,
+                Positions::Numbered(len) => {
+                    values(label).any(|own| own.rest == 0 && (0..*len as i128).contains(&own.units))
+                }
                 Positions::Labelled(index) => {
                     index.lookalike(label).is_some() || index.has_number(label)
                 }
@@ -215,6 +217,11 @@ impl<'a> Keys<'a> {
     /// Whether any axis has this label.
     pub fn has_label(&self, label: &str) -> bool {
         self.axes.iter().any(|axis| axis.find(label).is_some())
+    }
+
+    /// Whether the axis in this place of the key has it.
+    pub fn has_label_on(&self, axis: usize, label: &str) -> bool {
+        self.axes[axis].find(label).is_some()
     }
 
     /// Whether a row has one of the job's own labels in a key's column, or else in any. There a

@@ -48,6 +48,10 @@ impl<'a> Numbers<'a> {
         })
     }
 
+    pub fn mark(&self) -> DecimalMark {
+        self.evidence().mark.unwrap_or(DecimalMark::Point)
+    }
+
     /// The first that `find` makes of a row's text and offset. A malformed row ends the search, and
     /// the caller's own pass reports it.
     fn search<T>(&self, find: impl Fn(&str, usize) -> Option<T>) -> Option<T> {
@@ -94,7 +98,7 @@ impl<'a> Numbers<'a> {
     }
 
     fn read_text(&self, text: &str) -> Result<Unrounded, String> {
-        let value = self.parse(text, self.evidence().mark.unwrap_or(DecimalMark::Point));
+        let value = self.parse(text, self.mark());
         if self.is_ambiguous(text, value.is_ok()) {
             return Err("is ambiguous: its point or comma may mark decimals or thousands, and no \
                         other row shows which; give the decimal mark (--decimal point or comma)"

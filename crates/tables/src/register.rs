@@ -4,6 +4,7 @@ use crate::{
     Error, Field, Grid,
     keys::new_label,
     rows::Rows,
+    sheet::beside::refusal,
     sheet::outside::{check_above, check_unread},
     sheet::{Text, find},
 };
@@ -32,6 +33,10 @@ pub(crate) fn read(texts: &[Text]) -> Result<Vec<Filer>, Error> {
                 rows.error("the key is not the 64 hexadecimal digits that `filer init` gave")
             );
         };
+        let is_other = |at: &usize| rows.at(*at).parse::<PublicKey>().is_ok_and(|own| own != key);
+        if let Some(place) = sheet.unread().map(|(place, _)| place).find(is_other) {
+            return Err(refusal(&sheet, rows.offset, place));
+        }
         if names.contains(&name) {
             return Err(rows.error(REPEATED));
         }

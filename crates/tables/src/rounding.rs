@@ -46,7 +46,7 @@ impl FromStr for Rounding {
 }
 
 /// A count of units, and a part of one more.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Unrounded {
     pub units: i128,
     /// From 0 up to 10^[`EXTRA_PLACES`].

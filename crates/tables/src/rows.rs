@@ -2,8 +2,10 @@
 
 mod omitted;
 mod shape;
+mod split;
 
 pub(crate) use shape::ends_in_quotes;
+pub(crate) use split::check_split;
 
 use crate::{
     Error, MAX_ERRORS, cells::FieldKind, decimal::is_number, sheet::Sheet, source::line_ends,

@@ -32,18 +32,18 @@ const NEARLY: u128 = 10_000;
 
 /// Some rows of one entry. Amounts here are [fine](Unrounded::fine).
 #[derive(Clone, Copy, Default)]
-struct Sum {
+pub(super) struct Sum {
     rows: u32,
     amount: i128,
 }
 
 impl Sum {
-    fn add(&mut self, amount: i128) {
+    pub fn add(&mut self, amount: i128) {
         *self = Self { rows: self.rows + 1, amount: self.amount.wrapping_add(amount) };
     }
 
     /// Whether a row's amount is this sum, but for a float's dust or the rounding of its rows.
-    fn is(self, amount: i128) -> bool {
+    pub fn is(self, amount: i128) -> bool {
         let (off, rows) = (self.amount.abs_diff(amount), u128::from(self.rows));
         let rounding = (rows * FINE.unsigned_abs() / 2).min(amount.unsigned_abs() / NEARLY);
         off <= rows.max(rounding)
@@ -130,7 +130,7 @@ impl Marks {
             is_telling |= own.is_telling;
         }
         let repeats = misses == 0 && (is_telling || (of_one > 1 && !is_remark));
-        first.filter(|_| of_several >= (misses + i32::from(is_remark)).max(1) || repeats)
+        first.filter(|_| of_several >= misses.max(1) || repeats)
     }
 }
 

@@ -122,7 +122,7 @@ fn place_among(names: &[&str], word: &str) -> Option<u32> {
 fn time_in(rest: &str) -> Option<&str> {
     let time = rest.trim_start_matches([' ', ',', 'T', 't', ':', '-', '_', '+', '\u{a0}']);
     let after = time.trim_start_matches(|c: char| c.is_ascii_digit());
-    let is_half = ["am", "pm"].iter().any(|half| half.eq_ignore_ascii_case(after.trim()));
+    let is_half = is_half_of_day(after.trim());
     let is_time = match time.len() - after.len() {
         0 => time == "Z",
         1 | 2 => is_half || after.starts_with([':', '.']),
@@ -149,6 +149,15 @@ impl Day {
             _ => return None,
         };
         Some(Self::Known(date))
+    }
+
+    /// Each date that it may be.
+    fn dates(self) -> impl Iterator<Item = jiff::civil::Date> {
+        let dates: Vec<_> = match self {
+            Self::Known(date) => vec![date],
+            Self::Unordered(numbers) => readings(numbers).collect(),
+        };
+        dates.into_iter().flat_map(|[y, m, d]| jiff::civil::Date::new(y as i16, m as i8, d as i8))
     }
 
     /// Whether two days are the same, if that can be told. One column has one order of its numbers.
@@ -189,8 +198,58 @@ pub(crate) fn is_same_day(a: &str, b: &str) -> bool {
 
 /// Whether two times with their offsets are one, although their clocks or days may differ.
 pub(crate) fn is_same_moment(a: &str, b: &str) -> bool {
-    let moment = |text: &str| text.parse::<jiff::Timestamp>().ok();
-    a.contains(':') && moment(a).is_some_and(|own| moment(b) == Some(own))
+    instant(a).is_some_and(|own| instant(b) == Some(own))
+}
+
+/// Whether two times may be one although their days differ, as their zones do and one is not understood.
+pub(crate) fn may_be_same_moment(a: &str, b: &str) -> bool {
+    let Some((own, other)) = Clock::of(a).zip(Clock::of(b)) else { return false };
+    let are_near = |(a, b): (Moment, Moment)| {
+        a.day.dates().any(|a| b.day.dates().any(|b| (a - b).get_days().abs() <= 1))
+    };
+    own.zone != other.zone
+        && own.time != other.time
+        && instant(a).and_then(|_| instant(b)).is_none()
+        && Moment::of(a).zip(Moment::of(b)).is_none_or(are_near)
+}
+
+/// The moment of a time in UTC, or with an offset. Other zones' names are ambiguous.
+fn instant(text: &str) -> Option<jiff::Timestamp> {
+    let Clock { time, zone } = Clock::of(text).filter(|clock| !clock.zone.is_empty())?;
+    let day @ Day::Known(_) = Moment::of(text)?.day else { return None };
+    let offset = if zone == "UTC" { "Z" } else { zone };
+    format!("{}T{time}{offset}", day.dates().next()?).parse().ok()
+}
+
+/// A time of day and its zone, as they are spelled.
+struct Clock<'a> {
+    /// With any half of the day.
+    time: &'a str,
+    zone: &'a str,
+}
+
+impl<'a> Clock<'a> {
+    fn of(text: &'a str) -> Option<Self> {
+        let tail = match Moment::of(text) {
+            Some(moment) => &text[text.rfind(moment.time)?..],
+            None => text[without_time(text).len()..].trim_start_matches([' ', 'T']),
+        };
+        let clock = tail.trim_start_matches(|c: char| c.is_ascii_digit() || ":.,".contains(c));
+        let mut rest = clock.trim_start();
+        if let Some((half, after)) = rest.split_at_checked(2)
+            && is_half_of_day(half)
+        {
+            rest = after;
+        }
+        let time = tail[..tail.len() - rest.len()].trim_end();
+        let is_zone = |word: &&str| !word.starts_with(|c: char| c.is_ascii_digit());
+        let zone = rest.split_whitespace().next().filter(is_zone).unwrap_or("");
+        (clock.len() < tail.len()).then_some(Self { time, zone })
+    }
+}
+
+fn is_half_of_day(word: &str) -> bool {
+    ["am", "pm"].iter().any(|half| half.eq_ignore_ascii_case(word))
 }
 
 /// The text before the time of a date that is not understood, as in `31 janv. 2030 17:00`.

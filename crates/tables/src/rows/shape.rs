@@ -1,7 +1,13 @@
 //! Refuses rows whose fields cannot be trusted to be in place.
 
 use super::{Rows, reader};
-use crate::{Error, cells::FieldKind, decimal::is_number, filter::Filter, sheet::fold};
+use crate::{
+    Error,
+    cells::FieldKind,
+    decimal::is_number,
+    filter::Filter,
+    sheet::{Sheet, fold},
+};
 use csv::StringRecord;
 use std::io::Read;
 
@@ -16,6 +22,12 @@ pub(crate) fn ends_in_quotes(text: &str, separator: u8) -> bool {
 fn opens_hidden_quote(field: &str) -> bool {
     let text = field.trim();
     field.starts_with(' ') && text.starts_with('"') && text.matches('"').count() % 2 == 1
+}
+
+/// Whether a field may be the rest of a name such as `Acme, Inc`.
+pub(super) fn goes_on(sheet: &Sheet, field: &str) -> bool {
+    field.strip_prefix(' ').is_some_and(|rest| rest.starts_with(char::is_alphabetic))
+        && !sheet.text.content[sheet.header.clone()].contains(", ")
 }
 
 impl Rows<'_> {
@@ -164,12 +176,9 @@ impl Rows<'_> {
         if sheet.separator != b',' || last + 1 == sheet.named {
             return false;
         }
-        let is_spaced = sheet.text.content[sheet.header.clone()].contains(", ");
         let pairs = self.record.iter().zip(self.record.iter().skip(1)).take(last + 1);
         pairs.into_iter().any(|(left, right)| {
-            let goes_on =
-                right.strip_prefix(' ').is_some_and(|r| r.starts_with(char::is_alphabetic));
-            (goes_on && !is_spaced) || is_number(format!("{left},{right}").trim())
+            goes_on(sheet, right) || is_number(format!("{left},{right}").trim())
         })
     }
 

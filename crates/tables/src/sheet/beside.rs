@@ -6,12 +6,17 @@ use crate::{
     Error,
     decimal::is_number,
     keys::Keys,
+    rows::Rows,
     sheet::{Sheet, fold},
 };
-use std::ptr;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ptr,
+};
 
-/// Refuses a file that has only one of two inputs which another file has in one table, if it has
-/// spare numbers under another name than that table's. `parts` has each input's tables.
+/// Refuses a file that lacks an input which could stand in its table, if it has spare numbers under
+/// a name that none of that input's tables has. An input could stand beside another with the same
+/// axes, or beside one that it stands beside elsewhere. `parts` has each input's tables.
 pub(crate) fn check_misnamed(
     parts: &[Vec<Sheet>],
     headers: &[Vec<&str>],
@@ -21,10 +26,14 @@ pub(crate) fn check_misnamed(
         let has_it = |sheet: &Sheet| tables.iter().any(|it| ptr::eq(it.text, sheet.text));
         let is_in_file =
             |sheet: &Sheet| tables.iter().any(|it| ptr::eq(it.text.source, sheet.text.source));
-        for sheets in parts {
-            let Some(whole) = sheets.iter().find(|sheet| has_it(sheet)) else { continue };
-            let known: Vec<_> =
-                spare_places(whole).iter().map(|at| fold(&whole.fields[*at])).collect();
+        let names = |it: &Sheet| -> Vec<_> {
+            spare_places(it).into_iter().map(|at| fold(&it.fields[at])).collect()
+        };
+        let known: Vec<_> = tables.iter().flat_map(names).collect();
+        for (sheets, other) in parts.iter().zip(headers) {
+            if axes(header) != axes(other) && !sheets.iter().any(has_it) {
+                continue;
+            }
             for sheet in sheets.iter().filter(|sheet| !is_in_file(sheet)) {
                 let mut spare = spare_places(sheet);
                 spare.retain(|place| !known.contains(&fold(&sheet.fields[*place])));
@@ -35,11 +44,11 @@ pub(crate) fn check_misnamed(
                     };
                     let cause = format!(
                         "this header lacks the columns `{}`, which {} has, and the numbers in its \
-                         column {} would be left out; name the columns alike, or give --ignore for \
-                         that one",
+                         column {} would be left out; name the columns alike, or give --ignore '{}'",
                         header.join(","),
-                        whole.text.source.name,
-                        place + 1
+                        tables[0].text.source.name,
+                        place + 1,
+                        sheet.fields[place]
                     );
                     return Err(sheet.text.error(sheet.header.start, cause));
                 }
@@ -49,50 +58,131 @@ pub(crate) fn check_misnamed(
     Ok(())
 }
 
-/// Refuses a known label beside a number in spare columns, if a column without a name sets them
-/// apart from the table, or they have its own names with a number.
+fn axes<'a>(header: &[&'a str]) -> BTreeSet<&'a str> {
+    header.iter().rev().skip(1).copied().collect()
+}
+
+/// The spare columns that have the name of one of these, but for a number at its end.
+pub(crate) fn twins(sheet: &Sheet, own: &[usize], spare: &[usize]) -> Vec<usize> {
+    let stem = |place: &usize| {
+        fold(&sheet.fields[*place]).trim_end_matches(|c: char| !c.is_alphabetic()).to_owned()
+    };
+    let stems: Vec<_> = own.iter().map(stem).filter(|stem| !stem.is_empty()).collect();
+    spare.iter().copied().filter(|place| stems.contains(&stem(place))).collect()
+}
+
+/// Whether a column without a name sets a place apart from all of a table's own. On the left that
+/// column must be blank too, since the columns of an index have no names.
+pub(crate) fn is_apart(rows: &Rows, own: &[usize], place: usize) -> bool {
+    let is_unnamed = |at: &usize| rows.sheet.fields[*at].trim().is_empty();
+    let [first, last] = [own.iter().min(), own.iter().max()].map(|at| *at.unwrap_or(&place));
+    (place..first).filter(is_unnamed).any(|at| rows.at(at).is_empty())
+        || (last..=place).any(|at| is_unnamed(&at))
+}
+
+pub(crate) fn refusal(sheet: &Sheet, offset: usize, place: usize) -> Error {
+    let cause = format!(
+        "column {} looks like part of a second table beside the first, which would be left out; put \
+         all rows below one header, or else remove that column or give --ignore '{}'",
+        place + 1,
+        sheet.fields[place]
+    );
+    sheet.text.error(offset, cause)
+}
+
+/// Refuses a known label beside a number in spare columns, if they have the table's own names with a
+/// number, or are set apart from it, or name another entry than their row's.
 pub(crate) fn check_second_table(sheet: &Sheet, keys: &Keys, spare: &[usize]) -> Result<(), Error> {
     let Some((amount, key)) = sheet.places.split_last() else { return Ok(()) };
-    let stem = |place: usize| {
-        fold(&sheet.fields[place]).trim_end_matches(|c: char| !c.is_alphabetic()).to_owned()
-    };
-    let repeats = |place, own: &[usize]| own.iter().any(|own| stem(*own) == stem(place));
-    let is_apart = |place: usize| {
-        let span = place.min(amount[0])..=place.max(amount[0]);
-        sheet.fields[span].iter().any(|name| name.trim().is_empty())
-    };
-    let key = key.concat();
-    let those = |holds: &dyn Fn(usize) -> bool| -> Vec<_> {
-        spare.iter().copied().filter(|place| holds(*place)).collect()
-    };
-    let apart = those(&is_apart);
-    let (labels, amounts) = (those(&|at| repeats(at, &key)), those(&|at| repeats(at, amount)));
-    if key.is_empty() || (apart.len() < 2 && labels.is_empty()) {
+    if key.is_empty() || spare.len() < 2 {
         return Ok(());
     }
+    let own = sheet.places.concat();
+    let (labels, amounts) = (twins(sheet, &key.concat(), spare), twins(sheet, amount, spare));
+    let side = |is_beyond: fn(&usize, &usize) -> bool| -> Vec<_> {
+        spare.iter().copied().filter(|at| own.iter().all(|own| is_beyond(at, own))).collect()
+    };
+    let sides = [side(usize::lt), side(usize::gt)];
+    let mut adjoining = Adjoining::default();
     let mut rows = sheet.rows();
     while rows.next_record()? {
-        let is_label =
-            |place: &&usize| !rows.at(**place).is_empty() && keys.has_label(rows.at(**place));
+        let is_label = |at: usize| !rows.at(at).is_empty() && keys.has_label(rows.at(at));
+        let numbers: Vec<_> = rows.amounts().filter(|at| spare.contains(at)).collect();
         let has_amount = |places: &[usize], label: usize| {
-            rows.amounts().any(|place| place != label && places.contains(&place))
+            numbers.iter().any(|at| *at != label && places.contains(at))
         };
-        // A label that is a number could be any number, unless its column's name says so.
-        let is_entry = |place: &&usize| {
-            let is_named = labels.contains(place);
-            (is_named && has_amount(&amounts, **place))
-                || (apart.contains(place)
-                    && (is_named || !is_number(rows.at(**place)))
-                    && has_amount(&apart, **place))
-        };
-        if let Some(place) = labels.iter().chain(&apart).filter(is_label).find(is_entry) {
-            return Err(rows.error(format!(
-                "column {} looks like part of a second table beside the first, which would be left \
-                 out; put all rows below one header, or else remove that column or give --ignore \
-                 for it",
-                place + 1
-            )));
+        if let Some(place) = labels.iter().find(|at| has_amount(&amounts, **at) && is_label(**at)) {
+            return Err(refusal(sheet, rows.offset, *place));
+        }
+        for side in sides.iter().filter(|side| side.iter().any(|at| numbers.contains(at))) {
+            let apart: Vec<_> =
+                side.iter().copied().filter(|at| is_apart(&rows, &own, *at)).collect();
+            // A label that is a number could be any number, unless its column's name says so.
+            let is_entry = |at: &&usize| {
+                (labels.contains(at) || !is_number(rows.at(**at)))
+                    && has_amount(&apart, **at)
+                    && is_label(**at)
+            };
+            if let Some(place) = apart.iter().find(is_entry) {
+                return Err(refusal(sheet, rows.offset, *place));
+            }
+            for place in other_labels(&rows, keys, side) {
+                adjoining.found.entry(place).or_insert(rows.offset);
+            }
+        }
+        if !rows.field(key.len()).is_empty() {
+            adjoining.note(&rows);
         }
     }
-    Ok(())
+    adjoining.first().map_or(Ok(()), |(offset, place)| Err(refusal(sheet, offset, place)))
+}
+
+/// If some columns have a label of each axis, the places of those that are not the row's own.
+fn other_labels(rows: &Rows, keys: &Keys, side: &[usize]) -> Vec<usize> {
+    let mut others = Vec::new();
+    for (axis, parts) in rows.sheet.places[..rows.sheet.places.len() - 1].iter().enumerate() {
+        let mut has_label = false;
+        for places in side.windows(parts.len()) {
+            let label = places.iter().map(|at| rows.at(*at)).collect::<Vec<_>>().join("/");
+            if !label.is_empty() && keys.has_label_on(axis, &label) {
+                has_label = true;
+                others.extend(
+                    places.iter().filter(|_| label != rows.field(axis) && !is_number(&label)),
+                );
+            }
+        }
+        if !has_label {
+            return Vec::new();
+        }
+    }
+    others
+}
+
+/// Columns that may be a table's labels. One that is alike in all of several rows is a detail of the
+/// whole book, such as the bank's own name.
+#[derive(Default)]
+struct Adjoining {
+    /// For each, the first row in which it has another entry's label.
+    found: BTreeMap<usize, usize>,
+    rows: u64,
+    /// Each column's value, while it has had only one.
+    only: Vec<Option<String>>,
+}
+
+impl Adjoining {
+    fn note(&mut self, rows: &Rows) {
+        if self.rows == 0 {
+            self.only = (0..rows.sheet.fields.len()).map(|at| Some(rows.at(at).into())).collect();
+        }
+        self.rows += 1;
+        for (at, only) in self.only.iter_mut().enumerate() {
+            only.take_if(|only| only != rows.at(at));
+        }
+    }
+
+    /// The first row and place of a second table.
+    fn first(&self) -> Option<(usize, usize)> {
+        let found = self.found.iter().filter(|(at, _)| self.rows < 2 || self.only[**at].is_none());
+        found.map(|(place, offset)| (*offset, *place)).min()
+    }
 }

@@ -84,6 +84,8 @@ enum Name {
     Sides(Option<&'static str>),
     /// A flag that marks this side, or else amounts.
     Bare(&'static str),
+    /// The same where amounts are likelier, as in `long_position`. Zeros alone make it no flag.
+    Size(&'static str),
     /// `position` may hold sizes or ids, but a side in it is one whatever else it holds.
     Position,
     Terms,
@@ -96,7 +98,8 @@ impl Name {
         let is_among = |names: &[&str]| words(name).iter().any(|word| names.contains(&&**word));
         match flagged_side(name).map(|(side, _)| side) {
             flagged if names_sides(name) => Self::Sides(flagged),
-            Some(side) => Self::Bare(side),
+            Some(side) if fold(name) == side => Self::Bare(side),
+            Some(side) => Self::Size(side),
             None if fold(name) == "position" => Self::Position,
             None if is_among(&TERMS) => Self::Terms,
             None if is_among(&GRADES) => Self::Grades,
@@ -125,7 +128,7 @@ impl Suspect {
         let side = side(field).or_else(|| side_of_phrase(field));
         let Column { values, others } = &mut self.column;
         let may_be_side = match self.name {
-            Name::Sides(_) | Name::Bare(_) => true,
+            Name::Sides(_) | Name::Bare(_) | Name::Size(_) => true,
             Name::Position => is_missing(field),
             _ => false,
         };
@@ -175,6 +178,9 @@ impl Suspect {
         let (is_named, flagged) = match self.name {
             Name::Sides(flagged) => (true, flagged),
             Name::Bare(side) if has_flags => (true, Some(side)),
+            Name::Size(side) if has_flags && !said().all(|own| is_same_word(&own.text, "0")) => {
+                (true, Some(side))
+            }
             Name::Position => (has_sides, None),
             _ => (false, None),
         };
@@ -225,8 +231,17 @@ impl Column {
             let is_sign = is_named && ["s", "-1"].contains(&word);
             let starts =
                 |own: &&str| word.get(..own.len()).is_some_and(|s| s.eq_ignore_ascii_case(own));
-            let is_flagged =
-                flagged.is_some_and(|side| says(word) != Some(!NEGATIVE.contains(&side)));
+            let is_flagged = flagged.is_some_and(|side| {
+                let negative = NEGATIVE.contains(&side);
+                let is_negative =
+                    |own: &Value| !is_missing(&own.text) && says(&own.text) == Some(negative);
+                // A word that is not known may be either, unless it is the only one beside the negative.
+                let others =
+                    self.values.iter().filter(|own| !is_negative(own) && !is_missing(&own.text));
+                let is_opposite = self.values.iter().any(is_negative)
+                    && others.map(Value::word).all(|own| own.eq_ignore_ascii_case(word));
+                says(word).map_or(!is_opposite, |said| said == negative)
+            });
             is_sign || is_flagged || (NEGATIVE.iter().any(starts) && is_sure)
         };
         // An `S` beside an `H` is a debit.

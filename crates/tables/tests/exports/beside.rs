@@ -1,6 +1,7 @@
 //! Figures in columns that are not read.
 
 use crate::{support::*, workbooks::written};
+use tidewater_program::library::Disclosure;
 use tidewater_tables::*;
 
 #[test]
@@ -19,8 +20,10 @@ fn a_file_that_misnames_one_of_several_inputs_is_refused() {
     }
     assert_eq!(read(both, misnamed, "ignore shorts"), Ok(vec![1, 3, 2, 0]));
     assert_eq!(read(both, "desk,long,id,note\n1,3,8,new\n", ""), Ok(vec![1, 3, 2, 0]));
-    let apart = read("desk,long,qty\n0,1,5\n", "desk,short,price\n1,4,6\n", "");
-    assert_eq!(apart, Ok(vec![1, 0, 0, 4]));
+    let apart = |options| read("desk,long,shorts\n0,1,5\n", "desk,short\n1,4\n", options);
+    assert!(apart("").is_err_and(|error| error.contains("--ignore 'shorts'")));
+    assert_eq!(apart("ignore shorts"), Ok(vec![1, 0, 0, 4]));
+    assert_eq!(read("desk,long,id\n0,1,5\n", "desk,short,id\n1,4,6\n", ""), Ok(vec![1, 0, 0, 4]));
 }
 
 #[test]
@@ -38,7 +41,91 @@ fn a_second_table_beside_the_first_is_refused() {
     refused(written(&[lower]), "", &["line 3", "a second table"]);
 
     gives("cell,amount,,Hedge,Size\nacme/fx,1,,zenith/fx,900\n", "ignore Hedge", "1.00");
-    gives("cell,amount,hedge,qty\nacme/fx,1,zenith/fx,900\n", "", "1.00");
-    gives(",cell,name,amount,qty\n0,acme/fx,acme/fx,1,900\n", "", "1.00");
+    gives(",cell,name,amount,qty\n0,acme/fx,acme/fx,1.00,900\n", "", "1.00");
     gives(written(&["cell,amount,,Rate,Value\nacme/fx,1,,Growth,900\n"]), "", "1.00");
+}
+
+#[test]
+fn a_table_that_adjoins_the_first_is_refused_under_any_names() {
+    for text in [
+        "cell,amount,London,USD\nacme/fx,1,zenith/fx,900\n",
+        "cell,amount,USD,Trader,London\nacme/fx,1.00,900,Ann,zenith/fx\nacme/rates,0,,,\n",
+        "London,USD,cell,amount\nacme/fx,5,acme/fx,1\nzenith/fx,900,acme/rates,0\n",
+    ] {
+        refused(text, "", &["a second table", "--ignore 'London'"]);
+        refused(written(&[text]), "", &["a second table"]);
+        gives(text, "ignore London", "1.00");
+    }
+    let joined = "who,risk,amount,name,kind,USD\nacme,fx,1,zenith,fx,900\n";
+    refused(joined, "column cell=who+risk", &["a second table"]);
+    gives("cell,amount,hedge\nacme/fx,1,zenith/fx\n", "", "1.00");
+    gives("cell,amount,us,id\nacme/fx,1,zenith/fx,7\nacme/rates,0,zenith/fx,8\n", "", "1.00");
+}
+
+#[test]
+fn an_index_or_a_spacer_makes_no_second_table() {
+    for text in [
+        ",,cell,amount\nacme/fx,0,acme/fx,900\nzenith/fx,1,zenith/fx,-899\n",
+        ",,cell,amount\nlondon,0,acme/fx,900\nlondon,1,zenith/fx,-899\n",
+        "id,name,cell,,amount\n7,acme/fx,acme/fx,,1\n",
+        "cell,name,id,,amount\nacme/fx,acme/fx,7,,1\n",
+        "cell,,name,,amount,,qty\nacme/fx,,acme/fx,,1,,900\n",
+        "cell,amount,,desk,id\nacme/fx,1,,london,7\n",
+    ] {
+        gives(text, "", "1.00");
+        gives(written(&[text]), "", "1.00");
+    }
+    refused("cell,amount,,London,USD\nacme/fx,1,,acme/fx,900\n", "", &["a second table"]);
+    refused(written(&["cell,amount\nacme/fx,1,acme/fx,900\n"]), "", &["a second table"]);
+}
+
+/// A cell's name and its quantity make the very same file, and must be read.
+#[test]
+#[should_panic(expected = "the second table is left out")]
+fn an_adjoining_table_of_the_same_cells_is_not_left_out() {
+    let text = "cell,amount,London,USD\nacme/fx,1,acme/fx,900\n";
+    let net = totals(&catalogue(CATALOGUE).unwrap(), text, "").map(|totals| totals.net);
+    assert!(net != Ok("1.00".into()), "the second table is left out");
+}
+
+#[test]
+fn a_second_table_beside_a_catalogue_or_a_register_is_refused() {
+    let read = |bytes: Vec<u8>, options: String| {
+        read_catalogue(&file("c", bytes, &options), Disclosure::Cells).map(drop)
+    };
+    for (text, column) in [
+        ("cell,group,limit,cell.1,group.1,limit.1\na,g,5,b,h,6\n", "cell.1"),
+        ("cell,group,limit,,Name,Parent,Max\na,g,5,,b,h,6\n", "Name"),
+        ("Name,Parent,Max,,cell,group,limit\nb,h,6,,a,g,5\n", "Name"),
+    ] {
+        let option = format!("ignore {column}");
+        for bytes in [text.into(), written(&[text])] {
+            let error = read(Vec::clone(&bytes), String::new()).unwrap_err();
+            assert!(error.cause.contains(&format!("--ignore '{column}'")), "{error}");
+            assert_eq!(read(bytes, option.clone()), Ok(()));
+        }
+    }
+    for text in [
+        "cell,group,limit,,owner,year\na,g,5,,Ann,2030\n",
+        "cell,group,group 2,limit,limit 2029\na,g,h,5,4\n",
+        ",,,cell,group,limit\nx,y,0,a,g,5\n",
+    ] {
+        assert_eq!(read(text.into(), String::new()), Ok(()), "{text}");
+    }
+
+    let [a, b] = [1, 2].map(|seed| tidewater_base::Secrets::from_seed([seed; 32]).public_key());
+    let register = |options| {
+        let register = file("r", format!("filer,key,firm,id\na,{a},b,{b}\n"), options);
+        read_clearing(&Source::new("c", CATALOGUE), Some(&register), Disclosure::Cells).map(drop)
+    };
+    assert!(register("").is_err_and(|error| error.cause.contains("--ignore 'id'")));
+    assert_eq!(register("ignore id"), Ok(()));
+}
+
+/// An owner, a desk and a year make a file of the very same shape, and must be read.
+#[test]
+#[should_panic(expected = "the second table is left out")]
+fn a_table_that_adjoins_a_catalogue_is_not_left_out() {
+    let plan = catalogue("cell,group,limit,Name,Parent,Max\na,g,5,b,h,6\n");
+    assert!(!plan.is_ok_and(|plan| plan.input_len() == 1), "the second table is left out");
 }

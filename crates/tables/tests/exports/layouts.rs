@@ -137,7 +137,7 @@ fn plain_books_need_no_option() {
         ("long", ":450|:450"),
         ("is_short", "FALSCH:450|FALSCH:450"),
         ("position", "17:450|:450"),
-        ("comment", "roll:200|hedge:200|:400|:100"),
+        ("comment", "roll:200|hedge:200|:400|:60|:40"),
         ("business_unit_code", "10.1.20:400|10.2.20:500"),
         ("maturity_business_date", "2030-01-30:400|2030-01-31:500"),
         ("short_position", "-1:450|20:450"),

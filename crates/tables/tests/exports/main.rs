@@ -6,6 +6,7 @@ mod columns;
 mod layouts;
 mod lines;
 mod support;
+mod twofold;
 mod workbooks;
 
 use flate2::{Compression, write::GzEncoder};

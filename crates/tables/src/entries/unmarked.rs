@@ -1,0 +1,73 @@
+//! Refuses rows of totals that nothing marks, where their amounts leave no room for chance.
+//!
+//! Trades of 1m, 1m and 2m are common. But if the first or last row of most entries is the sum of
+//! the others, and not for being round, then it is their total.
+
+use super::{Origin, subtotals::Sum};
+use crate::rounding::{FINE, Unrounded};
+use foldhash::HashMap;
+
+/// How many entries with several rows are kept. The input is judged by those.
+const MAX_ENTRIES: usize = 1 << 16;
+/// Sums are taken for totals if chance would give them about once in 2 to this power.
+const SURE_BITS: u32 = 10;
+
+/// Where a row is, and its [fine](Unrounded::fine) amount.
+type Row = (Origin, i128);
+
+struct Entry {
+    first: Row,
+    /// Those between the first and the last.
+    between: Sum,
+    last: Row,
+}
+
+#[derive(Default)]
+pub(super) struct Unmarked(HashMap<usize, Entry>);
+
+impl Unmarked {
+    /// Takes in a row that is not its entry's first. `before` is the entry's last row, and what the
+    /// entry held after that.
+    pub fn note(&mut self, position: usize, before: (Origin, Unrounded), row: (Origin, Unrounded)) {
+        let [before, last] = [before, row].map(|(origin, amount)| (origin, amount.fine()));
+        if let Some(entry) = self.0.get_mut(&position) {
+            entry.between.add(entry.last.1);
+            entry.last = last;
+        } else if self.0.len() < MAX_ENTRIES {
+            self.0.insert(position, Entry { first: before, between: Sum::default(), last });
+        }
+    }
+
+    /// The first row that is a total, if there are such rows.
+    pub fn first_total(&self) -> Option<Origin> {
+        let (mut totals, mut bits, mut misses) = (Vec::new(), 0, 0);
+        for &Entry { first, between, last } in self.0.values() {
+            let total = [(last, first), (first, last)].into_iter().find(|(total, other)| {
+                let mut others = between;
+                others.add(other.1);
+                total.1 != 0 && others.is(total.1)
+            });
+            match total {
+                // Two equal rows say nothing either way.
+                Some((total, other)) if total.1.abs_diff(other.1) < FINE.unsigned_abs() => {}
+                Some((total, other)) => {
+                    bits += steps(total.1, other.1).checked_ilog2().unwrap_or(0);
+                    totals.push(total.0);
+                }
+                None => misses += 1,
+            }
+        }
+        totals.iter().copied().min().filter(|_| totals.len() > misses && bits >= SURE_BITS)
+    }
+}
+
+/// A total, in the largest step that also divides one of its parts.
+fn steps(total: i128, part: i128) -> u128 {
+    let [total, part] = [total, part]
+        .map(|fine| (fine.unsigned_abs() + FINE.unsigned_abs() / 2) / FINE.unsigned_abs());
+    let (mut step, mut rest) = (total, part);
+    while rest != 0 {
+        (step, rest) = (rest, step % rest);
+    }
+    total.checked_div(step).unwrap_or(0)
+}

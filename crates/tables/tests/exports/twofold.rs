@@ -1,0 +1,182 @@
+//! Files that can be read in two ways are refused, and their plain neighbours are read.
+
+use crate::{columns::book, support::*, workbooks::written};
+
+fn lines(header: &str, rows: &str) -> String {
+    format!("{header}\n{}\n", rows.replace('|', "\n"))
+}
+
+#[test]
+fn an_unquoted_comma_does_not_fill_a_column_that_its_row_omits() {
+    let split = ["a comma may have split", "--ignore"];
+    for (header, rows) in [
+        ("cell,amount,note", "acme/fx,1,900.50"),
+        ("cell,amount,note", "acme/fx,-1,900|acme/rates,2,000"),
+        ("cell,amount,note", "acme/rates,400.00,|acme/fx,1,900.50"),
+        ("cell,amount,note", "acme/rates,400.00,hedge|acme/fx,1,900"),
+        ("cell,amount,note,id", "acme/fx,1,234,900.50"),
+        ("cell,amount,qty", "acme/rates,400.00,7|acme/fx,1,900.50"),
+        ("cell,amount,qty,desk", "acme/rates,400,7,rates|acme/fx,1,900,5"),
+        ("cell,qty,amount,note", "acme/rates,7,400,x|acme/fx,1,000,900"),
+        ("cell,name,qty,amount,note", "acme/fx,Acme, Inc,5,900"),
+        ("cell,amount,note", "acme/rates,\"400,50\",x|acme/fx,900,50"),
+    ] {
+        refused(lines(header, rows), "", &split);
+    }
+    refused(lines("cell,amount,desk,note", "acme/fx,5,a,|acme/fx,1,900,a"), "where desk=a", &split);
+    gives(lines("cell,amount,price", "acme/fx,900,101.25"), "ignore price", "900.00");
+    for (header, rows) in [
+        ("cell,amount,price", "acme/fx,800,101.25|acme/rates,100,99.50"),
+        ("cell,amount,price,note", "acme/fx,800,101.25,rolled|acme/rates,100,99.50,"),
+        ("cell,amount,qty", "acme/fx,900.00,100"),
+        ("cell,amount,qty", "acme/fx,900,50"),
+        ("cell,amount,qty", "\"acme/fx\",\"900\",\"100\""),
+        ("cell, amount, qty", "acme/fx, 900, 100"),
+        ("cell;amount;qty", "acme/fx;900;100"),
+        ("amount,qty,cell", "900,100,acme/fx"),
+        ("id,qty,cell,amount,price", "7,100,acme/fx,900,5"),
+        ("cell,qty,amount", "acme/fx,1,900"),
+    ] {
+        gives(lines(header, rows), "", "900.00");
+    }
+    gives(written(&["cell,amount,qty\nacme/fx,900,100"]), "", "900.00");
+}
+
+#[test]
+fn an_unquoted_comma_does_not_split_a_limit() {
+    for (last, rows) in [
+        ("note", "a,g,1,500|b,g,400,"),
+        ("group_limit", "a,g,1,000|b,g,400,"),
+        ("group_limit", "a,g,1,500.00|b,g,400.00,"),
+    ] {
+        let error = catalogue(&lines(&format!("cell,group,limit,{last}"), rows)).err().unwrap();
+        assert!(error.line == Some(2) && error.cause.contains("may have split"), "{error}");
+    }
+    assert!(catalogue(&lines("cell,group,limit,group_limit", "a,g,100,150|b,g,100,")).is_ok());
+    assert!(catalogue(&lines("cell,group,limit,amount", "a,g,100,150.25")).is_ok());
+}
+
+#[test]
+fn a_filter_drops_no_moment_for_the_spelling_of_its_zone() {
+    let with = |wanted: &str, other: &str| {
+        (book("as_of", &format!("{wanted}:900|{other}:40")), format!("where as_of={wanted}"))
+    };
+    let utc = "2030-01-31 22:00:00 UTC";
+    for (other, net) in [
+        ("2030-02-01 07:00:00 +0900", "940.00"),
+        ("2030-02-01T07:00:00+09:00", "940.00"),
+        ("2030-01-31T22:00:00Z", "940.00"),
+        ("2030-02-01 08:00:00 +0900", "900.00"),
+        ("2030-01-30 21:00:00 UTC", "900.00"),
+        ("2030-01-30 22:00:00 BST", "900.00"),
+        ("2030-01-20 07:00:00 JST", "900.00"),
+    ] {
+        let (text, option) = with(utc, other);
+        gives(text, &option, net);
+    }
+    for (wanted, other) in [
+        (utc, "2030-02-01 07:00:00 JST"),
+        (utc, "2030-02-01 07:00:00 Asia/Tokyo"),
+        (utc, "Fri Feb 1 07:00:00 JST 2030"),
+        ("1/31/2030 5:00 PM EST", "2/1/2030 7:00 AM JST"),
+        ("31 janv. 2030 23:00 CET", "1 f\u{e9}vr. 2030 07:00 JST"),
+    ] {
+        let (text, option) = with(wanted, other);
+        refused(&*text, &option, &["line 3", "another zone", "--ignore"]);
+        gives(text, &format!("{option}, ignore as_of"), "900.00");
+    }
+    let (text, option) = with("1/31/2030 5:00 PM", "1/30/2030 9:00 AM");
+    gives(text, &option, "900.00");
+}
+
+#[test]
+fn no_spelling_of_a_known_number_is_set_aside() {
+    let plan = catalogue("cell,group,limit\n1001,g,5\n123456789012345678,g,5\n").unwrap();
+    let with =
+        |cell| totals(&plan, format!("cell,amount\n1001,1\n\"{cell}\",2\n"), "unknown set-aside");
+    for cell in ["1,001", "+1001", "1.001", "1'001.00", "1001,0", "'1001", "1.23457E+17"] {
+        assert!(with(cell).unwrap_err().cause.contains("store the column as text"), "{cell}");
+    }
+    for cell in ["-1001", "1,002", "10.01", "12345E10"] {
+        assert_eq!(with(cell).unwrap().net, "1.00", "{cell}");
+    }
+    let source = "axis k = 2\ninput x[k]: integer in 0 .. 9\noutput y: integer = sum(x)\n";
+    let plan = program(source, &[]).unwrap();
+    assert!(totals(&plan, "k,x\n0,1\n1.0,2\n", "unknown set-aside").is_err());
+    assert_eq!(totals(&plan, "k,x\n0,1\n2.0,2\n", "unknown set-aside").unwrap().net, "1");
+}
+
+#[test]
+fn a_subtotal_without_a_remark_is_not_outweighed_by_one_trade() {
+    let text = book("comment", "roll:200|hedge:200|:400|:100");
+    refused(&*text, "", &["line 4", "row of totals", "--ignore 'comment'"]);
+    gives(text, "ignore comment", "900.00");
+}
+
+#[test]
+fn a_subtotal_without_a_mark_is_known_by_its_digits() {
+    let book = |rows: &str| {
+        lines("cell,amount", &rows.replace('a', "acme/fx,").replace('z', "zenith/fx,"))
+    };
+    for rows in [
+        "a123.45|a678.91|a802.36",
+        "a802.36|a123.45|a678.91",
+        "a123.45|z7|a-678.91|a-555.46|z7",
+        "a410|z130|a270|z290|a680|z420",
+    ] {
+        refused(book(rows), "", &["row of totals", "--ignore 'amount'"]);
+    }
+    gives(book("a123.45|a678.91|a802.36"), "ignore amount", "1604.72");
+    for (rows, net) in [
+        ("a1000000|a1000000|a2000000", "4000000.00"),
+        ("a123.45|a123.45|a246.90", "493.80"),
+        ("a123.45|a-123.45|a123.45", "123.45"),
+        ("a123.45|a-123.45|a0", "0.00"),
+        ("a123.45|a123.45|z67.89|z67.89", "382.68"),
+        ("a123.45|a678.91|a802.36|z1|z2", "1607.72"),
+    ] {
+        gives(book(rows), "", net);
+    }
+}
+
+/// Trades of 100, 200 and 300 make the very same file, and must be read.
+#[test]
+#[should_panic(expected = "the total is added")]
+fn a_round_subtotal_without_a_mark_is_not_added() {
+    let text = "cell,amount\nacme/fx,100\nacme/fx,200\nacme/fx,300\n";
+    let net = totals(&catalogue(CATALOGUE).unwrap(), text, "").map(|totals| totals.net);
+    assert!(net != Ok("600.00".into()), "the total is added");
+}
+
+/// A quantity of 234 makes the very same file, and must be read.
+#[test]
+#[should_panic(expected = "the amount is cut")]
+fn an_unquoted_comma_does_not_fill_a_column_of_like_numbers() {
+    let text = "cell,amount,qty\nacme/fx,5000,7\nacme/rates,1,234\n";
+    let net = totals(&catalogue(CATALOGUE).unwrap(), text, "").map(|totals| totals.net);
+    assert!(net != Ok("5001.00".into()), "the amount is cut");
+}
+
+#[test]
+fn a_flags_unknown_word_is_the_opposite_of_its_known_one() {
+    gives(book("is_long", "Si:9|No:-8"), "", "1.00");
+    gives(book("is_short", "nie:9|Y:-8"), "", "1.00");
+    gives(book("is_long", "Si:9|No:8"), "negate is_long=No", "1.00");
+    for rows in ["Si:9|No:8", "Si:9|nie:8|No:-1", "nie:9|:-1", "Si:9"] {
+        refused(book("is_long", rows), "", &["gives sides", "--ignore 'is_long'"]);
+    }
+}
+
+#[test]
+fn a_size_of_zero_is_no_flag() {
+    gives(book("long_position", "0:9|0.0:8"), "", "17.00");
+    for (name, rows) in [
+        ("long_position", "1:9|0:8"),
+        ("long_position", "False:9|False:8"),
+        ("short_position", "1:9|1:8"),
+        ("long", "0:9|0:8"),
+        ("is_long_position", "0:9|0:8"),
+    ] {
+        refused(book(name, rows), "", &["gives sides"]);
+    }
+}
