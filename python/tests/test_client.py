@@ -137,6 +137,23 @@ def test_groups_that_look_alike_give_a_warning_before_the_approval(node: Client)
     assert node.check("twins", book(1))[0].rows == 1
 
 
+def test_an_output_that_is_no_aggregate_gives_a_warning_before_the_approval(
+    node: Client, tmp_path: Path
+) -> None:
+    program = tmp_path / "each.tw"
+    program.write_text("input x: integer in 0 .. 9\noutput each[bank]: integer = x\n")
+    with warnings.catch_warnings(action="error"), pytest.raises(CatalogueWarning, match="each: it"):
+        node.approve("each", program=program)
+    with pytest.raises(RefusedError, match="approved no session"):
+        node.check("each", book(1))
+
+
+def test_a_frames_columns_are_not_taken_for_a_split_number(node: Client) -> None:
+    node.approve("priced", CATALOGUE)
+    frame = pandas.DataFrame({"cell": ["b"], "amount": [1], "price": ["234.50"]})
+    assert node.check("priced", frame)[0].net == 1
+
+
 def test_a_cutoff_needs_its_time_zone(node: Client) -> None:
     with pytest.raises(InvalidError, match="time zone"):
         node.approve("naive", CATALOGUE, cutoff=datetime(2100, 1, 1))

@@ -122,7 +122,7 @@ fn describe(proposal: &Proposal, plan: &Plan) -> Preview {
             sent_bytes: footprint.sent,
             result_bytes: footprint.result,
         },
-        warnings: lookalikes(plan),
+        warnings: [plan.warnings(), lookalikes(plan)].concat(),
         ..outline(proposal)
     }
 }

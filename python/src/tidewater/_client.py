@@ -77,7 +77,7 @@ class Client:
 
         Its job is a `catalogue`, a `program` with `tables`, or the digest of another member's
         `proposal`. Without a `cutoff`, inputs close when a quorum has called `cut_off`. A likely
-        slip in the catalogue gives a `CatalogueWarning` first, so a filter can stop the approval.
+        slip in the job gives a `CatalogueWarning` first, so a filter can stop the approval.
         """
         request = _request(session, describe_job(catalogue, job), cutoff, cold)
         answer = self._line.ask("POST", "/v1/sessions?unless_warned=true", request)

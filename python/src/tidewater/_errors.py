@@ -29,4 +29,4 @@ class UnsoundError(TidewaterError):
 
 
 class CatalogueWarning(UserWarning):
-    """A catalogue is valid but probably not as meant, as when two groups look alike."""
+    """A job is valid but perhaps not as meant: groups look alike, or an output is no aggregate."""

@@ -25,6 +25,16 @@ const ONE_HOLDER: &str = "may hold where only one bank has a figure, and the out
                           bank's data. Ask for enough holders, as in `sum(x != 0, bank) >= t + 3`.";
 
 impl Plan {
+    /// The warnings of [`Plan::explain`], each with the name of its output.
+    pub fn warnings(&self) -> Vec<String> {
+        let outputs = self.declarations().outputs.iter().zip(&self.circuit().origins);
+        let named = outputs.flat_map(|(output, shown)| {
+            warnings(output, shown)
+                .map(|warning| format!("output {}: {warning}", output.array.name))
+        });
+        named.collect()
+    }
+
     pub(super) fn describe_outputs(&self) -> Vec<String> {
         let circuit = self.circuit();
         let mut lines = Vec::new();
@@ -37,15 +47,7 @@ impl Plan {
                 lines.push(format!("    {meaning}"));
             }
             lines.push(format!("    {}", self.sources(shown.value, output.private)));
-            let condition = shown.condition.and_then(|origin| warning(origin, false));
-            let condition = condition.or(admits_one_holder(shown).then_some(ONE_HOLDER));
-            lines.extend(
-                [("it", warning(shown.value, output.private)), ("its condition", condition)]
-                    .into_iter()
-                    .filter_map(|(what, warning)| {
-                        Some(format!("    WARNING: {what} {}", warning?))
-                    }),
-            );
+            lines.extend(warnings(output, shown).map(|warning| format!("    WARNING: {warning}")));
         }
         let suppresses = circuit.origins.iter().any(has_real_condition);
         lines.push(format!("  {}", if suppresses { SUPPRESSED } else { UNSUPPRESSED }));
@@ -110,6 +112,14 @@ fn audience(output: &OutputDeclaration, shown: &Shown) -> &'static str {
         }
         _ => "to all, under a condition that no bank's figures can change",
     }
+}
+
+fn warnings(output: &OutputDeclaration, shown: &Shown) -> impl Iterator<Item = String> {
+    let condition = shown.condition.and_then(|origin| warning(origin, false));
+    let condition = condition.or(admits_one_holder(shown).then_some(ONE_HOLDER));
+    [("it", warning(shown.value, output.private)), ("its condition", condition)]
+        .into_iter()
+        .filter_map(|(what, warning)| Some(format!("{what} {}", warning?)))
 }
 
 fn warning(origin: Origin, private: bool) -> Option<&'static str> {
