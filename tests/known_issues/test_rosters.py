@@ -4,7 +4,6 @@ from consortium import Consortium, Node, each, soon
 from expected import expect, known_issue, racing
 
 
-@known_issue("members serve no results to a bank that has left")
 def test_a_bank_that_was_removed_while_away_gets_its_last_result(consortium: Consortium) -> None:
     *stayers, dogwood = nodes = consortium.found()
     consortium.open("monday", nodes)

@@ -2,7 +2,7 @@
 
 use crate::service::Service;
 use std::time::{Duration, Instant};
-use tidewater_net::Lane;
+use tidewater_net::{Lane, Network};
 use tidewater_protocol::{Link, Links, Urgency};
 
 /// Rates change slowly, and reading them takes a lock.
@@ -41,8 +41,12 @@ impl LinkReadings {
                 Links { uplink_mbit_s: known(network.uplink_mbit_s()), peers, behind_in_log };
             self.rates_read = Some(Instant::now());
         }
-        for (peer, link) in self.links.peers.iter_mut().enumerate() {
-            link.queued = Urgency::ALL.map(|urgency| network.backlog_in(peer, lane(urgency)));
-        }
+        read_queues(&mut self.links, network);
+    }
+}
+
+pub(super) fn read_queues(links: &mut Links, network: &Network) {
+    for (peer, link) in links.peers.iter_mut().enumerate() {
+        link.queued = Urgency::ALL.map(|urgency| network.backlog_in(peer, lane(urgency)));
     }
 }

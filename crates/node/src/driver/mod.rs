@@ -10,6 +10,7 @@ mod disk;
 mod engine;
 mod gauge;
 mod host;
+mod library;
 mod log;
 mod memory;
 mod outbox;
@@ -18,7 +19,12 @@ mod past;
 mod thread;
 mod throttle;
 
-pub(crate) use self::{candidate::CandidateRoster, engine::EngineSeat, host::Host};
+pub(crate) use self::{
+    candidate::CandidateRoster,
+    engine::EngineSeat,
+    host::Host,
+    library::{Call, start_library},
+};
 
 use crate::{
     Error,
@@ -32,17 +38,18 @@ use std::{
     thread::JoinHandle,
 };
 use thread::spawn;
-use tidewater_base::{Disk, Identity};
-use tidewater_net::{Event, Lane, Network};
+use tidewater_base::{Disk, Identity, PartySet};
+use tidewater_net::{Event, Lane};
 use tidewater_protocol::Input;
 use tidewater_store::WriteBehind;
 use tokio::runtime::Handle;
 
 /// What a bank is to a roster.
+#[derive(Clone, Copy)]
 pub(crate) enum Part {
-    Member(RosterEar),
-    /// It has left, and has this retired network. No log runs, so the engine only reads.
-    Left(Network),
+    Member,
+    /// It has left, as have these parties. No log runs, so the engine only fetches its last results.
+    Left(PartySet),
 }
 
 /// A service with its threads.
@@ -59,6 +66,7 @@ impl RunningRoster {
         host: &mut Host,
         identity: Identity,
         part: Part,
+        ear: RosterEar,
     ) -> Result<Self, Error> {
         let roster = identity.roster.id();
         let store = host.store(&hub.folder, &identity)?;
@@ -77,10 +85,13 @@ impl RunningRoster {
         let (to_engine, engine_inbox) = mpsc::channel();
         let (to_log, log_inbox) = mpsc::channel();
         let (spool, uploads) = Spool::open(hub.folder.store_path(roster).join("spool"))?;
-        let service = Arc::new(connect(identity, host, part, spool, to_engine, to_log)?);
+        let service = Arc::new(connect(identity, host, part, ear, spool, to_engine, to_log)?);
         // Before the log speaks, or the engine would take these packets for lost.
         uploads.into_iter().for_each(|upload| service.tell(Input::Upload(upload.into())));
-        service.tell(Input::Past(past::terms(hub, &service.identity)?));
+        service.tell(Input::Past(past::terms(hub, &service.identity, service.has_left)?));
+        if let Part::Left(leavers) = part {
+            service.tell(Input::Left(leavers));
+        }
         let successions = hub.archive.terms()?.into_iter().filter_map(|term| term.succession);
         let successions = Vec::from_iter(successions.map(|signed| signed.statement));
         let orders = successions.iter().rev().find_map(|it| it.orders.get(service.bank())).cloned();
@@ -131,6 +142,7 @@ fn connect(
     identity: Identity,
     host: &Host,
     part: Part,
+    ear: RosterEar,
     spool: Arc<Spool>,
     engine: mpsc::Sender<EngineWork>,
     log: mpsc::Sender<LogWork>,
@@ -138,14 +150,9 @@ fn connect(
     let roster = &identity.roster;
     let addresses = host.addresses(roster);
     let has_left = matches!(part, Part::Left(_));
-    let network = match part {
-        Part::Member(ear) => {
-            let (own, to_engine, to_log) = (identity.clone(), engine.clone(), log.clone());
-            let sink = move |event| route(&own, &ear, &to_engine, &to_log, event);
-            host.join(roster, identity.me, identity.secrets.link_key(), sink)?
-        }
-        Part::Left(network) => network,
-    };
+    let (own, to_engine, to_log) = (identity.clone(), engine.clone(), log.clone());
+    let sink = move |event| route(&own, &ear, &to_engine, &to_log, event);
+    let network = host.join(roster, identity.me, identity.secrets.link_key(), sink)?;
     Ok(Service::new(identity, has_left, addresses, network, spool, engine, log))
 }
 

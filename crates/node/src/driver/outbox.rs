@@ -7,6 +7,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 use tidewater_base::{Committee, Party};
+use tidewater_net::Network;
 use tidewater_protocol::{Effects, Links, Message, Urgency};
 
 /// The bytes of answers that wait for the disk, for each peer and urgency.
@@ -52,18 +53,22 @@ impl TurnOutbox {
             network.withdraw(party, ticket);
         }
         for (party, message) in effects.sends {
-            let lane = lane(message.urgency());
-            let (head, body) = message.encode();
-            match message {
-                Message::Part(part, _) => network.offer(party, lane, part.ticket, head, body),
-                _ => network.send(party, lane, head, body),
-            }
+            send(network, party, &message);
             self.counter(party, &message).fetch_sub(answer_len(&message), Relaxed);
         }
     }
 
     fn counter(&self, party: Party, message: &Message) -> &AtomicUsize {
         &self.held[party][message.urgency() as usize]
+    }
+}
+
+pub(super) fn send(network: &Network, to: Party, message: &Message) {
+    let lane = lane(message.urgency());
+    let (head, body) = message.encode();
+    match message {
+        Message::Part(part, _) => network.offer(to, lane, part.ticket, head, body),
+        _ => network.send(to, lane, head, body),
     }
 }
 

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use tidewater_base::{DiskError, Identity};
 use tidewater_protocol::Term;
 
-/// The earlier rosters that had a member of this bank's name, oldest first.
-pub(super) fn terms(hub: &Hub, present: &Identity) -> Result<Vec<Term>, Error> {
+/// The earlier rosters that had a member of this bank's name, oldest first. If the bank has left,
+/// its `present` one is the last of them.
+pub(super) fn terms(hub: &Hub, present: &Identity, has_left: bool) -> Result<Vec<Term>, Error> {
     let lineage = hub.archive.terms()?;
     let name = &present.roster.cards()[present.me].name;
     let mut past = Vec::new();
     for (at, [term, next]) in lineage.array_windows().enumerate() {
         let roster = Arc::new(term.roster.roster().map_err(DiskError)?);
-        if roster.id() == present.roster.id() {
+        let is_present = roster.id() == present.roster.id();
+        if is_present && !has_left {
             break;
         }
         let identity = hub.folder.identity_in(roster.clone())?;
@@ -25,6 +27,9 @@ pub(super) fn terms(hub: &Hub, present: &Identity) -> Result<Vec<Term>, Error> {
             let unpad = upgrade.and_then(|upgrade| tidewater_upgrade::unpad(upgrade.from));
             let trails = next.succession.as_ref().and_then(|it| it.statement.trails.get(&me));
             past.push(Term { roster, me, secrets, last, unpad, trails: trails.cloned() });
+        }
+        if is_present {
+            break;
         }
     }
     Ok(past)

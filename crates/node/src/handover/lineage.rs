@@ -13,8 +13,8 @@ use crate::{
     hub::{Approved, Declined, Hub},
     upgrade::Trial,
 };
-use std::{fs, sync::Arc};
-use tidewater_base::{Digest, DiskError, Identity, Roster, Upgrade};
+use std::{collections::BTreeMap, fs, sync::Arc};
+use tidewater_base::{Card, Digest, DiskError, Identity, Party, Roster, Upgrade};
 
 /// Every roster that this node knows of, ending with the one in service.
 pub(super) struct Lineage {
@@ -114,11 +114,25 @@ impl Lineage {
             let like = roster.id();
             let news = news.cloned().collect::<Vec<_>>();
             for stray in self.strays(at) {
-                all.push(Retirement { roster: stray.into(), like, news: news.clone() });
+                let readers = BTreeMap::new();
+                all.push(Retirement { roster: stray.into(), like, news: news.clone(), readers });
             }
-            all.push(Retirement { roster: roster.clone(), like, news });
+            all.push(Retirement { roster: roster.clone(), like, news, readers: self.leavers(at) });
         }
         all
+    }
+
+    /// The parties of a roster whose banks are in no later one, each with the rosters that it was in.
+    /// A key that its bank has replaced is not among them, as it may have been stolen.
+    pub fn leavers(&self, at: usize) -> BTreeMap<Party, Vec<Digest>> {
+        let (so_far, later) = self.rosters.split_at(at + 1);
+        let leaver = |(party, card): (Party, &Card)| {
+            let has_it =
+                |roster: &&Arc<Roster>| roster.cards().iter().any(|it| it.name == card.name);
+            let own = so_far.iter().filter(has_it).map(|roster| roster.id());
+            later.iter().find(has_it).is_none().then(|| (party, own.collect()))
+        };
+        self.rosters[at].cards().iter().enumerate().filter_map(leaver).collect()
     }
 
     /// The upgrades of an earlier release's roster that are not in this lineage, and that a member
@@ -140,6 +154,8 @@ pub(super) struct Retirement {
     /// The roster of the lineage that has the same cards.
     pub like: Digest,
     pub news: Vec<Term>,
+    /// Those that may also fetch results, and of which rosters.
+    pub readers: BTreeMap<Party, Vec<Digest>>,
 }
 
 /// Makes the folder agree with the archive, and returns this bank's place in the roster in service.

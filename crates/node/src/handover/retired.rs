@@ -1,27 +1,45 @@
-//! Earlier rosters, under which a node only tells callers what came next.
+//! Earlier rosters, under which a node tells callers what came next, and gives those that have left
+//! their results.
 
 use super::lineage::{Lineage, Retirement};
 use crate::{
     Error,
     api::Term,
-    driver::Host,
+    driver::{Call, Host, start_library},
     hub::Hub,
     notice::{Notice, RosterEar, is_notice},
 };
-use tidewater_base::{Identity, Party};
-use tidewater_net::{Event, Network};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, mpsc},
+    thread::JoinHandle,
+};
+use tidewater_base::{Digest, Identity, Party};
+use tidewater_net::{Event, Lane, Network};
 
 pub(super) struct Retired {
-    pub network: Network,
-    pub news: Vec<Term>,
+    network: Network,
+    news: Vec<Term>,
+    readers: BTreeMap<Party, Vec<Digest>>,
+    _library: Option<RunningLibrary>,
+}
+
+/// It stops when it is dropped, and so lets go of the archive.
+struct RunningLibrary(mpsc::Sender<Call>, Option<JoinHandle<Option<()>>>);
+
+impl Drop for RunningLibrary {
+    fn drop(&mut self) {
+        drop(self.0.send(None));
+        drop(self.1.take().map(JoinHandle::join));
+    }
 }
 
 impl Retired {
     /// Starts to answer for a roster, if this bank was a member of it.
     pub fn answer(
-        hub: &Hub,
+        hub: &Arc<Hub>,
         host: &Host,
-        Retirement { roster, like, news }: Retirement,
+        Retirement { roster, like, news, readers }: Retirement,
         ear: RosterEar,
     ) -> Result<Option<Self>, Error> {
         let whole = hub.folder.identity_in(roster.clone())?;
@@ -30,15 +48,36 @@ impl Retired {
         let Some((me, link_key)) = whole.or(kept) else { return Ok(None) };
         // Callers under a stray upgrade may know that it was certified after all.
         let listens = like != roster.id();
+        let (library, calls) = mpsc::channel();
+        let (to_library, leavers) = (library.clone(), readers.clone());
         let network = host.join(&roster, me, link_key, move |event| match event {
             Event::Up(peer) => ear.link_up(peer),
             Event::Message { from, bytes, permit, .. } if listens && is_notice(&bytes) => {
                 ear.notice(from, bytes, permit)
             }
+            Event::Message { from, lane: Lane::Prompt, .. } | Event::Down(from)
+                if leavers.contains_key(&from) =>
+            {
+                drop(to_library.send(Some(event)))
+            }
             _ => {}
         })?;
         network.retire();
-        Ok(Some(Self { network, news }))
+        let start =
+            || start_library(hub, network.clone(), roster.committee(), readers.clone(), calls);
+        let thread = (!readers.is_empty()).then(start).transpose()?;
+        let _library = thread.map(|thread| RunningLibrary(library, Some(thread)));
+        Ok(Some(Self { network, news, readers, _library }))
+    }
+
+    /// Answers over the links of a bank that has left, under its last roster.
+    pub fn over(network: Network, news: Vec<Term>) -> Self {
+        Self { network, news, readers: BTreeMap::new(), _library: None }
+    }
+
+    /// Whether it does all that it should, and no more.
+    pub fn serves(&self, now: &Retirement) -> bool {
+        self.news == now.news && self.readers == now.readers
     }
 
     pub fn greet(&self, caller: Party) {

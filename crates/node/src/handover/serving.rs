@@ -26,7 +26,7 @@ use tokio::{sync::mpsc, task::JoinHandle};
 const CHECK_FACTOR: usize = 64;
 
 /// How long those that stay go on serving the old roster for a member that leaves, is linked and lacks
-/// its last results. Nobody gives it those later.
+/// its last results. It could fetch those later, but no receipt.
 const LEAVERS_PATIENCE: Duration = Duration::from_secs(30);
 
 /// What ends a term.
@@ -82,7 +82,7 @@ impl ServingRoster {
         lineage: Lineage,
         identity: Identity,
     ) -> Result<Self, Error> {
-        node.answer_for_past(&lineage)?;
+        node.answer_for_past(&lineage, None)?;
         let roster = identity.roster.clone();
         let bank = &roster.cards()[identity.me].name;
         let members = roster.cards().len();
@@ -90,7 +90,7 @@ impl ServingRoster {
         tracing::info!(bank, roster = %roster.id(), members, %udp, "serving");
         let throttle = Throttle::new(&identity, &Default::default());
         let ear = node.ear(roster.id());
-        let running = RunningRoster::start(&node.hub, &mut node.host, identity, Part::Member(ear))?;
+        let running = RunningRoster::start(&node.hub, &mut node.host, identity, Part::Member, ear)?;
         Ok(Self {
             lineage,
             running,

@@ -25,12 +25,14 @@ impl NodeState {
         RosterEar { roster, supervisor: self.ears.clone() }
     }
 
-    /// Answers for the earlier rosters of this lineage, and for no others.
-    pub fn answer_for_past(&mut self, lineage: &Lineage) -> Result<(), Error> {
-        let past = lineage.retirements();
+    /// Answers for the earlier rosters of this lineage, and for no others. A bank that has left does
+    /// so for its `own` last roster itself.
+    pub fn answer_for_past(&mut self, lineage: &Lineage, own: Option<Digest>) -> Result<(), Error> {
+        let mut past = lineage.retirements();
+        past.retain(|retirement| Some(retirement.roster.id()) != own);
         // An upgrade's term changes when it is certified or given up. Callers then call again.
         let is_stale = |id: &Digest, retired: &mut Retired| {
-            !past.iter().any(|now| now.roster.id() == *id && now.news == retired.news)
+            !past.iter().any(|now| now.roster.id() == *id && retired.serves(now))
         };
         for (_, stale) in self.retired.extract_if(.., is_stale) {
             self.runtime.block_on(stale.close());

@@ -169,7 +169,9 @@ impl View {
             return Refusal::Ended(name.to_owned(), ending).into();
         }
         if let Err(refusal) = self.service().and_then(|service| service.check_membership()) {
-            return refusal;
+            // A bank that has left may still be fetching its last results.
+            let may_come = self.service.is_some() && !self.engine.caught_up;
+            return if may_come { Refusal::CatchingUp.into() } else { refusal };
         }
         if !self.engine.active || (self.opened.contains(name) && self.session(name).is_none()) {
             return Refusal::CatchingUp.into();

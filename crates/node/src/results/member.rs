@@ -86,9 +86,7 @@ pub(super) fn settle_books(hub: &Arc<Hub>) -> Result<(), Problem> {
     // Listed first, so that the view knows every session that they are for.
     let books = hub.transact(|disk| BOOKS.keys(disk))?;
     let view = hub.view();
-    // A bank that has left gets no further result.
-    let has_left = view.service.as_ref().is_some_and(|service| service.has_left);
-    let is_sure = has_left || (view.engine.caught_up && view.engine.awaited.is_empty());
+    let is_sure = view.engine.caught_up && view.engine.awaited.is_empty();
     for key @ (session, _) in books {
         let is_named = |name: &str| name_digest(name) == session;
         if view.engine.sessions.iter().any(|own| is_named(&own.name)) {

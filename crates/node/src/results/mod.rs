@@ -38,9 +38,9 @@ impl View {
         self.engine.active || self.service.as_ref().is_some_and(|it| it.check_membership().is_err())
     }
 
-    fn knows_the_latest(&self) -> bool {
+    pub fn knows_the_latest(&self) -> bool {
         let lacks_one = self.engine.lacks.iter().any(|lack| lack.what == Missing::Results);
-        self.has_joined() && !lacks_one
+        (self.engine.active || self.engine.caught_up) && !lacks_one
     }
 
     /// The refusal for a name that is neither a result's nor a session's.

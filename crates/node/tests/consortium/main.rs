@@ -17,6 +17,7 @@ mod handover;
 mod harness;
 mod jobs;
 mod keys;
+mod leavers;
 mod listener;
 mod night;
 mod orders;

@@ -13,6 +13,7 @@
 //! tags of the banks' standing orders and the numbers of their last words.
 
 mod last_words;
+mod library;
 mod postponement;
 mod rules;
 mod state;
@@ -21,6 +22,7 @@ mod task;
 mod tests;
 
 pub use crate::limits::LAPSE;
+pub use library::Library;
 pub use rules::Vote;
 pub use state::{Approval, Approvals};
 pub(crate) use task::Membership;

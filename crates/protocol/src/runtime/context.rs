@@ -23,7 +23,9 @@ pub(crate) struct Io {
     pub reputation: Reputation,
     /// The parties with a live link, and this one.
     pub reachable: PartySet,
-    /// When those last became fewer than a quorum.
+    /// The parties that this roster's successor has dropped, if this is one of them.
+    pub leavers: PartySet,
+    /// When those with a link last became fewer than a quorum.
     pub quorum_lost: Duration,
     /// When those last came to be a quorum.
     pub quorum_back: Duration,
@@ -81,6 +83,7 @@ impl Io {
             asking: Asking::new(u64::from_le_bytes([a, b, c, d, e, f, g, 0])),
             reputation: Reputation::load(disk, committee.n),
             reachable: one(identity.me),
+            leavers: PartySet::default(),
             quorum_lost: Duration::ZERO,
             quorum_back: Duration::ZERO,
             unordered: BTreeMap::new(),
@@ -110,7 +113,7 @@ impl Cx<'_> {
     }
 
     pub fn others(&self) -> PartySet {
-        self.committee.all() - one(self.me)
+        self.committee.all() - one(self.me) - self.io.leavers
     }
 
     pub fn wake_at(&mut self, when: Duration) {

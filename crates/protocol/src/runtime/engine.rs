@@ -1,7 +1,7 @@
 //! The engine: one party's tasks, driven turn by turn.
 
 use super::{
-    context::{Cx, Io},
+    context::{Cx, Io, one},
     review::Review,
     serving::Serving,
     tasks::Tasks,
@@ -96,6 +96,10 @@ pub(crate) struct EngineState {
 }
 
 impl EngineState {
+    pub fn has_left(&self) -> bool {
+        !self.io.leavers.is_empty()
+    }
+
     fn cx<'a>(&'a mut self, clock: Clock, disk: &'a mut dyn Disk, links: &'a Links) -> Cx<'a> {
         let Self { identity, limits, ledger, io, changed, entropy, .. } = self;
         Cx {
@@ -362,6 +366,15 @@ impl Engine {
         }
     }
 
+    /// The whole turn of a party that has left.
+    fn fetch_last_results(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
+        let Tasks { results, proposals, .. } = &mut self.tasks;
+        results.follow_past(&mut self.shared.cx(clock, disk, links), proposals);
+        let EngineState { io, limits, .. } = &mut self.shared;
+        let sends = io.asking.flush(io.reachable, limits.list_len);
+        Effects { sends, wake: io.wake.take(), halt: io.halt, ..Effects::default() }
+    }
+
     /// Hands this party's messages to itself straight back, and says whether there were any.
     fn loop_back(&mut self, clock: Clock, sends: &mut Vec<(Party, Message)>) -> bool {
         let me = self.shared.identity.me;
@@ -397,6 +410,7 @@ impl Conduct for Engine {
                 self.tasks.desk.earlier_trails = crate::avss::EarlierTrails::of(&terms);
                 self.tasks.results.set_past(disk, terms)
             }
+            Input::Left(leavers) => self.shared.io.leavers = leavers | one(self.shared.identity.me),
             Input::UsedNames(names) => self.tasks.desk.endings.inherit(names),
             Input::Interrupted(names) => self.tasks.desk.endings.interrupted.extend(names),
             Input::Carried(words) => self.carried = Some(words),
@@ -460,6 +474,9 @@ impl Conduct for Engine {
     fn turn(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
         let mut effects =
             Effects { snapshots: std::mem::take(&mut self.snapshots), ..Effects::default() };
+        if self.shared.has_left() {
+            return self.fetch_last_results(clock, disk, links);
+        }
         if !self.shared.active {
             return effects;
         }

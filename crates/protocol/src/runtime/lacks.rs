@@ -6,7 +6,7 @@ use tidewater_base::PartySet;
 impl Engine {
     /// All that this party should hold and does not.
     pub(super) fn lacks(&self) -> Vec<Lack> {
-        if !self.shared.active {
+        if !self.shared.active && !self.shared.has_left() {
             return vec![Lack::general(Missing::Log)];
         }
         let tasks = &self.tasks;

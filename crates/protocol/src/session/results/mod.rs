@@ -3,6 +3,7 @@
 //! A party signs the verdict on an outcome that the ledger has fixed, and a quorum of signatures is
 //! the certificate. A party that was away fetches certified results, of this roster and of earlier ones.
 
+mod bygone;
 mod certify;
 mod chain;
 mod expiry;
@@ -17,6 +18,7 @@ mod stripes;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use bygone::Bygone;
 pub use pads::pad_seed;
 pub(crate) use signatures::Signatures;
 

@@ -12,10 +12,14 @@ use crate::{
 use tidewater_base::{Digest, Disk};
 
 impl Results {
-    /// Takes note of the earlier rosters that this bank was a member of, oldest first.
+    /// Takes note of the earlier rosters that this bank was a member of, oldest first. For a bank
+    /// that has left, they end with this party's own.
     pub fn set_past(&mut self, disk: &mut dyn Disk, terms: Vec<Term>) {
         for term in &terms {
             let roster = term.roster.id();
+            if roster == self.term.roster.id() {
+                self.earlier.entry(roster).or_insert_with(|| std::mem::take(&mut self.chain));
+            }
             let chain = self.earlier.entry(roster).or_insert_with(|| Chain::load(disk, roster));
             if term.secrets.is_some() {
                 chain.gaps.note_key();
@@ -99,11 +103,11 @@ impl Results {
 
     fn chain_of(&mut self, place: Place) -> Option<&mut Chain> {
         let is_own = place.roster == self.term.roster.id();
-        if is_own { Some(&mut self.chain) } else { self.earlier.get_mut(&place.roster) }
+        self.earlier.get_mut(&place.roster).or(is_own.then_some(&mut self.chain))
     }
 
     /// Fetches what earlier rosters certified while this bank was away, and lists what is new.
-    pub(super) fn follow_past(&mut self, cx: &mut Cx, proposals: &mut Proposals) {
+    pub fn follow_past(&mut self, cx: &mut Cx, proposals: &mut Proposals) {
         let mut is_held = false;
         for term in &self.past {
             let chain = self.earlier.get_mut(&term.roster.id()).expect("every term has its chain");

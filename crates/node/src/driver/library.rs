@@ -1,0 +1,57 @@
+//! The thread that gives the banks that have left a roster their last results.
+
+use super::{disk::EngineDisk, gauge::read_queues, outbox::send, pace::batch, thread::spawn};
+use crate::{Error, hub::Hub};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, mpsc},
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+use tidewater_base::{Committee, Digest, Disk, DiskError, MemoryDisk, Party};
+use tidewater_net::{Event, Network};
+use tidewater_protocol::{Limits, Link, Links, membership::Library};
+
+/// How often requests that wait are looked at again, since this member may yet fetch what they want.
+const POLL: Duration = Duration::from_secs(1);
+/// It rests this many times as long as it has worked, so callers get only a part of one core.
+const REST: u32 = 3;
+
+/// What the thread hears. None stops it.
+pub(crate) type Call = Option<Event>;
+
+/// Serves each reader the results of its rosters, until it is stopped.
+pub(crate) fn start_library(
+    hub: &Arc<Hub>,
+    network: Network,
+    committee: Committee,
+    readers: BTreeMap<Party, Vec<Digest>>,
+    calls: mpsc::Receiver<Call>,
+) -> Result<JoinHandle<Option<()>>, Error> {
+    let archive = hub.archive.clone();
+    spawn("library", hub, move || -> Result<(), DiskError> {
+        let mut library = Library::new(committee, Limits::default(), readers);
+        let mut links = Links { peers: vec![Link::default(); committee.n], ..Links::default() };
+        let (start, mut patience) = (Instant::now(), POLL);
+        loop {
+            let calls = batch(&calls, patience);
+            let began = Instant::now();
+            for call in calls {
+                match call {
+                    Some(Event::Message { from, bytes, .. }) => library.receive(from, bytes),
+                    Some(Event::Down(peer)) => library.lose_link(peer),
+                    Some(Event::Up(_)) => {}
+                    None => return Ok(()),
+                }
+            }
+            read_queues(&mut links, &network);
+            let mut disk = EngineDisk::new(MemoryDisk::default(), archive.clone());
+            let effects = library.turn(start.elapsed(), &mut disk, &links);
+            disk.failure().map_or(Ok(()), Err)?;
+            effects.withdrawn.iter().for_each(|(party, ticket)| network.withdraw(*party, *ticket));
+            effects.sends.iter().for_each(|(party, message)| send(&network, *party, message));
+            thread::sleep(began.elapsed() * REST);
+            patience = effects.wake.map_or(POLL, |at| at.saturating_sub(start.elapsed()).min(POLL));
+        }
+    })
+}

@@ -1,0 +1,76 @@
+//! Banks that are removed while they are away.
+
+use crate::harness::*;
+use std::time::Duration;
+use tidewater_node::{Config, api::*};
+
+fn results(bank: &Bank) -> Vec<String> {
+    let listed = bank.client().results(0, Duration::ZERO).unwrap_or_default();
+    listed.into_iter().map(|result| result.name).collect()
+}
+
+/// Has the others replace the last bank, which is down, and returns that bank.
+fn remove_the_last(consortium: &mut Consortium) -> Bank {
+    let folder = consortium.banks[3].folder.clone();
+    consortium.replace(3, "elm");
+    Bank { folder, node: None }
+}
+
+#[test]
+fn a_bank_that_was_removed_while_away_gets_the_results_of_its_own_time_and_no_other() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("monday", CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.file("monday", "acme-fx,1\n")));
+    consortium.banks[3].stop();
+    consortium.finish("monday");
+    consortium.rotate(0);
+    consortium.night(&clearing("tuesday", CATALOGUE), "bolt-fx,2\n");
+    let mut leaver = remove_the_last(&mut consortium);
+    consortium.night(&clearing("wednesday", CATALOGUE), "bolt-fx,3\n");
+    consortium.rotate(1);
+
+    // Those of its members that are up have both changed their keys.
+    consortium.banks[2].stop();
+    leaver.start();
+    eventually("its results", || results(&leaver) == ["monday", "tuesday"]);
+    for night in ["monday", "tuesday"] {
+        assert_eq!(leaver.table(night, "cells"), consortium.banks[1].table(night, "cells"));
+    }
+    assert_eq!(leaver.table("latest", "cells"), leaver.table("tuesday", "cells"));
+    assert!(leaver.client().own_book("monday").unwrap().counted.is_some());
+    assert_eq!(code(leaver.client().table_csv("wednesday", "cells")), Code::Conflict);
+}
+
+/// Its peers' links are thin, so that it has left long before the result is there.
+#[test]
+fn a_leaver_that_lacks_a_result_calls_no_older_one_the_latest_and_goes_on_after_a_restart() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("monday", CATALOGUE), "acme-fx,1\n");
+    consortium.banks[3].stop();
+    let rows: String = (0..6000).map(|cell| format!("{cell:0>100},g,1\n")).collect();
+    consortium.night(&clearing("tuesday", &format!("cell,group,limit\n{rows}")), "");
+    let tuesday = consortium.banks[0].client().table_csv("tuesday", "cells").unwrap();
+    let mut leaver = remove_the_last(&mut consortium);
+    for bank in &mut consortium.banks {
+        bank.stop();
+        bank.folder.set_config(&Config { mbit_s: 1, ..bank.folder.config().unwrap() }).unwrap();
+    }
+    consortium.banks[..3].iter_mut().for_each(Bank::start);
+
+    leaver.start();
+    eventually("it has left", || leaver.client().status().is_ok_and(|own| own.has_left()));
+    leaver.node.take().unwrap().stop().unwrap();
+    leaver.start();
+    for name in ["latest", "tuesday"] {
+        eventually("its last result", || match leaver.client().table_csv(name, "cells") {
+            Ok(table) => {
+                assert!(table == tuesday, "that is not the latest");
+                true
+            }
+            refused => {
+                assert_eq!(code(refused), Code::Unavailable);
+                false
+            }
+        });
+    }
+}

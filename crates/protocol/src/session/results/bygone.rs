@@ -1,0 +1,48 @@
+//! The results of ended rosters, as they are served to a bank that has left.
+
+use super::chain::Chain;
+use crate::{
+    runtime::serving::Serve,
+    session::{Request, archive::PROPOSALS},
+};
+use std::collections::BTreeMap;
+use tidewater_base::{Digest, Disk, codec};
+
+/// The chains that have been read from the archive so far, by roster. They do not follow it.
+#[derive(Default)]
+pub(crate) struct Bygone(BTreeMap<Digest, Chain>);
+
+impl Bygone {
+    /// Answers a request for the results of these rosters, and no other.
+    pub fn serve(&mut self, disk: &mut dyn Disk, rosters: &[Digest], request: &Request) -> Serve {
+        for roster in rosters {
+            self.0.entry(*roster).or_insert_with(|| Chain::load(disk, *roster));
+        }
+        let chain = |roster: Digest| self.0.get(&roster).filter(|_| rosters.contains(&roster));
+        let answer = match *request {
+            Request::Proposal(digest) => {
+                let mut named = rosters.iter().flat_map(|roster| self.0[roster].proposals());
+                Some(
+                    named
+                        .any(|it| it == digest)
+                        .then(|| PROPOSALS.salvage_bytes(disk, &digest))
+                        .flatten(),
+                )
+            }
+            Request::Outcome(place) => {
+                chain(place.roster).map(|it| it.outcome(disk, place.sequence))
+            }
+            Request::Results(from) => chain(from.roster).map(|it| it.batch(disk, from.sequence)),
+            Request::Horizon(place) => {
+                let horizon = chain(place.roster).map(|it| it.horizon(place.sequence));
+                Some(Some(codec::encode(&horizon.unwrap_or_default()).into()))
+            }
+            _ => None,
+        };
+        match answer {
+            Some(Some(bytes)) => Serve::Now(bytes),
+            Some(None) => Serve::NotYou,
+            None => Serve::Never,
+        }
+    }
+}
