@@ -176,6 +176,9 @@ fn takes_effect(order: &api::Schedule) -> String {
     if let Some(cause) = &order.error {
         return format!("It cannot approve {}: {cause}", order.next.name);
     }
+    if order.pending {
+        return "It waits for the members' log, and approves nothing until that has it.".into();
+    }
     let cutoff = order.next.cutoff_unix_s.map(utc).unwrap_or_default();
     let mut text = format!("It takes effect with {}, whose cut-off is {cutoff}.", order.next.name);
     for name in &order.all_unchanged {

@@ -16,6 +16,8 @@ mod paths;
 mod rosters;
 mod tokens;
 mod upgrade;
+#[cfg(target_os = "linux")]
+mod upgraded_orders;
 
 use desk::Desk;
 use serde_json::{Value, json};

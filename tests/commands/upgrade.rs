@@ -16,10 +16,10 @@ use std::{
 };
 use tidewater_program::library::{Disclosure, clearing_source};
 
-const BANKS: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
+pub const BANKS: [&str; 4] = ["alder", "birch", "cedar", "dogwood"];
 
 /// Folders that an earlier release wrote, with only their ports changed.
-fn unpack(case: &str) -> Desk {
+pub fn unpack(case: &str) -> Desk {
     let desk = Desk::new();
     let archive = format!("tests/golden/folders/{case}.tar.xz");
     assert!(
@@ -55,7 +55,7 @@ fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     paths.flat_map(read).collect()
 }
 
-fn recorded(desk: &Desk, path: &str) -> Value {
+pub fn recorded(desk: &Desk, path: &str) -> Value {
     let answers: Value = serde_json::from_str(&desk.read("alder.json")).unwrap();
     serde_json::from_str(answers[path].as_str().unwrap()).unwrap()
 }

@@ -3,7 +3,7 @@
 import time
 
 from consortium import Consortium, order, start
-from expected import expect, known_issue
+from expected import expect
 
 DAY, OTHER = "2099-12-25", "2099-12-26"
 
@@ -26,6 +26,5 @@ def test_a_holiday_is_put_back_while_its_removal_waits(consortium: Consortium) -
     expect(is_holiday_after(consortium, "--remove", "--add"), "the date is no holiday")
 
 
-@known_issue("clients read the order in effect, and not a change that waits for the log")
 def test_a_holiday_is_taken_back_while_its_addition_waits(consortium: Consortium) -> None:
     expect(not is_holiday_after(consortium, "--add", "--remove"), "the date is a holiday")

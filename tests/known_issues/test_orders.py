@@ -34,14 +34,19 @@ class Timetable:
         node.ok(*order("nightly", self.cutoff), *self.job(limit))
 
     def expect_the_backups_order_to_wait(self, node: Node) -> None:
-        def is_approved() -> bool:
-            return bool(node.session(self.name(0)).get("approved"))
-
         node.lose_disk()
         with racing():
             assert time.time() < self.cutoff - 60, "the night was due before the restore"
             time.sleep(max(0, self.cutoff - 60 - time.time()))
             start([node])
+        self.expect_the_order_to_wait(node)
+
+    def expect_the_order_to_wait(self, node: Node) -> None:
+        def is_approved() -> bool:
+            return bool(node.session(self.name(0)).get("approved"))
+
+        time.sleep(max(0, self.cutoff - 58 - time.time()))
+        with racing():
             assert soon(lambda: is_approved() or node.json("status")["scheduled"]["error"], 50)
         expect(not is_approved(), "the order has proposed the old limit")
 
@@ -59,6 +64,38 @@ def test_an_order_from_before_the_upgrade_does_not_bring_back_an_old_limit(
     timetable.set(alder, 100)
     timetable.run(1, 100)
     timetable.expect_the_backups_order_to_wait(alder)
+
+
+def upgrade_a_backup(timetable: Timetable, has_run: bool) -> None:
+    """The bank cuts a limit after its backup, and restores that under the earlier release."""
+    alder = timetable.nodes[0]
+    timetable.run(2, 500)
+    timetable.set(alder, 1000)
+    alder.back_up()
+    start([alder])
+    timetable.set(alder, 100)
+    if has_run:
+        timetable.run(1, 100)
+    alder.lose_disk()
+    with racing():
+        assert time.time() < timetable.cutoff - 60, "the night was due before the restore"
+    timetable.consortium.upgrade()
+    timetable.expect_the_order_to_wait(alder)
+
+
+@pytest.mark.usefixtures("old_release")
+def test_an_order_that_is_restored_before_the_upgrade_does_not_bring_back_an_old_limit(
+    consortium: Consortium,
+) -> None:
+    upgrade_a_backup(Timetable(consortium), has_run=True)
+
+
+@known_issue("no disk shows that an order was replaced, if no night has run since it was set")
+@pytest.mark.usefixtures("old_release")
+def test_an_order_that_is_set_replaced_restored_and_upgraded_between_two_nights_waits(
+    consortium: Consortium,
+) -> None:
+    upgrade_a_backup(Timetable(consortium), has_run=False)
 
 
 def test_an_outdated_table_over_the_banks_hides_no_order(consortium: Consortium) -> None:

@@ -1,6 +1,9 @@
 //! The names that standing orders give their sessions, and which sessions belong together by them.
 
-use jiff::civil::{Date, Time};
+use jiff::{
+    civil::{Date, Time},
+    tz::Offset,
+};
 
 /// Where the digits of `YYYY-MM-DD` and of `-HHMMSS` or `-HHMM` are.
 const DATE: &str = "0000-00-00";
@@ -28,10 +31,25 @@ pub(crate) fn is_of_series(name: &str, prefix: &str) -> bool {
 
 /// Whether an order with this prefix could give a night this very name, under some timetable.
 pub(crate) fn is_night_of(name: &str, prefix: &str) -> bool {
-    let Some(date) = date_in(name, prefix) else { return false };
+    night_in(name, prefix).is_some()
+}
+
+/// The same for a session with this cut-off. A time in its name must be that, in some time zone.
+pub(crate) fn was_night_of(name: &str, prefix: &str, cutoff_unix_s: Option<u64>) -> bool {
+    let Some((date, time)) = night_in(name, prefix) else { return false };
+    let Some(time) = time else { return true };
+    let local = Offset::UTC.to_timestamp(date.to_datetime(time)).ok();
+    local.zip(cutoff_unix_s).is_some_and(|(local, cutoff_s)| {
+        let offset_s = i128::from(local.as_second()) - i128::from(cutoff_s);
+        offset_s % 900 == 0 && (-12 * 3600..=14 * 3600).contains(&offset_s)
+    })
+}
+
+fn night_in(name: &str, prefix: &str) -> Option<(Date, Option<Time>)> {
+    let date = date_in(name, prefix)?;
     let rest = &name[prefix.len() + 1 + DATE.len()..];
     let time = ["-%H%M%S", "-%H%M"].iter().find_map(|shape| Time::strptime(shape, rest).ok());
-    name == session_name(prefix, date, time)
+    (name == session_name(prefix, date, time)).then_some((date, time))
 }
 
 /// A name such as `nightly-2030-01-31-1700-rerun`, or `night-7`, taken apart. No order need have

@@ -57,6 +57,9 @@ pub struct Schedule {
     pub timetable: Timetable,
     /// The next session that gets its terms.
     pub next: Preview,
+    /// Whether it still waits for the members' log. Until then its prefix approves nothing.
+    #[serde(default)]
+    pub pending: bool,
     /// Why its job cannot run, as after a change of members. `next` then has no explanation or cost.
     #[serde(default)]
     pub error: Option<String>,

@@ -61,8 +61,8 @@ impl Client {
         Self { token: token.into(), ..self }
     }
 
-    /// The same client for a retry of a request that was first tried this long ago. A book that it
-    /// sends keeps that place in time, and so undoes no correction that was sent meanwhile.
+    /// The same client for a retry of a request that was first tried this long ago. A book or an order that
+    /// it sends keeps that place in time, and so undoes nothing that was sent meanwhile.
     pub fn retrying(self, age: Duration) -> Self {
         Self { age: Some(age), ..self }
     }
@@ -333,17 +333,18 @@ impl Client {
     }
 
     fn request(&self, method: Method, path: &str) -> Builder {
-        Request::builder()
+        let request = Request::builder()
             .method(method)
             .uri(format!("{}{path}", self.url))
-            .header("authorization", format!("Bearer {}", self.token))
+            .header("authorization", format!("Bearer {}", self.token));
+        self.age
+            .into_iter()
+            .fold(request, |it, age| it.header(AGE_HEADER, age.as_millis().to_string()))
     }
 
     fn submission(&self, path: &str, key: Option<&str>) -> Builder {
-        let key = key.map(|key| ("idempotency-key", key.to_owned()));
-        let age = self.age.map(|age| (AGE_HEADER, age.as_millis().to_string()));
-        let headers = key.into_iter().chain(age);
-        headers.fold(self.request(Method::POST, path), |all, (name, value)| all.header(name, value))
+        let request = self.request(Method::POST, path);
+        key.into_iter().fold(request, |request, key| request.header("idempotency-key", key))
     }
 
     fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {

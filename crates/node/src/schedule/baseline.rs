@@ -1,6 +1,6 @@
 //! Last night's job, which an order compares with and falls back on.
 //!
-//! Only a name that an order could give counts. Nothing tells a rerun's name from that of a what-if.
+//! Only a name that the order could have given counts. Nothing tells a rerun's name from that of a what-if.
 
 use super::changes::with_tables;
 use crate::{
@@ -8,7 +8,7 @@ use crate::{
     hub::{Hub, View, unix_ms},
     proposals::{cutoff_unix_s, stored},
     results,
-    series::is_night_of,
+    series::{is_night_of, was_night_of},
     standing::Standing,
     stored_jobs::revived,
 };
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use std::{cmp::Reverse, sync::Arc};
 use tidewater_base::{Digest, Table};
 use tidewater_program::Job;
-use tidewater_protocol::{Phase, SessionStatus, name_digest};
+use tidewater_protocol::{Phase, Refusal, SessionStatus, name_digest};
 
 /// The newest night of each prefix, by its digest. It outlasts a result that is discarded.
 const LAST_NIGHTS: Table<Digest, Baseline> = Table::public("last-night", 1);
@@ -50,7 +50,8 @@ impl Standing {
         name: &str,
     ) -> impl Iterator<Item = &'a SessionStatus> {
         let opened = view.engine.sessions.iter().filter(|it| it.phase != Phase::Approving);
-        opened.filter(move |it| *it.name < *name && self.is_night(&it.name))
+        opened
+            .filter(move |it| *it.name < *name && self.is_night(&it.name, cutoff_unix_s(it.cutoff)))
     }
 }
 
@@ -89,15 +90,18 @@ pub(super) fn delivered_before(
     let key = name_digest(&order.timetable.prefix);
     let saved = hub.transact(|disk| LAST_NIGHTS.salvage(disk, &key))?;
     // An earlier release saved other sessions of the series too.
-    let saved = saved.filter(|saved| *saved.name < *name && order.is_night(&saved.name));
+    let saved =
+        saved.filter(|it| *it.name < *name && order.is_night(&it.name, Some(it.cutoff_unix_s)));
     let saved = fitted(hub, saved, order)?;
     let view = hub.view();
     let since = saved.as_ref().map(|saved| &saved.name);
     let later = order.results_before(&view, name).filter(|it| Some(&it.name) > since);
-    let mut later = Vec::from_iter(later.filter(|it| !it.abandoned && order.is_night(&it.name)));
+    let mut later =
+        Vec::from_iter(later.filter(|it| !it.abandoned && order.may_be_night(&it.name)));
     later.sort_by_key(|result| Reverse(&result.name));
     for result in later.into_iter().take(LOOK_BACK) {
-        let Some(night) = read(hub, result)? else { continue };
+        let is_night = |cutoff_s| order.is_night(&result.name, cutoff_s);
+        let Some(night) = read(hub, result, is_night)? else { continue };
         if let Some(last) = fitted(hub, Some(night.clone()), order)? {
             hub.transact(|disk| LAST_NIGHTS.put(disk, &key, &night))?;
             return Ok(Some(last));
@@ -110,19 +114,27 @@ pub(super) fn delivered_before(
 pub(super) fn latest(hub: &Hub, order: &Standing) -> Result<Option<Baseline>, Problem> {
     let view = hub.view();
     let last = view.results.iter().rfind(|result| !result.abandoned);
-    let last = last.map_or(Ok(None), |last| read(hub, last))?;
+    let last = last.map_or(Ok(None), |last| read(hub, last, |_| true))?;
     fitted(hub, last, order)
 }
 
 /// The job of a prefix's order, or else that of its last night.
 pub(crate) fn job_of(hub: &Hub, prefix: &str) -> Result<Arc<Job>, Problem> {
     let view = hub.view();
-    if let Some(order) = view.newest_order(prefix) {
+    // Until then the disk may be a backup, or have fetched only the oldest nights.
+    if let Some(order) = view.newest_order(prefix).filter(|_| view.engine.active) {
         return Ok(order.job.clone());
     }
+    if !view.knows_the_latest() {
+        return Err(Refusal::CatchingUp.into());
+    }
     let nights = view.results.iter().filter(|it| !it.abandoned && is_night_of(&it.name, prefix));
-    let last = nights.max_by_key(|night| &night.name);
-    let last = last.map_or(Ok(None), |last| read(hub, last))?.ok_or_else(|| {
+    let mut nights = Vec::from_iter(nights);
+    nights.sort_by_key(|night| Reverse(&night.name));
+    let last = nights.into_iter().take(LOOK_BACK).find_map(|night| {
+        read(hub, night, |cutoff_s| was_night_of(&night.name, prefix, cutoff_s)).transpose()
+    });
+    let last = last.transpose()?.ok_or_else(|| {
         let cause = format!(
             "this bank has no standing order for {prefix:?}, and no result of such a night to take \
              the job from; give a catalogue or a program"
@@ -142,16 +154,21 @@ fn fitted(
     Ok(with_tables(&order.job, &job).map(|job| Baseline { job, ..last }))
 }
 
-/// Gives nothing for a result that has been discarded.
-fn read(hub: &Hub, summary: &ResultSummary) -> Result<Option<Baseline>, Problem> {
+/// Gives nothing for a result that has been discarded, or whose cut-off is not wanted.
+fn read(
+    hub: &Hub,
+    summary: &ResultSummary,
+    is_wanted: impl Fn(Option<u64>) -> bool,
+) -> Result<Option<Baseline>, Problem> {
     let loaded = match results::load(hub, summary) {
         Err(problem) if problem.code == Code::NotFound => return Ok(None),
         loaded => loaded?,
     };
     let proposal = &loaded.record.proposal;
-    Ok(Some(Baseline {
+    let cutoff_s = cutoff_unix_s(proposal.cutoff);
+    Ok(is_wanted(cutoff_s).then(|| Baseline {
         name: summary.name.clone(),
-        cutoff_unix_s: cutoff_unix_s(proposal.cutoff).unwrap_or(summary.delivered_unix_ms / 1000),
+        cutoff_unix_s: cutoff_s.unwrap_or(summary.delivered_unix_ms / 1000),
         job: proposal.job.clone(),
     }))
 }

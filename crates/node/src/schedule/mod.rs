@@ -2,18 +2,21 @@
 //!
 //! `night` attends to one session. It has `scales` weigh the members' offers against the `baseline`,
 //! by the rule in `changes`, and takes the one that `choice` picks. `record` keeps the log's list of the
-//! orders.
+//! orders, and `inherited` holds back those of an earlier release that may be a backup's.
 
 mod baseline;
 mod changes;
 mod choice;
 mod endings;
+mod inherited;
 mod night;
 mod record;
 mod scales;
 mod status;
+mod unrun;
 
 pub(crate) use baseline::job_of;
+pub(crate) use inherited::check as check_inherited;
 pub(crate) use record::{clear, set};
 
 use crate::{
@@ -33,7 +36,6 @@ const LATEST_JOIN_S: u64 = 7 * 86_400;
 const PAUSE: Duration = Duration::from_secs(1);
 pub(crate) const OUTDATED: &str = "the bank has replaced or cleared this order, which a restore has \
     brought back. It approves nothing, so set it again";
-const CHANGING: &str = "a change of this order waits for the members' log";
 
 /// Makes the order that stands for the session of this name pass over it.
 pub(crate) async fn skip(hub: &Arc<Hub>, name: String) -> Result<(), Problem> {
@@ -49,6 +51,7 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
     let mut nights = BTreeMap::<String, DueSession>::new();
     let mut last_saved = BTreeMap::new();
     let mut faults = BTreeMap::new();
+    let mut doubts = inherited::Doubts::default();
     let mut running = None;
     loop {
         let view = record::settled_view(&hub).await;
@@ -65,13 +68,14 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
         for order in view.orders.all.values() {
             save_last_night(&hub, order, now_s, &mut last_saved).await;
             let next = order.upcoming(&view, now_s);
-            let is_changing = view.change_of(&order.timetable.prefix).is_some();
-            if is_changing || view.is_outdated(order) {
-                let remark = if is_changing {
-                    Remark::note(CHANGING.into())
-                } else {
-                    Remark::error(OUTDATED.into())
-                };
+            if view.change_of(&order.timetable.prefix).is_some() {
+                continue;
+            }
+            let objection = match view.is_outdated(order) {
+                true => Some(Remark::error(OUTDATED.into())),
+                false => doubts.of(&hub, order).await,
+            };
+            if let Some(remark) = objection {
                 remarks.insert(next.name, remark);
                 continue;
             }

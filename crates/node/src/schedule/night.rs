@@ -42,7 +42,7 @@ struct MadeScales {
     /// The earlier sessions that were running, and the one whose result had come last.
     earlier: Vec<String>,
     roster: Digest,
-    /// How many sessions had ended before their seals.
+    /// How many sessions had ended before their seals, or under earlier rosters.
     ended: usize,
     scales: Arc<Scales>,
 }
@@ -220,10 +220,11 @@ impl DueSession {
         let running = self.order.running_before(&view, &self.night.name).map(|it| &it.name);
         let delivered = self.order.results_before(&view, &self.night.name).map(|it| &it.name);
         let earlier = Vec::from_iter(running.chain(delivered.last()).cloned());
+        let ended = view.engine.ended.len() + view.engine.earlier_names.len();
         if let Some(made) = &self.scales
             && made.earlier == earlier
             && made.roster == roster
-            && made.ended == view.engine.ended.len()
+            && made.ended == ended
             && made.scales.is_sure
         {
             return Ok(made.scales.clone());
@@ -235,12 +236,7 @@ impl DueSession {
         if self.scales.as_ref().is_none_or(|made| made.roster != roster) {
             self.began = Instant::now();
         }
-        self.scales = Some(MadeScales {
-            earlier,
-            roster,
-            ended: view.engine.ended.len(),
-            scales: scales.clone(),
-        });
+        self.scales = Some(MadeScales { earlier, roster, ended, scales: scales.clone() });
         self.weighed.clear();
         Ok(scales)
     }

@@ -57,6 +57,13 @@ impl View {
         !self.engine.active || self.listed(prefix).is_some()
     }
 
+    /// Whether the log lists an order that this disk lacks, and that the bank has not cleared since.
+    pub fn has_lost_an_order(&self) -> bool {
+        let known = self.orders.all.keys().chain(self.orders.changes.keys());
+        let known = Vec::from_iter(known.map(|prefix| slot(prefix)));
+        self.listed_orders().iter().any(|(slot, tag)| !tag.is_end() && !known.contains(slot))
+    }
+
     /// Whether the bank is known to have replaced or cleared this order by a word that the disk lacks.
     pub(super) fn is_outdated(&self, order: &Standing) -> bool {
         let prefix = &order.timetable.prefix;
@@ -72,10 +79,16 @@ impl View {
         }
     }
 
-    /// The orders on this disk, with those that are not in effect yet.
+    /// Whether this order has yet to take effect.
+    pub fn is_pending(&self, order: &Standing) -> bool {
+        self.change_of(&order.timetable.prefix).is_some_and(|change| Some(change.tag) == order.tag)
+    }
+
+    /// The bank's last order on this disk for each prefix, in effect or not. Users see only these.
     pub fn given_orders(&self) -> StandingOrders {
-        let changes = self.orders.changes.iter();
-        let coming = changes.filter_map(|(prefix, it)| Some((prefix.clone(), it.order.clone()?)));
+        let prefixes = self.orders.changes.keys();
+        let coming =
+            prefixes.filter_map(|it| Some((it.clone(), self.change_of(it)?.order.clone()?)));
         StandingOrders::clone(&self.orders.all).into_iter().chain(coming).collect()
     }
 
@@ -89,7 +102,7 @@ impl View {
         let kept = Vec::from_iter(self.given_orders().keys().map(|prefix| slot(prefix)));
         let is_awaited = |tag: &OrderTag| self.orders.changes.values().any(|it| it.tag == *tag);
         let mut spare = Vec::from_iter(orders.clone());
-        spare.sort_by_key(|(slot, tag)| (kept.contains(slot), is_awaited(tag)));
+        spare.sort_by_key(|(slot, tag)| (kept.contains(slot), is_awaited(tag), !tag.is_end()));
         for (slot, _) in spare.iter().take(orders.len().saturating_sub(MAX_ORDERS)) {
             orders.remove(slot);
         }
@@ -128,12 +141,14 @@ pub(super) async fn settled_view(hub: &Arc<Hub>) -> View {
 }
 
 /// Durably sets the order of a prefix to what `make` gives for the present orders and the time.
-/// `turn` is held only while the change is saved, so that nothing else waits for the log.
+/// `turn` is held only while the change is saved, so that nothing else waits for the log. If another
+/// order takes its place meanwhile, that must be one which `keeps` the change.
 pub(crate) async fn set<T>(
     hub: &Arc<Hub>,
     prefix: String,
     turn: impl Future<Output = Result<T, Problem>>,
     make: impl FnOnce(&View, u64) -> Result<Standing, Problem> + Send + 'static,
+    keeps: impl Fn(&Standing) -> bool,
 ) -> Result<Arc<Standing>, Problem> {
     let began = Instant::now();
     hub.view_when(PATIENCE, |view| view.engine.active).await;
@@ -143,7 +158,7 @@ pub(crate) async fn set<T>(
         if !view.engine.active {
             return Err(tidewater_protocol::Refusal::CatchingUp.into());
         }
-        let tag = OrderTag::of(&fresh_entropy());
+        let tag = OrderTag::of(&fresh_entropy()).word(false);
         let order = Arc::new(make(view, unix_ms())?.tagged(tag));
         entry.begin(view, own, tag, Some(order.clone()));
         Ok(order)
@@ -151,18 +166,22 @@ pub(crate) async fn set<T>(
     let order = order.await?;
     drop(turn);
     mandate::note(format_args!("the order for {prefix}"));
-    let is_this = |other: &Arc<Standing>| other.tag == order.tag;
-    let is_over =
-        |view: &View| view.orders.changes.get(&prefix).is_none_or(|it| Some(it.tag) != order.tag);
+    let is_this = |other: &&Arc<Standing>| other.tag == order.tag || keeps(other);
+    let is_over = |view: &View| {
+        let coming = view.orders.changes.get(&prefix).and_then(|change| change.order.as_ref());
+        coming.filter(is_this).is_none()
+    };
     let view = hub.view_when(PATIENCE.saturating_sub(began.elapsed()), is_over).await;
-    if view.orders.all.get(&prefix).is_some_and(is_this) {
-        return Ok(order);
+    let present = view.orders.all.get(&prefix).filter(is_this);
+    let is_settled = !view.orders.changes.contains_key(&prefix);
+    if let Some(present) = present.filter(|it| is_settled || it.tag == order.tag) {
+        return Ok(present.clone());
     }
     if is_over(&view) {
         return Err(Problem::new(Code::Conflict, "a later change has replaced this order"));
     }
     let cause = "the order is saved, and takes effect once the members' log has it. That needs a \
-                 quorum, and waits for a change of roster; `tidewater schedule show` shows it then";
+                 quorum, and waits for a change of roster; `tidewater schedule show` says when it has";
     Err(Problem::new(Code::Unavailable, cause))
 }
 
@@ -170,7 +189,7 @@ pub(crate) async fn set<T>(
 pub(crate) async fn clear(hub: &Arc<Hub>, prefix: String) -> Result<(), Problem> {
     let own = prefix.clone();
     let end = move |view: &View, entry: &mut Entry| {
-        entry.begin(view, own, OrderTag::of(&fresh_entropy()), None);
+        entry.begin(view, own, OrderTag::of(&fresh_entropy()).word(true), None);
         entry.order = None;
         Ok(())
     };
@@ -192,6 +211,17 @@ pub(super) async fn skip(hub: &Arc<Hub>, prefix: String, name: String) -> Result
     .await
 }
 
+/// Takes an inherited order for the bank's own from now on, unless it has been replaced.
+pub(super) async fn adopt(hub: &Arc<Hub>, order: Arc<Standing>) -> Result<(), Problem> {
+    edit(hub, order.timetable.prefix.clone(), move |_, entry| {
+        if let Some(own) = entry.order.as_mut().filter(|own| own.tag == order.tag) {
+            Arc::make_mut(own).is_inherited = false;
+        }
+        Ok(())
+    })
+    .await
+}
+
 /// What the disk has for one prefix.
 struct Entry {
     order: Option<Arc<Standing>>,
@@ -207,7 +237,8 @@ impl Entry {
             replaces.extend(earlier.replaces.iter().copied().chain([Some(earlier.tag)]));
         }
         let replaces = replaces.into_iter().collect();
-        self.change = Some(Change { prefix, tag, replaces, order }.into());
+        let repeats_until_s = order.as_ref().map_or(0, |order| order.repeats_until_s);
+        self.change = Some(Change { prefix, tag, replaces, order, repeats_until_s }.into());
     }
 }
 

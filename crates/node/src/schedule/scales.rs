@@ -1,6 +1,10 @@
 //! Weighs the terms that members have approved for one session of an order.
 
-use super::{baseline, changes, choice::OfferKind};
+use super::{
+    baseline, changes,
+    choice::OfferKind,
+    unrun::{self, Unrun},
+};
 use crate::{
     api::{DEFAULT_MAX_CHANGE_PERCENT, Problem, Scheduled},
     groupings,
@@ -23,9 +27,8 @@ pub(super) struct Scales {
     pub is_newcomer: bool,
     /// The jobs that this bank has vouched for itself.
     vouched: Vec<Arc<Job>>,
-    /// A later night than the last that ran, if a quorum opened it with another grouping, and that.
-    /// A grouping that this node does not know may have been another.
-    unrun: Option<(String, Option<Digest>)>,
+    /// The later nights than the last that ran, if a quorum may have opened them with another grouping.
+    unrun: Vec<Unrun>,
     banks: Vec<String>,
     percent: u32,
 }
@@ -76,18 +79,9 @@ impl Scales {
         }
 
         let fallback = with_job(last.as_ref().map_or(&order.job, |last| &last.job));
-        let has_not_run = |name: &str| {
-            view.ending(name).is_some() || view.result(name).is_some_and(|it| it.abandoned)
-        };
-        let since = last.as_ref().map_or("", |last| &last.name);
-        let abandoned = view.results.iter().filter(|it| it.abandoned && it.roster == roster.id());
-        let ended = view.engine.ended.keys().chain(abandoned.map(|result| &result.name));
-        let known = groupings::approved(hub)?.into_iter().map(|(name, it)| (name, Some(it)));
-        // Of two entries for one name, the known grouping is the greater.
-        let unrun = ended.map(|name| (name.clone(), None)).chain(known).filter(|(name, _)| {
-            order.is_night(name) && since < &**name && *name < night.name && has_not_run(name)
-        });
-        let unrun = unrun.max().filter(|(_, other)| *other != Some(groupings::of(&fallback.job)));
+        let mut unrun = unrun::since(hub, order, last.as_ref().map(|it| &*it.name), &night.name)?;
+        let usual = Some(groupings::of(&fallback.job));
+        unrun.retain(|night| night.grouping != usual);
         let digest = fallback.digest();
         let fallback = Weighed {
             proposal: fallback,
@@ -114,12 +108,12 @@ impl Scales {
 
     pub fn weigh(&self, proposal: Proposal) -> Weighed {
         let (kind, objection) = self.judge(&proposal);
-        let undone = self.unrun.as_ref().filter(|(_, grouping)| {
+        let undone = self.unrun.iter().find(|night| {
             objection.is_none()
                 && !self.vouched.contains(&proposal.job)
-                && *grouping != Some(groupings::of(&proposal.job))
+                && night.grouping != Some(groupings::of(&proposal.job))
         });
-        let objection = objection.or(undone.map(|(name, grouping)| {
+        let objection = objection.or(undone.map(|Unrun { name, grouping }| {
             let have = if grouping.is_some() { "have" } else { "may have" };
             format!("{have} other cells or groups than {name}, which opened and did not run")
         }));

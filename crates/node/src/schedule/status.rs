@@ -11,6 +11,7 @@ use tidewater_base::Digest;
 
 /// How far back a night can be missing.
 const LOOK_BACK_S: u64 = 31 * 86_400;
+const PENDING: &str = "a change of this order waits for the members' log";
 
 impl Standing {
     /// [`Standing::next`], but for sessions that this bank or a quorum has cancelled.
@@ -79,7 +80,10 @@ impl View {
     }
 
     /// The remark on a session, as the token of the request in hand may see it.
-    fn remark(&self, name: &str) -> Remark {
+    fn remark(&self, order: &Standing, name: &str) -> Remark {
+        if self.is_pending(order) {
+            return Remark::note(PENDING.into());
+        }
         let remark = self.orders.remarks.get(name).cloned().unwrap_or_default();
         let may_read_terms = mandate::has_any(&[Right::Read, Right::Approve]);
         if may_read_terms { remark } else { remark.without_terms() }
@@ -89,7 +93,7 @@ impl View {
     pub fn scheduled(&self, now_s: u64) -> Vec<Scheduled> {
         let describe = |order: &Standing| {
             let night = order.upcoming(self, now_s);
-            let remark = self.remark(&night.name);
+            let remark = self.remark(order, &night.name);
             Scheduled {
                 note: remark.note,
                 error: remark.error.or_else(|| order.absent_leader(self)),
@@ -98,7 +102,7 @@ impl View {
                 ..night
             }
         };
-        let mut all: Vec<_> = self.orders.all.values().map(|order| describe(order)).collect();
+        let mut all: Vec<_> = self.given_orders().values().map(|order| describe(order)).collect();
         all.sort_by_key(|night| night.cutoff_unix_s);
         all
     }
@@ -106,9 +110,10 @@ impl View {
     /// When a standing order will approve the session of this name, to follow "its standing order".
     pub fn awaited_approval(&self, name: &str) -> Option<String> {
         let now_s = unix_ms() / 1000;
-        let night = self.orders.all.values().find_map(|order| order.named(name))?;
+        let orders = self.given_orders();
+        let (order, night) = orders.values().find_map(|it| Some((it, it.named(name)?)))?;
         let due = jiff::Timestamp::from_second(night.approval_unix_s as i64).ok()?;
-        let remark = self.remark(name);
+        let remark = self.remark(order, name);
         match (remark.error, remark.note) {
             _ if self.declined.contains(name) => Some(
                 "passes over it, as the bank has cancelled it; `tidewater approve` takes that back"

@@ -166,7 +166,7 @@ fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
     }
 }
 
-fn age(headers: &HeaderMap) -> Result<Duration, Problem> {
+pub(super) fn age(headers: &HeaderMap) -> Result<Duration, Problem> {
     let Some(age) = headers.get(AGE_HEADER) else { return Ok(Duration::ZERO) };
     let age = age.to_str().ok().and_then(|ms| ms.parse().ok()).map(Duration::from_millis);
     age.ok_or_else(|| Problem::invalid(format_args!("{AGE_HEADER} is a whole number")))

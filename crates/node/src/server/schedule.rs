@@ -10,7 +10,7 @@ use crate::{
     hub::{Hub, View, blocking, parsing, unix_ms},
     proposals,
     schedule::{self, OUTDATED, job_of},
-    standing::{Standing, StandingOrders},
+    standing::Standing,
     terms,
 };
 use axum::{
@@ -21,6 +21,7 @@ use axum::{
 use bytes::Bytes;
 use serde::Deserialize;
 use std::{sync::Arc, time::Duration};
+use tidewater_base::Digest;
 use tidewater_protocol::MAX_ORDERS;
 use utoipa::IntoParams;
 
@@ -36,24 +37,17 @@ pub(super) struct WhichOrder {
 
 impl WhichOrder {
     fn find(&self, view: &View) -> Result<Option<Arc<Standing>>, Problem> {
-        self.find_among(&view.orders.all, view)
-    }
-
-    fn find_among(
-        &self,
-        all: &StandingOrders,
-        view: &View,
-    ) -> Result<Option<Arc<Standing>>, Problem> {
+        let all = view.given_orders();
         match &self.prefix {
             Some(prefix) => Ok(all.get(prefix).cloned()),
-            None if all.len() <= 1 => Ok(all.values().next().cloned()),
+            None if all.len() <= 1 => Ok(all.into_values().next()),
             None => Err(Problem::invalid(format_args!("name a prefix; {}", prefixes(view)))),
         }
     }
 }
 
 fn prefixes(view: &View) -> String {
-    let all: Vec<_> = view.orders.all.keys().map(String::as_str).collect();
+    let all = Vec::from_iter(view.given_orders().into_keys());
     if all.is_empty() {
         return "this bank has no standing order".into();
     }
@@ -65,7 +59,8 @@ fn prefixes(view: &View) -> String {
     responses((status = OK, body = Vec<Schedule>, description = "In the order of their prefixes.")))]
 pub(super) async fn schedules(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Schedule>>, Problem> {
     let view = hub.view();
-    let all = blocking(move || view.orders.all.values().map(|own| describe(own, &view)).collect());
+    let all =
+        blocking(move || view.given_orders().values().map(|own| describe(own, &view)).collect());
     all.await.map(Json)
 }
 
@@ -91,9 +86,24 @@ pub(super) async fn set_schedule(
 ) -> Result<(Extension<Detail>, Json<Schedule>), Problem> {
     hub.view().service.as_ref().map_or(Ok(()), |service| service.check_membership())?;
     let own = hub.clone();
-    let (order, source) = parsing(move || read_order(&own, &body)).await?;
+    let read =
+        move || Ok((read_order(&own, &body)?, Digest::of_bytes("tidewater 1 request", &body)));
+    let ((order, source), word) = parsing(read).await?;
+    let turn = turn.since_first_try(word);
     let prefix = order.timetable.prefix.clone();
-    let is_holidays = matches!(source, JobSource::Holidays(_));
+    let holidays = match &source {
+        JobSource::Holidays(before) => Some((before.clone(), order.timetable.holidays.clone())),
+        JobSource::Request | JobSource::Kept => None,
+    };
+    let is_holidays = holidays.is_some();
+    let keeps = |later: &Standing| {
+        holidays.as_ref().is_some_and(|(before, after)| {
+            let own = &later.timetable.holidays;
+            let mut changed =
+                before.iter().chain(after).filter(|it| before.contains(it) != after.contains(it));
+            changed.all(|date| own.contains(date) == after.contains(date))
+        })
+    };
     let turns = async {
         let any = turn.heed(Subject::Order(None)).await?;
         let whole = Subject::Order(Some(prefix.clone()));
@@ -108,7 +118,7 @@ pub(super) async fn set_schedule(
     };
     let earlier = hub.view().orders.all.get(&prefix).cloned();
     let make = move |view: &View, now_ms| source.apply(&order, view, now_ms);
-    let order = schedule::set(&hub, prefix.clone(), turns, make).await?;
+    let order = schedule::set(&hub, prefix.clone(), turns, make, keeps).await?;
     if let Some(earlier) = earlier {
         replace_early_approvals(&hub, earlier, order.clone()).await?;
     }
@@ -143,15 +153,7 @@ impl JobSource {
         let current = view.newest_order(&order.timetable.prefix).map(Arc::as_ref);
         let set = |order: &Standing| order.clone().set_at(now_ms, current);
         match self {
-            Self::Request => {
-                let mut new = set(order);
-                // The retry of a change that waits for the log vouches for no more than its first try.
-                let is_waiting = view.orders.changes.contains_key(&order.timetable.prefix);
-                if let Some(first) = current.filter(|it| is_waiting && it.job == order.job) {
-                    new.set_unix_ms = first.set_unix_ms;
-                }
-                Ok(new)
-            }
+            Self::Request => Ok(set(order)),
             Self::Holidays(before) => match (earlier, current) {
                 (None, _) => Err(Problem::new(Code::NotFound, "the order was cleared meanwhile")),
                 (_, None) => conflict(OUTDATED.into()),
@@ -179,13 +181,16 @@ fn read_order(hub: &Hub, body: &Bytes) -> Result<(Standing, JobSource), Problem>
     let service = view.service()?;
     let banks = service.banks();
     let is_stranger = |other: &String| other == service.bank() || !banks.contains(other);
-    let earlier = view.orders.all.get(&timetable.prefix).map(Arc::as_ref);
+    let earlier = view.given_orders().remove(&timetable.prefix);
     let is_own_job = !matches!(program, Program::Order(_));
     // An order goes on by falling back after that member has left, so its timetable may be amended.
     let is_amended =
         !is_own_job && earlier.is_some_and(|it| it.timetable.follow == timetable.follow);
     if !is_amended && timetable.follow.as_ref().is_some_and(is_stranger) {
         return Err(Problem::invalid("`follow` must name another member"));
+    }
+    if let Some(kept) = view.newest_order(&timetable.prefix).filter(|_| !is_own_job) {
+        schedule::check_inherited(hub, kept)?;
     }
     let blame = proposals::blame(&program);
     let job = match program {
@@ -240,22 +245,30 @@ pub(super) async fn clear_schedule(
 ) -> Result<(Extension<Detail>, StatusCode), Problem> {
     let _turn = turn.take(Subject::Order(which.prefix.clone())).await?;
     let view = hub.view();
-    let Some(order) = which.find_among(&view.given_orders(), &view)? else {
+    let is_empty = view.given_orders().is_empty();
+    let prefix = match (which.find(&view)?, which.prefix) {
+        (Some(order), _) => order.timetable.prefix.clone(),
+        // A backup may have the order that this disk has lost.
+        (None, Some(prefix)) if view.may_list(&prefix) && (is_empty || view.engine.active) => {
+            prefix
+        }
         // A mistyped prefix must not pass for an order that has ended.
-        return match which.prefix {
-            Some(prefix) if !view.orders.all.is_empty() => {
-                let cause = format!("there is no order for {prefix:?}; {}", prefixes(&view));
-                Err(Problem::new(Code::NotFound, cause))
-            }
-            // A backup may have the order that this disk has lost.
-            Some(prefix) if view.may_list(&prefix) => {
-                schedule::clear(&hub, prefix.clone()).await?;
-                Ok((detail(format_args!("any order for {prefix}")), StatusCode::NO_CONTENT))
-            }
-            _ => Ok((detail("there was no order"), StatusCode::NO_CONTENT)),
-        };
+        (None, Some(prefix)) if !is_empty => {
+            let cause = format!("there is no order for {prefix:?}; {}", prefixes(&view));
+            return Err(Problem::new(Code::NotFound, cause));
+        }
+        (None, None) if !view.engine.active => {
+            let cause = "this node is still catching up, so it cannot tell whether its disk has \
+                         lost an order; name the prefix, or try again shortly";
+            return Err(Problem::new(Code::Unavailable, cause));
+        }
+        (None, None) if view.has_lost_an_order() => {
+            return Err(Problem::invalid(
+                "name a prefix; the bank has an order that this disk has lost",
+            ));
+        }
+        (None, _) => return Ok((detail("there was no order"), StatusCode::NO_CONTENT)),
     };
-    let prefix = order.timetable.prefix.clone();
     schedule::clear(&hub, prefix.clone()).await?;
     Ok((detail(format_args!("the order for {prefix}")), StatusCode::NO_CONTENT))
 }
@@ -281,6 +294,7 @@ fn describe(order: &Standing, view: &View) -> Result<Schedule, Problem> {
     Ok(Schedule {
         timetable: order.timetable.clone(),
         next,
+        pending: view.is_pending(order),
         error,
         unchanged,
         all_unchanged: fixed,

@@ -104,6 +104,11 @@ impl<'a> Calendar<'a> {
         first.filter(|night| night.name == name)
     }
 
+    /// Whether a session on this date would have this name, were that no holiday.
+    pub fn has_time_of(&self, name: &str, date: Date) -> bool {
+        self.on(date).values().any(|own| own == name)
+    }
+
     fn is_listed(&self, date: Date) -> bool {
         let days = &self.timetable.days;
         let day = DAYS[date.weekday().to_monday_zero_offset() as usize];

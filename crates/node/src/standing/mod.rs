@@ -5,7 +5,7 @@ pub(crate) mod store;
 
 use crate::{
     api::{Code, Problem, Scheduled, Timetable},
-    series::{date_in, is_night_of, is_of_series},
+    series::{date_in, is_night_of, is_of_series, was_night_of},
 };
 use calendar::Calendar;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ use tidewater_protocol::{Cutoff, OrderTag, OrderTags, Proposal};
 const MAX_SKIPPED: usize = 256;
 /// How far the clock may be set back without casting doubt on an order that has just been set.
 const CLOCK_SLACK_S: u64 = 60;
+/// For how long, at least, the same request again is taken for a repeat.
+const REPEAT_S: u64 = 3600;
 
 /// A bank's standing orders, by their prefixes.
 pub(crate) type StandingOrders = BTreeMap<String, Arc<Standing>>;
@@ -49,6 +51,8 @@ pub(crate) struct Change {
     pub replaces: BTreeSet<Option<OrderTag>>,
     /// The new order, unless the bank has cleared it.
     pub order: Option<Arc<Standing>>,
+    /// That order's [`Standing::repeats_until_s`].
+    pub repeats_until_s: u64,
 }
 
 /// What the status says of a session that is due.
@@ -101,6 +105,13 @@ pub(crate) struct Standing {
     /// What the log knows it by, once it has been saved. The store keeps this apart.
     #[serde(skip)]
     pub tag: Option<OrderTag>,
+    /// If the bank gave its old job to change the timetable, until when the same request is a repeat of
+    /// that. The store keeps this apart too.
+    #[serde(skip)]
+    pub repeats_until_s: u64,
+    /// Whether an earlier release saved it, and it has yet to be compared with last night.
+    #[serde(skip)]
+    pub is_inherited: bool,
 }
 
 impl Standing {
@@ -117,6 +128,8 @@ impl Standing {
             cold,
             skipped: Vec::new(),
             tag: None,
+            repeats_until_s: 0,
+            is_inherited: false,
         })
     }
 
@@ -137,10 +150,17 @@ impl Standing {
             old.cutoff == new.cutoff && old.cutoff_utc == new.cutoff_utc && old.days == new.days
         });
         let since_unix_ms = alike.map_or(now_unix_ms, |it| it.since_unix_ms.min(now_unix_ms));
-        // A bank that gives its old file again to change the timetable says nothing of the day's.
-        let amended = earlier.filter(|it| it.job == self.job && it.timetable != self.timetable);
-        let set_unix_ms = amended.map_or(now_unix_ms, |it| it.set_unix_ms);
-        Self { set_unix_ms, since_unix_ms, ..self }
+        // A bank that gives its old file again to change the timetable says nothing of the day's. Nor
+        // does a repeat of that, which only its time tells from the next day's request.
+        let now_s = now_unix_ms / 1000;
+        let (set_unix_ms, repeats_until_s) = match earlier.filter(|it| it.job == self.job) {
+            Some(old) if old.timetable != self.timetable || old.cold != self.cold => {
+                (old.set_unix_ms, self.next(now_s + REPEAT_S).cutoff_unix_s)
+            }
+            Some(old) if now_s < old.repeats_until_s => (old.set_unix_ms, old.repeats_until_s),
+            _ => (now_unix_ms, 0),
+        };
+        Self { set_unix_ms, since_unix_ms, repeats_until_s, ..self }
     }
 
     /// The same order, where the bank gave no job of its own. If it only changes the holidays of the
@@ -152,7 +172,8 @@ impl Standing {
             self.timetable == Timetable { holidays, ..earlier.timetable.clone() }
         });
         let skipped = amended.map(|earlier| earlier.skipped.clone()).unwrap_or_default();
-        Self { set_unix_ms, skipped, ..self }
+        let repeats_until_s = earlier.map_or(0, |earlier| earlier.repeats_until_s);
+        Self { set_unix_ms, skipped, repeats_until_s, ..self }
     }
 
     /// Whether the bank gave its job after the session with this name and cut-off was due. If not, that
@@ -208,8 +229,19 @@ impl Standing {
     }
 
     /// [`is_night_of`] for this order's prefix.
-    pub fn is_night(&self, name: &str) -> bool {
+    pub fn may_be_night(&self, name: &str) -> bool {
         is_night_of(name, &self.timetable.prefix)
+    }
+
+    /// Whether the session of this name and cut-off is one of this order's nights. A time that the
+    /// timetable lacks must be that of an earlier one, or it is some suffix of a session by hand.
+    pub fn is_night(&self, name: &str, cutoff_unix_s: Option<u64>) -> bool {
+        let prefix = &self.timetable.prefix;
+        let is_earlier = cutoff_unix_s.filter(|cutoff_s| {
+            cutoff_s.saturating_sub(calendar::lead_s(&self.timetable)) <= self.since_unix_ms / 1000
+        });
+        date_in(name, prefix).is_some_and(|date| self.calendar().has_time_of(name, date))
+            || was_night_of(name, prefix, is_earlier)
     }
 
     pub fn proposal(&self, night: &Scheduled) -> Proposal {
@@ -281,6 +313,31 @@ mod tests {
         assert!(is_the_days(first.clone()));
         amended.job = Job { source: "another".into(), ..Job::default() }.into();
         assert!(is_the_days(amended));
+    }
+
+    #[test]
+    fn the_repeat_of_such_a_change_is_none_of_the_days_until_the_next_cut_off() {
+        let first = set_at_hour(order("18:00 UTC").unwrap(), 1, None);
+        let moved = || order("19:00 UTC").unwrap();
+        let changed = set_at_hour(moved(), 20, Some(&first));
+        let repeated = set_at_hour(moved(), 42, Some(&changed));
+        assert_eq!(repeated.set_unix_ms, first.set_unix_ms);
+        assert_eq!(set_at_hour(moved(), 43, Some(&repeated)).set_unix_ms, 43 * HOUR_S * 1000);
+    }
+
+    #[test]
+    fn a_time_in_a_nights_name_is_the_timetables_or_that_of_an_earlier_one() {
+        let twice = set_at_hour(order("10:00,14:00 Europe/Paris").unwrap(), 48, None);
+        let is_night = |name: &str, hour: Option<u64>| {
+            twice.is_night(&format!("night-1970-01-{name}"), hour.map(|hour| hour * HOUR_S))
+        };
+        assert!(is_night("01", None) && is_night("05-1400", None));
+        // An earlier timetable had a cut-off at 17:00 in India, and none at 20:08 anywhere.
+        let india_s = Some(11 * HOUR_S + 1800);
+        assert!(twice.is_night("night-1970-01-01-1700", india_s));
+        assert!(!twice.is_night("night-1970-01-01-2008", india_s));
+        assert!(!is_night("01-1700", None) && !is_night("01-0100", Some(17)));
+        assert!(!is_night("05-1700", Some(4 * 24 + 16)));
     }
 
     #[test]

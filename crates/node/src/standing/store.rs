@@ -10,8 +10,8 @@ use tidewater_protocol::{OrderTag, name_digest};
 
 /// By the digest of the prefix.
 const ORDERS: Table<Digest, Standing> = Table::public("orders", 1);
-/// Their tags, likewise.
-const TAGS: Table<Digest, OrderTag> = Table::public("order-tags", 1);
+/// Their tags, each with [`Standing::repeats_until_s`], likewise. An inherited order has none.
+const TAGS: Table<Digest, (OrderTag, u64)> = Table::public("order-tags", 1);
 /// The changes that are under way, likewise.
 const CHANGES: Table<Digest, Change> = Table::public("order-changes", 1);
 /// The one order that the second release kept.
@@ -38,9 +38,10 @@ pub(crate) fn as_stored(disk: &mut dyn Disk) -> Vec<Standing> {
     let read = |key| {
         let order = ORDERS.get(disk, key)?;
         // Each backup of an earlier release's order must give it the same tag.
-        let derived = || OrderTag::of(&(&order.timetable, order.cold, &order.job));
-        let tag = TAGS.get(disk, key).unwrap_or_else(derived);
-        Some(order.tagged(tag))
+        let derived = || OrderTag::of(&(&order.timetable, order.cold, &order.job)).word(false);
+        let saved = TAGS.get(disk, key);
+        let (tag, repeats_until_s) = saved.unwrap_or_else(|| (derived(), 0));
+        Some(Standing { repeats_until_s, is_inherited: saved.is_none(), ..order.tagged(tag) })
     };
     keys.iter().filter_map(read).collect()
 }
@@ -48,7 +49,9 @@ pub(crate) fn as_stored(disk: &mut dyn Disk) -> Vec<Standing> {
 pub(crate) fn changes(disk: &mut dyn Disk) -> BTreeMap<String, Arc<Change>> {
     let keys = CHANGES.keys(disk);
     let changes = keys.iter().filter_map(|key| CHANGES.get(disk, key)).map(|mut change| {
-        change.order = change.order.map(|it| Arc::unwrap_or_clone(it).tagged(change.tag).into());
+        let repeats_until_s = change.repeats_until_s;
+        let order = change.order.map(|it| Arc::unwrap_or_clone(it).tagged(change.tag));
+        change.order = order.map(|order| Standing { repeats_until_s, ..order }.into());
         (change.prefix.clone(), change.into())
     });
     changes.collect()
@@ -64,8 +67,8 @@ pub(crate) fn set_change(disk: &mut dyn Disk, prefix: &str, change: Option<&Chan
 pub(crate) fn put(disk: &mut dyn Disk, order: &Standing) {
     let key = name_digest(&order.timetable.prefix);
     ORDERS.put(disk, &key, order);
-    if let Some(tag) = &order.tag {
-        TAGS.put(disk, &key, tag);
+    if let Some(tag) = order.tag.filter(|_| !order.is_inherited) {
+        TAGS.put(disk, &key, &(tag, order.repeats_until_s));
     }
 }
 
@@ -85,6 +88,8 @@ pub(crate) fn migrate(disk: &mut dyn Disk) {
         cold: old.cold,
         skipped: old.skipped.into_iter().collect(),
         tag: None,
+        repeats_until_s: 0,
+        is_inherited: true,
     };
     put(disk, &order);
     SOLE_ORDER.remove(disk, &());

@@ -141,11 +141,9 @@ fn a_follower_takes_no_other_level_or_cut_off_even_from_more_members_than_can_be
 #[test]
 fn one_member_cannot_undo_a_regrouping_while_its_first_session_is_running() {
     let consortium = Consortium::found(4);
-    consortium.night(&clearing("night-2020-01-01-1000", &catalogue()), "");
-    consortium.approve(&clearing("night-2020-01-01-1400", &regrouped()));
-    consortium
-        .running()
-        .for_each(|bank| drop(bank.reach("night-2020-01-01-1400", Milestone::Open)));
+    consortium.night(&clearing("night-2020-01-01", &catalogue()), "");
+    consortium.approve(&clearing("night-2020-01-02", &regrouped()));
+    consortium.running().for_each(|bank| drop(bank.reach("night-2020-01-02", Milestone::Open)));
     let cutoff = halfway_in(290);
     set(&consortium.banks[0], cutoff, &catalogue(), None);
     set(&consortium.banks[1], cutoff, &regrouped(), LEADER);
@@ -155,7 +153,7 @@ fn one_member_cannot_undo_a_regrouping_while_its_first_session_is_running() {
 #[test]
 fn one_member_cannot_undo_a_regrouping_whose_first_session_was_cancelled() {
     let consortium = Consortium::found(4);
-    consortium.night(&clearing("night-2020-01-01-1000", &catalogue()), "");
+    consortium.night(&clearing("night-2020-01-01", &catalogue()), "");
     let cancelled = "night-2020-01-01-1400";
     consortium.approve(&clearing(cancelled, &regrouped()));
     consortium.running().for_each(|bank| drop(bank.reach(cancelled, Milestone::Open)));

@@ -20,13 +20,22 @@ fn approved(bank: &Bank, name: &str) -> Option<String> {
 
 #[test]
 fn a_what_if_session_is_not_last_night() {
+    falls_back_on_the_night_before("whatif");
+}
+
+#[test]
+fn a_session_whose_suffix_reads_as_a_time_is_not_last_night() {
+    falls_back_on_the_night_before("2008");
+}
+
+fn falls_back_on_the_night_before(suffix: &str) {
     let consortium = Consortium::found(4);
     let what_if = USUAL.replace("9.00", "9000.00");
     consortium.night(&clearing("night-2020-01-01", USUAL), "");
     // One is named after a night that ran, and one after a day without a night.
-    consortium.night(&clearing("night-2020-01-01-whatif", &what_if), "");
-    consortium.night(&clearing("night-2020-01-02-whatif", &what_if), "");
-    let running = "night-2020-01-03-whatif";
+    consortium.night(&clearing(&format!("night-2020-01-01-{suffix}"), &what_if), "");
+    consortium.night(&clearing(&format!("night-2020-01-02-{suffix}"), &what_if), "");
+    let running = &format!("night-2020-01-03-{suffix}");
     consortium.approve(&clearing(running, &what_if));
     let follower = &consortium.banks[1];
     follower.reach(running, Milestone::Open);
@@ -34,6 +43,34 @@ fn a_what_if_session_is_not_last_night() {
     // It is past halfway, so the follower falls back at once.
     let request = order(now() + 290, &USUAL.replace("9.00", "1.00"), LEADER);
     let name = follower.client().set_schedule(&request).unwrap().next.name;
+    eventually("the approval", || approved(follower, &name).is_some());
+    assert_eq!(approved(follower, &name).unwrap(), USUAL);
+
+    // Nor is its job that of a follower that gives none.
+    let program = Program::Order("night".into());
+    let kept = SessionRequest { program, ..clearing("any", "") };
+    let terms = |request| consortium.banks[2].client().preview(request).unwrap().proposal;
+    assert_eq!(terms(&kept), terms(&clearing("any", USUAL)));
+}
+
+#[test]
+fn last_night_outlasts_a_change_of_the_cut_offs() {
+    let consortium = Consortium::found(4);
+    // An order with several cut-offs a day would give this name.
+    let cutoff = (now() + 120).next_multiple_of(60);
+    let time = jiff::Timestamp::from_second(cutoff as i64).unwrap();
+    let name = time.strftime("night-%F-%H%M").to_string();
+    let night = SessionRequest { cutoff_unix_s: Some(cutoff), ..clearing(&name, USUAL) };
+    consortium.approve(&night);
+    let follower = &consortium.banks[1];
+    follower.reach(&name, Milestone::Open);
+
+    // The new cut-offs are later, and the first is past halfway.
+    let mut moved = order(0, &USUAL.replace("9.00", "1.00"), LEADER);
+    let times = [cutoff + 100, cutoff + 7200].map(time_of_day);
+    moved.timetable.cutoff = Some(format!("{} UTC", times.join(",")));
+    moved.timetable.lead_minutes = Some(60);
+    let name = follower.client().set_schedule(&moved).unwrap().next.name;
     eventually("the approval", || approved(follower, &name).is_some());
     assert_eq!(approved(follower, &name).unwrap(), USUAL);
 }
@@ -64,7 +101,9 @@ fn absent_follower_goes_back(misses_a_roster: bool) -> bool {
     let name = set.next.name;
     eventually("its approval or its plea", || {
         let error = follower.client().status().unwrap().scheduled.unwrap().error;
-        approved(follower, &name).is_some() || error.is_some_and(|it| it.contains(cancelled))
+        // A new roster knows the names of earlier sessions only by their tags.
+        let named = if misses_a_roster { "a session that this node missed" } else { cancelled };
+        approved(follower, &name).is_some() || error.is_some_and(|it| it.contains(named))
     });
     let has_gone_back = approved(follower, &name).is_some();
     // One more member's word is enough.
@@ -78,9 +117,7 @@ fn a_follower_that_missed_a_cancelled_night_waits_for_backing() {
     assert!(!absent_follower_goes_back(false));
 }
 
-/// A known issue: a new roster knows the names of earlier sessions only by their tags.
 #[test]
-#[should_panic(expected = "it went back on one member's word")]
 fn a_follower_that_missed_a_cancelled_night_and_a_change_of_roster_waits_too() {
     assert!(!absent_follower_goes_back(true), "it went back on one member's word");
 }

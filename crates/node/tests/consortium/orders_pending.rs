@@ -1,6 +1,7 @@
 //! Words on an order that the members' log has yet to list.
 
 use crate::{harness::*, orders::order};
+use std::time::Instant;
 use tidewater_node::api::*;
 
 const OLD: &str = "cell,group,limit\na,g,9\nb,g,9\nc,h,9\n";
@@ -76,11 +77,81 @@ fn an_order_that_is_cleared_on_an_empty_disk_stays_so() {
     assert!(!comes_back(true, |client| client.clear_schedule_of("night").unwrap()));
 }
 
-/// A known issue: the log has only tags, so an empty disk does not know which prefix is meant.
+/// The log has only tags, so an empty disk does not know which prefix is meant.
 #[test]
-#[should_panic(expected = "the order is back")]
-fn an_order_that_is_cleared_on_an_empty_disk_without_its_prefix_stays_so() {
-    assert!(!comes_back(true, |client| client.clear_schedule().unwrap()), "the order is back");
+fn an_order_that_is_cleared_on_an_empty_disk_without_its_prefix_is_not_said_to_be_gone() {
+    let mut consortium = Consortium::found(4);
+    consortium.banks[0].client().set_schedule(&order(now() + 7200, OLD, None)).unwrap();
+    consortium.banks.iter_mut().for_each(Bank::stop);
+    let bank = &mut consortium.banks[0];
+    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    bank.start();
+    let client = bank.client();
+    assert_eq!(code(client.clear_schedule()), Code::Unavailable);
+    start_the_rest(&mut consortium);
+    assert!(refusal(client.clear_schedule()).message.contains("name a prefix"));
+
+    // Its prefix ends it, also beside another order. There is then nothing left to clear.
+    await_the_log(&consortium.banks[0]);
+    client.clear_schedule_of("night").unwrap();
+    await_the_log(&consortium.banks[0]);
+    (0..2).for_each(|_| client.clear_schedule().unwrap());
+}
+
+#[test]
+fn changes_of_holidays_that_wait_for_the_log_together_all_succeed() {
+    let consortium = Consortium::found(4);
+    let (client, request) = (consortium.banks[0].client(), order(now() + 7200, OLD, None));
+    client.set_schedule(&request).unwrap();
+    let dates = Vec::from_iter((1..=4).map(|day| format!("2099-01-0{day}")));
+    std::thread::scope(|scope| {
+        for date in &dates {
+            let program = Program::Order("night".into());
+            let holidays_before = Some(Vec::new());
+            let mut adding = ScheduleRequest { program, holidays_before, ..request.clone() };
+            adding.timetable.holidays.push(date.clone());
+            let client = &client;
+            scope.spawn(move || client.set_schedule(&adding).unwrap());
+        }
+    });
+    assert_eq!(client.schedule().unwrap().unwrap().timetable.holidays, dates);
+}
+
+#[test]
+fn a_restored_follower_that_gives_no_job_does_not_get_the_one_that_it_had_replaced() {
+    let mut consortium = Consortium::found(4);
+    let (cutoff, leader) = (now() + 7200, Some("bank-001"));
+    consortium.banks[0].client().set_schedule(&order(cutoff, OLD, leader)).unwrap();
+    let backup = consortium.banks[0].back_up();
+    let new = OLD.replace('9', "8");
+    let replaced = consortium.banks[0].client().set_schedule(&order(cutoff, &new, leader)).unwrap();
+    consortium.night(&clearing("night-2020-01-01", &new), "");
+    consortium.banks.iter_mut().for_each(Bank::stop);
+    let bank = &mut consortium.banks[0];
+    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    copy_folder(&backup.path().join("data"), &bank.folder.data_path());
+    bank.start();
+    let client = bank.client();
+    let program = Program::Order("night".into());
+    let preview = SessionRequest { program: program.clone(), ..clearing("any", "") };
+    assert_eq!(code(client.preview(&preview)), Code::Unavailable);
+    start_the_rest(&mut consortium);
+    let set = client.set_schedule(&ScheduleRequest { program, ..order(cutoff, "", leader) });
+    assert_eq!(set.unwrap().next.proposal, replaced.next.proposal);
+}
+
+#[test]
+fn the_retry_of_an_order_undoes_no_later_clear() {
+    let consortium = Consortium::found(4);
+    let (client, request) = (consortium.banks[0].client(), order(now() + 7200, OLD, None));
+    let began = Instant::now();
+    let retry = || client.clone().retrying(began.elapsed()).set_schedule(&request);
+    client.set_schedule(&request).unwrap();
+    retry().unwrap();
+    client.clear_schedule().unwrap();
+    assert_eq!(code(retry()), Code::Conflict);
+    assert!(client.schedule().unwrap().is_none());
+    client.set_schedule(&request).unwrap();
 }
 
 /// Whether a follower's old file vouches, if a request that gives it to move the cut-off comes twice.
@@ -96,7 +167,11 @@ fn repeat_vouches(is_pending: bool) -> bool {
     }
     let cutoff = now() + 590;
     for _ in 0..2 {
-        assert_eq!(follower.set_schedule(&order(cutoff, OLD, leader)).is_err(), is_pending);
+        let bank = &mut consortium.banks[1];
+        assert_eq!(bank.client().set_schedule(&order(cutoff, OLD, leader)).is_err(), is_pending);
+        if !is_pending {
+            drop(bank.back_up());
+        }
     }
     start_the_rest(&mut consortium);
     let name =
@@ -114,9 +189,7 @@ fn the_retry_of_a_change_that_waits_for_the_log_vouches_for_nothing() {
     assert!(!repeat_vouches(true));
 }
 
-/// A known issue: such a repeat is the same request as a bank's daily one with an unchanged file.
 #[test]
-#[should_panic(expected = "the old file vouches")]
 fn the_retry_of_a_change_that_has_taken_effect_vouches_for_nothing() {
     assert!(!repeat_vouches(false), "the old file vouches");
 }

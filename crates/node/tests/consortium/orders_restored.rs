@@ -148,9 +148,12 @@ fn an_order_that_the_log_has_not_taken_is_not_confirmed() {
     let client = consortium.banks[0].client();
     let request = order(now() + 7200, &limit(100), None);
     assert_eq!(code(client.set_schedule(&request)), Code::Unavailable);
-    assert!(client.schedule().unwrap().is_none());
+    assert!(client.schedule().unwrap().unwrap().pending && client.schedules().unwrap()[0].pending);
+    let note = client.status().unwrap().scheduled.unwrap().note.unwrap();
+    assert!(note.contains("waits for the members' log"), "{note}");
     consortium.banks[2].start();
     eventually("the retry", || client.set_schedule(&request).is_ok());
+    assert!(!client.schedule().unwrap().unwrap().pending);
     assert_eq!(client.status().unwrap().scheduled.unwrap().error, None);
 }
 
@@ -368,7 +371,8 @@ fn a_change_of_holidays_that_fails_in_an_outage_stops_no_order() {
 
     let client = consortium.banks[0].client();
     eventually("it takes effect by itself", || {
-        client.schedule().is_ok_and(|it| it.unwrap().timetable == amended.timetable)
+        let order = client.schedule().ok().flatten();
+        order.is_some_and(|it| it.timetable == amended.timetable && !it.pending)
     });
     assert_eq!(client.set_schedule(&amended).unwrap().timetable, amended.timetable);
     assert_eq!(client.status().unwrap().scheduled.unwrap().error, None);
