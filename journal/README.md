@@ -357,7 +357,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-second-release-pad-is-guessed](bugs/open-second-release-pad-is-guessed.md) | A private output of the second release can be read wrongly, once in 2^32 times |
 | [open-slip-of-units](bugs/open-slip-of-units.md) | A book in the wrong units is not always refused |
 | [open-slow-cold-night](bugs/open-slow-cold-night.md) | A long cold night on very slow links misses the simulator's limit |
-| [open-submit-waits-past-its-limit](bugs/open-submit-waits-past-its-limit.md) | On a node that hangs, `submit` waited for twice its limit, and still waits 10 s too long |
+| [submit-waits-past-its-limit](bugs/submit-waits-past-its-limit.md) | On a node that hangs, `submit` waited for twice its limit, and still waits 10 s too long |
 | [open-tile-stays-green-after-downtime](bugs/open-tile-stays-green-after-downtime.md) | The page's tile stays green if a night was cancelled while the node was down |
 | [operator-1-slow-fetch-gives-up-results](bugs/operator-1-slow-fetch-gives-up-results.md) | A restored node gave up every old result if one took over a minute to fetch |
 | [operator-2-late-upgrader-locked-out](bugs/operator-2-late-upgrader-locked-out.md) | A bank that upgraded after the others was locked out of tonight's session |

@@ -1,12 +1,15 @@
 //! Tokens, and the audit log of what their holders did.
 
-use crate::context::{Context, aligned, listed, word_parser, write_file};
+use crate::context::{Context, aligned, listed, word_parser};
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
 use serde_json::json;
-use std::path::PathBuf;
-use tidewater_node::api::{AuditEntry, Grant, Right, word};
-use tidewater_tables::{Readers, try_saving};
+use std::path::{Path, PathBuf};
+use tidewater_node::{
+    ClientError,
+    api::{AuditEntry, Grant, NewToken, Right, word},
+};
+use tidewater_tables::{DraftFile, Readers};
 
 /// The `token` commands.
 #[derive(Subcommand)]
@@ -38,16 +41,11 @@ impl TokenCommand {
         match self {
             Self::New { name, allow, out } => {
                 let grant = Grant { name, rights: allow.into_iter().collect() };
-                // The node ends the old token as it makes the new one, and shows that only once.
-                if let Some(path) = &out {
-                    try_saving(path, Readers::Owner).with_context(|| {
-                        format!("cannot write {}, so no token was changed", path.display())
-                    })?;
-                }
-                let new = context.ask(|node| node.new_token(&grant))?;
-                let Some(path) = out else { return context.print(&new, &new.token) };
-                write_file(&path, (new.token + "\n").as_bytes(), Readers::Owner)
-                    .context("the new token is lost, and any old one has ended; make it again")?;
+                let Some(path) = out else {
+                    let new = context.ask(|node| node.new_token(&grant))?;
+                    return context.print(&new, &new.token);
+                };
+                save_new_token(context, &NewToken::fresh(grant.clone()), &path)?;
                 let text = format!("The token {} is in {}.", grant.name, path.display());
                 context.print(&json!({ "grant": grant }), text)
             }
@@ -67,6 +65,30 @@ impl TokenCommand {
             }
         }
     }
+}
+
+/// The node ends the old token as it takes the new one, so the new one is on disk first.
+fn save_new_token(context: &Context, new: &NewToken, path: &Path) -> Result<()> {
+    let mut draft =
+        DraftFile::write(path, format!("{}\n", new.token).as_bytes(), Readers::Owner)
+            .with_context(|| format!("cannot write {}, so no token was changed", path.display()))?;
+    let failure = match context.ask(|node| node.set_token(new)) {
+        Ok(()) => match draft.commit() {
+            Ok(()) => return Ok(()),
+            Err(cause) => {
+                anyhow::Error::from(cause).context(format!("cannot write {}", path.display()))
+            }
+        },
+        Err(cause) if cause.downcast_ref().is_some_and(ClientError::is_transient) => cause,
+        Err(cause) => return Err(cause),
+    };
+    Err(match draft.keep() {
+        Some(kept) => failure.context(format!(
+            "the old token may have ended, and the new one is in {}",
+            kept.display()
+        )),
+        None => failure,
+    })
 }
 
 /// The arguments of `audit`.

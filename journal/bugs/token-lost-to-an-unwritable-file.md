@@ -6,9 +6,10 @@ A model acting as a tester left this as a lead, and a developer reproduced it on
 
 **Cause.** The node replaces a token in one step and shows the new one once. The command touched the file only afterwards.
 
-**Fix.** It first writes and removes a file beside the target, by the same code that saves, and refuses a folder.
+**What failed.** The first fix wrote and removed a file beside the target beforehand. The write could still fail after that trial, as on a device or a disk that fills in between.
 
-**Test.** `a_token_that_cannot_be_saved_does_not_end_the_old_one`.
+**Fix.** The command makes the token up itself, and has it on disk beside the target before it gives it to the node. Only the rename comes after. If that fails, or the node gives no answer, the error names the file.
 
-**What is left.** The write can still fail after the trial, as on a device or a disk that fills in between. The error then says that the old token has ended, and running the command again mends it.
-Closing that gap needs an API in which the client chooses the token.
+**Test.** `a_token_that_cannot_be_saved_does_not_end_the_old_one`, with `/dev/full`.
+
+**Cost.** A request for a token may carry the secret. A pipe gets the token before the node has taken it, so its reader must heed the exit status.

@@ -6,7 +6,7 @@ use crate::desk::Desk;
 fn a_token_that_cannot_be_saved_does_not_end_the_old_one() {
     let desk = Desk::running();
     desk.ok("-C a token new feed --out tokens/feed");
-    for path in ["book.csv/feed", "tokens", "new/", &"long".repeat(100)] {
+    for path in ["book.csv/feed", "tokens", "new/", "/dev/full", &"long".repeat(100)] {
         desk.fails(&format!("-C a token new feed --out {path}"), 1, "cannot write");
         desk.ok("-C a --token-file tokens/feed status");
     }

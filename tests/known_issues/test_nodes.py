@@ -29,7 +29,6 @@ def test_submit_keeps_its_timeout_when_the_node_hangs(consortium: Consortium) ->
     assert time.monotonic() - began < 40
 
 
-@known_issue("the wait for `100 Continue` does not count as silence")
 def test_submit_gives_a_node_that_hangs_only_10_s_more(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     consortium.open("monday", nodes)

@@ -142,6 +142,15 @@ fn run(command: &str, folder: &Path, patience: Duration) -> Result<Zeroizing<Vec
     }
 }
 
+/// What a token starts with. The digit is the version of its format.
+const TOKEN_PREFIX: &str = "tw1_";
+/// The fewest characters of a token.
+pub(crate) const MIN_TOKEN: usize = 32;
+
+pub(crate) fn new_token() -> String {
+    format!("{TOKEN_PREFIX}{}", hex::encode(tidewater_base::fresh_entropy()))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

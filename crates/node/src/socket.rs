@@ -9,7 +9,7 @@ use std::{
     io::{self, Read, Write},
     os::{fd::AsRawFd, unix::net::UnixStream},
     path::{Path, PathBuf},
-    time::Instant,
+    time::{Duration, Instant},
 };
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, LazyBuffers, NextTimeout, Transport,
@@ -51,13 +51,20 @@ impl Connector for Dialler {
 pub(crate) struct SocketTransport {
     stream: Socket,
     buffers: LazyBuffers,
+    /// How long the peer has been awaited in vain. A client goes on without its `100 Continue`, and that
+    /// wait counts towards the limit on silence.
+    silence: Duration,
 }
 
 impl SocketTransport {
     pub fn new(stream: Socket, to: &ConnectionDetails) -> Self {
         let buffers =
             LazyBuffers::new(to.config.input_buffer_size(), to.config.output_buffer_size());
-        Self { stream, buffers }
+        Self { stream, buffers, silence: Duration::ZERO }
+    }
+
+    fn deadline(&self, timeout: NextTimeout) -> Option<Instant> {
+        Instant::now().checked_add(timeout.not_zero()?.saturating_sub(self.silence))
     }
 }
 
@@ -68,20 +75,24 @@ impl Transport for SocketTransport {
 
     fn transmit_output(&mut self, amount: usize, timeout: NextTimeout) -> Result<(), ureq::Error> {
         let timeout = timeout.for_write();
-        let deadline = timeout.not_zero().and_then(|after| Instant::now().checked_add(*after));
-        let sent = Until(&self.stream, deadline).write_all(&self.buffers.output()[..amount]);
+        let sent =
+            Until(&self.stream, self.deadline(timeout)).write_all(&self.buffers.output()[..amount]);
         sent.map_err(|cause| or_timeout(cause, timeout))
     }
 
     fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, ureq::Error> {
         let timeout = timeout.for_read();
-        self.stream.set_read_timeout(timeout.not_zero().map(|after| *after))?;
-        let amount = loop {
+        let left = Until(&self.stream, self.deadline(timeout)).left();
+        self.stream.set_read_timeout(left.map_err(|cause| or_timeout(cause, timeout))?)?;
+        let began = Instant::now();
+        let read = loop {
             match self.stream.read(self.buffers.input_append_buf()) {
                 Err(cause) if cause.kind() == io::ErrorKind::Interrupted => {}
-                read => break read.map_err(|cause| or_timeout(cause, timeout))?,
+                read => break read,
             }
         };
+        self.silence = if read.is_ok() { Duration::ZERO } else { self.silence + began.elapsed() };
+        let amount = read.map_err(|cause| or_timeout(cause, timeout))?;
         self.buffers.input_appended(amount);
         Ok(amount > 0)
     }
@@ -95,14 +106,20 @@ impl Transport for SocketTransport {
 /// Writes up to a deadline. A socket's own timeout begins anew after a write that it has cut short.
 struct Until<'a>(&'a Socket, Option<Instant>);
 
-impl Write for Until<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+impl Until<'_> {
+    fn left(&self) -> io::Result<Option<Duration>> {
         let left = self.1.map(|deadline| deadline.saturating_duration_since(Instant::now()));
         // A socket takes less than a microsecond for no limit.
         if left.is_some_and(|left| left.as_micros() == 0) {
             return Err(io::ErrorKind::WouldBlock.into());
         }
-        self.0.set_write_timeout(left)?;
+        Ok(left)
+    }
+}
+
+impl Write for Until<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.set_write_timeout(self.left()?)?;
         self.0.write(bytes)
     }
 
@@ -121,15 +138,16 @@ fn or_timeout(cause: io::Error, timeout: NextTimeout) -> ureq::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use ureq::unversioned::transport::time::Duration;
 
     #[test]
     fn a_write_to_a_node_that_hangs_waits_for_its_timeout_once() {
         const BYTES: usize = 16 << 20;
         let (stream, _hung) = UnixStream::pair().unwrap();
         let buffers = LazyBuffers::new(BYTES, BYTES);
-        let mut transport = SocketTransport { stream: stream.into(), buffers };
-        let timeout = NextTimeout { after: Duration::from_secs(5), ..NextTimeout::default() };
+        let mut transport =
+            SocketTransport { stream: stream.into(), buffers, silence: Duration::ZERO };
+        let timeout =
+            NextTimeout { after: Duration::from_secs(5).into(), ..NextTimeout::default() };
         let began = Instant::now();
         assert!(matches!(transport.transmit_output(BYTES, timeout), Err(ureq::Error::Timeout(_))));
         assert!((4..9).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());

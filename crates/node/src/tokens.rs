@@ -4,7 +4,6 @@ use crate::{
     Error, Folder,
     api::{FORMAT, Grant, NewToken},
     files::{self, Versioned},
-    folder::new_token,
 };
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -64,13 +63,16 @@ impl Folder {
     }
 
     /// Makes a token, in place of any with that name.
-    pub(crate) fn grant(&self, grant: Grant) -> Result<NewToken, Error> {
+    pub(crate) fn grant(&self, NewToken { grant, token }: &NewToken) -> Result<(), Error> {
         let mut named = self.named()?;
-        let token = new_token();
+        let new = digest(token);
         named.tokens.retain(|entry| entry.grant.name != grant.name);
-        named.tokens.push(NamedToken { grant: grant.clone(), digest: digest(&token) });
-        self.set_named(named)?;
-        Ok(NewToken { grant, token })
+        let mut others = named.tokens.iter().map(|entry| entry.digest);
+        if others.any(|other| other == new) || self.token().is_ok_and(|own| digest(&own) == new) {
+            return Err(Error::file(self.named_path(), "another token has that secret"));
+        }
+        named.tokens.push(NamedToken { grant: grant.clone(), digest: new });
+        self.set_named(named)
     }
 
     /// Ends a token, and says whether there was one.

@@ -51,7 +51,7 @@ pub use rejects::Rejects;
 pub use result::{Table, tabulate, to_json, to_json_columns, write_tables};
 pub use rounding::Rounding;
 pub use rows::MAX_ROW_BYTES;
-pub use save::{Readers, make_folder, save, try_saving};
+pub use save::{DraftFile, Readers, make_folder, save};
 pub use source::{Error, MAX_ERRORS, MAX_FILE_BYTES, Source};
 pub use terms::{Difference, differences, job_files};
 pub use tidewater_program::limits::MAX_LABEL_BYTES;

@@ -22,30 +22,46 @@ pub enum Readers {
 
 /// Replaces a file atomically and durably, and makes its folder if need be.
 pub fn save(path: &Path, bytes: &[u8], readers: Readers) -> io::Result<()> {
-    // Standard output may be a log that others append to, and has this program's earlier lines.
-    if let Some(mut stream) = own_stream(path) {
-        io::stdout().flush()?;
-        return stream.write_all(bytes);
-    }
-    // A pipe or a terminal cannot be replaced.
-    if fs::metadata(path).is_ok_and(|found| !found.is_file()) {
-        return fs::write(path, bytes);
-    }
-    let path = &resolved(path);
-    draft(path, bytes, readers)?.persist(path)?;
-    File::open(parent(path))?.sync_all()
+    DraftFile::write(path, bytes, readers)?.commit()
 }
 
-/// Tries whether [`save`] could put a small file there, and leaves any file as it is. A pipe or a
-/// device cannot be tried.
-pub fn try_saving(path: &Path, readers: Readers) -> io::Result<()> {
-    let is_folder = || Err(io::ErrorKind::IsADirectory.into());
-    match fs::metadata(path) {
-        Ok(found) if found.is_dir() => is_folder(),
-        Ok(found) if !found.is_file() || own_stream(path).is_some() => Ok(()),
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-        _ if path.as_os_str().as_encoded_bytes().ends_with(b"/") => is_folder(),
-        _ => draft(&resolved(path), b"\n", readers).map(drop),
+/// A file that is on disk, and has yet to take its name. It is removed unless it does, or is kept.
+pub struct DraftFile(Option<(NamedTempFile, PathBuf)>);
+
+impl DraftFile {
+    /// Writes what is to replace a file. A pipe or a terminal cannot be replaced, and gets it at once.
+    pub fn write(path: &Path, bytes: &[u8], readers: Readers) -> io::Result<Self> {
+        // Standard output may be a log that others append to, and has this program's earlier lines.
+        if let Some(mut stream) = own_stream(path) {
+            io::stdout().flush()?;
+            return stream.write_all(bytes).map(|()| Self(None));
+        }
+        match fs::metadata(path) {
+            Ok(found) if !found.is_file() => fs::write(path, bytes).map(|()| Self(None)),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ if path.as_os_str().as_encoded_bytes().ends_with(b"/") => {
+                Err(io::ErrorKind::IsADirectory.into())
+            }
+            _ => {
+                let path = resolved(path);
+                Ok(Self(Some((draft(&path, bytes, readers)?, path))))
+            }
+        }
+    }
+
+    /// Gives it its name, durably. If that fails, it can still be kept.
+    pub fn commit(&mut self) -> io::Result<()> {
+        let Some((file, path)) = self.0.take() else { return Ok(()) };
+        if let Err(failed) = file.persist(&path) {
+            self.0 = Some((failed.file, path));
+            return Err(failed.error);
+        }
+        File::open(parent(&path))?.sync_all()
+    }
+
+    /// Leaves it where it is, if it has not taken its name, and says where that is.
+    pub fn keep(self) -> Option<PathBuf> {
+        Some(self.0?.0.keep().ok()?.1)
     }
 }
 

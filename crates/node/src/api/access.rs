@@ -1,5 +1,6 @@
 //! Who may do what, and who did.
 
+use crate::secrets::new_token;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use utoipa::ToSchema;
@@ -34,6 +35,27 @@ pub struct NewToken {
     pub grant: Grant,
     /// The secret.
     pub token: String,
+}
+
+impl NewToken {
+    /// A random token, which no node knows yet.
+    pub fn fresh(grant: Grant) -> Self {
+        Self { grant, token: new_token() }
+    }
+}
+
+/// Asks for a named token.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TokenRequest {
+    /// What the audit log calls it.
+    pub name: String,
+    /// What it may do.
+    #[serde(default)]
+    pub rights: BTreeSet<Right>,
+    /// Its secret, if the client has made that up and saved it: at least 32 random characters.
+    #[serde(default)]
+    pub token: Option<String>,
 }
 
 /// One line of the audit log.

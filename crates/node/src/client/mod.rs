@@ -311,6 +311,13 @@ impl Client {
         self.send_json(self.request(Method::POST, "/v1/tokens"), grant)
     }
 
+    /// Gives the node a token that the caller has made, in place of any with that name.
+    pub fn set_token(&self, NewToken { grant, token }: &NewToken) -> Result<()> {
+        let Grant { name, rights } = grant.clone();
+        let request = TokenRequest { name, rights, token: Some(token.clone()) };
+        self.send_as_json(self.request(Method::POST, "/v1/tokens"), &request).map(drop)
+    }
+
     /// Ends a named token.
     pub fn revoke_token(&self, name: &str) -> Result<()> {
         self.act(Method::DELETE, &format!("/v1/tokens/{}", escape(name)))

@@ -34,10 +34,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
 };
-use tidewater_base::{Card, Digest, Roster, Secrets, fresh_entropy};
-
-/// What a token starts with. The digit is the version of its format.
-const TOKEN_PREFIX: &str = "tw1_";
+use tidewater_base::{Card, Digest, Roster, Secrets};
 
 const HISTORY: &str = "history.json";
 
@@ -79,7 +76,7 @@ impl Folder {
         }
         private_folder(&folder.path)?;
         folder.set_config(config)?;
-        files::write_text(&folder.token_path(), &(new_token() + "\n"))?;
+        files::write_text(&folder.token_path(), &(crate::secrets::new_token() + "\n"))?;
         folder.new_key(name, address)?;
         Ok(folder)
     }
@@ -163,7 +160,7 @@ impl Folder {
     /// The API's bearer token.
     pub fn token(&self) -> Result<String, Error> {
         let token = read_secret(&self.token_path())?.trim().to_owned();
-        if token.len() < 32 {
+        if token.len() < crate::secrets::MIN_TOKEN {
             return Err(Error::file(self.token_path(), "a token needs at least 32 characters"));
         }
         Ok(token)
@@ -215,8 +212,4 @@ impl Folder {
 pub(crate) fn private_folder(path: &Path) -> Result<(), Error> {
     let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
     made.map_err(|cause| Error::file(path, cause))
-}
-
-pub(crate) fn new_token() -> String {
-    format!("{TOKEN_PREFIX}{}", hex::encode(fresh_entropy()))
 }

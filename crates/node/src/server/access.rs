@@ -7,6 +7,7 @@ use crate::{
     hub::{Hub, blocking, parsing},
     mandate::{self, Mandate},
     names::is_plain_name,
+    secrets::{self, MIN_TOKEN},
     tokens::{OWNER, RESERVED, TokenHolder},
 };
 use axum::{
@@ -155,13 +156,21 @@ pub(super) async fn tokens(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Grant
 }
 
 /// Make a token, in place of any with that name.
-#[utoipa::path(post, path = "/v1/tokens", request_body = Grant,
+#[utoipa::path(post, path = "/v1/tokens", request_body = TokenRequest,
     responses((status = OK, body = NewToken, description = "Its secret is shown only this once.")))]
 pub(super) async fn new_token(
     State(hub): State<Arc<Hub>>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<NewToken>), Problem> {
-    let grant: Grant = blocking(move || parse(&body)).await?;
+    let TokenRequest { name, rights, token } = blocking(move || parse(&body)).await?;
+    let grant = Grant { name, rights };
+    if token
+        .as_ref()
+        .is_some_and(|it| it.len() < MIN_TOKEN || !it.bytes().all(|b| b.is_ascii_graphic()))
+    {
+        let cause = format!("a token is at least {MIN_TOKEN} ASCII characters, without spaces");
+        return Err(Problem::invalid(cause));
+    }
     if !is_plain_name(&grant.name) || RESERVED.contains(&&*grant.name) {
         return Err(Problem::invalid(
             "a token's name is 1 to 64 letters, digits, dots, dashes and underscores, \
@@ -171,7 +180,9 @@ pub(super) async fn new_token(
     let rights: Vec<_> = grant.rights.iter().map(word).collect();
     let note = detail(format_args!("{} may [{}]", grant.name, rights.join(", ")));
     let name = grant.name.clone();
-    let new = end_token(&hub, &name, move |hub| hub.folder.grant(grant).map_err(unusable)).await?;
+    let new = NewToken { grant, token: token.unwrap_or_else(secrets::new_token) };
+    let own = new.clone();
+    end_token(&hub, &name, move |hub| hub.folder.grant(&own).map_err(unusable)).await?;
     Ok((note, Json(new)))
 }
 
