@@ -3,6 +3,7 @@
 use crate::{
     context::{Context, Patience, write_file, write_json},
     failure::Kind,
+    first_try::FirstTry,
     job::{BookFormat, Format, JobArgs, Members, READING},
 };
 use anyhow::{Context as _, Result};
@@ -12,10 +13,13 @@ use std::{
     fs,
     io::ErrorKind,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tidewater_base::{Digest, fresh_entropy};
-use tidewater_node::api::{Book, BookCheck, Submission, SubmissionState, TextFile};
+use tidewater_node::{
+    Client, ClientError,
+    api::{Book, BookCheck, Code, Submission, SubmissionState, Submitted, TextFile},
+};
 use tidewater_protocol::{MADE_UP_KEY, Receipt};
 use tidewater_tables::{Readers, Source, Totals, read_book};
 
@@ -128,18 +132,7 @@ impl Submit {
     /// Hands the book to the node, and waits for its receipt.
     pub fn run(self, context: &Context) -> Result<()> {
         let name = &self.session;
-        // This command's own retries must not undo a correction either.
-        let key = self.key.unwrap_or_else(|| format!("{MADE_UP_KEY}{}", Digest(fresh_entropy())));
-        let key = Some(&*key);
-        let files = self.book.open()?;
-        let limit = self.patience.for_sending(files.iter().map(|file| file.bytes.len()).sum());
-        let submitted = match &files[..] {
-            [file] => context.ask(|node| node.clone().within(limit).submit_csv(name, file, key))?,
-            files => {
-                let book = as_book(files);
-                context.ask(|node| node.clone().within(limit).submit(name, &book, key))?
-            }
-        };
+        let submitted = self.send(context)?;
         self.book.save_rejects(&submitted.book)?;
         let submission = match self.no_wait {
             // A repeat names a submission whose fate may be known.
@@ -166,6 +159,55 @@ impl Submit {
             }),
             describe(&totals) + &text,
         )
+    }
+
+    /// Hands the book over. Every try has the time of the key's first, so that none undoes a correction.
+    fn send(&self, context: &Context) -> Result<Submitted> {
+        let name = &self.session;
+        let files = self.book.open()?;
+        let book = (files.len() != 1).then(|| as_book(&files));
+        let made_up = format!("{MADE_UP_KEY}{}", Digest(fresh_entropy()));
+        let key = Some(self.key.as_deref().unwrap_or(&made_up));
+        let first = self.key.as_ref().map(|key| FirstTry::note(&context.node_name(), name, key));
+        let earlier = first.iter().flatten().map(|first| first.age).sum::<Duration>();
+        let bytes = files.iter().map(|file| file.bytes.len()).sum();
+        let start = Instant::now();
+        let send = |node: &Client| {
+            let limit = self.patience.for_sending(bytes).saturating_sub(start.elapsed());
+            let node = node.clone().within(limit).retrying(earlier + start.elapsed());
+            match &book {
+                Some(book) => node.submit(name, book, key),
+                None => node.submit_csv(name, &files[0], key),
+            }
+        };
+        let sent = match self.no_wait {
+            true => context.ask(send),
+            false => context.insist(&self.patience, send),
+        };
+        // It is not sure to have the book, however long the command has waited.
+        let sent = sent.map_err(|cause| match Kind::of(&cause) {
+            Kind::Timeout => Kind::Unavailable.because(cause),
+            _ => cause,
+        });
+        let code = |cause: &anyhow::Error| cause.downcast_ref().and_then(ClientError::code);
+        let is_heard = sent.as_ref().err().is_none_or(|cause| {
+            matches!(
+                code(cause),
+                Some(Code::Invalid | Code::Conflict | Code::Closed | Code::NotFound)
+            )
+        });
+        match first {
+            Some(Ok(first)) if is_heard => first.forget(),
+            Some(Err(cause)) if !is_heard => {
+                let risk = format!(
+                    "this try cannot be noted ({cause}), so a later run could undo a correction; set \
+                     XDG_STATE_HOME to a folder that this user can write"
+                );
+                return sent.context(risk);
+            }
+            Some(_) | None => {}
+        }
+        sent
     }
 }
 

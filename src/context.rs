@@ -98,6 +98,12 @@ impl Context {
         }
     }
 
+    /// Names the node that requests go to.
+    pub fn node_name(&self) -> String {
+        let folder = || self.folder.canonicalize().unwrap_or(self.folder.clone());
+        self.url.clone().unwrap_or_else(|| folder().display().to_string())
+    }
+
     /// Sends one request, again and again while the node is away.
     pub fn insist<T>(
         &self,

@@ -14,7 +14,7 @@ import pandas
 import pytest
 from conftest import tidewater
 
-from tidewater import Client, RefusedError
+from tidewater import Client, RefusedError, UnavailableError
 
 CATALOGUE = pandas.DataFrame({"cell": ["retried"], "group": ["g"], "limit": ["1"]})
 
@@ -161,3 +161,25 @@ def test_a_job_that_does_not_wait_is_told_the_real_state(
     with pytest.raises(subprocess.CalledProcessError, match="exit status 4"):
         submit(100, "job")
     bank.cancel("unopened")
+
+
+def test_a_job_that_met_no_node_undoes_no_correction_when_it_runs_again(
+    folders: list[Path], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    nodes = [Client.from_folder(folder) for folder in folders]
+    for node in nodes:
+        node.approve("missed", catalogue=CATALOGUE)
+    socket = folders[0] / "api.sock"
+    away = socket.rename(folders[0] / "away.sock")
+    try:
+        with pytest.raises(UnavailableError):
+            nodes[0].submit("missed", book(tmp_path, 111), key="draft", unusual=True)
+    finally:
+        away.rename(socket)
+    nodes[0].submit("missed", book(tmp_path, 222), key="final", unusual=True)
+    with pytest.raises(RefusedError, match="a later submission"):
+        nodes[0].submit("missed", book(tmp_path, 111), key="draft", unusual=True)
+    assert not list(tmp_path.glob("state/*/*"))
+    for node in nodes[:3]:
+        node.cancel("missed")

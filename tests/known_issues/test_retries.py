@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from consortium import Consortium, Node, each, start, utc
+from consortium import PATIENCE, UNAVAILABLE, Consortium, Node, each, start, utc
 from expected import expect, known_issue, racing
 
 THIRTEEN_HOURS_AHEAD = """
@@ -162,3 +162,45 @@ def test_a_filers_repeat_stays_out_of_the_night_after_a_long_extension(
         fund.answer(*file)
     strayed = (fund.folder / "nights" / "night-tuesday" / "receipt.json").exists()
     expect(not strayed, "Monday's book has a receipt for Tuesday")
+
+
+def test_a_job_that_met_a_stopped_node_undoes_no_correction(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    state = consortium.root / "state"
+    monkeypatch.setenv("XDG_STATE_HOME", os.fspath(state))
+    alder, *_ = nodes = consortium.found()
+    consortium.open("night", nodes, [*consortium.clearing, "--disclose", "cells"])
+    alder.kill()
+    assert alder.run(*submit(consortium, "draft"), "--timeout", 1).returncode == UNAVAILABLE
+    start([alder])
+    expect_the_correction_to_count(consortium, nodes)
+    assert not list(state.glob("*/*"))
+
+
+def test_submit_keeps_its_timeout_while_the_node_catches_up(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("night", nodes)
+    each(Node.kill, nodes)
+    alder.start()
+    alder.ok("status")
+    command = alder.command("submit", "night", consortium.book("1.00"))
+    with subprocess.Popen(command) as patient:
+        try:
+            began = time.monotonic()
+            done = alder.run("submit", "night", consortium.book("1.00"), "--timeout", 2)
+            assert done.returncode == UNAVAILABLE
+            expect(time.monotonic() - began < 20, "a timeout of 2 s took over 20 s")
+            alder.kill()
+            start(nodes)
+            expect(patient.wait(PATIENCE) == 0, "it has not waited for the restart")
+        finally:
+            patient.kill()
+
+
+def test_a_job_that_ran_too_early_repeats_the_book_that_counted(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    assert alder.answer(*submit(consortium, "final")).returncode == 4
+    consortium.night("night", nodes, book=consortium.book("222.00"))
+    repeat = alder.answer(*submit(consortium, "final"))
+    expect(repeat.returncode == 0, repeat.stderr)

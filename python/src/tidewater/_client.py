@@ -8,6 +8,8 @@ import ssl
 import uuid
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import nullcontext
+from dataclasses import replace
 from datetime import date, datetime
 from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias, Unpack
@@ -15,6 +17,7 @@ from urllib.parse import quote, urlencode
 
 from ._errors import CatalogueWarning, InvalidError, RefusedError
 from ._files import BookReading, Data, load
+from ._first_try import first_try
 from ._http import Line, safe_address
 from ._jobs import Job, describe_job
 from ._saving import Part, StrPath, replace_result, save
@@ -22,6 +25,8 @@ from ._values import Report, Result, Submission, Totals, read_report, read_table
 
 Show: TypeAlias = Literal["breaches", "own", "changes", "groups", "all"]
 Json: TypeAlias = dict[str, Any]
+
+_MADE_UP = "made-up:"
 
 
 class Client:
@@ -218,7 +223,7 @@ class Client:
         """
         path = f"{_session(session)}/submissions"
         # This call's own retries must not undo a correction either.
-        headers = {"Idempotency-Key": f"made-up:{uuid.uuid4().hex}" if key is None else key}
+        headers = {"Idempotency-Key": f"{_MADE_UP}{uuid.uuid4().hex}" if key is None else key}
         saved = self._send_book(path, (book, *more), reading, rejects, headers, timeout)
         version = saved["version"]
 
@@ -405,11 +410,15 @@ class Client:
         if rejects is not None and Path(rejects).resolve() in paths:
             raise InvalidError("rejects would overwrite a file of the book")
         line = self._line.within(timeout, sum(len(file.content) for file in files))
-        if len(files) > 1:
-            answer = line.ask("POST", path, {"files": [f.as_json() for f in files]}, headers)
-        else:
-            query = urlencode(files[0].as_query())
-            answer = line.ask("POST", f"{path}?{query}", files[0].content, headers)
+        key = headers.get("Idempotency-Key", _MADE_UP)
+        node = line.address.resolve() if isinstance(line.address, Path) else line.address.geturl()
+        with nullcontext(0) if key.startswith(_MADE_UP) else first_try(str(node), path, key) as age:
+            line = replace(line, age_s=age)
+            if len(files) > 1:
+                answer = line.ask("POST", path, {"files": [f.as_json() for f in files]}, headers)
+            else:
+                query = urlencode(files[0].as_query())
+                answer = line.ask("POST", f"{path}?{query}", files[0].content, headers)
         if rejects is not None:
             save(rejects, answer.get("book", answer)["rejects"].encode(), private=True)
         return dict(answer)

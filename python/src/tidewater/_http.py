@@ -76,6 +76,8 @@ class Line:
     token: str = field(repr=False)
     trusted: ssl.SSLContext | None = None
     answer_s: float = _ANSWER_S
+    age_s: float = 0
+    """How long ago an earlier run first tried what this line sends."""
 
     def ask(
         self, method: str, path: str, body: Body = None, headers: Mapping[str, str] | None = None
@@ -93,7 +95,7 @@ class Line:
         began = time.monotonic()
         while True:
             # By this a book that is sent again keeps its place in time.
-            age = {"Tidewater-Age-Ms": str(int((time.monotonic() - began) * 1000))}
+            age = {"Tidewater-Age-Ms": str(int((self.age_s + time.monotonic() - began) * 1000))}
             try:
                 return self._send(method, path, body, {**age, **(headers or {})})
             except _NotYet:

@@ -107,7 +107,8 @@ impl Filings {
         closure: Refusal,
     ) -> Result<u32, Refusal> {
         use SubmissionState::{Accepted, Interrupted, Withdrawn};
-        let entry = match self.marked(offer) {
+        // A key that was overtaken before it filed anything can only repeat the book that counts.
+        let entry = match self.marked(offer).filter(|mark| mark.filed.is_some()) {
             _ if matches!(closure, Refusal::Ended(..)) => None,
             Some(mark) => {
                 let entry = mark.filed.and_then(|(_, id)| self.entry(id));
