@@ -192,6 +192,15 @@ const WORDED: &[(&str, Forgery)] = &[
         }),
     ),
     (
+        "never got its receipts",
+        ("Identity", false, |history| {
+            let counted = |line: &&Value| line["event"] == "vouched" && line["counts"] == true;
+            let mut again = history.iter().rfind(counted).unwrap().clone();
+            again["input"] = Value::Null;
+            history.push(again);
+        }),
+    ),
+    (
         "the latest, and has a later",
         ("Order", false, |history| {
             history.push(json!({"ms": 0, "event": "latest", "disk": 0, "session": "night-001"}))
@@ -403,6 +412,7 @@ fn each_forged_filing_breaks_its_promise() {
     );
     let report = run.finish();
     assert!(report.contains("1 signed by a later roster"), "{report}");
+    assert!(report.contains("1 corrected without a name"), "{report}");
     // The newcomer has no result with filers.
     assert_caught(&run, 4, FILED.iter().copied());
 }

@@ -77,6 +77,11 @@ impl Calendar {
         self.changes().filter(|first| *first <= night).count()
     }
 
+    /// Whether a night's roster still serves at the end of the run.
+    pub fn is_last_era(&self, night: usize) -> bool {
+        self.changes().all(|first| first <= night)
+    }
+
     /// Whether a night runs under an earlier release.
     pub fn is_old(&self, night: usize) -> bool {
         self.upgrade.is_some_and(|first| night < first)

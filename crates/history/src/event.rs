@@ -138,6 +138,9 @@ pub(crate) enum Event {
         filer: usize,
         book: usize,
         receipt: Signed<Filed>,
+        /// The command named no night.
+        #[serde(default)]
+        is_unnamed: bool,
     },
     /// Its command failed for good. `closed` is the exit code of a book that came too late.
     FilerRefused {

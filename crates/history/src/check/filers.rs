@@ -12,9 +12,6 @@ use crate::{
 };
 use std::collections::BTreeMap;
 
-/// Members answer filers about so many of their last results.
-const REMEMBERED: usize = 8;
-
 /// Each receipt is a quorum's, on the approved terms, whatever becomes of its night.
 pub(super) fn check_receipts(records: &Records, night: usize, report: &mut Report) {
     let name = night_name(night);
@@ -50,7 +47,6 @@ pub(super) fn check_receipts(records: &Records, night: usize, report: &mut Repor
 pub(super) fn check_repeats(records: &Records, night: usize, report: &mut Report) {
     let name = night_name(night);
     let seats = records.result(&name).map(seats).unwrap_or_default();
-    let is_remembered = records.plan.load.nights - night <= REMEMBERED;
     for entry in records.about(night) {
         let Event::FilerRepeated { filer, book, receipt, .. } = &entry.event else { continue };
         let listed = seats.get(filer).filter(|seat| usize::from(seat.count) == book + 1);
@@ -58,7 +54,7 @@ pub(super) fn check_repeats(records: &Records, night: usize, report: &mut Report
             Some(receipt) => report.expect(Filers, listed == Some(&receipt.statement.seat), || {
                 format!("{name}: filer {filer} is told that book {book} counts, and it does not")
             }),
-            None => report.expect(Filers, listed.is_none() || !is_remembered, || {
+            None => report.expect(Filers, listed.is_none(), || {
                 format!("{name}: filer {filer}'s book {book} counts, and it is told otherwise")
             }),
         }

@@ -13,6 +13,10 @@ use std::collections::BTreeSet;
 pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
     let mut receipted = BTreeSet::new();
     let mut delivered = BTreeSet::new();
+    // The nights of the last roster whose receipts the bank's last disk still lacks.
+    let mut lacking = BTreeSet::new();
+    let last_disk = records.events(bank).filter(|event| records.loses_disk(event)).count();
+    let calendar = &records.plan.calendar;
     for event in records.events(bank) {
         match event {
             Event::Note(Note::Settled { disk, fate: Fate::Accepted(receipt), .. }) => {
@@ -25,12 +29,16 @@ pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
                 let name = night_name(*night);
                 let inputs = records.result(&name).map(|it| &it.certificate.statement.inputs);
                 let certified = inputs.and_then(|inputs| inputs.get(bank)?.as_ref());
-                // A disk shows the receipt that it gave, and another may lack it.
+                // A disk shows the receipt that it gave, and another may lack it until the others have signed it.
                 let is_held = certified.is_some_and(|input| receipted.contains(&(*disk, input)));
                 let is_right = input.as_ref() == certified || input.is_none() && !is_held;
                 report.expect(Identity, is_right && *counts == certified.is_some(), || {
                     format!("{name}: bank {bank}'s node does not vouch for the book that counts")
                 });
+                if *disk == last_disk && calendar.is_last_era(*night) {
+                    lacking.remove(&name);
+                    lacking.extend((certified.is_some() && input.is_none()).then_some(name));
+                }
             }
             Event::Reused { night, answer } => {
                 let is_refused = matches!(answer.as_deref(), Some("closed" | "conflict"));
@@ -57,6 +65,9 @@ pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
             _ => {}
         }
     }
+    report.expect(Identity, lacking.is_empty(), || {
+        format!("bank {bank} never got its receipts of {lacking:?} back")
+    });
 }
 
 /// A result's era, and its place in that roster's chain.

@@ -163,6 +163,9 @@ fn tallies(records: &Records) -> Vec<String> {
                 Event::Reused { answer: None, .. } => ("used names", "accepted"),
                 Event::Reused { .. } => ("used names", "refused"),
                 Event::FilerSent { .. } => ("filers' books", "sent"),
+                Event::FilerReceipted { book: 1.., is_unnamed: true, .. } => {
+                    ("filers' books", "corrected without a name")
+                }
                 Event::FilerReceipted { .. } => ("filers' books", "receipted"),
                 Event::FilerRepeated { receipt: None, .. } => ("filers' repeats", "refused"),
                 Event::FilerRepeated { night, receipt: Some(receipt), .. } => {

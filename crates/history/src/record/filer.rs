@@ -12,7 +12,7 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use serde::Deserialize;
-use std::{fs, io::ErrorKind, process::Command, thread, time::Duration};
+use std::{collections::BTreeMap, fs, io::ErrorKind, process::Command, thread, time::Duration};
 use tidewater_lab::fault::When;
 
 /// The exit codes after which a repeat is of no use.
@@ -41,7 +41,7 @@ enum Outcome {
 }
 
 pub(super) fn work<'a>(run: &'a Run<'a>, patron: &'a Bank<'a>, index: usize) -> Result<()> {
-    let mut filer = Filer { run, patron, index, attempts: 0, must_name: Vec::new() };
+    let mut filer = Filer { run, patron, index, attempts: 0, refusals: BTreeMap::new() };
     while !run.has_ended() {
         let nights = patron.journal().open_nights();
         for night in nights {
@@ -63,8 +63,8 @@ struct Filer<'a> {
     patron: &'a Bank<'a>,
     index: usize,
     attempts: usize,
-    /// The nights whose corrections were refused without a name.
-    must_name: Vec<usize>,
+    /// Why a night's correction was refused without its name.
+    refusals: BTreeMap<usize, String>,
 }
 
 impl Filer<'_> {
@@ -82,7 +82,8 @@ impl Filer<'_> {
     }
 
     /// Whether the night is late, and no other could be taken for the one that its book is for.
-    fn needs_no_name(&self, night: usize) -> bool {
+    /// A correction could be that of any other night in the folder.
+    fn needs_no_name(&self, night: usize, book: usize) -> bool {
         let plan = self.run.plan;
         let journal = self.patron.journal();
         let with_filers = (0..plan.load.nights).filter(|other| !plan.filers(*other).is_empty());
@@ -95,6 +96,7 @@ impl Filer<'_> {
         let is_alone = plan.load.overlap == 1 && plan.calendar.parked.is_empty();
         plan.calendar.late.contains(&night)
             && earlier.iter().all(is_done)
+            && (book == 0 || earlier.is_empty())
             && earlier.last().map_or(0, |last| plan.calendar.era(*last)) == era
             && (is_alone || earlier.is_empty() && later == [night])
     }
@@ -106,7 +108,7 @@ impl Filer<'_> {
         // Each attempt begins at another carrier, so the same packet comes by several.
         let carriers = banks.iter().cycle().skip(self.attempts).take(CARRIERS.min(banks.len()));
         let mut command = self.command(night, book, carriers.map(|bank| bank.index))?;
-        let is_unnamed = self.needs_no_name(night) && !self.must_name.contains(&night);
+        let is_unnamed = self.needs_no_name(night, book) && !self.refusals.contains_key(&night);
         if !is_unnamed {
             command.args(["--session", &night_name(night)]);
         }
@@ -114,10 +116,21 @@ impl Filer<'_> {
             self.patron.note(Event::FilerSent { night, filer, book })?;
         }
         self.patron.note(match self.submit(command)? {
-            Outcome::Receipt(receipt) => Event::FilerReceipted { night, filer, book, receipt },
-            // The correction could be that of another recent night.
-            Outcome::Refusal { closed: false, .. } if is_unnamed && book > 0 => {
-                self.must_name.push(night);
+            Outcome::Receipt(receipt) => {
+                // So the night was still open, and the refusal was wrong.
+                if let Some(message) = self.refusals.remove(&night) {
+                    self.patron.note(Event::FilerRefused {
+                        night,
+                        filer,
+                        closed: false,
+                        message,
+                    })?;
+                }
+                Event::FilerReceipted { night, filer, book, receipt, is_unnamed }
+            }
+            // The night may have closed, and the next be due. A try by name tells.
+            Outcome::Refusal { closed: false, message } if is_unnamed && book > 0 => {
+                self.refusals.insert(night, message);
                 return Ok(());
             }
             Outcome::Refusal { closed, message } => {

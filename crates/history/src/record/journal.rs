@@ -39,6 +39,8 @@ pub(super) struct Journal<'a> {
     pub fault_ends_ms: u64,
     pub lie: Option<How>,
     pub accused: BTreeSet<(String, String)>,
+    /// The finished nights of the last roster whose receipts the present disk has yet to get back.
+    pub lost_receipts: BTreeSet<usize>,
     pub nights: Vec<Known>,
 }
 
@@ -100,6 +102,7 @@ impl<'a> Journal<'a> {
             fault_ends_ms: 0,
             lie: None,
             accused: BTreeSet::new(),
+            lost_receipts: BTreeSet::new(),
             nights: (0..plan.load.nights)
                 .map(|night| Known {
                     over: night < joins,
@@ -209,6 +212,11 @@ impl<'a> Journal<'a> {
             Event::Voted { night, disk, vote, .. } => {
                 self.nights[night].votes.insert((vote, disk));
             }
+            Event::Vouched { night, disk, counts, input } if disk == self.disk => {
+                let is_lost = counts && input.is_none() && self.plan.calendar.is_last_era(night);
+                self.lost_receipts.remove(&night);
+                self.lost_receipts.extend(is_lost.then_some(night));
+            }
             Event::Parked { night } => self.nights[night].parked = true,
             Event::Cancelled { night } => self.nights[night].over = true,
             Event::CaughtUp { disk } => self.caught_up |= disk == self.disk,
@@ -234,6 +242,7 @@ impl<'a> Journal<'a> {
             self.disk += 1;
             self.caught_up = false;
             self.fetched = 0;
+            self.lost_receipts.clear();
             self.nights.iter_mut().for_each(|night| night.diary.move_to(self.disk));
         }
     }

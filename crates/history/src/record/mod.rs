@@ -40,6 +40,9 @@ use tidewater_node::Folder;
 /// How often clients and keepers look.
 const TICK: Duration = Duration::from_millis(50);
 
+/// How long a finished run waits for lost receipts. The checker reports those that are still lost.
+const REGAIN: Duration = Duration::from_secs(120);
+
 /// The arguments of `record`.
 #[derive(Debug, Args)]
 pub struct RecordArgs {
@@ -177,6 +180,10 @@ impl Run<'_> {
             ensure!(since.elapsed() < patience, "no new result for {} s", patience.as_secs());
             thread::sleep(TICK);
         }
+        let finished = Instant::now();
+        let has_receipts =
+            |bank: &Bank| self.plan.is_liar(bank.index) || bank.journal().lost_receipts.is_empty();
+        self.wait_until(|| self.banks.iter().all(has_receipts) || finished.elapsed() > REGAIN);
         if !self.has_ended() {
             println!("finished");
         }

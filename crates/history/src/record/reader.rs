@@ -108,6 +108,12 @@ impl<'a> Reader<'a> {
             self.bank.note(Event::Delivered { disk, result: read_result(line, summary)? })?;
             self.ask_about(line, std::slice::from_ref(summary))?;
         }
+        let lost = self.bank.journal().lost_receipts.clone();
+        for night in lost {
+            if let regained @ Event::Vouched { input: Some(_), .. } = vouched(line, night)? {
+                self.bank.note(regained)?;
+            }
+        }
         Ok(())
     }
 
@@ -120,9 +126,7 @@ impl<'a> Reader<'a> {
         for night in 0..self.run.plan.load.nights {
             let name = night_name(night);
             if results.iter().any(|result| result.name == name && !result.abandoned) {
-                let OwnBook { counts, counted } = line.get(&format!("sessions/{name}/book"))?;
-                let input = counted.and_then(|book| Some(book.receipt?.statement.input));
-                self.bank.note(Event::Vouched { night, disk, counts, input })?;
+                self.bank.note(vouched(line, night)?)?;
             }
         }
         let session = match line.get::<Overview>("results/latest") {
@@ -149,6 +153,12 @@ impl<'a> Reader<'a> {
         }
         Ok(held)
     }
+}
+
+fn vouched(line: &Line, night: usize) -> Result<Event> {
+    let OwnBook { counts, counted } = line.get(&format!("sessions/{}/book", night_name(night)))?;
+    let input = counted.and_then(|book| Some(book.receipt?.statement.input));
+    Ok(Event::Vouched { night, disk: line.disk, counts, input })
 }
 
 /// What the receipts say that a node shows for a night.
