@@ -274,6 +274,8 @@ pub(crate) struct Circuit {
     pub claims: Vec<(NodeId, Claim)>,
     pub inputs: Vec<NodeId>,
     pub filer_inputs: Vec<NodeId>,
+    /// The entries of the inputs whose gross is proven.
+    pub in_grosses: usize,
     /// It is empty unless filers have an input.
     pub register: Vec<crate::Filer>,
     pub outputs: Vec<Reveal>,

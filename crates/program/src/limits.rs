@@ -10,7 +10,8 @@ pub const MAX_NESTING: usize = 64;
 pub const MAX_SCALE: u32 = 30;
 /// The most entries in any array.
 pub const MAX_ARRAY_LEN: usize = 1 << 26;
-/// The most figures and witnesses that one bank deals, and the most products that it proves.
+/// The most figures and witnesses that one bank deals, and the most products that it proves, besides
+/// those that prove a gross.
 pub const MAX_DEALT_LEN: usize = 1 << 24;
 /// The most whole-array operations, counting each turn of a loop.
 pub const MAX_OPERATIONS: usize = 1 << 16;

@@ -134,8 +134,8 @@ impl Side {
     fn of(circuit: &mut Circuit, author: Author, base: Modulus) -> Result<Self, Error> {
         let layout = Layout::of(circuit, author)?;
         let factors = layout.claims.iter().flat_map(|claim| &claim.products).map(|[a, _]| a);
-        check_dealt(&circuit.nodes, layout.dealt.iter().flatten())?;
-        check_dealt(&circuit.nodes, factors)?;
+        check_dealt(circuit, layout.dealt.iter().flatten())?;
+        check_dealt(circuit, factors)?;
         let grid = Grid::new(&circuit.nodes, &layout.claims, base);
         Ok(Self { layout, grid })
     }
@@ -157,11 +157,13 @@ fn filers_side(circuit: &mut Circuit, base: Modulus) -> Result<Option<Side>, Err
     Ok(Some(side))
 }
 
-fn check_dealt<'a>(nodes: &[Node], ids: impl Iterator<Item = &'a NodeId>) -> Result<(), Error> {
+fn check_dealt<'a>(circuit: &Circuit, ids: impl Iterator<Item = &'a NodeId>) -> Result<(), Error> {
+    // The proof of a gross takes a little over five values for each entry, which are not counted.
+    let most = MAX_DEALT_LEN + 6 * circuit.in_grosses;
     let mut total = 0;
-    for node in ids.map(|&id| &nodes[id]) {
+    for node in ids.map(|&id| &circuit.nodes[id]) {
         total += node.len;
-        if total > MAX_DEALT_LEN {
+        if total > most {
             let cause = format!("each bank would deal or prove more than {MAX_DEALT_LEN} values");
             return Err(Error::new(node.line, cause));
         }

@@ -18,10 +18,17 @@ use tidewater_algebra::ring::Modulus;
 /// vector's Euclidean length, but for a chance of 2·104·exp(−13² / 2), which is below 2^-114.
 const DEVIATIONS: i128 = 13;
 
-/// The longest input whose gross is proven, and not only its entries and their sums. That deals six
-/// times as much, so beyond this the largest nights would not fit the members' memory. See
+/// The whole proof of a gross deals six times as much as that of its entries and their sums. An input of
+/// up to so many entries always has it.
+const ALWAYS_WHOLLY_PROVEN: usize = 1 << 14;
+/// A longer one has it while the entries that have it, times the banks, are at most so many. A node's
+/// shares then take no more than those of the default night among 100 banks, which does without. See
 /// `journal/bugs/open-gross-of-a-long-input.md`.
-const MAX_WHOLLY_PROVEN: usize = 1 << 14;
+const MOST_WHOLLY_PROVEN: usize = 1 << 22;
+
+/// The sizes of a gross are added up in stages. A stage takes at least so many together, where the
+/// shares can have room for that, so the proofs of its sums cost little beside those of the sizes.
+const LEAST_TERMS: u128 = 1024;
 
 /// Why a claim, which holds modulo a power of the prime, says something of an integer.
 #[derive(Clone)]
@@ -62,7 +69,7 @@ pub(super) fn digits_above(base: Modulus, bits: u32) -> usize {
 struct Squares {
     /// The bound on an honest bank's combinations. It proves twice that of each root.
     window: i128,
-    /// A precision at which eight squares of such roots cannot wrap round.
+    /// A precision at which the claim on such roots cannot wrap round.
     digits: usize,
 }
 
@@ -74,6 +81,7 @@ impl Builder {
         node: NodeId,
         each: Option<Interval>,
         gross: Option<i128>,
+        banks: usize,
     ) -> Result<(), Error> {
         if let Some(Interval { low, high }) = each {
             // No entry is larger than the gross.
@@ -82,36 +90,36 @@ impl Builder {
         }
         let Some(gross) = gross else { return Ok(()) };
         self.prove_gross(node, gross)?;
-        self.prove_total(node, gross)
+        let len = self.len(node);
+        // Otherwise the proof may take a value for each bit of each entry.
+        let is_by_squares = self.has_digits() && gross < 1 << 100;
+        let fits = (self.circuit.in_grosses + len).saturating_mul(banks) <= MOST_WHOLLY_PROVEN;
+        if len <= ALWAYS_WHOLLY_PROVEN || is_by_squares && fits {
+            self.prove_total(node, gross)?;
+        }
+        Ok(())
     }
 
     /// Proves that the sizes of entries which are each within the gross add up to no more.
     fn prove_total(&mut self, node: NodeId, gross: i128) -> Result<(), Error> {
-        let largest = self.range(node)?.magnitude();
-        let len = self.len(node);
-        if len > MAX_WHOLLY_PROVEN || largest.saturating_mul(len as i128) <= gross {
+        let mut largest = self.range(node)?.magnitude() as u128;
+        if largest.saturating_mul(self.len(node) as u128) <= gross as u128 {
             return Ok(());
         }
-        // No sum may wrap round, so one that could is taken in stages.
-        let room: i128 = if self.has_digits() { 1 << 125 } else { 1 << 60 };
-        // A stage needs room for two entries. Without it, the proof is that of a long input.
-        if gross >= room / 2 {
-            return Ok(());
-        }
-        let most_terms = usize::try_from(room / gross).unwrap_or(usize::MAX);
+        self.circuit.in_grosses += self.len(node);
         let mut source = self.abs(node)?;
-        while self.len(source) > 1 {
-            let from = self.len(source);
-            let to = NonZeroUsize::new(from.div_ceil(most_terms)).expect("no array is empty");
-            let range = self.summed(source, from.div_ceil(to.get()))?;
+        while let from @ 2.. = self.len(source) {
+            // No sum may wrap round, and each digit more is one more for every entry.
+            let wanted = largest.saturating_mul(LEAST_TERMS.min(from as u128)).saturating_add(1);
+            let digits = digits_for(self.base, wanted).min(self.base.max_digits());
+            let room = self.base.prime().saturating_pow(digits as u32).min(1 << 127) - 1;
+            let terms = (room / largest).clamp(2, from as u128);
+            let to = NonZeroUsize::new(from.div_ceil(terms as usize)).expect("no array is empty");
             let sums = Op::Scatter { source, map: None, from, to, inner: 1 };
-            source = self.node(sums, to.get(), range)?;
-            let known = Known::within(digits_for(self.base, self.range(source)?.size()));
-            let within = Interval { low: 0, high: gross };
-            self.prove_within(node, source, within, known)?;
-            if to.get() > 1 {
-                self.narrow(source, within);
-            }
+            source = self.node(sums, to.get(), None)?;
+            let known = Known::within(digits_for(self.base, terms * largest + 1));
+            self.prove_within(node, source, Interval { low: 0, high: gross }, known)?;
+            largest = gross as u128;
         }
         Ok(())
     }
@@ -152,7 +160,7 @@ impl Builder {
         Ok(())
     }
 
-    /// Sums of entries that have a gross bound. The proof of a long input bounds only its entries, so
+    /// Sums of entries that have a gross bound. The proof of a long input may bound only its entries, so
     /// their sums need one of their own. The bank may deal them again, with more digits.
     pub(super) fn gross_sums(&mut self, sums: NodeId, gross: i128) -> Built {
         self.note_gross(sums, gross);
@@ -210,8 +218,9 @@ impl Builder {
         let by_digits = known.digits.max(digits_for(self.base, range.size()));
         // Each entry and its three roots need the squares' precision. The other way deals a flag
         // for each bit of each entry.
+        let rival = len * weights(span as u128).len() * by_digits;
         let squares = (range.size().ilog2() < MAX_ROOT_BITS)
-            .then(|| self.squares(length, 4 * len, len * weights(span as u128).len() * by_digits));
+            .then(|| self.squares(length, 4 * len, rival, |_| None));
         let Some(Squares { window, digits }) = squares.flatten() else {
             return self.prove_by_digits(user, tested, range, known);
         };
@@ -246,13 +255,15 @@ impl Builder {
         // Bits make a number up to `high`, and an entry is at least −1 − `most`. The modulus must
         // exceed the gap between those, or the two could share a residue.
         let by_digits = digits_for(self.base, most as u128 + high as u128 + 2);
-        // The squares add up to 4·entry + 1, which is a sum of three unless it is negative. Over
-        // all entries that is 4·sum + len, the square of the roots' Euclidean length.
+        // An entry is a·(a + 1) + b² + c² unless it is negative, since 4·entry + 1 is then a sum of an
+        // odd square and two even ones. So the entries' sum bounds the square of the roots' length.
         let sum = high.saturating_mul(len as i128).min(gross.unwrap_or(i128::MAX));
-        let length = sum.saturating_mul(4).saturating_add(len as i128).isqrt() + 1;
+        let rival = len * weights(high as u128).len() * by_digits;
+        // The furthest that what such roots make can be from a negative entry.
+        let apart = |root: u128| root.checked_mul(3 * root + 1)?.checked_add(most as u128 + 1);
         // A root of 4·high + 1 must have at most `MAX_ROOT_BITS`.
         let squares = (high >> (2 * MAX_ROOT_BITS - 2) == 0)
-            .then(|| self.squares(length, 3 * len, len * weights(high as u128).len() * by_digits));
+            .then(|| self.squares(sum.isqrt() + 1, 3 * len, rival, apart));
         let Some(Squares { window, digits }) = squares.flatten() else {
             return self.prove_by_digits(
                 user,
@@ -263,21 +274,29 @@ impl Builder {
         };
         let roots = self.roots(tested, None)?;
         self.prove_small(&[roots], window, Known::by_claim(roots))?;
-        let four = self.constant(4)?;
-        let one = self.constant(1)?;
-        let quadrupled = self.unproven(Op::Multiply, tested, four)?;
-        let total = self.unproven(Op::Add, quadrupled, one)?;
-        // No total is further below zero than a root's bound squared, so none has the squares' residue.
+        let first = self.view(roots, 0, vec![(len, 1)])?;
+        let total = self.unproven(Op::Subtract, tested, first)?;
         self.claim(user, &[[roots, roots]], total, Known::within(digits));
         Ok(())
     }
 
     /// The proof for `count` roots of this Euclidean length, if it deals fewer digits than `rival`.
-    fn squares(&self, length: i128, count: usize, rival: usize) -> Option<Squares> {
+    /// Given the bound on a root, `apart` may say how far apart the sides of a false claim can be. That
+    /// must be within eight squares.
+    fn squares(
+        &self,
+        length: i128,
+        count: usize,
+        rival: usize,
+        apart: impl Fn(u128) -> Option<u128>,
+    ) -> Option<Squares> {
         let window = length.checked_mul(DEVIATIONS)?;
         // A root is proven to be below 2^bits in size, so eight squares are below 2^(2·bits + 3).
         let bits = (2 * window).ilog2() + 1;
-        let digits = digits_above(self.base, 2 * bits + 3);
+        let digits = match apart(2 * window as u128) {
+            Some(apart) => digits_for(self.base, apart.saturating_add(1)),
+            None => digits_above(self.base, 2 * bits + 3),
+        };
         // The roots, and the bits of each combination.
         let dealt = (count + COMBINATIONS * bits as usize) * digits;
         (digits <= self.base.max_digits() && dealt < rival).then_some(Squares { window, digits })

@@ -27,7 +27,7 @@ pub(crate) enum Hint {
     Negatives,
     /// Each entry's square root, rounded down.
     Root,
-    /// Three rows, whose squares add up to 4·v + 1, or with a span to 4·v·(span − v) + 1.
+    /// Three rows, with a·(a + 1) + b² + c² = v. With a span, their squares add up to 4·v·(span − v) + 1.
     Roots { span: Option<i128> },
     /// What multiplies each entry to p^(digits − 1) modulo p^digits, or 0 for an entry of 0.
     Cofactor { digits: usize },
@@ -94,7 +94,15 @@ fn roots(values: &[i128], span: Option<i128>) -> Vec<i128> {
         Some(span) => value.clamp(0, span) * (span - value.clamp(0, span)),
         None => value.clamp(0, 1 << (2 * MAX_ROOT_BITS - 2)),
     };
-    let roots = |&value: &i128| squares::three_squares(4 * quarter(value) as u128 + 1);
+    let roots = |&value: &i128| {
+        let mut roots = squares::three_squares(4 * quarter(value) as u128 + 1);
+        if span.is_some() {
+            return roots;
+        }
+        // Just one is odd.
+        roots.sort_by_key(|root| root % 2 == 0);
+        roots.map(|root| root / 2)
+    };
     let roots: Vec<[u128; 3]> = values.par_iter().with_min_len(256).map(roots).collect();
     (0..3).flat_map(|nth| roots.iter().map(move |roots| roots[nth] as i128)).collect()
 }

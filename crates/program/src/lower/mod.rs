@@ -315,7 +315,7 @@ impl<'a> Lowering<'a> {
             }
         };
         let each = input.each_bounded.then_some(Interval { low: bounds.min, high: bounds.max });
-        self.build.prove_input(node, each, bounds.gross)?;
+        self.build.prove_input(node, each, bounds.gross, self.axes[BANK].len)?;
         let value = Value::array(node, axes, array.scale, origin);
         self.define_value(&array.name, Value { row_of: Some(input.author), ..value })
     }

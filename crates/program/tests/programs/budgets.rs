@@ -22,7 +22,7 @@ fn measures_stay_within_their_layers_and_bytes() {
         ("[group]: decimal(2) = top(quote, bank, 5)", 80, 1500),
         ("[group]: decimal(2) = max(quote, bank)", 30, 1000),
         (": decimal(2) = max(net, group)", 25, 200),
-        (": decimal(2) = median(net, group)", 100, 410),
+        (": decimal(2) = median(net, group)", 100, 400),
         ("[group]: integer = net == 0", 4, 200),
     ] {
         let plan = plan(job(&format!("{BOOKS}  output o{output}")), 100);

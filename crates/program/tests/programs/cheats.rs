@@ -56,16 +56,19 @@ fn entries_within_the_bound_cannot_add_up_past_it() {
 
 #[test]
 fn entries_that_cancel_cannot_pass_the_gross_bound_together() {
-    // The last two are summed in stages, as a sum of all their entries could wrap round.
+    // All but the first are summed in stages, as a sum of all their entries could wrap round.
     for (len, gross, other) in [
         (2, 1000, ""),
         (16_384, 9_000_000_000_000_000, ""),
+        (200_000, 9_000_000_000_000_000, ""),
         (150, 1i128 << 120, ""),
+        (150, 1 << 124, ""),
         (150, 1 << 56, "input f: field"),
+        (150, (1 << 60) - 2, "input f: field"),
     ] {
         let source = format!(
             "axis k = {len}  input x[k]: integer gross {gross}  {other}
-             output total[k]: integer = sum(x, bank)"
+             output signs[k]: integer = sum(x >= 0, bank)"
         );
         let plan = plan(job(&source), 3);
         let book = |excess: i128| {
@@ -82,26 +85,24 @@ fn entries_that_cancel_cannot_pass_the_gross_bound_together() {
     }
 }
 
-/// A long input has no whole proof, so it compiles as it did before there was one.
+/// In the field, an entry at a bound of 2^60 − 1 has no sign that can be proven.
 #[test]
 fn the_whole_proof_of_a_gross_refuses_no_bound() {
-    for other in ["", "input f: field"] {
-        for gross in (50..127).flat_map(|bits| [-1, 0, 1].map(|step| (1i128 << bits) + step)) {
-            let [short, long] = [150, 16_385].map(|len| {
+    for (other, most) in [("", 1 << 125), ("input f: field", (1 << 60) - 2)] {
+        let bounds = (50..127).flat_map(|bits| [-2, -1, 0, 1].map(|step| (1i128 << bits) + step));
+        for gross in bounds.filter(|gross| *gross <= most) {
+            for len in [150, 16_385] {
                 let source = format!(
                     "axis k = {len}  input x[k]: integer gross {gross}  {other}
                      output signs[k]: integer = sum(x >= 0, bank)"
                 );
-                tidewater_program::compile(job(&source).into(), 4).is_ok()
-            });
-            assert!(short || !long, "gross {gross} {other}");
+                assert!(tidewater_program::compile(job(&source).into(), 4).is_ok(), "{source}");
+            }
         }
     }
 }
 
-/// A known issue: the proof of a longer input bounds only each entry and each sum.
 #[test]
-#[should_panic(expected = "a gross above the bound counts")]
 fn nor_can_those_of_a_long_input() {
     let source =
         "axis k = 16385  input x[k]: integer gross 1000  output total[k]: integer = sum(x, bank)";
@@ -112,9 +113,21 @@ fn nor_can_those_of_a_long_input() {
     assert!(outcome.statuses[1] == Status::OutOfRange, "a gross above the bound counts");
 }
 
-/// A known issue: the sum of two entries could wrap round.
+/// A known issue: the proof of so many entries among so many banks bounds only each entry and each sum.
 #[test]
 #[should_panic(expected = "a gross above the bound counts")]
+fn nor_can_those_of_the_default_night() {
+    let source =
+        "axis k = 200_000  input x[k]: integer gross 1000  output total[k]: integer = sum(x, bank)";
+    let mut books: Books = vec![None; 100];
+    books[0] = Some(vec![0; 200_000]);
+    books[1] = Some([vec![1; 1500], vec![0; 200_000 - 1500]].concat());
+    let outcome = run(&plan(job(source), 100), &books, &Setup::default()).outcome;
+    assert_eq!(outcome.statuses[0], Status::Counted);
+    assert!(outcome.statuses[1] == Status::OutOfRange, "a gross above the bound counts");
+}
+
+#[test]
 fn nor_can_those_under_a_huge_bound() {
     let gross = 1i128 << 124;
     let source = format!(
@@ -163,14 +176,22 @@ fn a_proof_of_all_zeros_opens_only_uniform_values() {
 }
 
 #[test]
+fn a_gross_on_many_entries_takes_six_values_of_four_digits_for_each() {
+    let source = "axis k = 200_000  input x[k]: decimal(2) gross 90_000_000_000_000.00
+                  output total[k]: decimal(2) = sum(x, bank)";
+    let dealt = ring::bytes(&plan(job(source), 20).sections().concat());
+    assert!(dealt < 200_000 * 51, "{dealt}");
+}
+
+#[test]
 fn a_long_book_deals_its_cells_at_four_digits_unless_a_group_is_too_large_for_those() {
     for (cells, digits) in [(2046, 4), (2047, 5)] {
         let group_of = (0..10 * cells).map(|cell| cell / cells).collect();
         let limits = vec![0; 10 * cells as usize];
         let night = Night { group_of, limits, books: vec![None; 100] };
         let sections = night.plan(Disclosure::Groups).sections();
-        let widest = sections[0].iter().max_by_key(|extent| extent.len).unwrap();
-        assert_eq!(widest.modulus.digits(), digits);
+        let of_cells = sections[0].iter().filter(|extent| extent.len >= 10 * cells as usize);
+        assert_eq!(of_cells.map(|extent| extent.modulus.digits()).max(), Some(digits));
     }
 }
 

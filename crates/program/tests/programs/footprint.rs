@@ -140,6 +140,7 @@ fn a_cold_night_keeps_the_lots_that_its_kinds_share() {
 #[test]
 fn books_and_lots_do_not_peak_together() {
     assert_near(night(4, 200_000, 0).footprint().memory, 620);
+    assert_near(night(7, 200_000, 112).footprint().memory, 874);
     assert_near(night(100, 200_000, 0).footprint().memory, 789);
     assert_near(night(100, 2_000_000, 0).footprint().memory, 3383);
 }

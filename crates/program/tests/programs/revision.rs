@@ -26,7 +26,7 @@ fn what_is_opened_changes_only_with_the_fingerprint() {
                   let size = sum(abs(x), bank)
                   output big[k]: integer = abs(net) * size > net * net";
     let books = vec![Some(vec![3; 130]), Some(vec![-5; 130])];
-    assert_pinned(&plan(job(source), 2), &books, 16 << 10, ["3380a40c", "04d699e1"]);
+    assert_pinned(&plan(job(source), 2), &books, 16 << 10, ["04397b13", "04d699e1"]);
 }
 
 /// The agenda's own numbers, which no [`Pace`](tidewater_program::Pace) names, bind only here: the
