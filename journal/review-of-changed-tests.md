@@ -44,8 +44,8 @@ One check had been loosened to hide a fault of the product's, and is strict agai
 
 ## What would make them stricter
 
-1. **Cheating filers.** Add a case in which an honest book is folded first, and a cheat with one victim files 5 s later, so that its complete book waits. It must be struck, and not be listed.
-2. **Burdened nights.** Run each again with the liars' early cut-off. Keep the limit on time, and assert that every bank with a receipt counts.
+1. **Cheating filers.** Add a case in which an honest book is folded first, and a cheat with one victim files 5 s later, so that its complete book waits. It must be struck, and not be listed. *Done since, for all three cases.*
+2. **Burdened nights.** Run each again with the liars' early cut-off. Keep the limit on time, and assert that every bank with a receipt counts. *Done since.*
 3. **The restored node.** Assert `counts` after the result too, and verify the regained receipt's signatures.
 4. **The history checker** (done since) let a node lack a receipt that only an earlier disk had. That excuse predates [regained receipts](bugs/open-K16-lost-disk-loses-receipts.md), so no recorded run shows that they come back.
    It could demand them at the end of a run, for the nights of the roster in service whose versions enough members have kept.

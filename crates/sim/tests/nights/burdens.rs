@@ -27,7 +27,16 @@ fn burdened(how: How, watch: impl FnMut(&mut World)) -> Result<World, Breach> {
     let scenario = Scenario::calm(10, 1, &[Program { lanes: 600, ..PRODUCTS }]);
     let (_, usual) = timed(scenario.clone(), |_| ())?;
     let mut scenario = with_liars(scenario, set(7..10), how);
-    // With the liars' votes, four honest banks could seal before the other three have receipts.
+
+    // With the liars' votes, four honest banks can seal before the other three have receipts.
+    let (mut hurried, took) = timed(scenario.clone(), |_| ())?;
+    assert!(took <= 2 * usual, "{took:?} against {usual:?}, with the liars' cut-off");
+    let counted = tags(&mut hurried, 0);
+    let left_out = Vec::from_iter((0..7).filter(|bank| counted[*bank] != 1));
+    assert!(
+        left_out.len() <= 3 && left_out.iter().all(|bank| hurried.receipted(*bank, 0).is_none())
+    );
+
     scenario.nights[0].banks[7..].iter_mut().for_each(|liar| liar.cuts_off = seconds(3600));
     let (mut world, took) = timed(scenario, watch)?;
     assert!(took <= 2 * usual, "{took:?} against {usual:?}");

@@ -180,6 +180,17 @@ fn however_many_filers_cheat_each_is_struck_and_no_member_halts_or_is_blamed() -
         world.run_until(|world| world.ledger().record.struck.len() == count)?;
         // A book that a quorum has acked may be cut before it is judged, and then counts.
         assert!(close(&mut world)?.is_empty() || victims.len() == 1);
+
+        // After an honest book's fold they wait for the next, so they are judged first and none counts.
+        let mut scenario = night(4, SUMS, 1 + count);
+        // They come one by one, as a full tranche would not wait.
+        for (filer, second) in scenario.nights[0].filers[1..].iter_mut().zip(5..) {
+            filer.cheat = Some(Cheat::InconsistentDealing(victims));
+            file_at(filer, &[second]);
+        }
+        let mut world = World::new(scenario);
+        world.run_until(|world| world.ledger().record.struck.len() == count)?;
+        assert_eq!(close(&mut world)?.len(), 1, "only the honest book counts");
     }
     Ok(())
 }
