@@ -347,7 +347,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-night-beside-acked-books](bugs/open-night-beside-acked-books.md) | A night that does not fit beside another's books waits for an operator |
 | [open-nights-with-few-books-pile-up](bugs/open-nights-with-few-books-pile-up.md) | Nothing limits the nights that stay open with a few books |
 | [open-old-name-with-few-witnesses](bugs/open-old-name-with-few-witnesses.md) | A name from before 0.3.0 can be used again if t or fewer members know it |
-| [open-own-figures-are-not-counted](bugs/open-own-figures-are-not-counted.md) | A bank's own figures for waiting nights can fill its disk |
+| [core-own-figures-were-not-counted](bugs/core-own-figures-were-not-counted.md) | A bank's own figures for waiting nights can fill its disk |
 | [open-port-taken-from-a-browser](bugs/open-port-taken-from-a-browser.md) | A browser or Prometheus sends its token to whoever has a stopped node's port |
 | [open-removed-while-away](bugs/open-removed-while-away.md) | A bank that is removed while it is away cannot fetch its last results |
 | [open-repair-starts-again-with-new-stock](bugs/open-repair-starts-again-with-new-stock.md) | A restore on a narrow link can have the stock made several times |

@@ -7,4 +7,4 @@
 - **Test.** `the_books_of_waiting_nights_take_only_the_disk_that_one_night_leaves`.
 - **Considered and dropped.** Keeping disk for all the books that a night may get: forgotten nights with one book would then shut a nearly empty disk. Keeping disk for nights with no books: two nights on a tight disk would each block the other.
 - **Cost.** A node that is full counts among the t in the nights whose books it refuses. If more than t are full, those books get their receipts once an earlier night has ended.
-- **Left.** The first rule [stalled nights that fitted](core-waiting-books-stall-another-night.md). A night that does not fit [beside acked shares](open-night-beside-acked-books.md) waits, and [the bank's own figures](open-own-figures-are-not-counted.md) are not counted.
+- **Left.** The first rule [stalled nights that fitted](core-waiting-books-stall-another-night.md). A night that does not fit [beside acked shares](open-night-beside-acked-books.md) waits, and [the bank's own figures](core-own-figures-were-not-counted.md) were counted later.

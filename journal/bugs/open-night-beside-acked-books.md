@@ -1,13 +1,9 @@
-# A night that does not fit beside another's books waits for an operator
+# A night can wait behind one whose receipts needed a small disk
 
-**Still open.** `a_night_that_overtakes_another_runs_on_a_disk_for_one` shows it, and is expected to fail.
+**Still open.** `a_night_runs_that_overtakes_one_whose_receipts_needed_the_disks_for_one` shows it, and is expected to fail.
 
-**Found by** reading, and then shown on real processes by a model acting as a tester.
+**Found by** reading, and then shown on real processes by a model acting as a tester. [The usual cases are fixed](core-books-took-the-reserve.md).
 
-**How it shows.** A node with disk for little more than one night has acked the books of one. Another needs its disk first. The node refuses those books, so that night waits if it cannot do without the node.
+**How it shows.** A node has no disk for the books of two nights. The first night's books did not complete without it, as other members were away or had small disks too. Or a liar made it seem so. Then another night overtakes that one, and needs the node as well.
 
-**Cause.** Acked shares stand behind receipts, and cannot be given back. Nothing tells which night comes first if their cut-offs are manual, or if the bank approves the earlier one later or never.
-
-**Tried.** [Keeping disk for approved nights with earlier cut-offs](core-waiting-books-stall-another-night.md) mends the usual case. Taking the books regardless, as earlier versions did, fills the disk and stops the node.
-
-**What is left to try.** Drop the later night's shares as if they were lost, and have them repaired. That spends one of the t faults that its receipts may bear.
+**Why no fix is possible.** The node must choose before it can know which night will seal first. If it refuses the first night's books, that night gets no receipts although it fits, and may be the only one. If it takes them and drops them later, it may drop one of the t+1 honest copies behind a receipt. So one night must wait. It waits with a message, and no disk fills.

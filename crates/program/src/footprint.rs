@@ -9,7 +9,7 @@ use crate::{Cost, Plan};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_algebra::ring::{self, Item, Modulus};
-use tidewater_base::Committee;
+use tidewater_base::{Committee, codec};
 
 /// What a node uses for the smallest session.
 const LEAST_MEMORY: u64 = 128 << 20;
@@ -64,6 +64,11 @@ impl Footprint {
     /// The filers' books that wait for no more before they are folded.
     pub const FULL_TRANCHE: u64 = 256;
 
+    /// The disk that so many bytes of shares take. The log and the store's index grow beside them.
+    pub fn stored(bytes: u64) -> u64 {
+        bytes + bytes / 12
+    }
+
     /// The needs of a session that is cold, or not.
     pub fn when(self, cold: bool) -> Self {
         if cold { Self { memory: self.cold_memory, disk: self.cold_disk, ..self } } else { self }
@@ -86,16 +91,36 @@ impl Plan {
         self.for_filers().map_or(0, |theirs| theirs.filers_needs().spooled)
     }
 
-    /// The least disk that a run takes besides the banks' books, if its `estimate` is so much. Its
+    /// The least disk that a run takes besides the books and the terms, if its `estimate` is so much. Its
     /// wires are saved only at a checkpoint, and are there twice only for a moment.
     pub fn least_disk(&self, estimate: u64, checkpoint_bytes: u64) -> u64 {
         let wires = self.most_in_wires();
-        let rest = estimate.saturating_sub(self.input_bytes() * 3 / 2 + 2 * wires);
+        let rest = estimate.saturating_sub(self.kept_bytes() + 2 * wires);
         if rest < checkpoint_bytes { rest } else { rest + wires }
     }
 
+    /// The disk for a node's shares of every bank's book. No dealer need have seeded it.
+    pub fn books_bytes(&self) -> u64 {
+        self.banks() as u64 * Footprint::stored(ring::bytes(&self.sections().concat()) as u64)
+    }
+
+    /// The disk for the bank's own figures, if each has 62 bits.
+    pub fn figures_bytes(&self) -> u64 {
+        9 * self.input_len() as u64
+    }
+
+    /// The disk for the job.
+    pub fn terms_bytes(&self) -> u64 {
+        codec::encode(self.job()).len() as u64
+    }
+
+    /// What a node keeps from before the cut-off, and cannot give back.
+    fn kept_bytes(&self) -> u64 {
+        self.books_bytes() + self.figures_bytes() + self.terms_bytes()
+    }
+
     /// A bank sends shares to all but itself and the t that get a seed, and on average gets as many.
-    pub fn input_bytes(&self) -> u64 {
+    fn input_bytes(&self) -> u64 {
         let committee = Committee { n: self.banks() };
         (ring::bytes(&self.sections().concat()) * (committee.n - committee.t() - 1)) as u64
     }
@@ -136,7 +161,7 @@ impl Plan {
         // The job is held decoded, encoded, and indexed by its labels or beside the result.
         let tables = 3 * self.job_bytes();
         let lasting =
-            overhead + inputs * 3 / 2 + 2 * wires + 2 * result + filers.disk + filers.spooled;
+            overhead + self.kept_bytes() + 2 * wires + 2 * result + filers.disk + filers.spooled;
         let passing = making + opened;
         // Kinds share lots, and a lot's dealings and products stay until its last kind is used up.
         let shared_lots = if demand.iter().count() > 1 { 2 * cold_lots } else { 0 };

@@ -5,7 +5,7 @@
 
 use super::{
     Motion, Slot, Topic,
-    check::{Finding, check, dispersed_delta},
+    check::{Finding, check},
     complaints::Complaints,
     headers,
     holdings::Holdings,
@@ -385,7 +385,8 @@ impl Inflow {
         {
             (delta, DeltaOrigin::Dealer)
         } else {
-            (dispersed_delta(cx, session, to.blobs, dealing, cx.me)?, DeltaOrigin::Dispersal)
+            // Kept as a blob too, it would take more than twice the disk that is counted for it.
+            (to.blobs.take(cx, session, *dealing.dispersed.get(&cx.me)?)?, DeltaOrigin::Dispersal)
         };
         Some(ReadyDelta { dealing, header: header.clone(), delta, origin })
     }

@@ -144,25 +144,48 @@ impl Blobs {
         if self.wholes.has(id) {
             return Whole::Here;
         }
-        if self.corrupt.contains(&id) {
-            return Whole::Corrupt;
-        }
-        let blob = &session.blobs[&id];
-        if blob.is_available(cx.committee) {
-            self.rebuild(cx, session, id, blob)
-        } else {
-            Whole::Sought
+        match self.rebuild(cx, session, id) {
+            Ok((bytes, encoded)) => {
+                self.keep(cx, session, id, bytes, encoded.fragment(cx.me));
+                Whole::Here
+            }
+            Err(whole) => whole,
         }
     }
 
-    fn rebuild(&mut self, cx: &mut Cx, session: &Session, id: BlobId, blob: &Blob) -> Whole {
+    /// The same, but it saves nothing, and gives the bytes once. A corrupt blob has none.
+    pub fn take(&mut self, cx: &mut Cx, session: &Session, id: BlobId) -> Option<Bytes> {
+        match self
+            .wholes
+            .get(cx.disk, id)
+            .ok_or(())
+            .or_else(|()| self.rebuild(cx, session, id).map(|it| it.0))
+        {
+            Ok(bytes) => Some(bytes),
+            Err(whole) => (whole == Whole::Corrupt).then(Bytes::new),
+        }
+    }
+
+    fn rebuild(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        id: BlobId,
+    ) -> Result<(Bytes, blob::Encoded), Whole> {
+        if self.corrupt.contains(&id) {
+            return Err(Whole::Corrupt);
+        }
+        let blob = &session.blobs[&id];
+        if !blob.is_available(cx.committee) {
+            return Err(Whole::Sought);
+        }
         let under_way: u64 = self.rebuilds.values().map(|rebuild| rebuild.len).sum();
         if !self.rebuilds.contains_key(&id) && under_way >= cx.limits.tuning.rebuilt_bytes {
             // One that nobody wants any more gives up its place on the next turn.
             if self.rebuilds.values().any(|rebuild| !rebuild.is_wanted) {
                 cx.wake_at(cx.now() + cx.wait(Wait::Room));
             }
-            return Whole::Sought;
+            return Err(Whole::Sought);
         }
         let Rebuild { len, is_wanted, holders, fragments: found } =
             self.rebuilds.entry(id).or_default();
@@ -187,16 +210,13 @@ impl Blobs {
             }
         }
         if found.len() <= cx.committee.t() {
-            return Whole::Sought;
+            return Err(Whole::Sought);
         }
         cx.again();
-        let Some((bytes, encoded)) = blob::rebuild(cx.committee, &blob.root, found) else {
-            self.rebuilds.remove(&id);
-            self.corrupt.insert(id);
-            return Whole::Corrupt;
-        };
-        self.keep(cx, session, id, bytes, encoded.fragment(cx.me));
-        Whole::Here
+        let rebuilt = blob::rebuild(cx.committee, &blob.root, found);
+        self.rebuilds.remove(&id);
+        self.corrupt.extend(rebuilt.is_none().then_some(id));
+        rebuilt.ok_or(Whole::Corrupt)
     }
 
     pub fn serve_fragment(&self, view: &mut View, session: &Session, id: BlobId) -> Serve {

@@ -7,7 +7,7 @@ use super::{
     watch::{Headway, Losses, StallWatch},
 };
 use crate::{
-    Batch, DealingId, Request, Topic,
+    Batch, Request, Topic,
     avss::{
         self,
         dealer::Dealer,
@@ -118,8 +118,8 @@ impl NightWork {
         self.evaluation.note_certificate();
     }
 
-    pub fn holds(&self, dealing: DealingId) -> bool {
-        self.holdings.holds(dealing)
+    pub fn saved(&self) -> (&Holdings, &Blobs) {
+        (&self.holdings, &self.blobs)
     }
 
     /// Sets whether it has the disk for more books.

@@ -43,8 +43,8 @@ impl Tasks {
             cx.changed |= !self.works.contains_key(&session.id);
             self.works.entry(session.id).or_insert_with(|| NightWork::new(cx, session));
         }
-        let holds = |id, dealing| self.works.get(&id).is_some_and(|work| work.holds(dealing));
-        self.desk.share_room(cx, &self.proposals, &self.results, holds);
+        let saved = self.works.iter().map(|(id, work)| (*id, work.saved())).collect();
+        self.desk.share_room(cx, &self.proposals, &self.results, &saved);
         for session in cx.ledger.sessions.values() {
             let Some(work) = self.works.get_mut(&session.id) else { continue };
             let plan = self.proposals.agreed_plan(cx.limits, &session.terms);

@@ -1,29 +1,26 @@
 //! Which sessions this party has room for, as its disk and memory must cover them all together.
 //!
-//! Books cannot be given back, so it takes a session's only while that session and each one ahead of
-//! it could still run alone. A refusal may stall a session, so that is judged by the least that each
-//! takes, and not by its estimate. Stock can be given back, but only by the ledger's leave and at the
-//! cost of making it again. It makes stock and evaluates in the sessions that fit together. Results
-//! are delivered in order, so if the first sealed one does not fit, it votes for the later ones to
-//! make way.
+//! [Books](taking) cannot be given back. Stock can, but only by the ledger's leave and at the cost of
+//! making it again. It makes stock and evaluates in the sessions that fit together. Results are
+//! delivered in order, so if the first sealed one does not fit, it votes for the later ones to make way.
 
-/// Books count at their bare size. So beside another session's, they leave one part in so many of the
-/// disk for the log and the store's own overhead.
-const MARGIN: u64 = 12;
-use super::{Motion, means::Means};
+mod books;
+mod taking;
+
+use super::{Motion, filing::Filings, means::Means};
 use crate::{
-    Cutoff, DealingId, Ledger, Limits, SessionId, Terms,
+    Ledger, Limits, SessionId, Terms,
     ledger::Session,
     runtime::{
         context::{Cx, Timer},
         waits::Wait,
     },
 };
+pub(crate) use books::Saved;
+use books::{Books, Need};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_algebra::ring::{self, Extent};
-use tidewater_base::{Committee, Digest, Disk, Table};
+use tidewater_base::{Committee, Digest, Disk, Table, codec};
 use tidewater_program::{Footprint, Plan};
-use tidewater_sharing::blob;
 
 const HOLDERS: Table<(), BTreeSet<SessionId>> = Table::public("room", 1);
 
@@ -32,8 +29,9 @@ pub(crate) struct Room {
     holders: BTreeSet<SessionId>,
     /// The sessions whose further books it has no disk for.
     full: BTreeSet<SessionId>,
-    /// The disk that each session's books take, or are about to.
-    books: BTreeMap<SessionId, u64>,
+    books: BTreeMap<SessionId, Books>,
+    /// For each open session whose books it has stood aside from.
+    need: BTreeMap<SessionId, Need>,
     /// The needs of each proposal that is approved or open, once its plan is here.
     needs: BTreeMap<Digest, Needs>,
     /// For each session, runs from the first vote to make way for it.
@@ -43,26 +41,17 @@ pub(crate) struct Room {
 #[derive(Clone, Copy, Default)]
 struct Needs {
     estimate: Footprint,
-    /// The disk for the shares that the other banks send.
-    books: u64,
-    /// The least disk that a run takes besides the books.
+    /// The least disk that a run takes besides the books, the figures and the terms.
     rest: u64,
-}
-
-/// The disk that a party's shares and fragments of a session's books take, counting the books that
-/// `counts` holds for.
-fn disk_for_books(cx: &Cx, session: &Session, counts: impl Fn(DealingId) -> bool) -> u64 {
-    let of = |id: DealingId, sections: &[Vec<Extent>]| {
-        let dealing = &session.avss.dealings[&id];
-        let shares: usize = sections.iter().map(|columns| ring::bytes(columns)).sum();
-        let fragments = dealing.dispersed.len() * blob::fragment_len(cx.committee, shares as u64);
-        (fragments + if dealing.seeded.contains(cx.me) { 0 } else { shares }) as u64
-    };
-    let of_banks = session.input_ids().map(|id| (id, &session.terms.sections));
-    let of_filers = (session.terms.filers.iter())
-        .flat_map(|terms| session.filers.dealings().map(|id| (id, &terms.sections)));
-    let books = of_banks.chain(of_filers).filter(|(id, _)| counts(*id));
-    books.map(|(id, sections)| of(id, sections)).sum()
+    /// That, and a book from every bank.
+    least: u64,
+    /// The disk that the terms take.
+    terms: u64,
+    is_approved: bool,
+    /// The disk that the bank's own figures take, and the submission that they are of.
+    figures: (u64, Option<u32>),
+    /// The most that they will take, if the bank has approved it and they are not here.
+    figures_to_come: u64,
 }
 
 impl Room {
@@ -88,45 +77,99 @@ impl Room {
         let needs = self.needs.entry(terms.proposal).or_insert_with(|| {
             let estimate = plan.footprint().when(terms.cold);
             let rest = plan.least_disk(estimate.disk, limits.checkpoint_bytes);
-            Needs { estimate, books: plan.input_bytes(), rest }
+            let least = rest + plan.books_bytes();
+            Needs { estimate, rest, least, terms: plan.terms_bytes(), ..Needs::default() }
         });
         needs.estimate
     }
 
-    fn needs_of(&self, terms: &Terms) -> Footprint {
-        self.needs.get(&terms.proposal).copied().unwrap_or_default().estimate
+    /// Weighs a proposal that the bank has approved, and counts its figures for it.
+    pub fn weigh_own(&mut self, cx: &mut Cx, terms: &Terms, plan: &Plan, filings: &Filings) {
+        self.weigh(cx.limits, terms, plan);
+        let Some(needs) = self.needs.get_mut(&terms.proposal) else { return };
+        let version = filings.newest().map(|it| it.version);
+        if !needs.is_approved || needs.figures.1 != version {
+            let bytes = filings.figures(cx.disk).map_or(0, |it| codec::encode(&it).len());
+            needs.figures = (bytes as u64, version);
+            needs.figures_to_come = if bytes == 0 { plan.figures_bytes() } else { 0 };
+        }
+        needs.is_approved = true;
     }
 
-    /// The least that a session takes of the disk beyond so much for its `books`.
-    fn least(&self, session: &Session, committee: Committee, books: u64) -> u64 {
-        let needs = self.needs.get(&session.terms.proposal).copied().unwrap_or_default();
-        let awaits_books = !session.is_sealed() && !session.is_overdue(committee);
-        let to_come = if awaits_books { needs.books.saturating_sub(books) } else { 0 };
-        needs.rest.saturating_add(to_come).min(needs.estimate.disk.saturating_sub(books))
+    fn needs_of(&self, terms: &Terms) -> Needs {
+        self.needs.get(&terms.proposal).copied().unwrap_or_default()
     }
 
-    /// What a session may take of the disk beyond the books that are counted for it.
+    /// A disk that has filled up since the bank's approval is no reason to stop: the estimate may be
+    /// high, and the quorum may need this party.
+    fn disk_for(&self, means: &Means, session: &Session) -> u64 {
+        let needs = self.needs_of(&session.terms);
+        means.disk.unwrap_or(u64::MAX).max(if needs.is_approved { needs.estimate.disk } else { 0 })
+    }
+
+    /// The disk that cannot be given back: the books, the bank's figures and the terms.
+    fn taken(&self) -> u64 {
+        let own = self.needs.values().map(|needs| needs.terms + needs.figures.0);
+        self.books.values().map(|books| books.held).chain(own).sum()
+    }
+
+    fn books_of(&self, session: &Session) -> Books {
+        self.books.get(&session.id).copied().unwrap_or_default()
+    }
+
+    /// A session's part of what is [taken](Self::taken).
+    fn taken_by(&self, session: &Session) -> u64 {
+        let needs = self.needs_of(&session.terms);
+        self.books_of(session).held + needs.terms + needs.figures.0
+    }
+
+    /// What a session is estimated to take of the disk beyond that.
     fn to_run(&self, session: &Session) -> u64 {
-        let books = self.books.get(&session.id).copied().unwrap_or(0);
-        self.needs_of(&session.terms).disk.saturating_sub(books)
+        self.needs_of(&session.terms).estimate.disk.saturating_sub(self.taken_by(session))
     }
 
-    /// The disk for all books, and for the rest of what these sessions need.
+    /// The least that its run takes besides books. A refusal may stall a session, so that is judged by
+    /// the least that each takes.
+    fn rest(&self, session: &Session) -> u64 {
+        let to_run = self.to_run(session).saturating_sub(self.books_of(session).lacking);
+        self.needs_of(&session.terms).rest.min(to_run)
+    }
+
+    /// The same with its further books.
+    fn least(&self, session: &Session) -> u64 {
+        let Books { lacking, to_come, .. } = self.books_of(session);
+        (self.rest(session) + lacking + to_come).min(self.to_run(session).max(lacking))
+    }
+
+    /// The disk that is taken, and the rest of what these sessions need.
     fn disk_with<'s>(&self, running: impl IntoIterator<Item = &'s Session>) -> u64 {
-        let rest = running.into_iter().map(|session| self.to_run(session));
-        self.books.values().copied().chain(rest).fold(0, u64::saturating_add)
+        running.into_iter().map(|it| self.to_run(it)).fold(self.taken(), u64::saturating_add)
+    }
+
+    /// What is taken for others than this name, unless they are sealed and so will leave it.
+    fn waiting(&self, ledger: &Ledger, name: &str) -> u64 {
+        let leaving = ledger.sessions.values().filter(|it| it.is_sealed() || it.terms.name == name);
+        self.taken().saturating_sub(leaving.map(|it| self.taken_by(it)).sum())
     }
 
     /// The disk that is held by sessions which could seal after a new one of this name. An overdue
     /// one gives its stock up, when that opens or when it needs the disk.
     pub fn ahead_of(&self, ledger: &Ledger, committee: Committee, name: &str) -> u64 {
-        let held = |session: &Session| {
-            let has_stock = self.has(session) && !session.is_overdue(committee);
-            let books = self.books.get(&session.id).copied().unwrap_or(0);
-            books + if has_stock { self.to_run(session) } else { 0 }
-        };
         let others = ledger.sessions.values().filter(|it| !it.is_sealed() && it.terms.name != name);
-        others.map(held).fold(0, u64::saturating_add)
+        let stock = others.filter(|it| self.has(it) && !it.is_overdue(committee));
+        stock.map(|it| self.to_run(it)).fold(self.waiting(ledger, name), u64::saturating_add)
+    }
+
+    /// Whether the bank's figures for these terms would take disk that a run needs, beside what other
+    /// sessions have taken. A correction only replaces figures.
+    pub fn refuses(&self, ledger: &Ledger, means: &Means, terms: &Terms, figures: &[i128]) -> bool {
+        let needs = self.needs_of(terms);
+        let Some(disk) = means.disk.filter(|_| needs.figures.0 == 0) else { return false };
+        let disk = disk.max(needs.estimate.disk);
+        let bytes = codec::encode(&figures).len() as u64;
+        let to_run =
+            (needs.least + bytes).min(needs.estimate.disk - needs.terms.min(needs.estimate.disk));
+        self.waiting(ledger, &terms.name) + to_run > disk || self.taken() + bytes > disk
     }
 
     /// Gives room to the `undelivered` sessions in the ledger's order, which all parties share, for as
@@ -137,66 +180,41 @@ impl Room {
         means: &Means,
         approvals: &BTreeMap<String, Terms>,
         undelivered: &[(&Session, bool)],
-        holds: impl Fn(SessionId, DealingId) -> bool,
+        works: &BTreeMap<SessionId, Saved>,
     ) {
         let known = undelivered.iter().map(|(it, _)| &it.terms).chain(approvals.values());
         let live: BTreeSet<_> = known.map(|terms| terms.proposal).collect();
         self.needs.retain(|proposal, _| live.contains(proposal));
-        // A disk that has filled up since the bank's approval is no reason to stop: the estimate
-        // may be high, and the quorum may need this party.
-        let is_approved = |it: &Session| approvals.get(&it.terms.name) == Some(&it.terms);
-        let disk_for = |room: &Self, session: &Session| {
-            let least = if is_approved(session) { room.needs_of(&session.terms).disk } else { 0 };
-            means.disk.unwrap_or(u64::MAX).max(least)
-        };
+        for (terms, needs) in &mut self.needs {
+            if needs.is_approved && approvals.values().all(|it| it.proposal != *terms) {
+                *needs =
+                    Needs { is_approved: false, figures: (0, None), figures_to_come: 0, ..*needs };
+            }
+        }
+        let kept = undelivered.iter().filter(|(it, _)| !it.is_abandoned());
+        self.books =
+            kept.map(|(it, _)| (it.id, Books::of(cx, it, works.get(&it.id).copied()))).collect();
 
         let sessions = undelivered.iter().filter(|(it, works)| *works || self.has(it));
         let mut sessions: Vec<_> = sessions.map(|(session, _)| *session).collect();
+        sessions.retain(|it| !it.is_abandoned());
         sessions.sort_by_cached_key(|session| (session.is_parked(), session.rank(cx.committee)));
         let running: Vec<_> = sessions.iter().copied().filter(|it| it.is_running()).collect();
         let first = running.first().copied().filter(|it| it.is_sealed());
         let (mut holders, waiting): (Vec<&Session>, Vec<_>) =
             running.into_iter().partition(|it| self.has(it));
+        let unopened = approvals.values().filter(|it| !cx.ledger.names.contains(&it.name));
+        let unopened: Vec<_> = unopened.collect();
 
-        let committee = cx.committee;
-        let held = |it: &Session| disk_for_books(cx, it, |id| holds(it.id, id));
-        let named: BTreeMap<_, _> =
-            sessions.iter().map(|it| (it.id, disk_for_books(cx, it, |_| true))).collect();
-        self.books = sessions.iter().map(|it| (it.id, held(it))).collect();
-        self.books.extend(holders.iter().map(|it| (it.id, named[&it.id])));
-        let least = |room: &Self, it: &Session| room.least(it, committee, named[&it.id]);
-        // The cut-offs that this bank has promised to meet, and the disk that each may yet take.
-        let promised = sessions.iter().filter(|it| is_approved(it) && !it.is_sealed());
-        let promised = promised.filter(|it| !it.is_parked() && !it.is_overdue(committee));
-        let promised = promised.filter_map(|it| match it.closing.cutoff {
-            Cutoff::At(time) => Some((time, self.to_run(it))),
-            Cutoff::Manual => None,
-        });
-        let promised: Vec<_> = promised.collect();
-        let mut full = BTreeSet::new();
-        // The most that a session which is ahead still needs, and the stock that is being made.
-        let mut ahead = 0;
-        let mut taken = self.disk_with([]);
-        let stock = holders.iter().map(|it| least(self, it)).fold(0, u64::saturating_add);
-        for session in &sessions {
-            let more = named[&session.id] - self.books[&session.id];
-            let alone = least(self, session);
-            let is_earlier = |time| matches!(session.closing.cutoff, Cutoff::At(own) if time < own);
-            let earlier = promised.iter().filter(|it| !session.is_sealed() && is_earlier(it.0));
-            let kept = earlier.map(|it| it.1).fold(alone.max(ahead).max(stock), u64::max);
-            let disk = disk_for(self, session);
-            let has_company = taken > self.books[&session.id];
-            let spare = (disk - if has_company { disk / MARGIN } else { 0 }).saturating_sub(taken);
-            if more > 0 && more.saturating_add(kept) > spare {
-                full.insert(session.id);
-                continue;
-            }
-            taken += more;
-            self.books.insert(session.id, named[&session.id]);
-            let is_expected = !session.is_parked() && !session.is_overdue(committee);
-            if is_expected && named[&session.id] > 0 && alone <= spare - more {
-                ahead = ahead.max(alone);
-            }
+        let worked =
+            Vec::from_iter(sessions.iter().copied().filter(|it| works.contains_key(&it.id)));
+        self.take_books(cx, means, &worked, &holders, &unopened);
+        let full = worked.iter().filter(|it| self.books_of(it).lacking > 0).map(|it| it.id);
+        let full: BTreeSet<_> = full.collect();
+        if let Some(first) = first.filter(|it| self.has(it) && full.contains(&it.id))
+            && holders.len() > 1
+        {
+            ask_for_way(cx, first);
         }
 
         for session in waiting {
@@ -204,7 +222,7 @@ impl Room {
                 continue;
             }
             let with_it = || holders.iter().copied().chain([session]);
-            let memory = with_it().map(|it| self.needs_of(&it.terms).memory);
+            let memory = with_it().map(|it| self.needs_of(&it.terms).estimate.memory);
             let memory = memory.fold(0, u64::saturating_add);
             let mut all =
                 Footprint { memory, disk: self.disk_with(with_it()), ..Footprint::default() };
@@ -212,19 +230,16 @@ impl Room {
                 // It leaves disk for any other, which may seal first.
                 let is_other = |name: &String| with_it().all(|it| it.terms.name != *name);
                 let open = sessions.iter().filter(|it| is_other(&it.terms.name));
-                let unopened = approvals.values().filter(|it| !cx.ledger.names.contains(&it.name));
-                let unopened = unopened.map(|terms| self.needs_of(terms).disk);
+                let unopened = unopened.iter().map(|terms| self.needs_of(terms).estimate.disk);
                 let largest = open.map(|it| self.to_run(it)).chain(unopened).max();
                 all.disk = all.disk.saturating_add(largest.unwrap_or(0));
             }
             // Every later result waits for the first, so that does not wait for memory.
             if first.is_some_and(|first| first.id == session.id) {
-                let disk = disk_for(self, session);
-                if all.disk > disk {
+                let disk = self.disk_for(means, session);
+                if all.disk > disk || full.contains(&session.id) {
                     // Books do not make way, so beside them it runs if it can at all.
-                    let refused = named[&session.id] - self.books[&session.id];
-                    let books = self.disk_with([]).saturating_add(refused);
-                    if books.saturating_add(least(self, session)) > disk {
+                    if self.taken().saturating_add(self.least(session)) > disk {
                         break;
                     }
                     if !holders.is_empty() {
@@ -235,7 +250,6 @@ impl Room {
             } else if means.shortfall(&all).is_some() {
                 break;
             }
-            full.remove(&session.id);
             holders.push(session);
         }
 

@@ -62,13 +62,22 @@ fn a_backlog_of_nights_makes_stock_for_only_so_many_at_once() -> Outcome {
 
 #[test]
 fn small_disks_hold_only_the_stock_that_fits_and_every_night_runs() -> Outcome {
-    for small in [set([0]), everyone(4)] {
-        // With alerts, the stock dwarfs the books of the nights that wait.
-        let mut scenario = crowd(6);
-        scenario.nights.iter_mut().for_each(|night| night.program.alerts = true);
-        let means = disk_for(&scenario, 5);
-        let mut world = world_with(scenario, small, &means);
-        assert_eq!(most_at_once(&mut world, 6, |session| has_stock_at(0, session))?, 2);
+    for alerts in [false, true] {
+        for small in [set([0]), everyone(4)] {
+            let mut scenario = crowd(6);
+            scenario.nights.iter_mut().for_each(|night| night.program.alerts = alerts);
+            let means = disk_for(&scenario, 5);
+            let mut world = world_with(scenario.clone(), small, &means);
+            let most = most_at_once(&mut world, 6, |session| has_stock_at(0, session))?;
+            // Without alerts, the books of the nights that wait may take the second night's disk.
+            assert!(most == 2 || most == 1 && !alerts, "{most} had stock at once");
+            let mut world = world_with(scenario, small, &means);
+            world.run_until(|world| {
+                let most = small.iter().map(|party| world.disk(party).size() as u64).max();
+                assert!(most <= means.disk, "{most:?} bytes overfill {:?}", means.disk);
+                world.ledger().record.sealed == 6 && world.ledger().sessions.is_empty()
+            })?;
+        }
     }
     Ok(())
 }
@@ -207,9 +216,7 @@ fn the_books_of_waiting_nights_take_only_the_disk_that_one_night_leaves() -> Out
     let each = tidewater_algebra::ring::bytes(&books[0].0.sections.concat());
     let taken = books.iter().filter(|(_, book)| book.acks.contains(0)).count();
     assert!((books.len() * each) as u64 > means.disk.unwrap(), "all the books would fit");
-    // The estimate has three books' worth of shares and fragments, and the rest must stay free.
-    let (disk, each) = (means.disk.unwrap(), each as u64);
-    assert!(taken > 0 && taken as u64 * each + (disk / 2 - 3 * each) <= disk, "it took {taken}");
+    assert!(taken > 0 && ((taken * each) as u64) < means.disk.unwrap() * 2 / 3, "it took {taken}");
     world.finish()?;
     (0..NIGHTS).for_each(|night| assert_eq!(tags(&mut world, night), [1; 4], "every book counts"));
     Ok(())

@@ -61,9 +61,7 @@ fn early_books_for_a_later_night_leave_the_disk_that_an_earlier_one_needs() -> O
     Ok(())
 }
 
-/// A known issue: acked shares cannot be given back, and nothing tells which night will seal first.
 #[test]
-#[should_panic(expected = "it has no result")]
 fn a_night_that_overtakes_another_runs_on_a_disk_for_one() {
     let mut scenario = nights(&[(600, 10), (120, 60)]);
     scenario.nights[1].banks.iter_mut().for_each(|bank| bank.approves = Some(seconds(40)));
@@ -77,20 +75,97 @@ fn a_night_that_overtakes_another_runs_on_a_disk_for_one() {
     assert!(has_result(&mut world, 1), "it has no result");
 }
 
-/// A known issue: a bank's own figures and the nights' terms are saved without being counted.
 #[test]
-#[should_panic(expected = "the disk is overfilled")]
-fn a_banks_own_figures_for_waiting_nights_stay_within_its_disk() {
+fn a_banks_own_figures_for_waiting_nights_stay_within_its_disk() -> Outcome {
+    file_for_waiting_nights(200, 0)?;
+    let refused = file_for_waiting_nights(101, 1_000_000)?;
+    assert!((1..47).contains(&refused), "{refused} were refused");
+    Ok(())
+}
+
+/// Bank 0 alone files for 48 nights, on a disk of this percentage, and with so much added to each amount.
+/// It says how many were refused.
+fn file_for_waiting_nights(percent: u64, added: i128) -> Result<usize, Breach> {
     let mut scenario = nights(&[(3600, 120); 48]);
+    let mut figures = scenario.nights[0].banks[0].books[0].1.clone();
+    figures[1..].iter_mut().for_each(|amount| *amount += added);
     for (night, nth) in scenario.nights.iter_mut().zip(0..) {
         night.banks.iter_mut().for_each(|bank| bank.approves = Some(seconds(2 * nth)));
-        night.banks[1..].iter_mut().for_each(|bank| bank.books.clear());
+        night.banks.iter_mut().for_each(|bank| bank.books.clear());
     }
-    let disk = estimate(&scenario) * 2;
+    let disk = estimate(&scenario) * percent / 100;
     let mut world = World::new(scenario);
-    world.run_for(seconds(110)).unwrap();
+    world.run_for(seconds(110))?;
     world.tell(0, Input::Means(Means { disk: Some(disk), ..Means::default() }));
+    world.run_for(seconds(1))?;
     let before = world.disk(0).size() as u64;
-    world.run_for(seconds(60)).unwrap();
+    let mut refusals = Vec::new();
+    for night in 0..48 {
+        refusals.extend(world.submit(0, night, None, figures.clone()).err());
+    }
+    world.run_for(seconds(60))?;
     assert!(world.disk(0).size() as u64 <= before + disk, "the disk is overfilled");
+    assert!(refusals.iter().all(|it| it.to_string().contains("no disk")), "{refusals:?}");
+    Ok(refusals.len())
+}
+
+/// Runs until a night has its result, while the small parties' disks take no more than they may.
+fn run_within(world: &mut World, small: PartySet, disk: u64, night: usize) -> Outcome {
+    let limit = world.now() + seconds(900);
+    world.run_until(|world| {
+        assert!(world.now() < limit, "it has no result");
+        for party in small.iter() {
+            assert!(world.disk(party).size() as u64 <= disk, "the disk is overfilled");
+        }
+        has_result(world, night)
+    })
+}
+
+#[test]
+fn however_many_nights_are_late_the_next_runs_within_the_disk() -> Outcome {
+    for (small, percent) in [(set([0, 1]), 101), (set([0, 1]), 201), (everyone(4), 201)] {
+        let mut scenario =
+            nights(&[(60, 10), (80, 10), (100, 10), (120, 10), (140, 10), (300, 200)]);
+        for night in &mut scenario.nights[..5] {
+            night.banks[..2].iter_mut().for_each(|bank| bank.books.clear());
+        }
+        let disk = estimate(&scenario) * percent / 100;
+        let mut world = on_disks(scenario, small, percent);
+        run_within(&mut world, small, disk, 5)?;
+        assert_eq!(tags(&mut world, 5), [1; 4], "every book counts");
+    }
+    Ok(())
+}
+
+#[test]
+fn nights_that_are_filed_together_take_turns_on_disks_for_one() -> Outcome {
+    for seed in 0..8 {
+        let mut scenario = nights(&[(100, 10); 3]);
+        scenario.seed = seed;
+        let disk = estimate(&scenario) * 130 / 100;
+        let mut world = on_disks(scenario, everyone(4), 130);
+        (0..3).try_for_each(|night| run_within(&mut world, everyone(4), disk, night))?;
+    }
+    Ok(())
+}
+
+/// A known issue: a quorum's receipts stand on shares that these parties cannot give back, and nothing
+/// told them that another night would come first.
+#[test]
+#[should_panic(expected = "it has no result")]
+fn a_night_runs_that_overtakes_one_whose_receipts_needed_the_disks_for_one() {
+    let mut scenario = nights(&[(3600, 10), (120, 60)]);
+    let later = &mut scenario.nights[1].banks;
+    later.iter_mut().for_each(|bank| bank.approves = Some(seconds(40)));
+    later[0].approves = None;
+    later[0].books.clear();
+    let mut world = on_disks(scenario, set([0]), 101);
+    world.play([Step::Crash(set([3]))]).unwrap();
+    world.run_for(seconds(35)).unwrap();
+    world.play([Step::Restart(set([3]))]).unwrap();
+    world.run_for(seconds(65)).unwrap();
+    assert_eq!(world.session(1).unwrap().accepted().count(), 3);
+    world.play([Step::Crash(set([3]))]).unwrap();
+    world.run_for(seconds(300)).unwrap();
+    assert!(has_result(&mut world, 1), "it has no result");
 }

@@ -53,8 +53,17 @@ impl Desk {
             let checked = plan.check_figures(&offer.figures);
             checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
         }
+        if self.room.refuses(cx.ledger, &self.means, terms, &offer.figures) {
+            return Err(Refusal::Conflict(format!(
+                "this node has no disk for {name:?} beside the books of other sessions; cancel those \
+                 that will not run, free some disk, or submit once they have ended"
+            )));
+        }
         filings.learn(cx, &self.earlier_trails);
-        filings.submit(cx, offer)
+        let version = filings.submit(cx, offer);
+        // Another book may come before the next turn.
+        self.room.weigh_own(cx, terms, plan, filings);
+        version
     }
 
     pub(super) fn follow_books(&mut self, cx: &mut Cx, results: &Results) {

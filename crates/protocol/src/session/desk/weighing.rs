@@ -2,29 +2,31 @@
 
 use super::Desk;
 use crate::{
-    DealingId, Means, SessionId,
+    Means, SessionId,
     runtime::context::Cx,
-    session::{proposals::Proposals, results::Results},
+    session::{proposals::Proposals, results::Results, room::Saved},
 };
+use std::collections::BTreeMap;
 
 impl Desk {
-    /// Call it once a turn, after the open sessions are weighed. `holds` says whether this party
-    /// has its shares of a session's dealing.
+    /// Call it once a turn, after the open sessions are weighed.
     pub fn share_room(
         &mut self,
         cx: &mut Cx,
         proposals: &Proposals,
         results: &Results,
-        holds: impl Fn(SessionId, DealingId) -> bool,
+        works: &BTreeMap<SessionId, Saved>,
     ) {
         for terms in self.orders.approvals.values() {
-            if let Some(plan) = proposals.plan(terms.proposal) {
-                self.room.weigh(cx.limits, terms, plan);
+            if let Some((plan, filings)) =
+                proposals.plan(terms.proposal).zip(self.filings.get(&terms.name))
+            {
+                self.room.weigh_own(cx, terms, plan, filings);
             }
         }
         let sessions = cx.ledger.sessions.values().filter(|it| !results.has_delivered(it));
         let sessions: Vec<_> = sessions.map(|it| (it, self.why_idle(it).is_none())).collect();
-        self.room.share(cx, &self.means, &self.orders.approvals, &sessions, holds);
+        self.room.share(cx, &self.means, &self.orders.approvals, &sessions, works);
     }
 
     /// The means for one more session, of this name.
