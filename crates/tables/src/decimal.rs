@@ -127,7 +127,8 @@ pub(crate) fn is_number(text: &str) -> bool {
 
 /// Whether text is a number under this mark.
 pub(crate) fn has_mark(text: &str, mark: DecimalMark) -> bool {
-    NumberParts::split(split_exponent(text).0, mark).is_some()
+    !text.starts_with(|c: char| c.is_ascii_alphabetic())
+        && NumberParts::split(split_exponent(text).0, mark).is_some()
 }
 
 /// How many decimal places a number has under this mark.

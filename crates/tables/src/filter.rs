@@ -3,7 +3,9 @@
 use crate::{
     DecimalMark, decimal,
     lookalikes::look,
-    mixture::days::{Moment, is_same_day, is_same_moment, may_be_same_moment, without_time},
+    mixture::days::{
+        Moment, has_clock, is_same_day, is_same_moment, may_be_same_moment, without_time,
+    },
     mixture::names::{is_currency, is_missing, names_dates, unit},
 };
 
@@ -14,6 +16,8 @@ pub(crate) struct Filter<'a> {
     kind: Kind<'a>,
     /// The column is named as dates, and the value has a number.
     is_dated: bool,
+    /// The value has a time of day.
+    has_clock: bool,
     /// The options say that a row is no part of the table if the filter cannot tell.
     pub drops_doubts: bool,
 }
@@ -60,7 +64,7 @@ impl<'a> Filter<'a> {
             None => Kind::Word(look(value)),
         };
         let is_dated = names_dates(name) && value.contains(char::is_numeric);
-        Self { place, value, kind, is_dated, drops_doubts }
+        Self { place, value, kind, is_dated, has_clock: has_clock(value), drops_doubts }
     }
 
     pub fn keeps(&self, field: &str) -> bool {
@@ -76,8 +80,11 @@ impl<'a> Filter<'a> {
             Kind::Label => Verdict::Drops,
             _ if is_same_text(unit(field), unit(self.value)) => Verdict::Keeps,
             _ if is_missing(field) && !is_missing(self.value) => NO_VALUE,
-            _ if is_same_moment(self.value, field) => Verdict::Keeps,
-            _ if may_be_same_moment(self.value, field) && !is_same_day(self.value, field) => {
+            _ if self.has_clock && is_same_moment(self.value, field) => Verdict::Keeps,
+            _ if self.has_clock
+                && may_be_same_moment(self.value, field)
+                && !is_same_day(self.value, field) =>
+            {
                 OTHER_ZONE
             }
             Kind::Day(wanted) => {

@@ -17,7 +17,7 @@ pub struct Reading {
     /// Keeps only the rows that have these values in these columns.
     #[serde(default, rename = "where", skip_serializing_if = "BTreeMap::is_empty")]
     pub filters: BTreeMap<String, String>,
-    /// Columns that look like a currency, a reporting date or a side, and may differ all the same.
+    /// Columns that make no file doubtful, although they look like currencies, dates, sides or a table.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignore: Vec<String>,
     /// Allows exponents and extra places. Each entry is rounded once, after its rows are added.

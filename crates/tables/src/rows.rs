@@ -245,8 +245,11 @@ impl<'a> Rows<'a> {
 
     /// The places of this row's numbers, and of formulas that may give one.
     pub fn amounts(&self) -> impl Iterator<Item = usize> {
-        let is_unknown = |place| self.kind_at(place) == FieldKind::Uncalculated;
-        (0..self.width()).filter(move |place| is_number(self.at(*place)) || is_unknown(*place))
+        (0..self.width()).filter(|place| self.is_amount(*place))
+    }
+
+    pub fn is_amount(&self, place: usize) -> bool {
+        is_number(self.at(place)) || self.kind_at(place) == FieldKind::Uncalculated
     }
 
     pub fn error(&self, cause: impl Into<String>) -> Error {

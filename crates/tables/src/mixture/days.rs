@@ -221,6 +221,10 @@ fn instant(text: &str) -> Option<jiff::Timestamp> {
     format!("{}T{time}{offset}", day.dates().next()?).parse().ok()
 }
 
+pub(crate) fn has_clock(text: &str) -> bool {
+    Clock::of(text).is_some()
+}
+
 /// A time of day and its zone, as they are spelled.
 struct Clock<'a> {
     /// With any half of the day.

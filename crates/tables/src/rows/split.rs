@@ -35,6 +35,12 @@ struct Shapes {
     doubtful: [Option<usize>; 4],
 }
 
+impl Shapes {
+    fn is_shown(&self) -> bool {
+        self.doubtful.iter().zip(self.sure).all(|(own, sure)| own.is_none() || sure.is_some())
+    }
+}
+
 /// The table's last column has its numbers. `needed` are the places that every row of the file must
 /// fill, and `optional` those of numbers that it may.
 pub(crate) fn check_split(
@@ -59,20 +65,23 @@ pub(crate) fn check_split(
     if is_read {
         columns[0].sure[Shape::Whole as usize] = Some(0);
     }
-    let mut rows = sheet.rows();
-    while rows.next_record()? {
-        // A row of another width is refused for that.
-        if !(sheet.named..=sheet.fields.len()).contains(&rows.width()) {
-            continue;
-        }
-        let is_doubtful = rows.may_spill_into(next, mark);
-        if is_read && !is_doubtful && matches!(Shape::of(rows.at(place)), Some(Shape::Whole)) {
-            columns[0].sure[Shape::Decimal as usize] = Some(0);
-        }
-        for (at, column) in (next..).zip(&mut columns) {
-            let Some(shape) = Shape::of(rows.at(at)) else { continue };
-            let seen = if is_doubtful { &mut column.doubtful } else { &mut column.sure };
-            seen[shape as usize].get_or_insert(rows.offset);
+    // First the doubtful rows, and then the others until they have shown each of those shapes.
+    for is_doubtful in [true, false] {
+        let mut rows = sheet.rows();
+        while (is_doubtful || !columns.iter().all(Shapes::is_shown)) && rows.next_record()? {
+            // A row of another width is refused for that.
+            let fits = (sheet.named..=sheet.fields.len()).contains(&rows.width());
+            if !fits || rows.may_spill_into(next, mark) != is_doubtful {
+                continue;
+            }
+            if is_read && !is_doubtful && matches!(Shape::of(rows.at(place)), Some(Shape::Whole)) {
+                columns[0].sure[Shape::Decimal as usize] = Some(0);
+            }
+            for (at, column) in (next..).zip(&mut columns) {
+                let Some(shape) = Shape::of(rows.at(at)) else { continue };
+                let seen = if is_doubtful { &mut column.doubtful } else { &mut column.sure };
+                seen[shape as usize].get_or_insert(rows.offset);
+            }
         }
     }
     // A value is out of place if it is new to its column, and could be from the one before.

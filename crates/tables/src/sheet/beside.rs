@@ -10,6 +10,7 @@ use crate::{
     sheet::{Sheet, fold},
 };
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     ptr,
 };
@@ -71,6 +72,10 @@ pub(crate) fn twins(sheet: &Sheet, own: &[usize], spare: &[usize]) -> Vec<usize>
     spare.iter().copied().filter(|place| stems.contains(&stem(place))).collect()
 }
 
+pub(crate) fn has_gap(sheet: &Sheet) -> bool {
+    sheet.fields.iter().any(|name| name.trim().is_empty())
+}
+
 /// Whether a column without a name sets a place apart from all of a table's own. On the left that
 /// column must be blank too, since the columns of an index have no names.
 pub(crate) fn is_apart(rows: &Rows, own: &[usize], place: usize) -> bool {
@@ -103,31 +108,34 @@ pub(crate) fn check_second_table(sheet: &Sheet, keys: &Keys, spare: &[usize]) ->
         spare.iter().copied().filter(|at| own.iter().all(|own| is_beyond(at, own))).collect()
     };
     let sides = [side(usize::lt), side(usize::gt)];
+    let has_gap = has_gap(sheet);
     let mut adjoining = Adjoining::default();
     let mut rows = sheet.rows();
     while rows.next_record()? {
         let is_label = |at: usize| !rows.at(at).is_empty() && keys.has_label(rows.at(at));
-        let numbers: Vec<_> = rows.amounts().filter(|at| spare.contains(at)).collect();
-        let has_amount = |places: &[usize], label: usize| {
-            numbers.iter().any(|at| *at != label && places.contains(at))
+        let has_amount = |places: &[usize], label: Option<usize>| {
+            places.iter().any(|at| Some(*at) != label && rows.is_amount(*at))
         };
-        if let Some(place) = labels.iter().find(|at| has_amount(&amounts, **at) && is_label(**at)) {
+        let is_entry = |at: &&usize| is_label(**at) && has_amount(&amounts, Some(**at));
+        if let Some(place) = labels.iter().find(is_entry) {
             return Err(refusal(sheet, rows.offset, *place));
         }
-        for side in sides.iter().filter(|side| side.iter().any(|at| numbers.contains(at))) {
-            let apart: Vec<_> =
-                side.iter().copied().filter(|at| is_apart(&rows, &own, *at)).collect();
+        for side in sides.iter().filter(|side| side.len() > 1) {
+            let apart = side.iter().copied().filter(|at| has_gap && is_apart(&rows, &own, *at));
+            let apart: Vec<_> = apart.collect();
             // A label that is a number could be any number, unless its column's name says so.
             let is_entry = |at: &&usize| {
-                (labels.contains(at) || !is_number(rows.at(**at)))
-                    && has_amount(&apart, **at)
-                    && is_label(**at)
+                is_label(**at)
+                    && (labels.contains(at) || !is_number(rows.at(**at)))
+                    && has_amount(&apart, Some(**at))
             };
             if let Some(place) = apart.iter().find(is_entry) {
                 return Err(refusal(sheet, rows.offset, *place));
             }
             for place in other_labels(&rows, keys, side) {
-                adjoining.found.entry(place).or_insert(rows.offset);
+                if has_amount(side, None) {
+                    adjoining.found.entry(place).or_insert(rows.offset);
+                }
             }
         }
         if !rows.field(key.len()).is_empty() {
@@ -143,7 +151,10 @@ fn other_labels(rows: &Rows, keys: &Keys, side: &[usize]) -> Vec<usize> {
     for (axis, parts) in rows.sheet.places[..rows.sheet.places.len() - 1].iter().enumerate() {
         let mut has_label = false;
         for places in side.windows(parts.len()) {
-            let label = places.iter().map(|at| rows.at(*at)).collect::<Vec<_>>().join("/");
+            let label: Cow<str> = match places {
+                [place] => rows.at(*place).into(),
+                _ => places.iter().map(|at| rows.at(*at)).collect::<Vec<_>>().join("/").into(),
+            };
             if !label.is_empty() && keys.has_label_on(axis, &label) {
                 has_label = true;
                 others.extend(

@@ -7,7 +7,7 @@ use crate::{
     mixture::names::names_dates,
     register,
     rows::{Rows, check_split},
-    sheet::beside::{is_apart, refusal, twins},
+    sheet::beside::{has_gap, is_apart, refusal, twins},
     sheet::{SEPARATORS, Sheet, Text, find},
 };
 use std::ptr;
@@ -169,7 +169,7 @@ fn check_beside(tables: &[&Public], read: &[usize]) -> Result<(), Error> {
     });
     let named: Vec<_> = named.collect();
     let own: Vec<_> = tables.iter().flat_map(|table| table.sheet.places.concat()).collect();
-    let has_gap = sheet.fields.iter().any(|name| name.trim().is_empty());
+    let has_gap = has_gap(sheet);
     let moved = spare.iter().filter_map(|at| {
         let shift = *at as isize - own[0] as isize;
         let place = |own: &usize| own.checked_add_signed(shift).filter(|at| spare.contains(at));
