@@ -4,7 +4,7 @@ use crate::{
     context::{Context, Patience, write_file, write_json},
     failure::Kind,
     first_try::FirstTry,
-    job::{BookFormat, Format, JobArgs, Members, READING},
+    job::{BookFormat, JobArgs, Members, READING},
 };
 use anyhow::{Context as _, Result};
 use clap::Args;
@@ -91,7 +91,8 @@ impl Check {
             }
             (None, _) => {
                 let banks = self.members.names(context)?;
-                let plan = self.job.plan(&banks, &Format::of_sheet(self.catalogue_sheet))?;
+                let plan =
+                    self.job.plan(&banks, &self.book.format.for_job(self.catalogue_sheet))?;
                 BookCheck::of(&read_book(&plan, &banks, &files)?)
             }
         };

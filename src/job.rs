@@ -41,7 +41,7 @@ impl JobArgs {
         let send = |path: &PathBuf| anyhow::Ok(TextFile::from(&format.open(path)?));
         Ok(match (&self.catalogue, &self.program) {
             (Some(path), _) => {
-                let register = self.register()?.as_ref().map(TextFile::from);
+                let register = self.register(format)?.as_ref().map(TextFile::from);
                 Some(Program::Clearing {
                     catalogue: send(path)?,
                     disclose: self.disclose,
@@ -56,17 +56,20 @@ impl JobArgs {
         })
     }
 
-    /// The options for reading a file are the catalogue's, so they do not apply to this one.
-    fn register(&self) -> Result<Option<Source>> {
-        Ok(self.register.as_deref().map(Source::open).transpose()?)
+    /// The options for reading a file are the catalogue's, so only `--ignore` applies to this one.
+    fn register(&self, format: &Format) -> Result<Option<Source>> {
+        self.register.as_deref().map(|path| format.for_another(None).open(path)).transpose()
     }
 
     /// Reads the job's files, and compiles it for these banks.
     pub fn plan(&self, banks: &[String], format: &Format) -> Result<Plan> {
         let plan = match (&self.catalogue, &self.program) {
             (Some(path), _) => {
-                let job =
-                    read_clearing(&format.open(path)?, self.register()?.as_ref(), self.disclose)?;
+                let job = read_clearing(
+                    &format.open(path)?,
+                    self.register(format)?.as_ref(),
+                    self.disclose,
+                )?;
                 // The program is ours, so only the catalogue can be at fault.
                 admit(job.into(), banks, Allowance::default()).map_err(|error| {
                     tidewater_tables::Error::new(path.display().to_string(), None, error.cause)
@@ -101,7 +104,7 @@ pub struct Format {
     /// Keep only the rows with this value, as in as_of=2030-01-31
     #[arg(long, value_name = "COLUMN=VALUE", help_heading = READING)]
     r#where: Vec<String>,
-    /// Add rows up although this column of currencies, dates or sides differs
+    /// Read the file although this column makes it doubtful, as several currencies, dates or sides do
     #[arg(long, value_name = "COLUMN", help_heading = READING)]
     ignore: Vec<String>,
     /// Allow exponents and extra places, and round each entry: half_even, half_up, floor or ceiling
@@ -119,9 +122,10 @@ pub struct Format {
 }
 
 impl Format {
-    /// No options but a workbook's sheet.
-    pub fn of_sheet(sheet: Option<String>) -> Self {
-        Self { sheet, ..Self::default() }
+    /// For another file than the one that these options describe. A column that is to be ignored is so in
+    /// all, since that is the way out of their refusals too.
+    fn for_another(&self, sheet: Option<String>) -> Self {
+        Self { sheet, ignore: self.ignore.clone(), ..Self::default() }
     }
 
     /// Loads a file.
@@ -168,6 +172,11 @@ pub struct BookFormat {
 }
 
 impl BookFormat {
+    /// How to read the job's files beside the book, with this sheet of their workbook.
+    pub fn for_job(&self, sheet: Option<String>) -> Format {
+        self.format.for_another(sheet)
+    }
+
     /// Loads a book's files.
     pub fn open_all(&self, paths: &[PathBuf]) -> Result<Vec<Source>> {
         let mut files = self.format.open_all(paths)?;

@@ -35,6 +35,16 @@ def node(folders: list[Path], catalogue: Path) -> Client:
     ("text", "options", "outcome"),
     [
         ("cell,amount,note\na,1,234.50,\nb,400,\n", {}, "put quotes around"),
+        ("cell,amount,note\na,1,234.50\nb,400,\n", {}, "may have split"),
+        ("cell,amount\na,123.45\na,678.91\na,802.36\n", {}, "row of totals"),
+        ("cell,amount,London,USD\na,1,b,900\n", {}, "a second table"),
+        (",,cell,amount\na,0,a,9\nb,1,b,4\n", {}, Decimal(13)),
+        ("cell,is_long,amount\na,Si,9\nb,No,-4\n", {}, Decimal(5)),
+        (
+            "cell,at,amount\na,2030-01-31 22:00:00 UTC,9\nb,2030-02-01 07:00:00 +0900,4\n",
+            {"where": {"at": "2030-01-31 22:00:00 UTC"}},
+            Decimal(13),
+        ),
         ("cell,amount,ccya,900,USDb,400,USD", {}, "no rows follow"),
         ("cell,amount,ccy\x85a,900,USD\x85", {}, Decimal(900)),
         ("as_of,cell,amount\nJan 31 2030  9:59PM,a,9\n31/01/2030,b,4\n", DAY, Decimal(13)),
@@ -71,6 +81,29 @@ def test_each_way_in_reads_a_file_alike(
         assert (done.returncode, outcome in done.stderr) == (2, True)
         with pytest.raises(InvalidError, match=outcome):
             node.check("files", path, **options)
+
+
+def test_ignore_settles_a_doubt_in_a_catalogue_or_register(node: Client, tmp_path: Path) -> None:
+    def seat(name: str) -> str:
+        pins = ["--roster", node.status()["roster"], "--prefix", "night-"]
+        command = ["tidewater", "-C", str(tmp_path / name), "filer", "init", name, *pins]
+        return subprocess.check_output(command, text=True).split()[-1]
+
+    limits, register, book = (tmp_path / name for name in ["limits", "register", "book"])
+    limits.write_text("cell,group,limit,code\na,g,100,250\n")
+    register.write_text(f"filer,key,old,old_key\n{seat('new')},{seat('old')}\n")
+    book.write_text("cell,amount\na,9\n")
+    check = ["tidewater", "check", str(book), f"--catalogue={limits}", f"--register={register}"]
+    ignored: list[str] = []
+    for column in ["code", "old_key"]:
+        flags = [f"--ignore={name}" for name in ignored]
+        done = subprocess.run([*check, *flags], capture_output=True, text=True, check=False)
+        assert f"--ignore '{column}'" in done.stderr
+        with pytest.raises(InvalidError, match=column):
+            node.preview("night-1", limits, register=register, ignore=ignored)
+        ignored.append(column)
+    subprocess.run([*check, *(f"--ignore={name}" for name in ignored)], check=True)
+    node.preview("night-1", limits, register=register, ignore=ignored)
 
 
 def test_a_decimal_identifier_keeps_its_zeros(node: Client) -> None:

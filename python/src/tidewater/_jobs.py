@@ -33,7 +33,10 @@ def describe_job(catalogue: Data | None, job: Job) -> dict[str, Any]:
     job = job.copy()
     if catalogue is not None:
         level = job.pop("disclose", "groups")
-        filers = {"register": load(job.pop("register"), {}).as_json()} if "register" in job else {}
+        filers = {}
+        if "register" in job:
+            ignored: Reading = {"ignore": job["ignore"]} if "ignore" in job else {}
+            filers["register"] = load(job.pop("register"), ignored).as_json()
         clearing = {"catalogue": load(catalogue, job).as_json(), "disclose": level}
         return {"clearing": clearing | filers}
     if "register" in job:

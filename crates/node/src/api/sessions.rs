@@ -95,7 +95,7 @@ pub struct Preview {
     pub explanation: String,
     /// What it costs, in numbers.
     pub cost: Cost,
-    /// Likely slips in its tables that do not make it invalid, such as groups that look alike.
+    /// Likely slips that do not make it invalid: the summary's warnings, and groups that look alike.
     pub warnings: Vec<String>,
 }
 
