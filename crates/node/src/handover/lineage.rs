@@ -270,15 +270,14 @@ fn check_keeper(
     lineage: &Lineage,
     written: &Roster,
 ) -> Result<(), Error> {
-    let name = |own: Identity| own.roster.cards()[own.me].name.clone();
-    let own = folder.identity_in(written.clone().into())?.map(name);
-    if own.is_none_or(|own| own == keeper) {
-        return Ok(());
+    let mut names = Vec::new();
+    for roster in lineage.rosters.iter().cloned().chain([Arc::new(written.clone())]) {
+        names
+            .extend(folder.identity_in(roster)?.map(|own| own.roster.cards()[own.me].name.clone()));
     }
-    for roster in &lineage.rosters {
-        if folder.identity_in(roster.clone())?.map(name).is_some_and(|own| own == keeper) {
-            return Ok(());
-        }
+    // A folder that has no key of any is refused for that.
+    if names.is_empty() || names.iter().any(|own| own == keeper) {
+        return Ok(());
     }
     let cause = format!(
         "it belongs to the member {keeper:?}. Restore this bank's own, or move it away to start afresh"

@@ -4,14 +4,14 @@ use super::{first, guard, interrupted, migrations, scratch::ScratchDisk};
 use crate::{
     Error, Folder,
     api::{Submission, Term, verify_lineage},
-    archive::{self, ACCUSATIONS, APPROVED, TERMS},
+    archive::{self, ACCUSATIONS, APPROVED, BANK, TERMS},
 };
 use tidewater_base::{Disk, DiskError, MemoryDisk, Roster, Upgrade};
 use tidewater_protocol::{
     archive::{CERTIFICATES, OUTCOMES, holds},
     inheritance::{Estate, Unfinished},
 };
-use tidewater_store::released;
+use tidewater_store::{Owner, released};
 use tidewater_upgrade::{first::Released, second, third};
 
 /// What the keys of the tables with whole books start with.
@@ -32,6 +32,7 @@ pub(super) fn convert(
         copy(&mut released::read(&folder.archive_path(), &archive::disk_name(from)), "", new)?;
         migrate(folder, from, new)?
     };
+    name_keeper(folder, new)?;
     guard::check(folder, from, &estate)?;
     if let Some(cause) = unsettled(folder, &estate, new)? {
         return Err(Error::file(folder.path(), cause));
@@ -41,6 +42,20 @@ pub(super) fn convert(
     }
     bequeath(folder, estate, Upgrade { from, to }, new)?;
     new.failure().map_or(Ok(()), |cause| Err(cause.into()))
+}
+
+/// Notes whose data this is, by its newest roster's store. The archives of earlier releases did not say.
+fn name_keeper(folder: &Folder, new: &mut dyn Disk) -> Result<(), Error> {
+    for term in lineage(folder, new)?.iter().rev() {
+        let roster = term.roster.roster().map_err(DiskError)?;
+        let owner = Owner::of(&folder.store_path(roster.id()));
+        let owner = owner.map_err(|cause| Error::file(folder.path(), cause))?;
+        if let Some(card) = owner.and_then(|owner| roster.cards().get(owner.me)) {
+            BANK.put(new, &(), &card.name);
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Reads the [`BOOKS`] again, for a copy that an earlier start has made.

@@ -44,7 +44,6 @@ impl Trial {
             let borrowed = archive::patiently(|| Borrowed::lock(&path))?;
             // The process that held the lock may have ended its own trial.
             if let Some(from) = earlier_release(folder, release)? {
-                check_member(folder)?;
                 let copy = Arc::new(Mutex::new(trial.copy(&borrowed, from)?));
                 let archive = Archive::on(copy.clone())?;
                 trial.borrowed = Mutex::new(Some(Loan { store: borrowed, copy }));
@@ -141,19 +140,6 @@ impl Trial {
         }
         Ok(stores)
     }
-}
-
-/// Refuses another member's data, as the earlier release would. Its archive does not name its bank.
-fn check_member(folder: &Folder) -> Result<(), Error> {
-    // A folder without a place in its roster is refused later, or has left.
-    let Ok(own) = folder.identity() else { return Ok(()) };
-    let store = folder.store_path(own.roster.id());
-    match Owner::of(&store) {
-        Ok(Some(found)) => found.admit(&store, Owner { me: own.me, ..found }),
-        // A damaged store is reported if it is ever opened.
-        Ok(None) | Err(_) => Ok(()),
-    }
-    .map_err(|cause| Error::file(folder.path(), cause))
 }
 
 /// The number of the release that owns the data folder, if it is an earlier one. This only reads.

@@ -5,7 +5,7 @@ use crate::{
     upgrade::{saved_figures, start, submit_saved, unpack},
 };
 use std::{fs, path::Path, process::Command, thread};
-use tidewater_node::{RELEASE, api::*, check_upgrade};
+use tidewater_node::{Folder, Node, RELEASE, api::*, check_upgrade};
 
 /// Alder's book for the open night: 123.45, 0 and -0.50 in cents, as zigzag varints.
 const BOOK: [u8; 5] = [0xF2, 0xC0, 0x01, 0x00, 0x63];
@@ -89,6 +89,33 @@ fn another_members_data_is_not_upgraded() {
     let [own, other] = [0, 1].map(|bank| &consortium.banks[bank].folder);
     fs::remove_dir_all(own.data_path()).unwrap();
     copy_folder(&other.data_path(), &own.data_path());
-    let started = tidewater_node::Node::start_with(own, Default::default());
-    assert!(started.is_err_and(|cause| cause.to_string().contains("member")));
+    assert!(refusal_to_start(own).contains("it belongs to the member \"birch\""));
+}
+
+#[test]
+fn another_members_backup_from_before_the_upgrade_is_refused_after_it() {
+    let mut consortium = unpack("third-midnight");
+    let backup = consortium.root.path().join("backup");
+    copy_folder(&consortium.banks[1].folder.data_path(), &backup);
+    start(&mut consortium, &[0, 1, 2, 3]);
+    consortium.banks[0].stop();
+    let own = &consortium.banks[0].folder;
+    fs::remove_dir_all(own.data_path()).unwrap();
+    copy_folder(&backup, &own.data_path());
+    assert!(refusal_to_start(own).contains("it belongs to the member \"birch\""));
+}
+
+fn refusal_to_start(folder: &Folder) -> String {
+    Node::start_with(folder, Default::default()).err().expect("it is refused").to_string()
+}
+
+#[test]
+fn data_whose_member_cannot_be_read_is_not_upgraded() {
+    let consortium = unpack("third-midnight");
+    let [own, other] = [0, 1].map(|bank| &consortium.banks[bank].folder);
+    fs::remove_dir_all(own.data_path()).unwrap();
+    copy_folder(&other.data_path(), &own.data_path());
+    let store = own.data_path().join(own.roster().unwrap().id().to_string());
+    fs::write(store.join("owner"), "damaged").unwrap();
+    assert!(refusal_to_start(own).contains("owner"));
 }
