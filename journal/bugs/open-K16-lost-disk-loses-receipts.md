@@ -1,6 +1,6 @@
-# A lost disk lost the bank's receipts, and its positions in past reports
+# A lost disk lost the bank's receipts, the proofs of its books and its positions in past reports
 
-**Partly open.** The README lists what is left, and `test_a_receipt_outlasts_a_change_of_roster_and_a_lost_disk` is expected to fail.
+**Partly open.** The receipts come back. The proofs and the positions cannot, and `test_the_proof_of_a_book_outlasts_a_lost_disk` and `test_own_positions_outlast_a_lost_disk` are expected to fail.
 
 **Found by** a model that read the documents, which named it as a limit.
 
@@ -14,9 +14,19 @@
 
 **Cost.** About 35 bytes for each bank and night at every member, until the roster ends.
 
-**What stays lost.**
+**What can be had back.**
 
-- The receipts of earlier rosters. Their members may have left or erased their keys, so nobody can sign for them. The certificate, which the node does get back, names the same input under a quorum's signatures. Members could instead store each other's whole receipts, at about 400 kB a night among 100 banks. That was not built.
-- A receipt whose version too few of the others know, as more than t lacked it at once. Disks that are [lost in turn](books-third-lost-disk-loses-receipts.md) do not add up.
-- The receipts of drafts, which bind nobody, and the salt for `receipt --proof`.
-- Own positions. They are the bank's figures, and the others erase their shares of those when the night ends. To keep them anywhere else would let a stolen key open every past book.
+| What | Can it? |
+| --- | --- |
+| Receipts of the roster in service | Yes, also after disks are [lost in turn](books-third-lost-disk-loses-receipts.md). |
+| Receipts of earlier rosters | Yes, from [the others' copies](rosters-lost-disk-loses-old-receipts.md). |
+| The receipts of drafts | They bind nobody, and are not sought. |
+| Own positions | No, without giving up secrecy. |
+| The proof of a book | No, likewise. |
+
+**Why not the last two.** A node with an empty disk has only its key, so the others cannot tell it from a thief of that key. Whatever they could give back to one, the other could ask for.
+
+- Positions are the bank's figures. Today every share of those is erased when the night ends, and a stolen key opens a past book only together with traffic that was recorded then. With copies at the others, encrypted or shared, the key alone would open every past book.
+- A proof is the salt of the commitment to the figures. Every member has that commitment, so with the salt it can test guesses. For a program with one small input, or a book that is nearly known, that is the book.
+
+Both would also be gone after the rotation that should follow a lost machine. The bank can keep both itself: `receipt --proof` and its own book, or a backup of `data/`.

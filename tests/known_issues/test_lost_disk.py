@@ -24,7 +24,6 @@ def test_receipts_outlast_lost_disks_in_turn(consortium: Consortium) -> None:
         node.ok("verify", consortium.root / "receipt.json")
 
 
-@known_issue("only the roster of a night can sign its receipts")
 def test_a_receipt_outlasts_a_change_of_roster_and_a_lost_disk(consortium: Consortium) -> None:
     alder, birch, *_ = nodes = consortium.found()
     consortium.night("monday", nodes)
@@ -35,6 +34,35 @@ def test_a_receipt_outlasts_a_change_of_roster_and_a_lost_disk(consortium: Conso
     start([alder])
     alder.ok("result", "monday", "--wait")
     expect(soon(lambda: has_receipt(alder, "monday"), 10), "the receipt is lost")
+
+
+@known_issue("only the bank's own disk has its figures, and the salt that hides them")
+def test_the_proof_of_a_book_outlasts_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    proof = ["receipt", "monday", "--proof", str(consortium.root / "proof.json")]
+    alder.ok(*proof)
+
+    alder.lose_disk()
+    start([alder])
+    assert soon(lambda: has_receipt(alder, "monday"), 60)
+    expect(alder.answer(*proof).returncode == 0, "the proof is lost")
+
+
+@known_issue("only the bank's own disk has its figures")
+def test_own_positions_outlast_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+
+    def positions() -> list[object]:
+        return [row["own"] for row in alder.json("report", "monday", "--show", "all")["rows"]]
+
+    before = positions()
+    assert any(before)
+    alder.lose_disk()
+    start([alder])
+    alder.ok("result", "monday", "--wait")
+    expect(positions() == before, "the positions are lost")
 
 
 def test_a_slip_of_units_is_refused_after_a_lost_disk(consortium: Consortium) -> None:

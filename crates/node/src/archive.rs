@@ -14,8 +14,8 @@ use std::{
 };
 use tidewater_base::{Digest, Disk, DiskError, Key, Party, Release, Table};
 use tidewater_protocol::{
-    Accusation, Carried, Delivery, Receipt,
-    archive::{self, LISTING, Listed, Place},
+    Accusation, Carried, Delivery, LoggedWords, Receipt,
+    archive::{self, LISTING, Listed, Place, REGAINED},
     name_digest,
 };
 use tidewater_store::{Owner, Store, StoreError, released};
@@ -243,6 +243,17 @@ pub(crate) fn keep_submissions(
         OldSubmission { version, state, receipt }
     };
     SUBMISSIONS.put(disk, &(name, roster), &own.into_iter().map(ended).collect());
+}
+
+/// Shows the engine the receipts of earlier releases, so that the other members can keep copies.
+pub(crate) fn share_receipts(disk: &mut dyn Disk) {
+    for key in SUBMISSIONS.keys(disk) {
+        for receipt in
+            SUBMISSIONS.get(disk, &key).into_iter().flatten().filter_map(|own| own.receipt)
+        {
+            REGAINED.put(disk, &receipt.statement.input, &receipt);
+        }
+    }
 }
 
 pub(crate) fn summary(index: u64, listed: &Listed, delivered_unix_ms: u64) -> ResultSummary {

@@ -83,6 +83,7 @@ impl Request {
     pub(crate) fn is_speculative(&self) -> bool {
         matches!(self, Self::In(_, Topic::Avss(topic)) if topic.slot().is_some())
             || matches!(self, Self::In(_, Topic::Preprocessing(preprocessing::Topic::Draft(_))))
+            || matches!(self, Self::Session(session::Request::ReceiptCopy(_)))
     }
 
     /// How often the wait before a repeat may double. Bulk answers may have to be dealt again, which
@@ -97,6 +98,10 @@ impl Request {
             Self::In(id, Topic::Avss(topic)) => Self::In(*id, topic.class().into()),
             Self::Session(session::Request::Horizon(place)) => {
                 session::Request::Horizon(Place { sequence: 0, ..*place }).into()
+            }
+            Self::Session(session::Request::OwnReceipt { session, .. }) => {
+                let (session, input) = (session.clone(), Default::default());
+                session::Request::OwnReceipt { session, input }.into()
             }
             // The whole outcome is read for any stripe, and an honest peer asks for only one.
             Self::Session(session::Request::Stripe { place, .. }) => {

@@ -41,6 +41,7 @@ pub(super) fn convert(
         migrations::mark_padded_results(new);
     }
     bequeath(folder, estate, Upgrade { from, to }, new)?;
+    archive::share_receipts(new);
     new.failure().map_or(Ok(()), |cause| Err(cause.into()))
 }
 

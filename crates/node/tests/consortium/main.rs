@@ -25,6 +25,7 @@ mod orders_last_night;
 mod orders_pending;
 mod orders_restored;
 mod page;
+mod receipts_kept;
 mod releases;
 mod reports;
 mod reports_gaps;

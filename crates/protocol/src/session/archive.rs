@@ -30,7 +30,10 @@ pub const NEEDS_KEY: Table<Place, ()> = Table::public("archive/needs-key", 1);
 pub const LISTING: Table<u64, Listed> = Table::public("archive/listing", 1);
 /// What opens the label of each of this bank's dealt inputs, by the input's digest.
 pub const OPENINGS: Table<Digest, Opening> = Table::public("archive/opening", 1);
-/// The receipts that the others have signed again after a lost disk, by the digests of their inputs.
+/// What each other bank gave as its encoded receipt for a result, by its party in that result's roster.
+pub const RECEIPT_COPIES: Table<(Place, u64), Vec<u8>> = Table::public("archive/receipt-copy", 1);
+/// This bank's receipts that are with no submission, by the digests of their inputs: those that the
+/// others have given back after a lost disk, and those of earlier releases.
 pub const REGAINED: Table<Digest, Receipt> = Table::public("archive/regained", 1);
 /// The sessions that ended before their seals, by the digests of their names.
 pub const ENDED: Table<Digest, (String, Ending)> = Table::public("archive/ended", 1);
@@ -143,6 +146,7 @@ tidewater_golden::pin!(
     table(NEEDS_KEY),
     table(LISTING),
     table(OPENINGS),
+    table(RECEIPT_COPIES),
     table(REGAINED),
     table(ENDED)
 );

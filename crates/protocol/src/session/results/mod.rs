@@ -6,6 +6,7 @@
 mod bygone;
 mod certify;
 mod chain;
+mod copies;
 mod expiry;
 mod gaps;
 mod headway;
@@ -34,6 +35,7 @@ use crate::{
 };
 use bytes::Bytes;
 use chain::Chain;
+use copies::Copies;
 use listing::Listing;
 use signatures::Signing;
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,6 +53,7 @@ pub(crate) struct Results {
     /// Those of them that lack a result which no member has.
     lost: BTreeSet<Digest>,
     listing: Listing,
+    copies: Copies,
     /// The sessions whose outcomes this party may have reported or signed before it started.
     owed: BTreeSet<SessionId>,
 }
@@ -77,6 +80,7 @@ impl Results {
             earlier,
             lost: BTreeSet::new(),
             listing: Listing::new(archive::listing(disk)),
+            copies: Copies::default(),
             owed: BTreeSet::new(),
         }
     }
@@ -205,6 +209,9 @@ impl Results {
         }
         self.chain.mend(cx, &self.term, proposals);
         self.follow_past(cx, proposals);
+        let terms = Vec::from_iter(self.past.iter().chain([&self.term]));
+        let is_delivered = |name: &str| self.chain.places.contains_key(name);
+        self.copies.advance(cx, &self.listing.entries, &terms, is_delivered);
         for session in cx.ledger.sessions.values().filter(|session| session.is_sealed()) {
             if let Some(verdict) = self.named(&session.terms.name) {
                 self.watch_late_signers(cx, verdict);

@@ -1,0 +1,244 @@
+//! The copies that members keep of each other's receipts.
+//!
+//! Only a night's own roster can sign its receipts, and that may be gone when a bank loses its disk. So
+//! each member fetches every other's receipt as soon as the input is accepted, and archives it with the
+//! result. A bank that lacks one of an earlier roster asks that roster's members, and one copy is enough.
+//!
+//! Only the owner checks a copy, so a liar can spoil none but its own.
+
+use crate::{
+    Certificate, Receipt, Submission, Term, Verdict,
+    runtime::{
+        context::{Cx, one},
+        serving::Serve,
+        view::View,
+    },
+    session::{
+        Request,
+        archive::{CERTIFICATES, EXPIRED, Listed, Place, RECEIPT_COPIES, REGAINED},
+        filing::Filings,
+    },
+};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use tidewater_base::{Digest, Disk, MAX_PARTIES, Party, codec};
+
+/// Room for a receipt of the largest consortium.
+const RECEIPT_BYTES: usize = 512 + 72 * MAX_PARTIES;
+/// The receipts of delivered results that one peer is asked for at once.
+const AT_ONCE: usize = 4;
+/// The results that one turn looks over.
+const PER_TURN: usize = 4;
+
+/// A receipt of a delivered result that this party lacks.
+#[derive(Clone)]
+struct Lack {
+    place: Place,
+    session: String,
+    /// Its owner's party in that result's roster.
+    bank: Party,
+    input: Digest,
+}
+
+/// By peer, what it is asked for, under each result's index in the listing.
+type Lacks = BTreeMap<Party, BTreeMap<usize, Lack>>;
+/// By bank, its accepted input, and what it has given as the receipt of that.
+type Early = BTreeMap<Party, (Digest, Option<Bytes>)>;
+
+#[derive(Default)]
+pub(super) struct Copies {
+    /// By the name of each session whose result is not listed yet.
+    early: BTreeMap<String, Early>,
+    /// The listed results before this one have been looked over.
+    next: usize,
+    theirs: Lacks,
+    own: Lacks,
+}
+
+fn own_receipt(disk: &mut dyn Disk, filings: &Filings, input: Digest) -> Option<Receipt> {
+    let accepted = |(_, submission)| match submission {
+        Submission::Accepted { receipt } if receipt.statement.input == input => Some(receipt),
+        _ => None,
+    };
+    filings.report().into_iter().find_map(accepted).or_else(|| REGAINED.salvage(disk, &input))
+}
+
+/// This bank's receipt of an input, or nothing if it lacks that for good.
+pub(super) fn serve_own(view: &mut View, session: &str, input: Digest) -> Serve {
+    let live = view.ledger.session_named(session);
+    if live.is_some_and(|live| live.accepted_of(view.me).is_none_or(|own| own.digest != input)) {
+        return Serve::Later;
+    }
+    let filings = Filings::load(view.disk, session);
+    match own_receipt(view.disk, &filings, input) {
+        Some(receipt) => Serve::Now(codec::encode(&receipt).into()),
+        None if live.is_some() && filings.awaits_receipt() => Serve::Later,
+        None => Serve::Now(Bytes::new()),
+    }
+}
+
+/// The copy of a bank's receipt, or nothing.
+pub(super) fn serve_copy(view: &mut View, place: Place, bank: Party) -> Serve {
+    let copy = RECEIPT_COPIES.salvage(view.disk, &(place, bank as u64));
+    Serve::Now(copy.unwrap_or_default().into())
+}
+
+fn ask(cx: &mut Cx, request: Request, peer: Party) -> Option<Bytes> {
+    let answers = cx.gather(request, one(peer), RECEIPT_BYTES);
+    answers.into_iter().find(|(from, _)| *from == peer).map(|(_, bytes)| bytes)
+}
+
+fn ask_owner(cx: &mut Cx, owner: Party, session: &str, input: Digest) -> Option<Bytes> {
+    ask(cx, Request::OwnReceipt { session: session.to_owned(), input }, owner)
+}
+
+impl Copies {
+    /// `terms` are this bank's rosters, and `is_delivered` tells the names that have a result here.
+    pub fn advance(
+        &mut self,
+        cx: &mut Cx,
+        listing: &[Listed],
+        terms: &[&Term],
+        is_delivered: impl Fn(&str) -> bool,
+    ) {
+        self.follow_ledger(cx, is_delivered);
+        for (index, listed) in listing.iter().enumerate().skip(self.next).take(PER_TURN) {
+            let early = self.early.remove(&listed.name).unwrap_or_default();
+            let term = terms.iter().find(|term| term.roster.id() == listed.place.roster);
+            if let Some(term) = term.filter(|_| !listed.abandoned)
+                && let Some(Certificate { statement, .. }) =
+                    CERTIFICATES.get(cx.disk, &listed.place)
+            {
+                self.look_over(cx, index, term, &statement, early);
+            }
+            self.next = index + 1;
+        }
+        if self.next < listing.len() {
+            cx.again();
+        }
+        self.fetch_theirs(cx);
+        self.fetch_own(cx, terms);
+    }
+
+    /// Fetches the receipts of the inputs that the ledger has accepted. Their banks may be gone by the result.
+    fn follow_ledger(&mut self, cx: &mut Cx, is_delivered: impl Fn(&str) -> bool) {
+        let ledger = cx.ledger;
+        if cx.thorough {
+            self.early.retain(|name, _| !ledger.ended.contains_key(name));
+            for session in ledger.sessions.values().filter(|it| !is_delivered(&it.terms.name)) {
+                for input in session.accepted().filter(|input| input.dealer != cx.me) {
+                    let early = self.early.entry(session.terms.name.clone()).or_default();
+                    if early.get(&input.dealer).is_none_or(|(known, _)| *known != input.digest) {
+                        early.insert(input.dealer, (input.digest, None));
+                    }
+                }
+            }
+        }
+        for (name, early) in &mut self.early {
+            for (owner, (input, copy)) in early.iter_mut().filter(|(_, (_, copy))| copy.is_none()) {
+                *copy = ask_owner(cx, *owner, name, *input);
+            }
+        }
+    }
+
+    /// Archives the copies that have come of a result, and notes those that are to be sought.
+    fn look_over(
+        &mut self,
+        cx: &mut Cx,
+        index: usize,
+        term: &Term,
+        verdict: &Verdict,
+        mut early: Early,
+    ) {
+        let place = Place { roster: term.roster.id(), sequence: verdict.sequence };
+        let kept = RECEIPT_COPIES.keys_under(cx.disk, &place);
+        let is_discarded = EXPIRED.contains(cx.disk, &place);
+        let present = &cx.identity.roster;
+        for (bank, input) in verdict.inputs.iter().enumerate() {
+            let Some(input) = *input else { continue };
+            let lack = || Lack { place, session: verdict.session.clone(), bank, input };
+            if bank == term.me {
+                // The roster in service signs its own again.
+                if place.roster != present.id() && !has_receipt(cx.disk, &lack()) {
+                    for peer in (term.members_of(present) & cx.others()).iter() {
+                        self.own.entry(peer).or_default().insert(index, lack());
+                    }
+                }
+            } else if !is_discarded && !kept.contains(&(bank as u64)) {
+                let came = early.remove(&bank).filter(|(known, _)| *known == input);
+                let name = &term.roster.cards()[bank].name;
+                if let Some(copy) = came.and_then(|(_, copy)| copy).filter(|it| !it.is_empty()) {
+                    keep(cx.disk, &lack(), &copy);
+                } else if let Some(owner) = present.cards().iter().position(|it| it.name == *name) {
+                    self.theirs.entry(owner).or_default().insert(index, lack());
+                }
+            }
+        }
+    }
+
+    /// An owner that lacks its receipt too is asked again after the next start or change of roster.
+    fn fetch_theirs(&mut self, cx: &mut Cx) {
+        for (owner, lacks) in &mut self.theirs {
+            for index in newest(lacks) {
+                let lack = &lacks[&index];
+                let Some(copy) = ask_owner(cx, *owner, &lack.session, lack.input) else { continue };
+                if !copy.is_empty() && !EXPIRED.contains(cx.disk, &lack.place) {
+                    keep(cx.disk, lack, &copy);
+                }
+                lacks.remove(&index);
+                cx.again();
+            }
+        }
+        self.theirs.retain(|_, lacks| !lacks.is_empty());
+    }
+
+    fn fetch_own(&mut self, cx: &mut Cx, terms: &[&Term]) {
+        let mut asked = BTreeMap::<usize, (Lack, Vec<Party>)>::new();
+        for (peer, lacks) in &self.own {
+            for index in newest(lacks) {
+                asked
+                    .entry(index)
+                    .or_insert_with(|| (lacks[&index].clone(), Vec::new()))
+                    .1
+                    .push(*peer);
+            }
+        }
+        for (index, (lack, peers)) in asked {
+            let request = Request::ReceiptCopy(lack.place);
+            for (peer, bytes) in cx.gather(request, peers.into_iter().collect(), RECEIPT_BYTES) {
+                cx.again();
+                let Some(receipt) = checked(&bytes, &lack, terms) else {
+                    self.own.get_mut(&peer).and_then(|lacks| lacks.remove(&index));
+                    continue;
+                };
+                REGAINED.put(cx.disk, &lack.input, &receipt);
+                self.own.values_mut().for_each(|lacks| drop(lacks.remove(&index)));
+                break;
+            }
+        }
+        self.own.retain(|_, lacks| !lacks.is_empty());
+    }
+}
+
+fn newest(lacks: &BTreeMap<usize, Lack>) -> Vec<usize> {
+    lacks.keys().rev().take(AT_ONCE).copied().collect()
+}
+
+fn has_receipt(disk: &mut dyn Disk, lack: &Lack) -> bool {
+    let filings = Filings::load(disk, &lack.session);
+    own_receipt(disk, &filings, lack.input).is_some()
+}
+
+fn keep(disk: &mut dyn Disk, lack: &Lack, copy: &[u8]) {
+    RECEIPT_COPIES.put(disk, &(lack.place, lack.bank as u64), &copy.to_vec());
+}
+
+/// The receipt in a peer's answer, if it is the one that is lacking.
+fn checked(bytes: &[u8], lack: &Lack, terms: &[&Term]) -> Option<Receipt> {
+    let term = terms.iter().find(|term| term.roster.id() == lack.place.roster)?;
+    codec::decode::<Receipt>(bytes).filter(|receipt| {
+        let said = &receipt.statement;
+        (&said.session, said.bank, said.input) == (&lack.session, lack.bank, lack.input)
+            && receipt.verify(&term.roster).is_ok()
+    })
+}
