@@ -1,6 +1,6 @@
 //! A change of roster, with the sessions' names that it uses up and the banks' notes for themselves.
 
-use crate::{Attested, Statement, Succession, Transfer};
+use crate::{Attested, Cutoff, Statement, Succession, Transfer};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Digest, Party, codec};
@@ -41,10 +41,23 @@ pub type UsedNames = BTreeMap<NameTag, Usage>;
 /// A bank's last word on a name that is still free.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoggedWord {
-    /// The number of its last approval or withdrawal, or 0 if it has only voted to cancel.
+    /// The number of its last approval or withdrawal, or 0 if it has only voted.
     pub serial: u64,
     /// Whether it has withdrawn its approval, or votes to cancel.
     pub cancels: bool,
+    /// Its votes on the cut-off, if the change of roster dropped an open session of this name.
+    pub timing: Option<LoggedTiming>,
+}
+
+/// A bank's votes on one session's cut-off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedTiming {
+    /// The digest of the session's proposal.
+    pub proposal: Digest,
+    /// The cut-off for which it has given its word.
+    pub cutoff: Option<Cutoff>,
+    /// The later cut-off that it has asked for.
+    pub extension: Option<u64>,
 }
 
 /// What a roster's log had of one bank's words.

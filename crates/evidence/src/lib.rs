@@ -13,7 +13,7 @@ mod proposal;
 mod statement;
 
 pub use bequest::{
-    Bequest, LoggedWord, LoggedWords, NameTag, OrderTag, OrderTags, Usage, UsedNames,
+    Bequest, LoggedTiming, LoggedWord, LoggedWords, NameTag, OrderTag, OrderTags, Usage, UsedNames,
 };
 pub use filer::{Agenda, Confirmation, Current, Filed, FilerReceipt, Listed, Opened, Seat, Span};
 pub use input::{Label, Posting};

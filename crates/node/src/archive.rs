@@ -111,12 +111,17 @@ impl Archive {
         self.set(LINK_KEYS, roster, Some(&(me, key)))
     }
 
-    pub fn carried(&self) -> Result<Vec<Carried>> {
-        Ok(self.get(CARRIED, ())?.unwrap_or_default())
+    /// What this bank had said before the last roster. If no engine of this disk has left that, it is
+    /// what the transfers have of it.
+    pub fn carried(&self, bank: &str) -> Result<Vec<Carried>> {
+        match self.get(CARRIED, ())? {
+            Some(words) => Ok(words),
+            None => Ok(Carried::from_transfers(logged_words(&self.terms()?, bank))),
+        }
     }
 
-    pub fn set_carried(&self, words: Vec<Carried>) -> Result<()> {
-        self.set(CARRIED, (), Some(&words))
+    pub fn set_carried(&self, words: Option<Vec<Carried>>) -> Result<()> {
+        self.set(CARRIED, (), words.as_ref())
     }
 
     /// Every result's summary, in order. One whose time was never noted gets `now_unix_ms`.
@@ -208,6 +213,17 @@ impl Archive {
         let value = work(&mut *disk);
         disk.commit().map(|()| value)
     }
+}
+
+/// What each transfer lists of a bank's words, oldest first.
+pub(crate) fn logged_words<'a>(
+    terms: &'a [Term],
+    bank: &'a str,
+) -> impl Iterator<Item = &'a LoggedWords> {
+    terms.array_windows().filter_map(move |[old, next]| {
+        let party = old.roster.members.iter().position(|card| card.name == bank)?;
+        next.succession.as_ref()?.statement.words.get(party)
+    })
 }
 
 /// The archive outlives rosters, so its real owner is checked against the lineage in it.

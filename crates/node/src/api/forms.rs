@@ -105,10 +105,24 @@ pub(crate) struct LoggedWords {
 /// A bank's last word on a name.
 #[derive(ToSchema)]
 pub(crate) struct LoggedWord {
-    /// Its number, or 0 if the bank has only voted to cancel.
+    /// Its number, or 0 if the bank has only voted.
     serial: u64,
     /// Whether the bank has withdrawn its approval, or votes to cancel.
     cancels: bool,
+    /// Its votes on the cut-off, if the change of roster dropped an open session of this name.
+    timing: Option<LoggedTiming>,
+}
+
+/// A bank's votes on one session's cut-off.
+#[derive(ToSchema)]
+pub(crate) struct LoggedTiming {
+    /// The digest of the session's proposal.
+    proposal: String,
+    /// The cut-off for which it has given its word: `"manual"`, or an object with the time as `at`.
+    #[schema(value_type = Option<Value>)]
+    cutoff: Option<()>,
+    /// The later cut-off that it has asked for, in seconds since the Unix epoch.
+    extension: Option<u64>,
 }
 
 /// A result as scaled integers, which may not fit a float.

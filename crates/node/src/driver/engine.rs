@@ -33,6 +33,7 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 
 /// The engine with its disk and clock.
 pub(crate) struct EngineSeat {
+    bank: String,
     conduct: Box<dyn Conduct + Send>,
     disk: EngineDisk<WriteBehind>,
     start: Instant,
@@ -61,6 +62,7 @@ impl EngineSeat {
             None => Box::new(engine),
         };
         Self {
+            bank: identity.roster.cards()[identity.me].name.clone(),
             conduct,
             disk,
             start: Instant::now(),
@@ -72,11 +74,11 @@ impl EngineSeat {
 
     /// Keeps the receipts and the bank's words of a roster that ends. Its results are in the archive already.
     pub fn retire(mut self, hub: &Hub, transfer: &Bequest) -> Result<(), DiskError> {
-        let earlier = hub.archive.carried()?;
+        let earlier = hub.archive.carried(&self.bank)?;
         self.conduct.engine().retire(&mut self.disk);
         let words = self.conduct.engine().to_carry(&mut self.disk, earlier, transfer);
         self.disk.commit_new_entries()?;
-        hub.archive.set_carried(words)
+        hub.archive.set_carried(Some(words))
     }
 
     fn clock(&self) -> Clock {

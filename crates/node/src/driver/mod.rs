@@ -99,7 +99,7 @@ impl RunningRoster {
         service.tell(Input::UsedNames(names.flat_map(Arc::unwrap_or_clone).collect()));
         service.tell(Input::Interrupted(hub.view().fates.keys().cloned().collect()));
         service.tell(Input::Means(hub.means(&service.identity.roster)));
-        service.tell(Input::Carried(hub.archive.carried()?));
+        service.tell(Input::Carried(hub.archive.carried(service.bank())?));
         hub.update(|view| {
             view.service = Some(service.clone());
             view.orders.inherited = orders.map(Arc::new);

@@ -191,7 +191,7 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         && !files::exists(&folder.store_path(current.id()))?
     {
         // No engine checks its words against what the bank said there.
-        hub.archive.set_carried(Vec::new())?;
+        hub.archive.set_carried(None)?;
         hub.archive.set_terms(&[&lineage.terms[..], &[next]].concat())?;
         return settle(hub, trial);
     }
@@ -205,7 +205,7 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         && lineage.last_place(folder)?.is_some()
         && folder.identity().is_ok()
     {
-        hub.archive.set_carried(Vec::new())?;
+        hub.archive.set_carried(None)?;
         hub.archive.set_terms(&[Term { roster: RosterFile::from(&written), succession: None }])?;
         return settle(hub, trial);
     }

@@ -1,6 +1,6 @@
 //! The names that this bank has cancelled. An order that is restored or set again does not know them.
 
-use crate::api::Term;
+use crate::{api::Term, archive::logged_words};
 use std::collections::BTreeSet;
 use tidewater_protocol::NameTag;
 
@@ -11,16 +11,11 @@ impl Declined {
     /// Those that the transfers list for a bank. Its disk may be older than its word, or lost.
     pub fn listed(terms: &[Term], bank: &str) -> Self {
         let mut names = BTreeSet::new();
-        for [old, next] in terms.array_windows() {
-            let party = old.roster.members.iter().position(|card| card.name == bank);
-            let signed = party.zip(next.succession.as_ref());
-            let words = signed.and_then(|(party, signed)| signed.statement.words.get(party));
-            for (name, word) in words.iter().flat_map(|words| &words.last) {
-                if word.cancels {
-                    names.insert(*name);
-                } else {
-                    names.remove(name);
-                }
+        for (name, word) in logged_words(terms, bank).flat_map(|words| &words.last) {
+            if word.cancels {
+                names.insert(*name);
+            } else {
+                names.remove(name);
             }
         }
         Self(names)

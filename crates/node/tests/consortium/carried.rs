@@ -1,6 +1,7 @@
 //! What crosses a change of roster: the used names, and each bank's words.
 
 use crate::{harness::*, upgrade};
+use tempfile::TempDir;
 use tidewater_node::{Config, api::*};
 
 fn sessions(bank: &Bank) -> Vec<Session> {
@@ -73,46 +74,95 @@ fn an_approval_crosses_two_changes_that_its_bank_missed() {
     consortium.banks[3].file("monday", "acme-fx,1\n");
 }
 
+/// The roster changes while the last bank is down, and that bank then starts from a backup.
+fn miss_a_change(consortium: &mut Consortium, backup: &TempDir) {
+    flush(consortium, "before");
+    consortium.banks[3].stop();
+    consortium.rotate(0);
+    consortium.banks[3].restore(backup);
+    consortium.await_switch(&consortium.roster.clone());
+}
+
+/// Two banks vote to cancel a night, which ends it only if a third vote stands.
+fn cast_two_votes(consortium: &Consortium, name: &str) {
+    for bank in &consortium.banks[..2] {
+        bank.reach(name, Milestone::Open);
+        bank.client().cancel(name).unwrap();
+    }
+}
+
+fn assert_a_third_vote_stands(consortium: &Consortium, name: &str) {
+    cast_two_votes(consortium, name);
+    eventually("the cancellation", || {
+        sessions(&consortium.banks[2]).iter().all(|own| own.name != name)
+    });
+}
+
 #[test]
 fn a_vote_to_cancel_crosses_a_change_that_its_bank_missed_although_the_backup_lacks_it() {
     let mut consortium = Consortium::found(4);
     open(&consortium, &clearing("monday", CATALOGUE));
     let backup = consortium.banks[3].back_up();
     consortium.banks[3].client().cancel("monday").unwrap();
-    flush(&consortium, "before");
-    consortium.banks[3].stop();
-    consortium.rotate(0);
-    consortium.banks[3].restore(&backup);
-    consortium.await_switch(&consortium.roster.clone());
-    for bank in &consortium.banks[..2] {
-        bank.reach("monday", Milestone::Open);
-        bank.client().cancel("monday").unwrap();
-    }
-    eventually("the cancellation", || {
-        sessions(&consortium.banks[2]).iter().all(|own| own.name != "monday")
-    });
+    miss_a_change(&mut consortium, &backup);
+    assert_a_third_vote_stands(&consortium, "monday");
 }
 
-/// A known issue: the transfer has only the tag of the name, and the backup never knew the name.
 #[test]
-#[should_panic(expected = "the vote is lost")]
 fn a_vote_to_cancel_crosses_a_missed_change_although_the_backup_lacks_the_night() {
     let mut consortium = Consortium::found(4);
     let backup = consortium.banks[3].back_up();
     open(&consortium, &clearing("monday", CATALOGUE));
     consortium.banks[3].client().cancel("monday").unwrap();
+    miss_a_change(&mut consortium, &backup);
+    assert_a_third_vote_stands(&consortium, "monday");
+}
+
+/// Its node starts with the newest roster and no data, so no engine of the old one runs.
+#[test]
+fn a_vote_to_cancel_crosses_two_changes_and_an_empty_disk_unless_it_was_taken_back() {
+    let mut consortium = Consortium::found(4);
+    for name in ["monday", "tuesday"] {
+        open(&consortium, &clearing(name, CATALOGUE));
+        consortium.banks[3].client().cancel(name).unwrap();
+    }
+    consortium.rotate(0);
+    consortium.banks[3].client().approve(&clearing("tuesday", CATALOGUE)).unwrap();
     flush(&consortium, "before");
     consortium.banks[3].stop();
     consortium.rotate(0);
-    consortium.banks[3].restore(&backup);
+    let away = &mut consortium.banks[3];
+    std::fs::remove_dir_all(away.folder.data_path()).unwrap();
+    away.folder.set_roster(&consortium.roster).unwrap();
+    away.start();
     consortium.await_switch(&consortium.roster.clone());
-    for bank in &consortium.banks[..2] {
-        bank.reach("monday", Milestone::Open);
-        bank.client().cancel("monday").unwrap();
-    }
+    cast_two_votes(&consortium, "tuesday");
+    assert_a_third_vote_stands(&consortium, "monday");
     flush(&consortium, "after");
-    let left = sessions(&consortium.banks[2]);
-    assert!(left.iter().all(|own| own.name != "monday"), "the vote is lost");
+    consortium.banks[2].file("tuesday", "acme-fx,1\n");
+}
+
+#[test]
+fn votes_to_extend_and_to_cut_off_cross_a_missed_change_whatever_the_backup_lacks() {
+    let mut consortium = Consortium::found(4);
+    let late = timed("extended", 3600);
+    let until = late.cutoff_unix_s.unwrap() + 60;
+    open(&consortium, &late);
+    let backup = consortium.banks[3].back_up();
+    open(&consortium, &clearing("cut", CATALOGUE));
+    let vote = |bank: &Bank| {
+        ["extended", "cut"].into_iter().for_each(|name| drop(bank.reach(name, Milestone::Open)));
+        bank.client().extend("extended", until).unwrap();
+        bank.client().cut_off("cut").unwrap();
+    };
+    vote(&consortium.banks[3]);
+    miss_a_change(&mut consortium, &backup);
+    consortium.banks[..3].iter().for_each(|bank| drop(bank.file("cut", "acme-fx,1\n")));
+    consortium.banks[..2].iter().for_each(vote);
+    eventually("two quorums", || {
+        let left = sessions(&consortium.banks[2]);
+        Vec::from_iter(left.iter().map(|left| left.cutoff_unix_s)) == [Some(until)]
+    });
 }
 
 #[test]
@@ -274,11 +324,7 @@ fn a_backup_carries_no_approval_over_a_change_that_came_before_the_restore() {
     consortium.banks[3].client().approve(&request).unwrap();
     let backup = consortium.banks[3].back_up();
     consortium.banks[3].client().cancel("withdrawn").unwrap();
-    flush(&consortium, "before");
-    consortium.banks[3].stop();
-    consortium.rotate(0);
-    consortium.banks[3].restore(&backup);
-    consortium.await_switch(&consortium.roster.clone());
+    miss_a_change(&mut consortium, &backup);
     flush(&consortium, "after");
     assert!(consortium.banks[0].client().status().unwrap().proposals.is_empty());
 }
@@ -297,10 +343,7 @@ fn a_backup_does_not_cast_a_vote_to_cancel_that_was_taken_back_before_a_change()
             consortium.banks[3].stop();
         }
         consortium.rotate(0);
-        for bank in &consortium.banks[..2] {
-            bank.reach("monday", Milestone::Open);
-            bank.client().cancel("monday").unwrap();
-        }
+        cast_two_votes(&consortium, "monday");
         consortium.banks[3].restore(&backup);
         consortium.await_switch(&consortium.roster.clone());
         flush(&consortium, "after");
@@ -317,11 +360,5 @@ fn a_vote_to_cancel_that_a_restored_node_has_learnt_crosses_a_change() {
     flush(&consortium, "before");
     consortium.banks[3].restore(&backup);
     consortium.rotate(0);
-    for bank in &consortium.banks[..2] {
-        bank.reach("monday", Milestone::Open);
-        bank.client().cancel("monday").unwrap();
-    }
-    eventually("the cancellation", || {
-        sessions(&consortium.banks[2]).iter().all(|own| own.name != "monday")
-    });
+    assert_a_third_vote_stands(&consortium, "monday");
 }

@@ -10,6 +10,9 @@ use crate::{
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 use tidewater_base::Party;
 
+/// The votes on one cut-off take as much of a transfer as this many words.
+const TIMING_WORDS: usize = 3;
+
 impl Ledger {
     /// Fixes them once a successor is chosen and the last session has ended.
     pub(super) fn fix_last_words(&mut self) {
@@ -24,14 +27,24 @@ impl Ledger {
         let words = &self.words[bank];
         let mut all = BTreeMap::<_, LoggedWord>::new();
         for (name, word) in words.last.iter().filter(|(name, _)| !self.names.contains(*name)) {
-            all.insert(name, LoggedWord { serial: word.serial, cancels: word.proposal.is_none() });
+            all.insert(
+                name,
+                LoggedWord { serial: word.serial, cancels: word.proposal.is_none(), timing: None },
+            );
         }
         words.opposed.iter().for_each(|name| all.entry(name).or_default().cancels = true);
+        words
+            .timings
+            .iter()
+            .for_each(|(name, own)| all.entry(name).or_default().timing = Some(*own));
         let mut all = Vec::from_iter(all.into_iter().map(|(name, word)| (NameTag::of(name), word)));
         all.sort_by_key(|(_, word)| Reverse(word.serial));
         let most = (MAX_APPROVALS + MAX_IDLE_WORDS).min(MAX_LOGGED_WORDS / self.words.len());
         let above_dropped = all.get(most).map_or(0, |(_, word)| word.serial.saturating_add(1));
         all.truncate(most);
+        let room = (MAX_LOGGED_WORDS / self.words.len() - all.len()) / TIMING_WORDS;
+        let timings = all.iter_mut().map(|(_, word)| &mut word.timing).filter(|it| it.is_some());
+        timings.skip(room).for_each(|timing| *timing = None);
         LoggedWords { last: all.into_iter().collect(), floor: words.floor.max(above_dropped) }
     }
 }

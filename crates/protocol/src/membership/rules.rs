@@ -59,6 +59,10 @@ impl Ledger {
             for bank in session.cancels.voters().iter() {
                 self.words[bank].opposed.insert(session.terms.name.clone());
             }
+            for (bank, words) in self.words.iter_mut().enumerate() {
+                let timing = session.closing.votes_of(bank, session.terms.proposal);
+                words.timings.extend(timing.map(|timing| (session.terms.name.clone(), timing)));
+            }
         }
     }
 }

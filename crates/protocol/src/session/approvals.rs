@@ -29,6 +29,7 @@ impl Ledger {
         let words = &mut self.words[author];
         if words.last.insert(name.to_owned(), word) != Some(word) {
             words.opposed.remove(name);
+            words.timings.retain(|other, own| other != name || Some(own.proposal) == word.proposal);
         }
         Ok(())
     }

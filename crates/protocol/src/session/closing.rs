@@ -11,7 +11,8 @@
 use crate::{Cutoff, Rejected};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tidewater_base::{Committee, Party, PartySet};
+use tidewater_base::{Committee, Digest, Party, PartySet};
+use tidewater_evidence::LoggedTiming;
 
 /// The cut-off in force, and the votes on it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +44,18 @@ impl Closing {
     pub(super) fn about(&mut self, cutoff: Cutoff) -> Result<&mut Self, Rejected> {
         Rejected::WrongPhase.unless(cutoff == self.cutoff)?;
         Ok(self)
+    }
+
+    /// What a member has said of this cut-off, which is that of this proposal, if anything.
+    pub(crate) fn votes_of(&self, bank: Party, proposal: Digest) -> Option<LoggedTiming> {
+        let told = if self.cutoff == Cutoff::Manual { self.seals } else { self.closes };
+        let cutoff = told.contains(bank).then_some(self.cutoff);
+        let extension = self.extensions.get(&bank).copied();
+        (cutoff.is_some() || extension.is_some()).then_some(LoggedTiming {
+            proposal,
+            cutoff,
+            extension,
+        })
     }
 
     /// Whether a member's vote for this time would be news.

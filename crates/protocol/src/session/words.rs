@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::Digest;
+use tidewater_evidence::LoggedTiming;
 
 /// An approval or a withdrawal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +26,8 @@ pub struct Words {
     pub floor: u64,
     /// The sessions that it voted to cancel and that a handover then dropped, until its next word on each.
     pub opposed: BTreeSet<String>,
+    /// Its votes on the cut-offs of the sessions that a handover dropped, until it withdraws from each.
+    pub timings: BTreeMap<String, LoggedTiming>,
 }
 
 impl Words {

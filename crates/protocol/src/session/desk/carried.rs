@@ -2,14 +2,15 @@
 //!
 //! The desk takes them over once, before its first command or vote, so they override nothing that the
 //! bank says later. Figures are not carried, and nor is a backup's word that the log has outdated.
+//! A vote that only a transfer has waits until its name is heard, which is before any word of the bank's on it.
 
 use super::{Desk, ORDERS};
 use crate::{
     Carried, LoggedWords, NameTag,
     runtime::context::Cx,
-    session::{Stance, archive::PROPOSALS, proposals::Proposals},
+    session::{Stance, archive::PROPOSALS, carried::Timing, proposals::Proposals},
 };
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::Disk;
 
 impl Desk {
@@ -19,7 +20,8 @@ impl Desk {
         let names =
             orders.approvals.keys().chain(orders.timings.keys()).chain(orders.cancels.keys());
         let words = |name: &String| Carried {
-            name: name.clone(),
+            tag: NameTag::of(name),
+            name: Some(name.clone()),
             approval: orders
                 .approvals
                 .get(name)
@@ -27,10 +29,12 @@ impl Desk {
             timing: orders.timings.get(name).copied(),
             cancels: self.cancels(name),
         };
-        BTreeSet::from_iter(names.filter(|name| is_free(name))).into_iter().map(words).collect()
+        let named = BTreeSet::from_iter(names.filter(|name| is_free(name))).into_iter().map(words);
+        named.chain(orders.nameless.iter().cloned()).collect()
     }
 
-    /// The same from a disk that may be a backup: those that are as new as the log's last.
+    /// The same from a disk that may be a backup: those that are as new as the log's last, and
+    /// the votes that only the log has.
     /// The words from `earlier` rosters still stand if they were never taken over, and are older than any here.
     pub fn to_carry_unread(
         &self,
@@ -39,24 +43,10 @@ impl Desk {
         logged: &LoggedWords,
     ) -> Vec<Carried> {
         let all = if self.orders.has_taken_over { self.to_carry(disk, |_| true) } else { earlier };
-        let if_current = |own: Carried| {
-            let serial = self.orders.words.get(&own.name).map_or(0, |word| word.serial);
-            match logged.last.get(&NameTag::of(&own.name)) {
-                None => (serial >= logged.floor).then_some(own),
-                Some(last) if serial > last.serial => Some(own),
-                // A vote to cancel an open session has no number of its own.
-                Some(last) if serial == last.serial => {
-                    Some(Carried { cancels: own.cancels || last.cancels, ..own })
-                }
-                Some(last) => last.cancels.then_some(Carried {
-                    approval: None,
-                    timing: None,
-                    cancels: true,
-                    ..own
-                }),
-            }
-        };
-        all.into_iter().filter_map(if_current).collect()
+        let words = self.orders.words.iter();
+        let serials =
+            BTreeMap::from_iter(words.map(|(name, word)| (NameTag::of(name), word.serial)));
+        Carried::heeding(all, logged, |tag| serials.get(&tag).copied().unwrap_or(0))
     }
 
     /// Says again what the bank said under earlier rosters. The ledger must be current.
@@ -65,28 +55,78 @@ impl Desk {
             return;
         }
         let has_spoken = has_spoken(cx);
-        for words in all.into_iter().filter(|_| !has_spoken) {
-            if self.closure(cx, &words.name).is_some() {
+        for Carried { tag, name, approval, timing, cancels } in
+            all.into_iter().filter(|_| !has_spoken)
+        {
+            let Some(name) = name else {
+                let words = Carried { tag, name, approval, timing, cancels };
+                self.orders
+                    .nameless
+                    .extend((!self.endings.earlier.contains_key(&tag)).then_some(words));
+                continue;
+            };
+            if self.closure(cx, &name).is_some() {
                 continue;
             }
-            let Carried { name, approval, timing, cancels } = words;
+            let is_withdrawn = cancels && approval.is_none();
             match approval.map(|proposal| self.check_approval(cx, &proposal)) {
                 // A handover ends any number of open sessions, so none makes room for another.
                 Some(Ok((terms, encoded))) => self.keep_approval(cx, proposals, terms, encoded),
                 Some(Err(cause)) => {
                     tracing::warn!(session = name, %cause, "an approval does not stand under this roster");
                 }
-                // A disk that has lost the withdrawal learns it from the log.
-                None if cancels => self.say(cx, &name, None),
                 None => {}
             }
-            if cancels {
-                self.turn_cancellation(cx, &name, true);
-            }
-            self.orders.timings.extend(timing.map(|timing| (name, timing)));
+            self.vote_again(cx, name, is_withdrawn, cancels, timing);
         }
         self.orders.has_taken_over = true;
         ORDERS.put(cx.disk, &(), &self.orders);
+    }
+
+    fn vote_again(
+        &mut self,
+        cx: &Cx,
+        name: String,
+        is_withdrawn: bool,
+        cancels: bool,
+        timing: Option<Timing>,
+    ) {
+        // A disk that has lost the withdrawal learns it from the log.
+        if is_withdrawn {
+            self.say(cx, &name, None);
+        }
+        if cancels {
+            self.turn_cancellation(cx, &name, true);
+        }
+        self.orders.timings.extend(timing.map(|timing| (name, timing)));
+    }
+
+    /// Takes over the votes that have waited for this name, unless the bank may have spoken of it since.
+    pub(super) fn recognise(&mut self, cx: &mut Cx, name: &str) {
+        if self.orders.nameless.is_empty() {
+            return;
+        }
+        let tag = NameTag::of(name);
+        let Some(at) = self.orders.nameless.iter().position(|own| own.tag == tag) else { return };
+        let Carried { timing, cancels, .. } = self.orders.nameless.swap_remove(at);
+        let logged = &cx.ledger.words[cx.me];
+        let stance = cx.ledger.session_named(name).map(|session| session.cancels.of(cx.me));
+        let may_have_spoken = logged.last.contains_key(name)
+            || logged.floor > 0
+            || stance.is_some_and(|own| own != Stance::default());
+        if !may_have_spoken && self.closure(cx, name).is_none() {
+            self.vote_again(cx, name.to_owned(), cancels, cancels, timing);
+        }
+        ORDERS.put(cx.disk, &(), &self.orders);
+    }
+
+    /// The same for each name that a member has approved.
+    pub(super) fn recognise_all(&mut self, cx: &mut Cx) {
+        let ledger = cx.ledger;
+        let open = ledger.sessions.values().map(|session| &session.terms);
+        for terms in open.chain(ledger.approvals.iter().map(|(terms, _)| terms)) {
+            self.recognise(cx, &terms.name);
+        }
     }
 }
 

@@ -23,6 +23,14 @@ impl Desk {
         results: &Results,
         command: Command,
     ) -> Result<Reply, Refusal> {
+        match &command {
+            Command::Approve(Proposal { name, .. })
+            | Command::CutOff(name)
+            | Command::Extend { session: name, .. }
+            | Command::Cancel(name)
+            | Command::Decline(name) => self.recognise(cx, name),
+            Command::Submit { .. } | Command::Abandon { .. } | Command::Membership(_) => {}
+        }
         match command {
             Command::Submit { session, key, figures, origin, overtakes } => {
                 let offer = Offer { key, figures, origin, overtakes };

@@ -34,13 +34,11 @@ impl Desk {
     /// Takes up the bank's words on a cut-off that the log has and this disk has lost, since a change
     /// of roster carries only those on the disk. Says whether there were any.
     pub(super) fn heed_timing(&mut self, session: &Session, me: Party) -> bool {
-        let (own, closing) = (self.timing(&session.terms), &session.closing);
-        let told = if closing.cutoff == Cutoff::Manual { closing.seals } else { closing.closes };
-        let timing = Timing {
-            cutoff: told.contains(me).then_some(closing.cutoff).or(own.cutoff),
-            extension: own.extension.max(closing.extensions.get(&me).copied()),
-            ..own
+        let Some(logged) = session.closing.votes_of(me, session.terms.proposal) else {
+            return false;
         };
+        let own = self.timing(&session.terms);
+        let timing = Timing::joined(Some(own), logged);
         if timing != own {
             self.orders.timings.insert(session.terms.name.clone(), timing);
         }

@@ -12,7 +12,7 @@ mod words;
 
 pub(crate) use cutoffs::has_reached_cutoff;
 
-use super::carried::Timing;
+use super::carried::{Carried, Timing};
 use super::{
     Stance, Word, filing::Filings, lost_receipts::LostReceipts, names::Endings, results::Results,
     room::Room,
@@ -38,6 +38,8 @@ pub(crate) struct Orders {
     timings: BTreeMap<String, Timing>,
     cancels: BTreeMap<String, Stance>,
     abandons: BTreeMap<String, Stance>,
+    /// The votes from earlier rosters whose names this disk has yet to hear.
+    nameless: Vec<Carried>,
     /// Whether they include what the bank said under earlier rosters.
     has_taken_over: bool,
 }

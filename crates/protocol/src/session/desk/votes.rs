@@ -11,6 +11,9 @@ impl Desk {
     pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
         self.endings.advance(cx, results);
         self.forget_used_names(cx);
+        if cx.changed {
+            self.recognise_all(cx);
+        }
         self.heed_log(cx.disk, cx.ledger, cx.me);
         self.follow_words(cx);
         self.follow_cancellations(cx);
