@@ -553,6 +553,62 @@ fn no_change_takes_away_the_holders_of_a_result_that_an_absent_member_lacks() {
     assert_eq!(results(&consortium.banks[0]), ["first", "second"]);
 }
 
+/// Whether the running banks choose a successor in the time that this should take many times over.
+fn is_chosen_soon(consortium: &Consortium, new: &Roster) -> bool {
+    let is_chosen = |bank| stage(bank) == Some(HandoverStage::Chosen) || serves(bank, new);
+    (0..100).any(|_| {
+        sleep(Duration::from_millis(100));
+        consortium.running().take(3).any(is_chosen)
+    })
+}
+
+/// A known issue: a newcomer holds no earlier result, so the change waits for the absent member.
+#[test]
+#[should_panic(expected = "a quorum is not enough")]
+fn a_quorum_changes_the_roster_although_an_absent_member_lacks_an_old_result() {
+    let mut consortium = Consortium::found(4);
+    consortium.banks[0].stop();
+    consortium.night(&clearing("first", CATALOGUE), "acme-fx,1\n");
+    consortium.replace(3, "bank-003b");
+    let mut cards = consortium.roster.cards().to_vec();
+    cards.remove(2);
+    let new = consortium.admit(cards);
+    consortium.banks[4].start();
+    (1..4).for_each(|bank| consortium.approve_at(bank, &new));
+    let joining = consortium.banks[4].client().wait_status(Readiness::Joining, WAIT).unwrap();
+    assert_eq!(joining.readiness, Readiness::Joining);
+    assert!(is_chosen_soon(&consortium, &new), "a quorum is not enough");
+}
+
+/// A known issue: each night's cut-off comes while the one before it has a single book.
+#[test]
+#[should_panic(expected = "the change is put off")]
+fn nights_that_keep_lacking_books_do_not_put_a_change_off() {
+    let consortium = Consortium::found(4);
+    let night = |day: usize| format!("day-{day}");
+    consortium.approve(&clearing(&night(0), CATALOGUE));
+    consortium.banks[0].file(&night(0), "acme-fx,1\n");
+    let new = consortium.successor(consortium.rotated(&[0]));
+    (0..4).for_each(|bank| consortium.approve_at(bank, &new));
+    for bank in consortium.running() {
+        eventually("its vote", || stage(bank) == Some(HandoverStage::Proposed));
+    }
+    for day in 0..3 {
+        let (today, next) = (night(day), night(day + 1));
+        consortium.approve(&clearing(&next, CATALOGUE));
+        consortium.running().for_each(|bank| bank.client().cut_off(&next).unwrap());
+        consortium.banks[0].file(&next, "acme-fx,1\n");
+        consortium.banks[1..3].iter().for_each(|bank| drop(bank.file(&today, "acme-fx,1\n")));
+        // A night that was held back waits for the last book, and any other may have sealed.
+        let mut last = book("acme-fx,1\n");
+        last.reading.unusual = true;
+        let filed = consortium.banks[3].client().submit_csv(&today, &last, None);
+        assert!(filed.is_ok() || code(filed) == Code::Closed);
+        consortium.finish(&today);
+    }
+    assert!(is_chosen_soon(&consortium, &new), "the change is put off");
+}
+
 #[test]
 fn rosters_change_under_random_stops_with_one_member_dead() {
     let mut consortium = Consortium::found(4);
