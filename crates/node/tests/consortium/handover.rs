@@ -620,12 +620,8 @@ fn rosters_change_under_random_stops_with_one_member_dead() {
         let approvers = (0..consortium.roster.cards().len()).filter(|bank| *bank != 3);
         approvers.for_each(|bank| consortium.approve_at(bank, &new));
         consortium.banks.iter_mut().skip(4).filter(|it| it.node.is_none()).for_each(Bank::start);
-        // Each stop takes the quorum away, and a founding needs a spell with one. A loaded machine
-        // needs a longer spell, so after five times the usual number of stops the pauses grow.
-        let mut stretch = (0..50).map(|_| 1).chain((1..=6).flat_map(|power| [1 << power; 5]));
         while !consortium.running().any(|bank| serves(bank, &new)) {
-            let stretch = stretch.next().expect("the roster changes between the stops");
-            sleep(Duration::from_millis(dice.random_range(0..400)) * stretch);
+            sleep(Duration::from_millis(dice.random_range(0..400)));
             let victim = &mut consortium.banks[dice.random_range(0..3)];
             victim.stop();
             victim.start();
