@@ -186,7 +186,7 @@ impl FileJudge<'_> {
         if evidence.certificate.statement.outcome == Verdict::abandoned() {
             let mut files = FolderFiles::default();
             if let Some(folder) = folder {
-                self.compare_certificate(&evidence, folder)?;
+                self.compare_certificate(&evidence, &roster, folder)?;
                 self.look_for_strays(&evidence.certificate, folder, &mut files)?;
             }
             if !files.unchecked.is_empty() {
@@ -219,10 +219,19 @@ impl FileJudge<'_> {
         self.verdict("result", &evidence.certificate, text, more)
     }
 
-    fn compare_certificate(&self, evidence: &Evidence, folder: &Path) -> Result<()> {
+    fn compare_certificate(
+        &self,
+        evidence: &Evidence,
+        roster: &Roster,
+        folder: &Path,
+    ) -> Result<()> {
         let certificate: Option<Certificate> = read_if_there(folder, CERTIFICATE)?;
-        if certificate.is_some_and(|certificate| certificate != evidence.certificate) {
-            return Err(self.unsound(&format!("{CERTIFICATE} is not the one in {EVIDENCE}")));
+        // A node that has fetched the certificate again may have another quorum's signatures.
+        let is_same = |other: Certificate| {
+            other.statement == evidence.certificate.statement && other.verify(roster).is_ok()
+        };
+        if !certificate.is_none_or(is_same) {
+            return Err(self.unsound(&format!("{CERTIFICATE} is not of the result in {EVIDENCE}")));
         }
         Ok(())
     }
@@ -236,7 +245,7 @@ impl FileJudge<'_> {
         files: &mut FolderFiles,
         text: &mut String,
     ) -> Result<()> {
-        self.compare_certificate(evidence, folder)?;
+        self.compare_certificate(evidence, roster, folder)?;
         let proof: Option<PrivateProof> =
             if self.partial { None } else { read_if_there(folder, PRIVATE)? };
         if let Some(proof) = &proof {

@@ -115,3 +115,29 @@ fn the_folder_of_a_discarded_result_verifies_and_keeps_the_chain_whole() {
     desk.fails("-C a verify kept/old", 6, "nothing vouches for cells.csv");
     desk.fails("-C a verify kept/old --certified-only", 6, "nothing vouches for cells.csv");
 }
+
+#[test]
+fn a_folder_verifies_with_any_quorums_certificate_of_its_result() {
+    let desk = Desk::running();
+    night(&desk, "n1");
+    night(&desk, "n2");
+    for bank in BANKS {
+        desk.ok(&format!("-C {bank} result n1 --wait --timeout 60 --out {bank}-n1"));
+        desk.write(
+            "quarter/n1/certificate.json",
+            &desk.read(&format!("{bank}-n1/certificate.json")),
+        );
+        desk.ok("-C a verify quarter/n1");
+    }
+    let read = |path| serde_json::from_str::<serde_json::Value>(&desk.read(path)).unwrap();
+    let (mut forged, other) = (read("a-n1/certificate.json"), read("quarter/n2/certificate.json"));
+    // The banks may all have had one quorum's. Its signatures in another order differ for sure.
+    forged["signatures"].as_array_mut().unwrap().reverse();
+    desk.write("quarter/n1/certificate.json", &forged.to_string());
+    desk.ok("-C a verify quarter/n1");
+    forged["signatures"] = other["signatures"].clone();
+    for wrong in [forged, other] {
+        desk.write("quarter/n1/certificate.json", &wrong.to_string());
+        desk.fails("-C a verify quarter/n1", 6, "certificate.json is not");
+    }
+}

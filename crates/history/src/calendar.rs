@@ -65,6 +65,10 @@ impl Calendar {
             "each roster needs a night, and the upgrade comes before the handover"
         );
         ensure!(self.members(load, 0) >= 4, "a handover needs 5 banks or more");
+        ensure!(
+            load.filers == 0 || (0..load.nights).any(|night| self.has_filers(load, night)),
+            "filers need a night at the default level under this release: 0, 1 or 6 of each seven"
+        );
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     bank_name,
-    event::{CONVICTION, Event, Vote, extension_s},
+    event::{CONVICTION, Event, Vote, extension_s, now_ms},
     night_name,
     plan::Load,
 };
@@ -228,30 +228,34 @@ impl Client<'_> {
         if self.bank.journal().nights[night].votes.contains(&(vote, line.disk)) {
             return Ok(());
         }
+        let to_s = (vote == Vote::Extend).then(|| self.extension(night));
         let (method, action, body) = match vote {
             Vote::Cancel => ("POST", "cancel", String::new()),
-            Vote::Extend => ("POST", "extend", self.extension(night)),
+            Vote::Extend => ("POST", "extend", json!({"cutoff_unix_s": to_s}).to_string()),
             Vote::Abandon => ("POST", "abandon", String::new()),
             Vote::Withdraw => ("DELETE", "abandon", String::new()),
             Vote::Reprieve => unreachable!("an approval does that"),
         };
         self.bank.note(Event::Voting { night, vote })?;
         let path = format!("sessions/{}/{action}", night_name(night));
+        // A bank that was down may come back after the time that it meant to name.
+        let has_passed = || to_s.is_some_and(|to_s| to_s <= now_ms() / 1000);
         let refused = match line.send(method, &path, &body) {
             Ok(_) => false,
             Err(error) if ["closed", "conflict"].contains(&code(&error)) => true,
+            Err(error) if code(&error) == "invalid" && has_passed() => true,
             Err(error) => return Err(error),
         };
         self.bank.note(Event::Voted { night, disk: line.disk, vote, refused })
     }
 
-    fn extension(&self, night: usize) -> String {
+    fn extension(&self, night: usize) -> u64 {
         let plan = self.run.plan;
         let first = self.bank.journal().nights[night].cutoff_unix_s;
         let first = first.expect("a timed night is approved only once its cut-off is known");
         let is_greedy = self.bank.index < plan.t(night);
         let more_s = if is_greedy { OVERLONG_S } else { extension_s(&plan.load) };
-        json!({"cutoff_unix_s": first + more_s}).to_string()
+        first + more_s
     }
 }
 

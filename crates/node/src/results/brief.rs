@@ -50,8 +50,8 @@ pub(crate) fn brief(hub: &Hub, summary: &ResultSummary) -> Result<Brief, Problem
 fn alerts<'a>(table: &'a Table) -> impl Iterator<Item = Alerts> + 'a {
     let columns = table.header().into_iter().enumerate();
     columns.filter(|(_, name)| ALERTS.contains(name)).map(move |(column, name)| {
-        let raised =
-            || table.positions().filter(|at| table.field(*at, column) == Field::Number(1, 0));
+        let is_raised = |at: &_| matches!(table.field(*at, column), Field::Number(n, _) if n != 0);
+        let raised = || table.positions().filter(is_raised);
         let label = |at| table.field(at, 0).spell(&mut String::new()).map(Into::into);
         let is_blank = |at: &_| table.field(*at, column) == Field::Blank;
         let blanks = table.positions().filter(is_blank).count() as u64;

@@ -61,7 +61,12 @@ pub(super) async fn results(
     Query(wait): Query<Wait>,
 ) -> Result<Response, Problem> {
     let from = since.from.unwrap_or_default();
-    let view = hub.view_when(wait.duration()?, |view| view.results.len() > from).await;
+    let wait = wait.duration()?;
+    let view = hub.view_when(wait, |view| view.results.len() > from).await;
+    // A wait that runs out says only that none has come yet.
+    if wait.is_zero() && view.results.is_empty() && !view.knows_the_latest() {
+        return Err(tidewater_protocol::Refusal::CatchingUp.into());
+    }
     Ok(json(&view.results.get(from..).unwrap_or_default()))
 }
 

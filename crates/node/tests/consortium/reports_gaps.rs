@@ -4,6 +4,7 @@ use crate::{
     filers::{Market, NIGHT},
     harness::*,
 };
+use std::time::Duration;
 use tidewater_node::api::*;
 use tidewater_program::library::{Disclosure, clearing_source};
 
@@ -125,4 +126,35 @@ fn a_private_alert_is_unknown_until_the_key_of_its_day_is_back() {
     std::fs::rename(old, keys.join("old.key")).unwrap();
     bank.start();
     eventually("the alert", || counts(bank) == Some((vec![1], false)));
+}
+
+#[test]
+fn an_alert_of_any_type_is_raised_unless_it_is_zero() {
+    let consortium = Consortium::found(4);
+    let source = "input cash: integer in 0 .. 1000
+                  output a.alert: integer = sum(cash < 10, bank)
+                  output b.alert: decimal(2) = sum(cash, bank) > 10
+                  output c.alert: decimal(2) = sum(cash, bank) > 100";
+    let program = Program::Custom { source: TextFile::new("cash.tw", source), tables: vec![] };
+    consortium.approve(&SessionRequest { program, ..clearing("night", "") });
+    for client in consortium.running().map(Bank::client) {
+        let version = client.submit("night", &Book::Figures(vec![5]), None).unwrap().version;
+        client.wait_submission("night", version, WAIT).unwrap().receipt.unwrap();
+    }
+    consortium.finish("night");
+    let alerts = consortium.banks[0].client().overview("night").unwrap().alerts;
+    assert_eq!(Vec::from_iter(alerts.iter().map(|it| it.raised)), [1, 1, 0]);
+}
+
+#[test]
+fn a_node_with_an_empty_disk_does_not_say_that_there_are_no_results() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("night", CATALOGUE), "acme-fx,1\n");
+    consortium.banks.iter_mut().for_each(Bank::stop);
+    std::fs::remove_dir_all(consortium.banks[0].folder.data_path()).unwrap();
+    consortium.banks[0].start();
+    let client = consortium.banks[0].client();
+    assert_eq!(code(client.results(0, Duration::ZERO)), Code::Unavailable);
+    consortium.banks[1..].iter_mut().for_each(Bank::start);
+    assert_eq!(client.results(0, WAIT).unwrap().len(), 1);
 }

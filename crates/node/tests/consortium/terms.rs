@@ -1,7 +1,7 @@
 //! Terms that one member proposes, and results that are kept only for a time.
 
 use crate::{harness::*, orders::order};
-use std::fs;
+use std::{fs, time::Duration};
 use tidewater_node::{Config, api::*};
 
 fn cells(count: usize) -> String {
@@ -108,8 +108,13 @@ fn old_results_are_discarded_and_a_restored_node_gets_what_any_member_keeps() {
     };
     let expire = |bank: &mut Bank| {
         keep(bank, Some("1s"));
-        let latest = || bank.client().table_csv("latest", "cells").err().and_then(|it| it.code());
-        eventually("the expiry", || latest() == Some(Code::NotFound));
+        // A result waits for its session's last member, so the newest need not go last.
+        let client = bank.client();
+        for name in client.results(0, Duration::ZERO).unwrap().iter().map(|it| &it.name) {
+            let table = || client.table_csv(name, "cells").err().and_then(|it| it.code());
+            eventually("the expiry", || table() == Some(Code::NotFound));
+        }
+        assert_eq!(code(client.table_csv("latest", "cells")), Code::NotFound);
         keep(bank, None);
     };
     consortium.night(&clearing("first", CATALOGUE), "acme-fx,1\n");
@@ -146,10 +151,10 @@ fn no_result_is_discarded_until_enough_peers_confirm_the_time() {
     let bank = &mut consortium.banks[0];
     let config = Config { keep_results: Some("1s".into()), ..bank.folder.config().unwrap() };
     bank.folder.set_config(&config).unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(1));
+    std::thread::sleep(Duration::from_secs(1));
     bank.start();
     let client = bank.client();
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    std::thread::sleep(Duration::from_secs(2));
     let is_discard = |line: &AuditEntry| line.who.as_deref() == Some("keep_results");
     assert!(!client.audit(99).unwrap().iter().any(is_discard), "one peer's word is not enough");
     client.overview("first").unwrap();
