@@ -170,6 +170,9 @@ fn describe_session(session: &Session) -> String {
     if session.phase == Phase::Open && !session.extending.is_empty() {
         state += &format!("; {} voted to extend it", listed(&session.extending));
     }
+    if !session.cancelling.is_empty() {
+        state += &format!("; {} voted to cancel it", listed(&session.cancelling));
+    }
     if !session.abandoning.is_empty() {
         state += &format!("; {} voted to abandon it", listed(&session.abandoning));
     }

@@ -6,4 +6,4 @@
 - **Fix.** The status looks at the order's calendar, and says from when the night was due. The tile is red unless a result came after that.
 - **Tests.** `a_new_tab_tells_that_an_orders_last_night_was_cancelled`, `a_cancelled_night_is_the_last_whatever_the_result_before_it_is_called`.
 - **Cost.** A new field, `orders[].ended.due_unix_ms`.
-- **Later.** Another session's result that came while the night was open still had the tile. The node now saves when it sees a night end, and gives that time in the same field (`a_night_that_is_cancelled_after_another_sessions_result_is_the_later`). A node that was down then still goes by when the night was due.
+- **Later.** Another session's result that came while the night was open still had the tile. The node now saves when it sees a night end, and gives that time in the same field (`a_night_that_is_cancelled_after_another_sessions_result_is_the_later`). [A place among the seals](tile-stays-green-after-downtime.md) has since replaced that time.

@@ -50,6 +50,7 @@ fn run(desk: &Desk, cutoff_s: u64, limit: u32) -> String {
 fn an_order_from_before_the_upgrade_waits_if_a_later_night_ran_on_other_tables() {
     let (desk, _) = upgrade_after_a_night(100);
     desk.eventually("-C alder status", |_, status| status.contains("set it again"));
+    assert!(desk.ok("-C alder schedule show").contains("It cannot approve"));
     desk.fails("-C alder schedule holidays --add 2099-12-25", 4, "set it again");
     desk.ok("-C alder schedule set nightly --cutoff-utc 18:00 --catalogue today.csv --yes");
     assert!(desk.json("-C alder status")["scheduled"]["error"].is_null());

@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from consortium import Consortium, Node, order, soon, start, utc
+from consortium import CATALOGUE, Consortium, Node, order, soon, start, utc
 from expected import expect, known_issue, racing
 
 OVER_BANKS = """param limit[bank]: integer
@@ -98,6 +98,23 @@ def test_an_order_that_is_set_replaced_restored_and_upgraded_between_two_nights_
     upgrade_a_backup(Timetable(consortium), has_run=False)
 
 
+@pytest.mark.usefixtures("old_release")
+def test_one_member_cannot_undo_a_regrouping_that_the_upgrade_interrupted(
+    consortium: Consortium,
+) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    regrouped = consortium.write("new.csv", CATALOGUE.replace(",zen,", ",acme,"))
+    consortium.night("nightly-2020-01-01", nodes)
+    consortium.open("nightly-2020-01-02", nodes, ["--catalogue", regrouped])
+    consortium.file("nightly-2020-01-02", nodes)
+    consortium.upgrade()
+    due = order("nightly", time.time() + 3600, lead_minutes=61)
+    alder.ok(*due, *consortium.clearing)
+    birch.ok(*due, "--follow", "alder")
+    assert soon(lambda: (it := birch.json("status"))["sessions"] or it["scheduled"]["error"], 60)
+    expect(not birch.json("status")["sessions"], "it went back on one member's word")
+
+
 def test_an_outdated_table_over_the_banks_hides_no_order(consortium: Consortium) -> None:
     alder, birch, *_ = nodes = consortium.found()
     table = consortium.write("limits.csv", "bank,limit\nalder,1\nbirch,2\ncedar,3\ndogwood,4\n")
@@ -112,12 +129,10 @@ def test_an_outdated_table_over_the_banks_hides_no_order(consortium: Consortium)
     expect(soon(lambda: any(it["error"] for it in alder.json("status")["orders"]), 30), "no error")
 
 
-# A node that is slow to catch up sees the night open, and then its end.
-@known_issue("a node knows when a night ended only if it saw that", race=True)
 def test_a_night_that_is_cancelled_while_the_node_is_down_is_the_last(
     consortium: Consortium,
 ) -> None:
-    """The status page's tile of the last night compares these two times."""
+    """The status page's tile of the last night goes by `is_last`."""
     alder, *others = nodes = consortium.found()
     cutoff = time.time() + 3600
     tonight = utc("nightly-%F", cutoff)
@@ -132,6 +147,4 @@ def test_a_night_that_is_cancelled_while_the_node_is_down_is_the_last(
 
     start([alder])
     assert soon(lambda: alder.json("status")["scheduled"].get("ended"), 60)
-    status = alder.json("status")
-    ended = status["scheduled"]["ended"]["due_unix_ms"]
-    expect(ended > status["last_result"]["delivered_unix_ms"], "noon passes for the last night")
+    expect(alder.json("status")["scheduled"]["ended"]["is_last"], "noon passes for the last night")

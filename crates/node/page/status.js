@@ -88,13 +88,11 @@ function notices(status) {
   ];
 }
 
-function lastNight({ last_result: last, last_contribution: own, orders }) {
+function lastNight({ last_result: last, last_contribution: own, orders, readiness }) {
   const label = "This bank's last night";
-  // An earlier night of the same order is the older one, however late its result came.
-  const isLater = ({ prefix, ended }) => !last || last.delivered_unix_ms < ended.due_unix_ms
-    || (last.name.startsWith(`${prefix}-2`) && last.name < ended.name);
-  const order = orders.find((order) => order.ended && isLater(order));
+  const order = orders.find(({ ended }) => ended?.is_last);
   if (order) return tile(label, "No result", "bad", `${order.ended.name}: ${order.ended.cause}`);
+  if (!last && readiness !== "caught-up") return tile(label, "Not known", "plain", "this node is catching up");
   if (!last) return tile(label, "None yet", "plain");
   if (last.abandoned) return tile(label, "Abandoned", "bad", `${last.name} has no result`);
   if (!own) return tile(label, "Delivered", "plain", last.name);
@@ -139,6 +137,7 @@ function sessionCard(session, { peers, now_unix_ms }) {
       make("span.faint", cutoff ? `cut-off ${utc(cutoff)}${left}` : "manual cut-off")),
     steps(session.phase),
     session.parked && make("p.notice.warn", "It has given up its stock, and runs once a quorum has filed."),
+    session.cancelling.length > 0 && make("p.notice.warn", `Voting to cancel it: ${session.cancelling.join(", ")}.`),
     session.abandoning.length > 0 && make("p.notice.warn", `Voting to abandon it: ${session.abandoning.join(", ")}.`),
     sealed && make("p.faint", `Attempt ${session.attempt + 1}, ${count(session.step)} openings done`),
     kinds.map((kind) => meter(capital(kind), session.stock[kind], session.demand[kind])),
@@ -230,7 +229,7 @@ export function show(status, isStale) {
   fill("tiles", tiles(status, isStale));
   fill("sessions", sessionCards(status), "No session is under way.");
   fill("result", [overview?.answer && resultCard(overview.answer)],
-    overview ? overview.error?.message ?? "Loading…" : "No result yet.");
+    overview ? overview.error?.message ?? "Loading…" : status.results ? "This node is catching up." : "No result yet.");
   fill("liars", status.liars.map(liarCard), "None. A slow or absent member is never listed here.");
   fill("peers", [peerTable(status)]);
 }

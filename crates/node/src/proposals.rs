@@ -142,11 +142,10 @@ pub(crate) async fn approve(hub: &Arc<Hub>, proposal: Proposal) -> Result<(), Pr
         return Err(Refusal::CatchingUp.into());
     }
     service.tell(Input::Means(hub.means(&service.identity.roster)));
-    let job = proposal.job.clone();
-    service.command(Command::Approve(proposal)).await?;
+    service.command(Command::Approve(proposal.clone())).await?;
     tracing::info!(session = name, "approved");
     let hub = hub.clone();
-    blocking(move || groupings::note(&hub, name, &job)).await
+    blocking(move || groupings::note(&hub, &proposal)).await
 }
 
 /// Whether a result of this name may be on its way from a roster whose transfer lists no names. Results

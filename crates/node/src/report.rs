@@ -65,12 +65,15 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
         receive_buffer_bytes: service.network.socket_buffers().receive as u64,
         send_buffer_bytes: service.network.socket_buffers().send as u64,
         results: view.results.len() as u64,
-        last_result: view.latest().cloned(),
+        last_result: view.latest().filter(|_| view.knows_the_latest()).cloned(),
         interrupted: view.interrupted_sessions().cloned().collect(),
         awaited_rosters: view.engine.awaited.clone(),
         damaged: view.engine.damaged.clone(),
         needs_key: view.engine.needs_key.clone(),
-        last_contribution: view.last_brief().map(|brief| brief.own),
+        last_contribution: view
+            .last_brief()
+            .filter(|_| view.knows_the_latest())
+            .map(|brief| brief.own),
         scheduled: orders.first().cloned(),
         orders,
         handover: handover::status(view),
@@ -137,6 +140,7 @@ pub(crate) fn session(service: &Service, status: &SessionStatus) -> Session {
         attempt: status.attempt,
         step: status.step,
         parked: status.parked,
+        cancelling: names(service, status.cancelling.iter().copied()),
         abandoning: names(service, status.abandoning.iter().copied()),
         filers: status.filers.map(|counts| crate::api::FilerCounts {
             registered: counts.registered as u64,

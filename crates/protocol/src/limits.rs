@@ -17,6 +17,8 @@ pub(crate) const MAX_IDLE_WORDS: usize = 32;
 pub const MAX_SESSIONS: usize = 8;
 /// The standing orders of one bank. Each may have a session open that wants stock.
 pub const MAX_ORDERS: usize = MAX_SESSIONS;
+/// The sessions that ended unsealed whose terms and places the ledger keeps.
+pub const MAX_ENDED: usize = 64;
 /// The inputs that one bank may deal to one session, corrections included.
 pub const MAX_SUBMISSIONS: u32 = 64;
 /// The keys that one bank's clients may give the repeats of its books in one session.
@@ -271,7 +273,7 @@ impl Limits {
         let lengths = (MAX_NAME, MAX_NAMES, MAX_TERMS, MAX_SECTIONS, MAX_DOCUMENT);
         let caps = (MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION, CHECKPOINT_IDS, LAPSE);
         let kept = (MAX_KEYS, MAX_MARKS, MAX_BEQUEATHED, MAX_IDLE_WORDS, MAX_LOGGED_WORDS);
-        (self, lengths, caps, kept, MAX_ORDERS)
+        (self, lengths, caps, kept, MAX_ORDERS, MAX_ENDED)
     }
 
     /// Sizes at which a few hundred multiplications need several lots, steps and checkpoints, and

@@ -1,7 +1,9 @@
 //! What a party can say about itself. None of it is secret.
 
 use crate::{
-    Cutoff, Ending, Rejected, Succession, UsedNames, ledger::Session, membership::Handover,
+    Cutoff, Ending, Rejected, Succession, UsedNames,
+    ledger::{Ended, Session},
+    membership::Handover,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -28,6 +30,8 @@ pub struct Status {
     pub edition: Option<crate::session::Edition>,
     /// The sessions that it has seen end before their seals, under any roster.
     pub ended: BTreeMap<String, Ending>,
+    /// The last of them under this roster, oldest first.
+    pub last_ended: Vec<Ended>,
     /// The names that earlier rosters used.
     pub earlier_names: Arc<UsedNames>,
     /// The earlier rosters whose results this bank is still fetching.
@@ -144,6 +148,8 @@ pub struct SessionStatus {
     pub stall: Option<Stall>,
     /// Whether it has given up its place and its stock, until a quorum has filed.
     pub parked: bool,
+    /// The members whose votes to cancel it stand, until it is sealed.
+    pub cancelling: Vec<Party>,
     /// The members whose votes to abandon it stand.
     pub abandoning: Vec<Party>,
     /// Its filers, if it has a register.

@@ -60,7 +60,8 @@ pub struct Schedule {
     /// Whether it still waits for the members' log. Until then its prefix approves nothing.
     #[serde(default)]
     pub pending: bool,
-    /// Why its job cannot run, as after a change of members. `next` then has no explanation or cost.
+    /// Why it approves nothing, as after a restore. If its job cannot run, as after a change of members,
+    /// `next` has no explanation or cost.
     #[serde(default)]
     pub error: Option<String>,
     /// A session before that, which keeps the other terms that it already has.

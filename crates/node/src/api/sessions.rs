@@ -243,6 +243,9 @@ pub struct Session {
     /// more, and runs once a quorum has filed.
     #[serde(default)]
     pub parked: bool,
+    /// The banks whose votes to cancel it stand, until it is sealed.
+    #[serde(default)]
+    pub cancelling: Vec<String>,
     /// The banks whose votes to abandon it stand.
     #[serde(default)]
     pub abandoning: Vec<String>,

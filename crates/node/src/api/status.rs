@@ -62,7 +62,7 @@ pub struct Status {
     pub send_buffer_bytes: u64,
     /// The number of delivered results, under all rosters.
     pub results: u64,
-    /// The newest of them.
+    /// The newest of them. It is null while the node is catching up, and may lack a newer one.
     pub last_result: Option<ResultSummary>,
     /// The fingerprints of the earlier rosters whose results this node lacks, and some member may have.
     #[serde(default)]
@@ -206,8 +206,8 @@ pub struct EndedNight {
     pub name: String,
     /// Why, such as that a quorum cancelled it.
     pub cause: String,
-    /// When this node saw it end, or else since when it was due. A result from before that is older.
-    pub due_unix_ms: u64,
+    /// Whether it ended after the newest result of any name was sealed, or may have.
+    pub is_last: bool,
 }
 
 /// A session of a standing order whose cut-off has passed, and that has no result yet.

@@ -4,16 +4,16 @@
 
 use super::changes::with_tables;
 use crate::{
-    api::{Code, Problem, ResultSummary},
+    api::{Code, Problem, ResultSummary, Term},
     hub::{Hub, View, unix_ms},
     proposals::{cutoff_unix_s, stored},
     results,
-    series::{is_night_of, was_night_of},
+    series::{date_in, is_night_of, may_precede, session_name, was_night_of},
     standing::Standing,
     stored_jobs::revived,
 };
 use serde::{Deserialize, Serialize};
-use std::{cmp::Reverse, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Digest, Table};
 use tidewater_program::Job;
 use tidewater_protocol::{Phase, Refusal, SessionStatus, name_digest};
@@ -32,13 +32,15 @@ pub(super) struct Baseline {
 }
 
 impl Standing {
-    /// The results of this order's series whose names, and so whose dates, come before `name`.
+    /// The results that may be this order's nights before `name`.
     pub(super) fn results_before<'a>(
         &self,
         view: &'a View,
         name: &str,
     ) -> impl Iterator<Item = &'a ResultSummary> {
-        view.results.iter().filter(move |it| *it.name < *name && self.is_of_series(&it.name))
+        view.results
+            .iter()
+            .filter(move |it| may_precede(&it.name, name) && self.may_be_night(&it.name))
     }
 
     /// The nights before `name` that a quorum has opened, and that have no result yet. With several
@@ -50,25 +52,88 @@ impl Standing {
         name: &str,
     ) -> impl Iterator<Item = &'a SessionStatus> {
         let opened = view.engine.sessions.iter().filter(|it| it.phase != Phase::Approving);
-        opened
-            .filter(move |it| *it.name < *name && self.is_night(&it.name, cutoff_unix_s(it.cutoff)))
+        opened.filter(move |it| {
+            may_precede(&it.name, name) && self.is_night(&it.name, cutoff_unix_s(it.cutoff))
+        })
     }
 }
+
+/// Where a night's terms are.
+enum Source<'a> {
+    Saved(Baseline),
+    Delivered(&'a ResultSummary),
+    Running(&'a SessionStatus),
+}
+
+/// Nights by their names.
+type Nights<'a> = BTreeMap<String, Source<'a>>;
 
 /// The last night before the session `name` whose tables fit the order's program, with that program.
 /// The answer is `unavailable` while a later session's terms or result are being fetched.
 pub(super) fn before(hub: &Hub, order: &Standing, name: &str) -> Result<Option<Baseline>, Problem> {
     let view = hub.view();
-    let mut sessions = Vec::from_iter(order.running_before(&view, name));
-    sessions.sort_by_key(|session| Reverse(&session.name));
-    let delivered = delivered_before(hub, order, name)?;
-    let since = delivered.as_ref().map(|last| &last.name);
-    for session in sessions.into_iter().filter(|session| Some(&session.name) > since) {
-        if let Some(last) = fitted(hub, Some(running(hub, session)?), order)? {
-            return Ok(Some(last));
-        }
-    }
-    Ok(delivered)
+    let running =
+        order.running_before(&view, name).map(|it| (it.name.clone(), Source::Running(it)));
+    let delivered =
+        delivered_before(hub, order, name)?.map(|it| (it.name.clone(), Source::Saved(it)));
+    newest_of(hub, order, running.chain(delivered).collect())
+}
+
+/// The newest of these that is the order's night, with its program.
+fn newest_of(hub: &Hub, order: &Standing, nights: Nights) -> Result<Option<Baseline>, Problem> {
+    let is_night = |name: &str, cutoff_s| order.is_night(name, cutoff_s);
+    newest(hub, &order.timetable.prefix, &nights, is_night, |night| fitted(hub, Some(night), order))
+}
+
+/// The newest of these that is a night, as `fit` gives it.
+fn newest(
+    hub: &Hub,
+    prefix: &str,
+    nights: &Nights,
+    is_night: impl Fn(&str, Option<u64>) -> bool,
+    fit: impl Fn(Baseline) -> Result<Option<Baseline>, Problem>,
+) -> Result<Option<Baseline>, Problem> {
+    let load = |name: &str, is_wanted: &dyn Fn(Option<u64>) -> bool| {
+        let is_wanted = |cutoff_s| is_night(name, cutoff_s) && is_wanted(cutoff_s);
+        let night = match nights.get(name) {
+            Some(Source::Saved(it)) if is_wanted(Some(it.cutoff_unix_s)) => Some(it.clone()),
+            Some(Source::Running(it)) if is_wanted(cutoff_unix_s(it.cutoff)) => {
+                Some(running(hub, it)?)
+            }
+            Some(Source::Delivered(it)) => read(hub, it, is_wanted)?,
+            _ => None,
+        };
+        night.map_or(Ok(None), &fit)
+    };
+    let last = nights.keys().rev().find_map(|name| load(name, &|_| true).transpose());
+    let Some(last) = last.transpose()? else { return Ok(None) };
+    // If that day's cut-offs became one, the name without a time is the later night's.
+    let Some(day) = date_in(&last.name, prefix)
+        .map(|date| session_name(prefix, date, None))
+        .filter(|day| *day != last.name)
+    else {
+        return Ok(Some(last));
+    };
+    Ok(load(&day, &|cutoff_s| cutoff_s > Some(last.cutoff_unix_s))?.or(Some(last)))
+}
+
+/// The newest of these results, but for those that were abandoned or are `outlived`.
+fn delivered<'a>(
+    results: impl Iterator<Item = &'a ResultSummary>,
+    outlived: &[Digest],
+) -> Nights<'a> {
+    let results = results.filter(|it| !it.abandoned && !outlived.contains(&it.roster));
+    let all = Nights::from_iter(results.map(|it| (it.name.clone(), Source::Delivered(it))));
+    all.into_iter().rev().take(LOOK_BACK).collect()
+}
+
+/// The rosters from before this bank was last out of the consortium. Their nights are not the last.
+pub(super) fn outlived(hub: &Hub, view: &View) -> Result<Vec<Digest>, Problem> {
+    let bank = view.service()?.bank();
+    let terms = hub.archive.terms().map_err(|cause| hub.disk_failed(cause))?;
+    let is_member = |term: &Term| term.roster.names().iter().any(|name| name == bank);
+    let ended = terms.iter().rev().skip_while(|term| is_member(term));
+    Ok(ended.filter_map(|term| Some(term.succession.as_ref()?.roster)).collect())
 }
 
 fn running(hub: &Hub, session: &SessionStatus) -> Result<Baseline, Problem> {
@@ -89,31 +154,27 @@ pub(super) fn delivered_before(
 ) -> Result<Option<Baseline>, Problem> {
     let key = name_digest(&order.timetable.prefix);
     let saved = hub.transact(|disk| LAST_NIGHTS.salvage(disk, &key))?;
-    // An earlier release saved other sessions of the series too.
-    let saved =
-        saved.filter(|it| *it.name < *name && order.is_night(&it.name, Some(it.cutoff_unix_s)));
-    let saved = fitted(hub, saved, order)?;
     let view = hub.view();
-    let since = saved.as_ref().map(|saved| &saved.name);
-    let later = order.results_before(&view, name).filter(|it| Some(&it.name) > since);
-    let mut later =
-        Vec::from_iter(later.filter(|it| !it.abandoned && order.may_be_night(&it.name)));
-    later.sort_by_key(|result| Reverse(&result.name));
-    for result in later.into_iter().take(LOOK_BACK) {
-        let is_night = |cutoff_s| order.is_night(&result.name, cutoff_s);
-        let Some(night) = read(hub, result, is_night)? else { continue };
-        if let Some(last) = fitted(hub, Some(night.clone()), order)? {
-            hub.transact(|disk| LAST_NIGHTS.put(disk, &key, &night))?;
-            return Ok(Some(last));
-        }
+    let outlived = outlived(hub, &view)?;
+    let saved = saved.filter(|saved| {
+        let is_outlived = view.result(&saved.name).is_some_and(|it| outlived.contains(&it.roster));
+        may_precede(&saved.name, name) && !is_outlived
+    });
+    let saved_name = saved.as_ref().map(|saved| saved.name.clone());
+    let mut nights = delivered(order.results_before(&view, name), &outlived);
+    nights.extend(saved.map(|saved| (saved.name.clone(), Source::Saved(saved))));
+    let last = newest_of(hub, order, nights)?;
+    if let Some(last) = last.as_ref().filter(|last| Some(&last.name) != saved_name.as_ref()) {
+        hub.transact(|disk| LAST_NIGHTS.put(disk, &key, last))?;
     }
-    Ok(saved)
+    Ok(last)
 }
 
 /// The newest result of any name, with the order's program, if its tables fit that.
 pub(super) fn latest(hub: &Hub, order: &Standing) -> Result<Option<Baseline>, Problem> {
     let view = hub.view();
-    let last = view.results.iter().rfind(|result| !result.abandoned);
+    let outlived = outlived(hub, &view)?;
+    let last = view.results.iter().rfind(|it| !it.abandoned && !outlived.contains(&it.roster));
     let last = last.map_or(Ok(None), |last| read(hub, last, |_| true))?;
     fitted(hub, last, order)
 }
@@ -128,13 +189,10 @@ pub(crate) fn job_of(hub: &Hub, prefix: &str) -> Result<Arc<Job>, Problem> {
     if !view.knows_the_latest() {
         return Err(Refusal::CatchingUp.into());
     }
-    let nights = view.results.iter().filter(|it| !it.abandoned && is_night_of(&it.name, prefix));
-    let mut nights = Vec::from_iter(nights);
-    nights.sort_by_key(|night| Reverse(&night.name));
-    let last = nights.into_iter().take(LOOK_BACK).find_map(|night| {
-        read(hub, night, |cutoff_s| was_night_of(&night.name, prefix, cutoff_s)).transpose()
-    });
-    let last = last.transpose()?.ok_or_else(|| {
+    let results = view.results.iter().filter(|it| is_night_of(&it.name, prefix));
+    let nights = delivered(results, &outlived(hub, &view)?);
+    let is_night = |name: &str, cutoff_s| was_night_of(name, prefix, cutoff_s);
+    let last = newest(hub, prefix, &nights, is_night, |night| Ok(Some(night)))?.ok_or_else(|| {
         let cause = format!(
             "this bank has no standing order for {prefix:?}, and no result of such a night to take \
              the job from; give a catalogue or a program"

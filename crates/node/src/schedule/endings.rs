@@ -1,39 +1,68 @@
-//! When each order's night was last seen to end without a result. The log keeps no times.
+//! On which terms the last sessions that ended unsealed had opened, and where among the seals they ended.
+//!
+//! The ledger has that for its own roster. The node keeps a copy, which outlasts a change of roster.
 
 use crate::{
-    api::Problem,
-    hub::{Hub, View, unix_ms},
+    api::{Problem, ResultSummary},
+    hub::{Hub, View, blocking},
 };
-use std::{collections::BTreeMap, sync::Arc};
-use tidewater_base::Table;
-use tidewater_protocol::Status;
+use std::sync::Arc;
+use tidewater_base::{Digest, Table};
+use tidewater_protocol::ledger::Ended;
 
-/// By the session's name, in milliseconds since the Unix epoch.
-const ENDED_AT: Table<(), BTreeMap<String, u64>> = Table::public("ended-at", 1);
-const MAX_KEPT: usize = 64;
+/// Each with the fingerprint of its roster, oldest first.
+const LAST_ENDED: Table<(), Vec<(Digest, Ended)>> = Table::public("last-ended", 1);
+const MAX_KEPT: usize = 256;
 
-/// The orders' sessions that were under way in `before`, and have since ended before their seals.
-pub(super) fn between(before: &Status, now: &View) -> Vec<String> {
-    let names = before.sessions.iter().map(|session| &session.name);
-    let is_ordered = |name: &str| now.orders.all.values().any(|order| order.is_of_series(name));
-    names.filter(|name| is_ordered(name) && now.ending(name).is_some()).cloned().collect()
+impl View {
+    /// What this node knows of the session of this name, if it has ended unsealed, with its roster.
+    pub(super) fn ended(&self, name: &str) -> Option<(Digest, &Ended)> {
+        let saved = self.orders.ended.iter().map(|(roster, it)| (*roster, it));
+        self.ended_in_ledger().chain(saved).find(|(_, it)| it.name == name)
+    }
+
+    fn ended_in_ledger(&self) -> impl Iterator<Item = (Digest, &Ended)> {
+        let roster = self.service.as_ref().map(|service| service.identity.roster.id());
+        self.engine.last_ended.iter().filter_map(move |it| Some((roster?, it)))
+    }
+
+    /// Whether a result is known to have been sealed after the session of this name ended.
+    pub(super) fn follows_the_end(&self, result: &ResultSummary, name: &str) -> bool {
+        let place = |roster| self.rosters.iter().rposition(|other| *other == roster);
+        match self.ended(name) {
+            Some((roster, ended)) => {
+                (place(result.roster), result.sequence) >= (place(roster), ended.sealed)
+            }
+            None => !self.opened.contains(name) && self.rosters.last() == Some(&result.roster),
+        }
+    }
 }
 
-/// Notes that these have just ended, and shows all such times.
-pub(super) fn note(hub: &Hub, names: Vec<String>) -> Result<(), Problem> {
-    let all = hub.transact(|disk| {
-        let mut all = ENDED_AT.salvage(disk, &()).unwrap_or_default();
-        for name in names {
-            all.insert(name, unix_ms());
-            let oldest = all.values().min().copied().filter(|_| all.len() > MAX_KEPT);
-            all.retain(|_, at| Some(*at) != oldest);
-            ENDED_AT.put(disk, &(), &all);
-        }
-        all
-    })?;
-    hub.update(|view| view.orders.ended_at = Arc::new(all));
-    Ok(())
+/// Copies the ledger's new endings. The first call also reads those that were saved.
+pub(super) async fn save(hub: &Arc<Hub>, view: &View, is_first: bool) -> Result<(), Problem> {
+    let is_saved = |name: &str| view.orders.ended.iter().any(|(_, it)| it.name == name);
+    let new = view.ended_in_ledger().filter(|(_, it)| !is_saved(&it.name));
+    let new = Vec::from_iter(new.map(|(roster, it)| (roster, it.clone())));
+    if new.is_empty() && !is_first {
+        return Ok(());
+    }
+    let hub = hub.clone();
+    blocking(move || {
+        let all = hub.transact(|disk| {
+            let mut all = LAST_ENDED.salvage(disk, &()).unwrap_or_default();
+            if !new.is_empty() {
+                all.retain(|old| !new.contains(old));
+                all.extend(new);
+                all.drain(..all.len().saturating_sub(MAX_KEPT));
+                LAST_ENDED.put(disk, &(), &all);
+            }
+            all
+        })?;
+        hub.update(|view| view.orders.ended = Arc::new(all));
+        Ok(())
+    })
+    .await
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(ENDED_AT));
+tidewater_golden::pin!(table(LAST_ENDED));

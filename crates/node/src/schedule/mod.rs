@@ -18,6 +18,7 @@ mod unrun;
 pub(crate) use baseline::job_of;
 pub(crate) use inherited::check as check_inherited;
 pub(crate) use record::{clear, set};
+pub(crate) use status::OUTDATED;
 
 use crate::{
     api::{Problem, Scheduled},
@@ -34,8 +35,6 @@ use tidewater_protocol::{Input, OrderTag, Phase};
 /// How long after its cut-off a bank that was away still joins by itself a night that has not opened.
 const LATEST_JOIN_S: u64 = 7 * 86_400;
 const PAUSE: Duration = Duration::from_secs(1);
-pub(crate) const OUTDATED: &str = "the bank has replaced or cleared this order, which a restore has \
-    brought back. It approves nothing, so set it again";
 
 /// Makes the order that stands for the session of this name pass over it.
 pub(crate) async fn skip(hub: &Arc<Hub>, name: String) -> Result<(), Problem> {
@@ -52,16 +51,11 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
     let mut last_saved = BTreeMap::new();
     let mut faults = BTreeMap::new();
     let mut doubts = inherited::Doubts::default();
-    let mut running = None;
+    let mut is_first = true;
     loop {
         let view = record::settled_view(&hub).await;
-        let ended =
-            running.replace(view.engine.clone()).map(|before| endings::between(&before, &view));
-        if ended.as_ref().is_none_or(|names| !names.is_empty()) {
-            let hub = hub.clone();
-            // A failed disk has stopped the node.
-            drop(blocking(move || endings::note(&hub, ended.unwrap_or_default())).await);
-        }
+        // A failed disk has stopped the node.
+        drop(endings::save(&hub, &view, std::mem::take(&mut is_first)).await);
         let now_s = unix_ms() / 1000;
         let mut earlier = std::mem::take(&mut nights);
         let mut remarks = BTreeMap::new();
@@ -95,6 +89,7 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
             |view: &View| Vec::from_iter(view.engine.approvals.iter().map(|it| it.proposal));
         let has_news = |new: &View| {
             !Arc::ptr_eq(&new.orders.all, &view.orders.all)
+                || new.engine.last_ended != view.engine.last_ended
                 || new.engine.edition != view.engine.edition
                 || offers(new) != offers(&view)
         };

@@ -58,9 +58,13 @@ impl Scales {
         let last = last.unwrap_or_default().filter(|last| fits(&last.job));
 
         let roster = &view.service()?.identity.roster;
+        let outlived = baseline::outlived(hub, &view)?;
         let is_newcomer = last.is_none()
             && roster.predecessor().is_some()
-            && view.results.iter().all(|result| result.roster == roster.id());
+            && view
+                .results
+                .iter()
+                .all(|it| it.roster == roster.id() || outlived.contains(&it.roster));
 
         let follows = order.timetable.follow.is_some();
         // A follower's own file is no copy of the day's once a night has been approved since.

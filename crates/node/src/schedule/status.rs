@@ -1,16 +1,18 @@
 //! What the status says of the standing orders.
 
 use crate::{
-    api::{Code, EndedNight, MissingNight, Right, Scheduled},
+    api::{Code, EndedNight, MissingNight, ResultSummary, Right, Scheduled},
     hub::{View, unix_ms},
     mandate,
     standing::{Remark, Standing},
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::Digest;
 
 /// How far back a night can be missing.
 const LOOK_BACK_S: u64 = 31 * 86_400;
+pub(crate) const OUTDATED: &str = "the bank has replaced or cleared this order, which a restore has \
+    brought back. It approves nothing, so set it again";
 const PENDING: &str = "a change of this order waits for the members' log";
 
 impl Standing {
@@ -19,11 +21,21 @@ impl Standing {
         self.first(unix_s, |name| !view.is_passed_over(name))
     }
 
+    /// The last night before `next` that has a result. No rerun or what-if stands for one.
+    fn last_delivered<'a>(&self, view: &'a View, next: &Scheduled) -> Option<&'a str> {
+        let names = BTreeSet::from_iter(view.results.iter().map(|result| &*result.name));
+        names.into_iter().rfind(|name| *name < &*next.name && self.is_night(name, None))
+    }
+
     /// The first night after this order's last result, if its cut-off has passed.
     fn missing(&self, view: &View, next: &Scheduled, now_s: u64) -> Option<MissingNight> {
-        let last = self.results_before(view, &next.name).map(|result| &*result.name).max();
+        let last = self.last_delivered(view, next);
         let since_s = (self.since_unix_ms / 1000).max(now_s.saturating_sub(LOOK_BACK_S));
-        let is_owed = |name: &str| !view.is_cancelled(name) && !view.ran_earlier(name);
+        let is_owed = |name: &str| {
+            let has_run_again =
+                view.interruption(name).is_some() && view.reruns(name).next().is_some();
+            !view.is_cancelled(name) && !view.ran_earlier(name) && !has_run_again
+        };
         let night = self.first(since_s, |name| Some(name) > last && is_owed(name));
         let Scheduled { name, cutoff_unix_s, .. } = night;
         let extended_s = view.session(&name).and_then(|session| session.extended_to);
@@ -33,16 +45,17 @@ impl Standing {
 
     /// The latest night since this order's last result that was due, and has ended without one.
     fn ended(&self, view: &View, next: &Scheduled, now_s: u64) -> Option<EndedNight> {
-        let last = self.results_before(view, &next.name).map(|result| &*result.name).max();
-        let names = view.engine.ended.keys().filter(|name| Some(name.as_str()) > last);
-        let due = names.filter_map(|name| self.on_calendar(name));
-        let (night, ending) = due
-            .filter(|night| night.approval_unix_s <= now_s)
-            .filter_map(|night| view.ending(&night.name).map(|ending| (night, ending)))
-            .max_by_key(|(night, _)| night.name.clone())?;
-        let due_unix_ms = self.since_unix_ms.max(night.approval_unix_s * 1000);
-        let due_unix_ms = view.orders.ended_at.get(&night.name).map_or(due_unix_ms, |at| *at);
-        Some(EndedNight { name: night.name, cause: ending.to_string(), due_unix_ms })
+        let last = self.last_delivered(view, next);
+        // An earlier roster's names are known only by their tags, so the calendar must supply them.
+        let due = self.due_between(now_s.saturating_sub(LOOK_BACK_S), now_s).into_iter().rev();
+        let mut due = due.take_while(|night| Some(&*night.name) > last);
+        let (name, ending) =
+            due.find_map(|night| view.ending(&night.name).map(|it| (night.name, it)))?;
+        if view.reruns(&name).any(|rerun| view.follows_the_end(rerun, &name)) {
+            return None;
+        }
+        let is_last = !view.latest().is_some_and(|latest| view.follows_the_end(latest, &name));
+        Some(EndedNight { name, cause: ending.to_string(), is_last })
     }
 
     fn absent_leader(&self, view: &View) -> Option<String> {
@@ -58,6 +71,11 @@ impl Standing {
 }
 
 impl View {
+    /// The results that are named after a night.
+    fn reruns(&self, night: &str) -> impl Iterator<Item = &ResultSummary> {
+        self.results.iter().filter(move |it| it.name.starts_with(night) && !it.abandoned)
+    }
+
     /// Whether this bank has cancelled a session, or a quorum has ended it.
     pub fn is_cancelled(&self, name: &str) -> bool {
         self.declined.contains(name) || self.ending(name).is_some()
@@ -87,6 +105,15 @@ impl View {
         let remark = self.orders.remarks.get(name).cloned().unwrap_or_default();
         let may_read_terms = mandate::has_any(&[Right::Read, Right::Approve]);
         if may_read_terms { remark } else { remark.without_terms() }
+    }
+
+    /// Why an order approves nothing until it is set again, if so.
+    pub fn objection(&self, order: &Standing) -> Option<String> {
+        let doubt = || self.remark(order, &order.upcoming(self, unix_ms() / 1000).name).error;
+        match self.is_outdated(order) {
+            true => Some(OUTDATED.into()),
+            false => order.is_inherited.then(doubt).flatten(),
+        }
     }
 
     /// Each order's next session, the earliest first.

@@ -6,11 +6,13 @@ use crate::{
     api::Problem,
     groupings,
     hub::{Hub, View},
+    results,
+    series::may_precede,
     standing::Standing,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use tidewater_base::Digest;
-use tidewater_protocol::{Ending, NameTag};
+use tidewater_protocol::{NameTag, Usage};
 
 /// What stands for the name of a session that this node knows only by a tag.
 const UNSEEN: &str = "a session that this node missed";
@@ -30,24 +32,25 @@ pub(super) fn since(
 ) -> Result<Vec<Unrun>, Problem> {
     let view = hub.view();
     let roster = view.service()?.identity.roster.id();
+    let is_abandoned = |name: &str| view.result(name).is_some_and(|it| it.abandoned);
     let abandoned = view.results.iter().filter(|it| it.abandoned).map(|it| &it.name);
-    let names = view.engine.ended.keys().chain(abandoned);
-    let mut known = BTreeMap::from_iter(names.map(|name| (name.clone(), None)));
-    known.extend(groupings::approved(hub)?.into_iter().map(|(name, it)| (name, Some(it))));
+    let known = view.engine.ended.keys().chain(view.fates.keys()).chain(abandoned);
+    let known = BTreeSet::from_iter(known.map(String::as_str));
 
     let last_roster = last.map(|name| view.result(name).map_or(roster, |result| result.roster));
-    let named = known.keys().map(|name| NameTag::of(name)).collect();
+    let named = known.iter().map(|name| NameTag::of(name)).collect();
     let is_unsure = last_roster != Some(roster) && has_missed_one(hub, &view, last_roster, named)?;
     let mut unrun =
         Vec::from_iter(is_unsure.then(|| Unrun { name: UNSEEN.into(), grouping: None }));
-    for (name, grouping) in known.into_iter().rev() {
-        let has_not_run =
-            view.ending(&name).is_some() || view.result(&name).is_some_and(|it| it.abandoned);
-        if order.may_be_night(&name) && last < Some(&name) && *name < *next && has_not_run {
+    for name in known.into_iter().rev() {
+        let is_between = last.is_none_or(|last| may_precede(last, name)) && may_precede(name, next);
+        let has_not_run = || {
+            view.ending(name).is_some() || view.interruption(name).is_some() || is_abandoned(name)
+        };
+        if is_between && order.may_be_night(name) && has_not_run() {
+            unrun.push(Unrun { name: name.into(), grouping: grouping_of(hub, &view, name)? });
             // Its cut-off is not known. If only that could tell it for a night, it hides no earlier one.
-            let is_night = order.is_night(&name, None);
-            unrun.push(Unrun { name, grouping });
-            if is_night {
+            if order.is_night(name, None) {
                 break;
             }
         }
@@ -55,7 +58,18 @@ pub(super) fn since(
     Ok(unrun)
 }
 
-/// Whether a session that is not among the `known` has ended unsealed under last night's roster or a
+/// The grouping that a session had opened on. The terms that this bank approved may be others.
+fn grouping_of(hub: &Hub, view: &View, name: &str) -> Result<Option<Digest>, Problem> {
+    if let Some(abandoned) = view.result(name) {
+        let loaded = results::load(hub, abandoned).ok();
+        return Ok(loaded.map(|it| groupings::of(&it.record.proposal.job)));
+    }
+    let Some((_, ended)) = view.ended(name) else { return Ok(None) };
+    let mut approved = groupings::approved(hub)?.into_iter();
+    Ok(approved.find_map(|(proposal, grouping)| (proposal == ended.proposal).then_some(grouping)))
+}
+
+/// Whether a session that is not among the `known` has not run under last night's roster or a
 /// later one. A transfer has only tags, so that session may have been any night.
 fn has_missed_one(
     hub: &Hub,
@@ -69,5 +83,5 @@ fn has_missed_one(
         known.extend(earlier.statement.names.iter().flat_map(|names| names.keys()));
     }
     let mut names = view.engine.earlier_names.iter();
-    Ok(names.any(|(tag, usage)| Ending::of(*usage).is_some() && !known.contains(tag)))
+    Ok(names.any(|(tag, usage)| *usage != Usage::Sealed && !known.contains(tag)))
 }

@@ -57,8 +57,6 @@ fn node(page: &mut Page, status: &Status) {
         status.uplink_mbit_s * 1e6,
     );
     one("results_total", "Results delivered.", status.results as f64);
-    let last_ms = status.last_result.as_ref().map_or(0, |last| last.delivered_unix_ms);
-    one("last_result_timestamp_seconds", "When the newest was delivered.", last_ms as f64 / 1000.0);
     let witnesses = status.twin_seen_by.len() as f64;
     one("twin_witnesses", "Peers that say that another node uses this bank's key.", witnesses);
     if let Some(certificate) = &status.api_certificate {
@@ -97,13 +95,21 @@ fn access(page: &mut Page, hub: &Hub) {
 }
 
 fn results(page: &mut Page, view: &View) {
-    let last = view.last_brief();
+    let last_ms = view.latest().map_or(0, |last| last.delivered_unix_ms);
+    let delivered = [(SampleLabels::new(), last_ms as f64 / 1000.0)];
+    page.family("last_result_timestamp_seconds", "When the newest was delivered.", delivered);
+    let last = view.last_brief().filter(|_| view.knows_the_latest());
     let counted =
         last.map(|last| (SampleLabels::new(), f64::from(last.own == Contribution::Counted)));
     page.family("last_result_counted", "1 if the newest result counts this bank.", counted);
-    let alerts = last.into_iter().flat_map(Brief::public_alerts);
-    let raised = alerts.map(|one| (vec![("output", one.output.clone())], one.raised as f64));
+    let alerts = || last.into_iter().flat_map(Brief::public_alerts);
+    let label = |output: &String| vec![("output", output.clone())];
+    // A zero would say that all is well.
+    let known = alerts().filter(|one| one.checked > 0 || one.unknown == 0);
+    let raised = known.map(|one| (label(&one.output), one.raised as f64));
     page.family("last_result_alerts", "The alerts that its public tables raised.", raised);
+    let unknown = alerts().map(|one| (label(&one.output), one.unknown as f64));
+    page.family("last_result_unknown_alerts", "Those that they suppressed.", unknown);
     let damaged = [(SampleLabels::new(), view.engine.damaged.len() as f64)];
     page.family("damaged_results", "Results that are being fetched again.", damaged);
 }

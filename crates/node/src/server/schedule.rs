@@ -295,7 +295,7 @@ fn describe(order: &Standing, view: &View) -> Result<Schedule, Problem> {
         timetable: order.timetable.clone(),
         next,
         pending: view.is_pending(order),
-        error,
+        error: view.objection(order).or(error),
         unchanged,
         all_unchanged: fixed,
     })

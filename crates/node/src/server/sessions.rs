@@ -57,7 +57,8 @@ pub(super) async fn approve(
     if caution.unless_warned == Some(true) && !preview.warnings.is_empty() {
         return Ok((detail("nothing, as there were warnings"), Json(preview)));
     }
-    let _turn = turn.take(Subject::Session(preview.name.clone())).await?;
+    let _turn =
+        turn.since_first_try(preview.proposal).take(Subject::Session(preview.name.clone())).await?;
     proposals::approve(&hub, proposal).await?;
     if let Some(old) = rerun_of {
         interrupted::note_rerun(&hub, old, preview.name.clone()).await?;

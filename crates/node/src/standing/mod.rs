@@ -5,7 +5,7 @@ pub(crate) mod store;
 
 use crate::{
     api::{Code, Problem, Scheduled, Timetable},
-    series::{date_in, is_night_of, is_of_series, was_night_of},
+    series::{date_in, is_night_of, was_night_of},
 };
 use calendar::Calendar;
 use serde::{Deserialize, Serialize};
@@ -13,8 +13,9 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
+use tidewater_base::Digest;
 use tidewater_program::Job;
-use tidewater_protocol::{Cutoff, OrderTag, OrderTags, Proposal};
+use tidewater_protocol::{Cutoff, OrderTag, OrderTags, Proposal, ledger::Ended};
 
 /// How many cancelled sessions an order remembers. That covers a week of hourly cut-offs.
 const MAX_SKIPPED: usize = 256;
@@ -36,8 +37,8 @@ pub(crate) struct OrdersView {
     pub inherited: Option<Arc<OrderTags>>,
     /// The orders as they were when their sessions were last attended to.
     pub attended: Arc<StandingOrders>,
-    /// When this node saw sessions end without a result, by their names.
-    pub ended_at: Arc<BTreeMap<String, u64>>,
+    /// The last sessions to end unsealed, each with the fingerprint of its roster.
+    pub ended: Arc<Vec<(Digest, Ended)>>,
     /// By the name of the session.
     pub remarks: Arc<BTreeMap<String, Remark>>,
 }
@@ -213,6 +214,11 @@ impl Standing {
         nights.find(|night| is_wanted(&night.name)).expect("its holidays come to an end")
     }
 
+    /// The sessions on its calendar whose cut-offs are after `from_s`, and that are due by `until_s`.
+    pub fn due_between(&self, from_s: u64, until_s: u64) -> Vec<Scheduled> {
+        self.calendar().after(from_s).take_while(|it| it.approval_unix_s <= until_s).collect()
+    }
+
     /// The session of this name, if the order stands for it.
     pub fn named(&self, name: &str) -> Option<Scheduled> {
         self.on_calendar(name).filter(|night| !self.skipped.contains(&night.name))
@@ -221,11 +227,6 @@ impl Standing {
     /// The same, also if this bank has skipped it or voted to cancel it.
     pub fn on_calendar(&self, name: &str) -> Option<Scheduled> {
         self.calendar().named(name, date_in(name, &self.timetable.prefix)?)
-    }
-
-    /// [`is_of_series`] for this order's prefix.
-    pub fn is_of_series(&self, name: &str) -> bool {
-        is_of_series(name, &self.timetable.prefix)
     }
 
     /// [`is_night_of`] for this order's prefix.

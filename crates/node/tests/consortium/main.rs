@@ -24,6 +24,7 @@ mod orders;
 mod orders_last_night;
 mod orders_pending;
 mod orders_restored;
+mod orders_status;
 mod page;
 mod receipts_kept;
 mod releases;

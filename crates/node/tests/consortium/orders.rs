@@ -412,9 +412,8 @@ fn a_night_that_is_cancelled_after_another_sessions_result_is_the_later() {
     consortium.night(&clearing("noon", CATALOGUE), "");
     consortium.running().skip(1).for_each(|bank| bank.client().cancel(&names[0]).unwrap());
     let is_later = |bank: &Bank| {
-        let status = bank.client().status().unwrap();
-        let ended = status.scheduled.unwrap().ended;
-        ended.is_some_and(|it| it.due_unix_ms > status.last_result.unwrap().delivered_unix_ms)
+        let ended = bank.client().status().unwrap().scheduled.unwrap().ended;
+        ended.is_some_and(|it| it.is_last)
     };
     let bank = &mut consortium.banks[0];
     eventually("its end", || is_later(bank));

@@ -121,3 +121,84 @@ fn a_follower_that_missed_a_cancelled_night_waits_for_backing() {
 fn a_follower_that_missed_a_cancelled_night_and_a_change_of_roster_waits_too() {
     assert!(!absent_follower_goes_back(true), "it went back on one member's word");
 }
+
+/// Has the first bank propose `USUAL`, and asserts that this follower waits for the given reason.
+fn assert_waits(consortium: &Consortium, follower: &Bank, file: &str, why: &str) {
+    // Tomorrow's night is due, and comes after any of today's.
+    let cutoff = now() + 86_000;
+    let set = |bank: &Bank, catalogue, follow| {
+        let mut request = order(cutoff, catalogue, follow);
+        request.timetable.lead_minutes = Some(1440);
+        bank.client().set_schedule(&request).unwrap().next.name
+    };
+    set(&consortium.banks[0], USUAL, None);
+    let name = set(follower, file, LEADER);
+    eventually("its plea", || {
+        assert_eq!(approved(follower, &name), None, "it went back on one member's word");
+        let error = follower.client().status().unwrap().scheduled.unwrap().error;
+        error.is_some_and(|it| it.contains(why))
+    });
+}
+
+#[test]
+fn a_follower_does_not_take_its_own_approval_for_the_terms_that_a_cancelled_night_had() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("night-2020-01-01", USUAL), "");
+    let (cancelled, regrouped) = ("night-2020-01-02", USUAL.replace("b,g", "b,h"));
+    consortium.banks[3].client().approve(&clearing(cancelled, USUAL)).unwrap();
+    consortium.banks[3].stop();
+    consortium.approve(&clearing(cancelled, &regrouped));
+    consortium.running().for_each(|bank| drop(bank.reach(cancelled, Milestone::Open)));
+    consortium.running().for_each(|bank| bank.client().cancel(cancelled).unwrap());
+    eventually("its end", || {
+        consortium.running().all(|it| it.client().session(cancelled).is_err())
+    });
+    consortium.banks[3].start();
+    consortium.banks[3].ready();
+    assert_waits(&consortium, &consortium.banks[3], &regrouped, cancelled);
+}
+
+#[test]
+fn the_evening_is_last_night_on_the_day_on_which_the_cut_offs_become_one() {
+    let consortium = Consortium::found(4);
+    let regrouped = USUAL.replace("b,g", "b,h");
+    // Both are open, and on one day in some time zone.
+    let morning = (now() + 120).next_multiple_of(60);
+    let local = jiff::Timestamp::from_second(morning as i64 - 12 * 3600).unwrap();
+    let names = ["night-%F-%H%M", "night-%F"].map(|shape| local.strftime(shape).to_string());
+    for (name, (cutoff, catalogue)) in
+        names.iter().zip([(morning, USUAL), (morning + 60, &regrouped)])
+    {
+        consortium
+            .approve(&SessionRequest { cutoff_unix_s: Some(cutoff), ..clearing(name, catalogue) });
+        consortium.running().for_each(|bank| drop(bank.reach(name, Milestone::Open)));
+    }
+    assert_waits(&consortium, &consortium.banks[1], &regrouped, "b: h to g");
+}
+
+#[test]
+fn a_bank_that_has_rejoined_does_not_go_by_a_night_of_its_first_membership() {
+    let mut consortium = Consortium::found(5);
+    consortium.night(&clearing("night-2020-01-01", USUAL), "");
+    let cards = consortium.roster.cards().to_vec();
+    let without = consortium.successor(cards[..4].to_vec());
+    consortium.banks[4].stop();
+    (0..4).for_each(|bank| consortium.approve_at(bank, &without));
+    consortium.await_switch(&without);
+    let regrouped = USUAL.replace("b,g", "b,h");
+    consortium.night(&clearing("night-2020-01-02", &regrouped), "");
+    let again = consortium.successor(cards);
+    std::fs::remove_dir_all(consortium.banks[4].folder.data_path()).unwrap();
+    consortium.banks[4].folder.set_roster(&again).unwrap();
+    consortium.banks[4].start();
+    (0..4).for_each(|bank| consortium.approve_at(bank, &again));
+    consortium.await_switch(&again);
+    let bank = &consortium.banks[4];
+    eventually("its old result", || bank.client().overview("night-2020-01-01").is_ok());
+    bank.ready();
+
+    let program = Program::Order("night".into());
+    let request = ScheduleRequest { program, ..order(now() + 7200, "", LEADER) };
+    assert_eq!(code(bank.client().set_schedule(&request)), Code::NotFound);
+    assert_waits(&consortium, bank, &regrouped, "b: h to g");
+}

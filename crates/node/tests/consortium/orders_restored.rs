@@ -42,6 +42,7 @@ fn assert_is_held(bank: &Bank) {
         error.is_some_and(|it| it.contains("set it again"))
     });
     assert_eq!(approved(bank), None);
+    assert!(bank.client().schedule().unwrap().unwrap().error.unwrap().contains("set it again"));
 }
 
 /// Gives the first bank an order with a limit of 1000, backs it up, and cuts the limit to 100.

@@ -90,6 +90,10 @@ fn the_summary_does_not_count_a_suppressed_alert_as_checked() {
     consortium.finish("night");
     let alerts = consortium.banks[0].client().overview("night").unwrap().alerts;
     assert_eq!([alerts[0].checked, alerts[0].unknown], [0, 1]);
+    let metrics = || consortium.banks[0].client().metrics().unwrap();
+    eventually("its metrics", || metrics().contains("\ntidewater_last_result_counted 1\n"));
+    assert!(!metrics().contains("\ntidewater_last_result_alerts{"));
+    assert!(metrics().contains("\ntidewater_last_result_unknown_alerts{output=\"all.alert\"} 1\n"));
 }
 
 #[test]

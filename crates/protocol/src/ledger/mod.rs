@@ -22,5 +22,5 @@ pub use crate::{
 };
 pub use ration::Ration;
 pub(crate) use record::Env;
-pub use record::Record;
+pub use record::{Ended, Record};
 pub use state::Ledger;

@@ -1,10 +1,23 @@
 //! What the ledger keeps beyond any one session, and lends to each session's rules.
 
 use super::Ration;
-use crate::{Id, IdMark, Limits, avss::Trail, filers::state::Closed, preprocessing::Spoilage};
+use crate::{
+    Id, IdMark, Limits, MAX_ENDED, avss::Trail, filers::state::Closed, preprocessing::Spoilage,
+};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidewater_base::{Committee, Digest, Party, PartySet, PublicKey};
+
+/// A session that opened, and ended before its seal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ended {
+    /// Its name.
+    pub name: String,
+    /// The digest of the proposal that it had opened on.
+    pub proposal: Digest,
+    /// How many sessions had been sealed by then.
+    pub sealed: u64,
+}
 
 /// Counters and reputations that outlive sessions.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -41,6 +54,8 @@ pub struct Record {
     pub repairs: Ration,
     /// What each bank has posted of its submissions to each name, for itself to read after a lost disk.
     pub trails: BTreeMap<String, BTreeMap<Party, Trail>>,
+    /// The last sessions to end unsealed, oldest first, for a party that was away then.
+    pub last_ended: VecDeque<Ended>,
 }
 
 impl Record {
@@ -48,6 +63,11 @@ impl Record {
     pub fn blamed(&self, committee: Committee) -> PartySet {
         let proven = self.blames.iter().filter(|(_, kings)| kings.len() > committee.t());
         proven.map(|(party, _)| *party).collect()
+    }
+
+    pub(crate) fn note_end(&mut self, name: String, proposal: Digest) {
+        self.last_ended.push_back(Ended { name, proposal, sealed: self.sealed });
+        self.last_ended.drain(..self.last_ended.len().saturating_sub(MAX_ENDED));
     }
 
     pub(crate) fn take_id<I: Id>(&mut self) -> I {

@@ -46,6 +46,7 @@ impl Engine {
             approvals: self.approvals(),
             edition: ledger.editions.get(&self.shared.identity.me).cloned(),
             ended: tasks.desk.endings.known.clone(),
+            last_ended: ledger.record.last_ended.iter().cloned().collect(),
             earlier_names: tasks.desk.endings.earlier.clone(),
             awaited: tasks.results.awaited(),
             inherited: tasks.heir.as_ref().and_then(|heir| heir.succession.clone()),
@@ -106,6 +107,7 @@ impl Engine {
             step: 0,
             stall: None,
             parked: false,
+            cancelling: Vec::new(),
             abandoning: Vec::new(),
             filers: None,
         }
@@ -136,6 +138,7 @@ impl Engine {
             step: progress.map_or(0, |progress| progress.step),
             stall: self.stall(clock, outlook.of_session(session, phase, moved)),
             parked: session.is_parked(),
+            cancelling: session.cancels.voters().iter().filter(|_| !session.is_sealed()).collect(),
             abandoning: session.abandoners().iter().collect(),
             filers: session.terms.filers.as_ref().map(|terms| FilerCounts {
                 registered: terms.seats as usize,

@@ -90,6 +90,7 @@ impl Ledger {
         };
         for (_, session) in self.sessions.extract_if(.., is_empty).take(excess) {
             self.record.close_to_filers(&session);
+            self.record.note_end(session.terms.name.clone(), session.terms.proposal);
             self.ended.insert(session.terms.name, Ending::Lapsed);
         }
     }

@@ -166,6 +166,7 @@ impl Ledger {
         for (_, session) in self.sessions.extract_if(.., |_, session| session.is_over(committee)) {
             if !session.is_sealed() {
                 self.record.close_to_filers(&session);
+                self.record.note_end(session.terms.name.clone(), session.terms.proposal);
                 self.ended.insert(session.terms.name, Ending::Cancelled);
             }
         }
