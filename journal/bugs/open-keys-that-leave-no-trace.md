@@ -1,22 +1,23 @@
-# A draft's retry replaces its correction if a lost disk left no trace of its key
+# A draft's retry replaced its correction if a lost disk left no trace of its key
 
-**Still open.** The README lists it. These are expected to fail:
+**Fixed, unless the backup passes for the lost disk.** `test_a_snapshot_of_a_node_that_is_cut_off_undoes_no_correction` is expected to fail.
 
-| The key is gone because | Test |
-| --- | --- |
-| It never reached the log | `test_a_key_that_never_reached_the_log_undoes_no_correction` |
-| The bank withdrew that night's approval, and then 32 more | `test_keys_outlast_many_cancelled_approvals_and_a_lost_disk` |
-| A change of roster had no room for that night | `a_transfer_among_100_banks_leaves_a_trace_of_each_of_66_nights`, which shows only that the night is left out |
-
-**Found by** a model that checked the limits in the manual against the promise that no retry undoes a correction. They are what remains of [an earlier bug](books-keys-lost-with-disk-and-roster.md).
+**Found by** a model that checked the limits in the manual against the promise that no retry undoes a correction. It is what remained of [an earlier bug](books-keys-lost-with-disk-and-roster.md).
 
 **How it showed.** A bank gave a draft under one key, and lost its disk. It got a receipt for its final book under another key. The draft's job then ran again, and the draft counted.
 
-**Cause.** A node refuses an unknown key only if a trail says that keys are missing. Here there is no trail, or one from before the draft.
+**Cause.** A node refused an unknown key only if a trail said that keys were missing. The key had never reached the log, or the log had dropped its trail for room.
 
-**Why the node does not refuse.** In the first case the disk and the log are just as if the draft had never been sent. Its retry is then the same request as a true correction under a new key. To refuse both, after every start that might be a restore, would end corrections with keys.
-A node could instead confirm no book until the log has its key. That narrows the case, but a job that got no reply retries all the same.
+**Fix.** The bank's edition in the log has a random stamp of its disk, which is renewed at each start, approval and book. A node whose disk lacks that stamp knows that it has lost one, under any later roster too.
+It then doubts every session that it hears of within a day, whatever the log has of it. A lost key is newer than all that the log has, so the first new key is taken. From then on the session's trail says that keys are missing.
 
-In the other two the node could know that some night was dropped, but not which. It would have to refuse keys on every night that it has no trail of, which is every new night. Neither refusal was built.
+**What failed, on paper.** A node could confirm no book until the log has its key. But the job that gets no reply is the very one that runs again. The log's own test for an old disk also holds after any long outage, and is forgotten in a restart.
+A filter over dropped names would not cover an approval that was itself lost.
 
-**What is left to try.** A filter of fixed size over the dropped nights' names, in the ledger and in the transfer, would confine the refusal to those names and a few others. It fills up, so it needs a rule for forgetting, and a liar must be able to fill only its own.
+**What is left.** A snapshot of a running node, after which nothing of that node reaches the log, has the bytes of one that crashed then. To refuse there is to refuse keyed corrections after every crash.
+A night that no member has approved within a day of the restore is not doubted either.
+
+**Tests.** `test_a_key_that_never_reached_the_log_undoes_no_correction`, `test_keys_outlast_many_cancelled_approvals_and_a_lost_disk`, `test_a_lost_key_undoes_no_correction_under_the_next_roster` and
+`test_a_book_is_corrected_with_a_key_after_a_crash_and_without_after_a_loss`.
+
+**Cost.** For a night or two after a lost disk, a book is corrected without a key. Each start, approval and book costs one more small vote and sync.

@@ -1,14 +1,20 @@
 # Restoring a whole folder brings back the tokens that were revoked since the backup
 
+**Fixed for named tokens.**
+
 A model acting as a tester left this as a lead, and a developer reproduced it on real nodes.
 
 **How it showed.** A token was made, the folder was copied, and the token was revoked. With the copy in place, the node knew the token again. The same restore lost the bank's approval of a roster that had not yet become a vote, which the steps did not mention.
 
 **Cause.** `token` and `tokens.json` are the only record, and the backup has them.
 
-**Why it is open.** Nothing on the host tells a restored folder from one that was stopped at that moment, so only the other members could. That needs a count of each bank's revocations in the log and in a change of roster, and no
-named token could be trusted until the node has caught up. Monitoring would then be blind in every stall after a restart. This was not built, for lack of time.
+**Fix.** `tokens.json` gets a random stamp whenever a token ends, and the bank's edition in the log has the newest. A file that lacks it is a backup, and its tokens end. Until a node has caught up it cannot know, so
+a named token then sees only the status and the metrics. Monitoring thus works in a stall. One that was made since the start has its rights at once.
 
-**What was done.** The restore's steps now replace the tokens before the node starts, and approve a pending roster again.
+**What failed, on paper.** A count of revocations is equal again once the restored node has made one of its own. A list of the ended tokens has no bound, and tells the others something of each.
 
-**Test.** `test_a_restored_folder_revives_no_revoked_token` is expected to fail.
+**What is left.** The folder's own token is changed by hand, and must work without a quorum, so the node does not hold it against the log. An end that no quorum saw before the disk was lost leaves no trace anywhere.
+
+**Tests.** `test_a_restored_folder_revives_no_revoked_token` and `test_a_restored_folder_keeps_its_tokens_if_none_was_ended`. `test_a_restored_folder_revives_no_token_of_its_own` is expected to fail.
+
+**Cost.** After a start without a quorum, only the folder's own token reads results. A restore to before any token's end takes all named tokens. To end one waits for the log, for at most 10 s.

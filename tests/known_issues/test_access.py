@@ -1,12 +1,15 @@
 """A node's API."""
 
+import http.client
+import secrets
 import shutil
 import socket
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 
-from consortium import CATALOGUE, Consortium, order, soon, start
+import pytest
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start
 from expected import expect, known_issue
 
 
@@ -53,18 +56,72 @@ def test_a_readers_slow_preview_keeps_no_order_waiting(consortium: Consortium) -
         assert status == 0
 
 
-@known_issue("only the folder records that a token was revoked")
-def test_a_restored_folder_revives_no_revoked_token(consortium: Consortium) -> None:
-    alder, *_ = consortium.found()
+def back_up_folder(node: Node) -> None:
+    node.kill()
+    backup = node.folder.with_suffix(".whole")
+    shutil.copytree(node.folder, backup, ignore=shutil.ignore_patterns("api.sock"))
+    start([node])
+
+
+def restore_folder(node: Node) -> None:
+    node.kill()
+    shutil.rmtree(node.folder)
+    node.folder.with_suffix(".whole").rename(node.folder)
+
+
+@pytest.mark.parametrize("changes_roster", [False, True])
+def test_a_restored_folder_revives_no_revoked_token(
+    consortium: Consortium, changes_roster: bool
+) -> None:
+    alder, birch, *_ = nodes = consortium.found()
     token = alder.token("read")
-    alder.kill()
-    backup = consortium.root / "backup"
-    shutil.copytree(alder.folder, backup, ignore=shutil.ignore_patterns("api.sock"))
-    start([alder])
+    back_up_folder(alder)
+    alder.ok("--token-file", token, "results")
     alder.ok("token", "revoke", "weak")
     assert "Bearer" in alder.answer("--token-file", token, "results").stderr
-    alder.kill()
-    shutil.rmtree(alder.folder)
-    backup.rename(alder.folder)
+    restore_folder(alder)
+    roster = consortium.rotate(birch, nodes[1:]) if changes_roster else None
+
+    # Without the others the node cannot know yet. A token that is made now is no backup's.
+    each(Node.kill, nodes[1:])
+    alder.start()
+    alder.ok("--token-file", token, "status")
+    bearer = {"Authorization": f"Bearer {token.read_text().strip()}"}
+    with closing(http.client.HTTPConnection(*alder.endpoint(), timeout=PATIENCE)) as api:
+        api.request("GET", "/v1/results", headers=bearer)
+        expect(api.getresponse().status == 503, "the token reads results meanwhile")
+    fresh = consortium.root / "fresh.token"
+    alder.ok("token", "new", "fresh", "--allow", "read", "--out", fresh)
+
+    start(nodes[1:])
+    if roster:
+        alder.ok("roster", "wait", roster)
+    for _ in range(2):
+        alder.ready()
+        refusal = alder.answer("--token-file", token, "results").stderr
+        expect("Bearer" in refusal, "the token reads results")
+        alder.ok("--token-file", fresh, "results")
+        alder.kill()
+        alder.start()
+
+
+def test_a_restored_folder_keeps_its_tokens_if_none_was_ended(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    token = alder.token("read")
+    back_up_folder(alder)
+    consortium.night("monday", nodes)
+    restore_folder(alder)
     start([alder])
-    expect(alder.answer("--token-file", token, "results").returncode, "the token reads results")
+    alder.ok("--token-file", token, "results")
+
+
+@known_issue("the folder's own token is changed by hand, and nothing logs that")
+def test_a_restored_folder_revives_no_token_of_its_own(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    old = shutil.copy(alder.folder / "token", consortium.root / "old.token")
+    back_up_folder(alder)
+    (alder.folder / "token").write_text(secrets.token_hex(32))
+    consortium.night("monday", nodes)
+    restore_folder(alder)
+    start([alder])
+    expect(alder.answer("--token-file", old, "results").returncode, "the old token reads results")

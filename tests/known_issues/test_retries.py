@@ -1,9 +1,12 @@
 """A job that submits its book again."""
 
+import http.client
 import os
 import shutil
+import signal
 import subprocess
 import time
+from contextlib import closing
 
 import pytest
 from consortium import PATIENCE, UNAVAILABLE, Consortium, Node, each, start, utc
@@ -77,18 +80,75 @@ def test_keys_outlast_a_cancelled_approval_and_a_lost_disk(consortium: Consortiu
     expect_the_correction_to_count(consortium, nodes)
 
 
-@known_issue("nothing is left of a key that only the lost disk had")
-def test_a_key_that_never_reached_the_log_undoes_no_correction(consortium: Consortium) -> None:
-    alder, *others = nodes = consortium.found()
-    consortium.open("night", nodes, [*consortium.clearing, "--disclose", "cells"])
+def lose_a_draft_that_the_log_lacks(consortium: Consortium, nodes: list[Node]) -> None:
+    alder, *others = nodes
     each(Node.kill, others)
     alder.ok(*submit(consortium, "draft"), "--no-wait")
     alder.lose_disk()
     start(nodes)
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_a_key_that_never_reached_the_log_undoes_no_correction(
+    consortium: Consortium, has_backup: bool
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("night", nodes, [*consortium.clearing, "--disclose", "cells"])
+    if has_backup:
+        alder.back_up()
+        start([alder])
+    consortium.night("other", nodes)  # So that the log has heard of this disk.
+    lose_a_draft_that_the_log_lacks(consortium, nodes)
     expect_the_correction_to_count(consortium, nodes)
 
 
-@known_issue("the ledger keeps a bank's keys for only 32 withdrawn approvals")
+def test_a_lost_key_undoes_no_correction_under_the_next_roster(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    consortium.night("other", nodes)
+    each(Node.kill, nodes[1:])
+    consortium.open("night", [alder], [*consortium.clearing, "--disclose", "cells"])
+    alder.ok(*submit(consortium, "draft"), "--no-wait")
+    alder.lose_disk()
+    start(nodes[1:])
+    roster = consortium.rotate(birch, nodes[1:])
+    alder.start()
+    alder.ok("roster", "wait", roster)
+    alder.ready()
+    expect_the_correction_to_count(consortium, nodes)
+
+
+def test_a_book_is_corrected_with_a_key_after_a_crash_and_without_after_a_loss(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("night", nodes)
+    for number in range(2):
+        alder.kill()
+        start([alder])
+        for key in [f"{number}1", f"{number}2"]:
+            alder.ok("submit", "night", consortium.book(f"1{key}.00"), "--key", key)
+    alder.lose_disk()
+    start([alder])
+    consortium.open("night", [alder])
+    alder.ok(*submit(consortium, "draft"))
+    assert "without a key" in alder.answer(*submit(consortium, "final")).stderr
+    consortium.file("night", [alder], consortium.book("222.00"))
+    alder.ok(*submit(consortium, "final"))
+
+
+@known_issue("such a snapshot is the same as the disk of a node that crashed then")
+def test_a_snapshot_of_a_node_that_is_cut_off_undoes_no_correction(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    consortium.open("night", nodes, [*consortium.clearing, "--disclose", "cells"])
+    each(Node.kill, others)
+    assert alder.process
+    alder.process.send_signal(signal.SIGSTOP)
+    shutil.copytree(alder.folder / "data", alder.folder.with_suffix(".backup"))
+    alder.process.send_signal(signal.SIGCONT)
+    lose_a_draft_that_the_log_lacks(consortium, nodes)
+    expect_the_correction_to_count(consortium, nodes)
+
+
 def test_keys_outlast_many_cancelled_approvals_and_a_lost_disk(consortium: Consortium) -> None:
     alder, *_ = nodes = consortium.found()
     correct_a_draft_before_the_night_opens(consortium, nodes)
@@ -204,3 +264,66 @@ def test_a_job_that_ran_too_early_repeats_the_book_that_counted(consortium: Cons
     consortium.night("night", nodes, book=consortium.book("222.00"))
     repeat = alder.answer(*submit(consortium, "final"))
     expect(repeat.returncode == 0, repeat.stderr)
+
+
+def post(node: Node, name: str, amount: str, key: str) -> http.client.HTTPConnection:
+    """Sends a book as `curl` would, and leaves the answer unread."""
+    token = (node.folder / "token").read_text().strip()
+    line = http.client.HTTPConnection(*node.endpoint(), timeout=PATIENCE)
+    headers = {"Authorization": f"Bearer {token}", "Idempotency-Key": key}
+    book = f"cell,amount\nacme/fx,{amount}\n"
+    line.request("POST", f"/v1/sessions/{name}/submissions", book, headers)
+    return line
+
+
+def test_a_draft_does_not_beat_its_correction_after_a_pause(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("night", nodes, [*consortium.clearing, "--disclose", "cells"])
+    assert alder.process
+    by_port = ["--url", "http://{}:{}".format(*alder.endpoint())]
+    alder.process.send_signal(signal.SIGSTOP)
+    jobs = []
+    for command in [[*by_port, *submit(consortium, "draft")], submit(consortium, "final")]:
+        jobs.append(subprocess.Popen(alder.command(*command)))
+        time.sleep(3)
+    alder.process.send_signal(signal.SIGCONT)
+    _, final = (job.wait(PATIENCE) for job in jobs)
+    expect(final == 0, "the correction is refused")
+    expect_the_correction_to_count(consortium, nodes)
+
+
+def test_of_two_undated_books_that_waited_through_a_pause_neither_replaces_the_other(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("night", nodes)
+    books = [("111.00", "draft"), ("222.00", "final")]
+
+    def status(line: http.client.HTTPConnection) -> int:
+        with closing(line):
+            return line.getresponse().status
+
+    assert alder.process
+    alder.process.send_signal(signal.SIGSTOP)
+    waiting = [post(alder, "night", *book) for book in books]
+    time.sleep(3)
+    alder.process.send_signal(signal.SIGCONT)
+    expect([status(line) for line in waiting] == [503, 503], "the node has guessed their order")
+    for book, wanted in zip(books, [200, 409], strict=True):
+        while (answer := status(post(alder, "night", *book))) == 503:
+            time.sleep(0.3)
+        assert answer == wanted
+
+
+@known_issue("only the first try's own user and host know of it")
+def test_a_draft_that_no_node_heard_of_undoes_no_correction_from_elsewhere(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("night", nodes, [*consortium.clearing, "--disclose", "cells"])
+    alder.kill()
+    monkeypatch.setenv("XDG_STATE_HOME", os.fspath(consortium.root / "one"))
+    assert alder.run(*submit(consortium, "draft"), "--timeout", 1).returncode == UNAVAILABLE
+    start([alder])
+    monkeypatch.setenv("XDG_STATE_HOME", os.fspath(consortium.root / "another"))
+    expect_the_correction_to_count(consortium, nodes)

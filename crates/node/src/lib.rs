@@ -71,6 +71,7 @@ mod server;
 mod service;
 mod socket;
 mod spool;
+mod stamps;
 mod standing;
 mod stored_jobs;
 mod terms;

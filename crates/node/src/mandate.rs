@@ -6,10 +6,9 @@
 //! crash keeps it out of the audit log.
 
 use crate::{
-    api::{AuditEntry, Problem, Right},
+    api::{AuditEntry, Grant, Problem, Right},
     archive::Archive,
     audit::AuditLog,
-    tokens::TokenHolder,
 };
 use std::{
     collections::BTreeMap,
@@ -28,6 +27,16 @@ const BEGUN: Table<u64, String> = Table::public("begun-changes", 1);
 pub(crate) const UNCONFIRMED: &str = "the node stopped; this may have taken effect";
 
 tokio::task_local!(static CURRENT: Arc<Mandate>);
+
+/// The holder of a valid token.
+#[derive(Clone)]
+pub(crate) enum TokenHolder {
+    /// It has the folder's own token, and so every right.
+    Owner,
+    Named(Grant),
+    /// It has a named token, and the node has yet to learn from the log whether that is a backup's.
+    Unconfirmed(Grant),
+}
 
 /// The changes that are under way, each with the name of its token.
 pub(crate) struct Changes {
@@ -160,7 +169,7 @@ pub(crate) fn has_any(rights: &[Right]) -> bool {
     let has_any = |mandate: &Arc<Mandate>| match &mandate.holder {
         Some(TokenHolder::Owner) => true,
         Some(TokenHolder::Named(grant)) => rights.iter().any(|it| grant.rights.contains(it)),
-        None => false,
+        Some(TokenHolder::Unconfirmed(_)) | None => false,
     };
     CURRENT.try_with(has_any).unwrap_or_default()
 }

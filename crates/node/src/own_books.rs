@@ -24,7 +24,15 @@ pub(crate) fn origin_of(
 ) -> Origin {
     let members = program.has_input_by_member();
     let members = members.then(|| Digest::of("tidewater 1 members' names", banks));
-    Origin { roster, proposal, members, arrival: Arrival::default(), is_bare: false }
+    Origin {
+        roster,
+        proposal,
+        members,
+        arrival: Arrival::default(),
+        is_bare: false,
+        leeway: Default::default(),
+        follows_loss: false,
+    }
 }
 
 /// Files a book, keeps a copy for the report, and returns its version and its id. The book that

@@ -1,14 +1,20 @@
 //! The API's tokens. Their files are read for each request, so a change needs no restart.
+//!
+//! A restored `tokens.json` may have tokens that were ended since. So each end gives it a new
+//! [stamp](crate::stamps), and a file that lacks the log's has no token from before the node started.
 
 use crate::{
-    Error, Folder,
+    Error,
     api::{FORMAT, Grant, NewToken},
     files::{self, Versioned},
+    hub::Hub,
+    mandate::TokenHolder,
 };
 use serde::{Deserialize, Serialize};
-use std::path::PathBuf;
+use std::{path::PathBuf, sync::Arc};
 use subtle::ConstantTimeEq;
-use tidewater_base::Digest;
+use tidewater_base::{Digest, fresh_entropy};
+use tidewater_protocol::{OrderTag, session::Stamped};
 
 /// What the audit log calls the folder's own token.
 pub(crate) const OWNER: &str = "owner";
@@ -19,17 +25,12 @@ pub(crate) const KEEP_RESULTS: &str = "keep_results";
 /// No token may take these names, or its holder could pass for them in the audit log.
 pub(crate) const RESERVED: [&str; 3] = [OWNER, SCHEDULE, KEEP_RESULTS];
 
-/// The holder of a valid token.
-#[derive(Clone)]
-pub(crate) enum TokenHolder {
-    /// It has the folder's own token, and so every right.
-    Owner,
-    Named(Grant),
-}
-
 #[derive(Default, Serialize, Deserialize)]
 struct NamedTokens {
     tokens: Vec<NamedToken>,
+    /// Oldest first.
+    #[serde(default)]
+    stamps: Vec<OrderTag>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,59 +44,155 @@ fn digest(token: &str) -> Digest {
     Digest::of("tidewater 1 api token", token)
 }
 
-impl Folder {
+impl NamedTokens {
+    fn stamp(&mut self) {
+        self.stamps.push(OrderTag::of(&fresh_entropy()));
+    }
+}
+
+/// A node's tokens. Hold [`Hub::writing`] to change them.
+pub(crate) struct Tokens<'a> {
+    hub: &'a Hub,
+    /// Whether the node has learnt the log's stamp since it started.
+    is_confirmed: bool,
+    logged: Option<OrderTag>,
+}
+
+impl<'a> Tokens<'a> {
+    pub fn of(hub: &'a Hub) -> Self {
+        let view = hub.view();
+        let is_current = view.engine.active || view.service.as_ref().is_some_and(|it| it.has_left);
+        let is_confirmed = is_current || view.orders.stamps.contains_key(&Stamped::Tokens);
+        Self {
+            hub,
+            is_confirmed,
+            logged: view.logged_stamp(Stamped::Tokens).filter(|_| is_current),
+        }
+    }
+
     /// Whose token this is, if anyone's.
-    pub(crate) fn holder(&self, token: &str) -> Result<Option<TokenHolder>, Error> {
+    pub fn holder(&self, token: &str) -> Result<Option<TokenHolder>, Error> {
         let offered = digest(token);
         let is = |known: Digest| bool::from(known.0.ct_eq(&offered.0));
-        let own = self.token();
+        let own = self.hub.folder.token();
         if own.as_ref().is_ok_and(|own| is(digest(own))) {
             return Ok(Some(TokenHolder::Owner));
         }
-        match self.named()?.tokens.into_iter().find(|entry| is(entry.digest)) {
-            Some(entry) => Ok(Some(TokenHolder::Named(entry.grant))),
+        // A backup's tokens are called ended only once that is on disk.
+        let stored = self.stored()?;
+        let is_sure = self.is_confirmed && self.lacked_by(&stored).is_none();
+        match stored.tokens.into_iter().find(|entry| is(entry.digest)) {
+            Some(entry) if is_sure || self.is_new(&entry) => {
+                Ok(Some(TokenHolder::Named(entry.grant)))
+            }
+            Some(entry) => Ok(Some(TokenHolder::Unconfirmed(entry.grant))),
             None => own.map(|_| None),
         }
     }
 
-    pub(crate) fn grants(&self) -> Result<Vec<Grant>, Error> {
+    pub fn grants(&self) -> Result<Vec<Grant>, Error> {
         Ok(self.named()?.tokens.into_iter().map(|entry| entry.grant).collect())
     }
 
-    /// Makes a token, in place of any with that name.
-    pub(crate) fn grant(&self, NewToken { grant, token }: &NewToken) -> Result<(), Error> {
+    /// Takes a token, in place of any with that name.
+    pub fn grant(&self, NewToken { grant, token }: &NewToken) -> Result<(), Error> {
         let mut named = self.named()?;
         let new = digest(token);
-        named.tokens.retain(|entry| entry.grant.name != grant.name);
-        let mut others = named.tokens.iter().map(|entry| entry.digest);
-        if others.any(|other| other == new) || self.token().is_ok_and(|own| digest(&own) == new) {
-            return Err(Error::file(self.named_path(), "another token has that secret"));
+        let ended = self.end(&mut named, &grant.name);
+        let own = self.hub.folder.token().ok().map(|own| digest(&own));
+        if named.tokens.iter().map(|entry| entry.digest).chain(own).any(|other| other == new) {
+            return Err(Error::file(self.path(), "another token has that secret"));
         }
         named.tokens.push(NamedToken { grant: grant.clone(), digest: new });
-        self.set_named(named)
+        self.hub.update(|view| {
+            let made = Arc::make_mut(&mut view.new_tokens);
+            made.retain(|it| !ended.contains(it));
+            made.insert(new);
+        });
+        self.save(named)
     }
 
     /// Ends a token, and says whether there was one.
-    pub(crate) fn revoke(&self, name: &str) -> Result<bool, Error> {
+    pub fn revoke(&self, name: &str) -> Result<bool, Error> {
         let mut named = self.named()?;
-        let ended = named.tokens.extract_if(.., |entry| entry.grant.name == name).count();
-        self.set_named(named)?;
-        Ok(ended > 0)
+        let ended = self.end(&mut named, name);
+        self.save(named)?;
+        self.hub
+            .update(|view| Arc::make_mut(&mut view.new_tokens).retain(|it| !ended.contains(it)));
+        Ok(!ended.is_empty())
     }
 
+    fn end(&self, named: &mut NamedTokens, name: &str) -> Vec<Digest> {
+        let ended = named.tokens.extract_if(.., |entry| entry.grant.name == name);
+        let ended = Vec::from_iter(ended.map(|entry| entry.digest));
+        if !ended.is_empty() {
+            named.stamp();
+        }
+        ended
+    }
+
+    /// Saves what the log's stamp means for the file, and has the log list the file's.
+    pub fn settle(&self) -> Result<(), Error> {
+        let stored = self.stored()?.stamps;
+        let named = self.named()?;
+        let is_unstamped = named.stamps.is_empty() && !named.tokens.is_empty();
+        if named.stamps == stored && !is_unstamped {
+            self.post(named.stamps.last().copied());
+            return Ok(());
+        }
+        if named.stamps != stored {
+            tracing::warn!("tokens.json is a backup, so its tokens have ended; make them again");
+        }
+        self.save(named)
+    }
+
+    /// The log's stamp, if the file lacks it.
+    fn lacked_by(&self, named: &NamedTokens) -> Option<OrderTag> {
+        self.logged.filter(|it| !named.stamps.contains(it))
+    }
+
+    fn is_new(&self, entry: &NamedToken) -> bool {
+        self.hub.view().new_tokens.contains(&entry.digest)
+    }
+
+    /// The file, less what a backup has brought back.
     fn named(&self) -> Result<NamedTokens, Error> {
-        if !files::exists(&self.named_path())? {
+        let mut named = self.stored()?;
+        if let Some(logged) = self.lacked_by(&named) {
+            named.tokens.retain(|entry| self.is_new(entry));
+            named.stamps.push(logged);
+            named.stamp();
+        }
+        Ok(named)
+    }
+
+    fn stored(&self) -> Result<NamedTokens, Error> {
+        if !files::exists(&self.path())? {
             return Ok(NamedTokens::default());
         }
-        crate::secrets::check_not_public(&self.named_path())?;
-        Ok(files::read_json::<Versioned<NamedTokens>>(&self.named_path())?.body)
+        crate::secrets::check_not_public(&self.path())?;
+        Ok(files::read_json::<Versioned<NamedTokens>>(&self.path())?.body)
     }
 
-    fn set_named(&self, body: NamedTokens) -> Result<(), Error> {
-        files::write_json(&self.named_path(), &Versioned { format: FORMAT, body })
+    fn save(&self, mut body: NamedTokens) -> Result<(), Error> {
+        // An earlier release stamped no end, so any backup from its time is outdated.
+        if body.stamps.is_empty() {
+            body.stamp();
+        }
+        let newest = body.stamps.last().copied();
+        files::write_json(&self.path(), &Versioned { format: FORMAT, body })?;
+        self.post(newest);
+        Ok(())
     }
 
-    fn named_path(&self) -> PathBuf {
-        self.path().join("tokens.json")
+    /// A backup's stamp must not take the place of the log's before the node has seen that.
+    fn post(&self, stamp: Option<OrderTag>) {
+        if self.is_confirmed {
+            self.hub.post_stamp(Stamped::Tokens, stamp);
+        }
+    }
+
+    fn path(&self) -> PathBuf {
+        self.hub.folder.path().join("tokens.json")
     }
 }

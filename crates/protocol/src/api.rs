@@ -234,10 +234,14 @@ pub struct Origin {
     pub proposal: Digest,
     /// When their request came. Of two books the later one wins, whichever was read faster.
     pub arrival: Arrival,
+    /// How much earlier it may have come, unseen. It wins only over a book that came before even that.
+    pub leeway: Duration,
     /// Whether the client put them in order itself, so that a retry does not read them anew.
     pub is_bare: bool,
     /// The digest of the members' names, if some of the figures go by member.
     pub members: Option<Digest>,
+    /// Whether a lost disk may have had requests for the session that the log never heard of.
+    pub follows_loss: bool,
 }
 
 impl Origin {

@@ -136,9 +136,11 @@ impl Diary {
         }
     }
 
-    /// Earlier releases forget their keys with a disk, so each disk gets new ones.
+    /// Earlier releases forget their keys with a disk, so each disk gets new ones. After a lost disk a node
+    /// takes a correction only under a key that is made up, as those of the command are.
     pub(super) fn key(&self, book: usize, disk: usize) -> String {
-        format!("book{book}-disk{disk}-try{}", self.overtaken)
+        let kind = if disk == 0 { "" } else { tidewater_protocol::MADE_UP_KEY };
+        format!("{kind}book{book}-disk{disk}-try{}", self.overtaken)
     }
 
     /// The book that its habits call for now, if any.

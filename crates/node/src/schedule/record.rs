@@ -15,7 +15,10 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_base::fresh_entropy;
-use tidewater_protocol::{Input, MAX_ORDERS, OrderTag, OrderTags, session::Edition};
+use tidewater_protocol::{
+    Input, MAX_ORDERS, OrderTag, OrderTags,
+    session::{Edition, Stamped},
+};
 
 /// How long a request waits for the log.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -26,16 +29,28 @@ fn slot(prefix: &str) -> OrderTag {
 
 impl View {
     /// What the bank last listed, under this roster or an earlier one.
-    fn logged_orders(&self) -> Option<&OrderTags> {
+    fn logged_tags(&self) -> Option<&OrderTags> {
         let logged = self.engine.edition.as_ref().map(|edition| &edition.orders);
         logged.or(self.orders.inherited.as_deref())
+    }
+
+    /// The stamp in that. Only a node that has caught up knows the newest.
+    pub fn logged_stamp(&self, of: Stamped) -> Option<OrderTag> {
+        self.logged_tags()?.get(&of.slot()).copied()
+    }
+
+    /// The orders in that.
+    fn logged_orders(&self) -> Option<OrderTags> {
+        let mut orders = self.logged_tags()?.clone();
+        orders.retain(|slot, _| Stamped::ALL.iter().all(|it| it.slot() != *slot));
+        Some(orders)
     }
 
     /// The same. If the bank has never listed any, its orders are from a release that kept no list.
     fn listed_orders(&self) -> OrderTags {
         let own =
             self.orders.all.iter().filter_map(|(prefix, order)| Some((slot(prefix), order.tag?)));
-        self.logged_orders().cloned().unwrap_or_else(|| own.collect())
+        self.logged_orders().unwrap_or_else(|| own.collect())
     }
 
     fn listed(&self, prefix: &str) -> Option<OrderTag> {
@@ -92,7 +107,7 @@ impl View {
         StandingOrders::clone(&self.orders.all).into_iter().chain(coming).collect()
     }
 
-    /// Asks the log to list the changes that are under way, and the orders of an earlier release.
+    /// Asks the log to list the changes that are under way, the orders of an earlier release, and new stamps.
     fn ask_to_list(&self) {
         let Some(service) = self.service.as_ref().filter(|_| self.engine.active) else { return };
         let mut orders = self.listed_orders();
@@ -106,7 +121,9 @@ impl View {
         for (slot, _) in spare.iter().take(orders.len().saturating_sub(MAX_ORDERS)) {
             orders.remove(slot);
         }
-        if self.logged_orders().map_or(!orders.is_empty(), |logged| *logged != orders) {
+        let stamp = |of: Stamped| self.orders.stamps.get(&of).copied().or(self.logged_stamp(of));
+        orders.extend(Stamped::ALL.into_iter().filter_map(|of| Some((of.slot(), stamp(of)?))));
+        if self.logged_tags().map_or(!orders.is_empty(), |logged| *logged != orders) {
             let serial = self.engine.edition.as_ref().map_or(0, |last| last.serial + 1);
             service.tell(Input::Orders(service.identity.roster.id(), Edition { serial, orders }));
         }
@@ -114,9 +131,17 @@ impl View {
 
     /// Whether the log has said all that it will of this change.
     fn has_settled(&self, change: &Change) -> bool {
-        let logged = self.logged_orders().and_then(|all| all.get(&slot(&change.prefix)));
+        let logged = self.logged_tags().and_then(|all| all.get(&slot(&change.prefix)));
         let is_listed = logged == Some(&change.tag);
         self.engine.active && (is_listed || self.change_of(&change.prefix).is_none())
+    }
+}
+
+impl Hub {
+    /// Has the log list a stamp, which is on disk.
+    pub fn post_stamp(&self, of: Stamped, stamp: Option<OrderTag>) {
+        self.update(|view| view.orders.stamps.extend(stamp.map(|stamp| (of, stamp))));
+        self.view().ask_to_list();
     }
 }
 

@@ -5,10 +5,11 @@ use crate::{
     accept::Caller,
     api::*,
     hub::{Hub, blocking, parsing},
-    mandate::{self, Mandate},
+    mandate::{self, Mandate, TokenHolder},
     names::is_plain_name,
     secrets::{self, MIN_TOKEN},
-    tokens::{OWNER, RESERVED, TokenHolder},
+    stamps,
+    tokens::{OWNER, RESERVED, Tokens},
 };
 use axum::{
     Extension, Json,
@@ -54,9 +55,16 @@ fn needs(method: &Method, route: &str) -> Option<&'static [Right]> {
 }
 
 fn admit(holder: &TokenHolder, method: &Method, route: &str) -> Result<(), Problem> {
-    let TokenHolder::Named(grant) = holder else { return Ok(()) };
+    let (TokenHolder::Named(grant) | TokenHolder::Unconfirmed(grant)) = holder else {
+        return Ok(());
+    };
     let Some(rights) = needs(method, route) else { return Ok(()) };
     if rights.iter().any(|right| grant.rights.contains(right)) {
+        if matches!(holder, TokenHolder::Unconfirmed(_)) {
+            let message = "until this node has caught up, it cannot tell whether a named token was \
+                           ended; try again shortly, or use the token in the bank's folder";
+            return Err(Problem::new(Code::Unavailable, message));
+        }
         return Ok(());
     }
     let wanted = rights.first().map(|right| format!("a token with the right `{}`", word(right)));
@@ -68,7 +76,7 @@ fn admit(holder: &TokenHolder, method: &Method, route: &str) -> Result<(), Probl
 fn identify(hub: &Hub, offered: Option<&HeaderValue>) -> Result<TokenHolder, Problem> {
     let offered = offered.and_then(|value| value.to_str().ok()?.split_once(' '));
     let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    let holder = offered.map_or(Ok(None), |(_, token)| hub.folder.holder(token.trim_start()));
+    let holder = offered.map_or(Ok(None), |(_, token)| Tokens::of(hub).holder(token.trim_start()));
     let holder = holder.inspect_err(|cause| tracing::warn!(%cause, "a token cannot be checked"));
     holder.ok().flatten().ok_or_else(|| {
         let message = "send `Authorization: Bearer <token>`, with the token in the bank's folder";
@@ -91,7 +99,7 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     let mut entry = AuditEntry {
         who: holder.as_ref().ok().map(|holder| match holder {
             TokenHolder::Owner => OWNER.into(),
-            TokenHolder::Named(grant) => grant.name.clone(),
+            TokenHolder::Named(grant) | TokenHolder::Unconfirmed(grant) => grant.name.clone(),
         }),
         from: caller.map(|caller| caller.address.clone()),
         request: format!("{method:.16} {path:.256}"),
@@ -103,6 +111,10 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
         caller.trust();
     }
     let admitted = holder.clone().and_then(|holder| admit(&holder, &method, &route));
+    // A book keeps its place in time even so. `confirm` refuses it once that is noted.
+    let is_book = method == Method::POST && route.ends_with("/submissions");
+    let admitted = admitted
+        .or_else(|it| if is_book && it.code == Code::Unavailable { Ok(()) } else { Err(it) });
     let is_secret =
         route.starts_with("/v1/results/") || route.ends_with("/proof") || route.ends_with("/saved");
     let is_audited = admitted.is_err() || method != Method::GET || is_secret;
@@ -152,7 +164,7 @@ fn unusable(cause: impl ToString) -> Problem {
 #[utoipa::path(get, path = "/v1/tokens",
     responses((status = OK, body = Vec<Grant>, description = "Without their secrets.")))]
 pub(super) async fn tokens(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Grant>>, Problem> {
-    hub.folder.grants().map(Json).map_err(unusable)
+    Tokens::of(&hub).grants().map(Json).map_err(unusable)
 }
 
 /// Make a token, in place of any with that name.
@@ -182,7 +194,7 @@ pub(super) async fn new_token(
     let name = grant.name.clone();
     let new = NewToken { grant, token: token.unwrap_or_else(secrets::new_token) };
     let own = new.clone();
-    end_token(&hub, &name, move |hub| hub.folder.grant(&own).map_err(unusable)).await?;
+    end_token(&hub, &name, move |hub| Tokens::of(hub).grant(&own).map_err(unusable)).await?;
     Ok((note, Json(new)))
 }
 
@@ -200,6 +212,7 @@ async fn end_token<T: Send + 'static>(
     });
     let changed = changed.await?;
     hub.changes.ended(Some(name)).await;
+    stamps::await_tokens(hub).await;
     Ok(changed)
 }
 
@@ -212,7 +225,7 @@ pub(super) async fn revoke_token(
 ) -> Result<StatusCode, Problem> {
     let missing = Problem::new(Code::NotFound, format_args!("no token is named {name:?}"));
     let revoked = name.clone();
-    let revoke = move |hub: &Hub| match hub.folder.revoke(&revoked).map_err(unusable)? {
+    let revoke = move |hub: &Hub| match Tokens::of(hub).revoke(&revoked).map_err(unusable)? {
         true => Ok(StatusCode::NO_CONTENT),
         false => Err(missing),
     };

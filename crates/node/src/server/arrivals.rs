@@ -3,6 +3,7 @@
 //! Books take different times to arrive and to be read, and a request that fails is sent again. Of
 //! two books, the one that was first sent later must win all the same, also if the node restarts.
 
+use super::pauses::{Pauses, Waited};
 use crate::{
     api::{AGE_HEADER, Problem},
     hub::Hub,
@@ -15,6 +16,7 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use serde::{Deserialize, Serialize};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -25,6 +27,8 @@ use tidewater_protocol::{Arrival, Origin, Refusal, key_digest, name_digest};
 const MAX_KEY: usize = 128;
 /// Past this many keys of requests that were never filed, the oldest is forgotten.
 const MAX_UNFILED: usize = 4096;
+/// How much longer one try may take to arrive than another.
+const TRANSIT: Duration = Duration::from_millis(500);
 /// By the digests of the session's name and of the key, until a book with that key is filed.
 const UNFILED: Table<(Digest, Digest), FirstTry> = Table::public("unfiled-keys", 1);
 
@@ -33,10 +37,35 @@ pub(super) struct Arrivals {
     hub: Arc<Hub>,
     /// When the node started, by both clocks.
     started: (Duration, Instant),
+    pub pauses: Pauses,
 }
 
-/// When a key first came, and the [order](Origin::order) that figures had then.
-type FirstTry = (Duration, Option<Digest>);
+/// When a key first came.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct FirstTry {
+    /// At the latest.
+    at: Duration,
+    /// How much earlier it may have come, while the node was paused.
+    leeway: Duration,
+    /// The [order](Origin::order) that figures had then.
+    order: Option<Digest>,
+}
+
+impl FirstTry {
+    /// Takes in a further try. One whose client dates it to the pause, or before, says when the first came.
+    fn and(self, next: Self) -> Self {
+        let order = self.order.or(next.order);
+        if next.leeway.is_zero() && next.at <= self.at + TRANSIT {
+            return Self { at: self.at.min(next.at), order, ..next };
+        }
+        if self.leeway.is_zero() && self.at <= next.at {
+            return Self { order, ..self };
+        }
+        let earliest = |it: Self| it.at.saturating_sub(it.leeway);
+        let at = self.at.min(next.at);
+        Self { at, leeway: at - earliest(self).min(earliest(next)), order }
+    }
+}
 
 /// What is known of a book before its body is read.
 #[derive(Clone)]
@@ -44,26 +73,26 @@ pub(super) struct Arrived {
     arrivals: Arc<Arrivals>,
     session: String,
     pub key: Option<String>,
-    at: Duration,
+    first: FirstTry,
     /// The roster in service then, and the proposal that the bank had approved, if it had.
     terms: Option<(Digest, Digest)>,
-    /// The order of figures when its key first came.
-    first_order: Option<Digest>,
 }
 
 impl Arrivals {
     pub fn new(hub: Arc<Hub>) -> Arc<Self> {
         let started = (tidewater_clock::unix(), Instant::now());
-        Arc::new(Self { hub, started })
+        Arc::new(Self { hub, started, pauses: Pauses::new(started.1) })
     }
 
     async fn note(
         self: Arc<Self>,
         session: String,
         headers: &HeaderMap,
+        now: Instant,
+        leeway: Duration,
     ) -> Result<Arrived, Problem> {
         let key = idempotency_key(headers)?;
-        let mut at = (self.started.0 + self.started.1.elapsed()).saturating_sub(age(headers)?);
+        let at = (self.started.0 + (now - self.started.1)).saturating_sub(age(headers)?);
         let view = self.hub.view();
         let present = view.service.as_ref().zip(view.plans.get(&session));
         let present = present.map(|(service, (proposal, plan))| {
@@ -74,28 +103,27 @@ impl Arrivals {
                 &service.banks(),
             )
         });
-        let mut first_order = present.map(|origin| origin.order());
+        let mut first = FirstTry { at, leeway, order: present.map(|origin| origin.order()) };
         if let Some(key) = &key {
             let key = digest_of(&session, key);
-            let save = move |disk: &mut dyn Disk| first_try(disk, key, (at, first_order));
-            (at, first_order) =
-                self.hub.with_archive(move |hub| hub.archive.transact(save)).await?;
+            let save = move |disk: &mut dyn Disk| first_try(disk, key, first);
+            first = self.hub.with_archive(move |hub| hub.archive.transact(save)).await?;
         }
         let terms = present.map(|origin| (origin.roster, origin.proposal));
-        Ok(Arrived { arrivals: self, session, key, at, terms, first_order })
+        Ok(Arrived { arrivals: self, session, key, first, terms })
     }
 }
 
 /// Saves a try with a key, and returns the first.
-fn first_try(disk: &mut dyn Disk, key: (Digest, Digest), (at, order): FirstTry) -> FirstTry {
+fn first_try(disk: &mut dyn Disk, key: (Digest, Digest), new: FirstTry) -> FirstTry {
     let known = UNFILED.get(disk, &key);
-    let first = known.map_or((at, order), |known| (at.min(known.0), known.1.or(order)));
+    let first = known.map_or(new, |known| known.and(new));
     if known != Some(first) {
         UNFILED.put(disk, &key, &first);
     }
     let keys = UNFILED.keys(disk);
     if keys.len() > MAX_UNFILED
-        && let Some(oldest) = keys.iter().min_by_key(|key| UNFILED.get(disk, key))
+        && let Some(oldest) = keys.iter().min_by_key(|key| UNFILED.get(disk, key).map(|it| it.at))
     {
         UNFILED.remove(disk, oldest);
     }
@@ -108,21 +136,22 @@ impl Arrived {
         if self.terms.is_some_and(|terms| terms != (origin.roster, origin.proposal)) {
             return Err(Refusal::OtherTerms(self.session.clone()).into());
         }
-        Ok(Origin { arrival: Arrival { started: self.arrivals.started.0, at: self.at }, ..origin })
+        let arrival = Arrival { started: self.arrivals.started.0, at: self.first.at };
+        Ok(Origin { arrival, leeway: self.first.leeway, ..origin })
     }
 
     /// Bare figures were put in order before their first try, so that order must still hold.
     pub fn check_order(&self, origin: &Origin) -> Result<(), Problem> {
-        let has_moved = origin.is_bare && self.first_order.is_some_and(|it| it != origin.order());
+        let has_moved = origin.is_bare && self.first.order.is_some_and(|it| it != origin.order());
         if has_moved { Err(Refusal::other_order().into()) } else { Ok(()) }
     }
 
     /// The digests of the session's keys that came before it, and were never filed.
     pub async fn overtakes(&self) -> Result<Vec<Digest>, Problem> {
-        let (session, own_at) = (name_digest(&self.session), self.at);
+        let (session, own_at) = (name_digest(&self.session), self.first.at);
         let list = move |disk: &mut dyn Disk| {
             let own = UNFILED.keys(disk).into_iter().filter(|(name, _)| *name == session);
-            let is_earlier = |(at, _): FirstTry| at < own_at;
+            let is_earlier = |first: FirstTry| first.at < own_at;
             own.filter(|key| UNFILED.get(disk, key).is_some_and(is_earlier))
                 .map(|(_, key)| key)
                 .collect()
@@ -143,17 +172,22 @@ fn digest_of(session: &str, key: &str) -> (Digest, Digest) {
     (name_digest(session), key_digest(key))
 }
 
-/// Gives a request with a book its [`Arrived`].
+/// Gives a request with a book its [`Arrived`], and marks any change that has [`Waited`].
 pub(super) async fn note(
     State(arrivals): State<Arc<Arrivals>>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     let route = request.extensions().get().map_or("", MatchedPath::as_str);
+    let now = Instant::now();
+    let leeway = arrivals.pauses.wait_of(now);
     if request.method() == Method::POST && route == "/v1/sessions/{name}/submissions" {
         let Path(session) = request.extract_parts().await.map_err(Problem::invalid)?;
-        let arrived = arrivals.note(session, request.headers()).await?;
+        let arrived = arrivals.note(session, request.headers(), now, leeway).await?;
         request.extensions_mut().insert(arrived);
+    }
+    if !leeway.is_zero() && !request.method().is_safe() {
+        request.extensions_mut().insert(Waited);
     }
     Ok(next.run(request).await)
 }

@@ -12,7 +12,7 @@ use crate::{
     api::*,
     hub::{Hub, blocking, parsing},
     own_books::{self, OwnBooks},
-    proposals, results,
+    proposals, results, stamps,
     upgrade::interrupted,
     usual::{self, Sketch},
 };
@@ -124,7 +124,8 @@ pub(super) async fn submit(
         arrived.forget().await?;
     }
     let Read { book, sketch, is_bare } = read?;
-    let origin = Origin { is_bare, ..origin };
+    let follows_loss = stamps::before_book(&hub, &session).await?;
+    let origin = Origin { is_bare, follows_loss, ..origin };
     arrived.check_order(&origin)?;
     let found = BookCheck::of(&book);
     let key = arrived.key.clone();

@@ -9,6 +9,7 @@ mod description;
 mod guesses;
 mod metrics;
 mod page;
+mod pauses;
 mod readers;
 mod reports;
 mod results;
@@ -34,13 +35,15 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 /// Serves the API for as long as the runtime lives.
 pub(crate) async fn serve(listeners: Listeners, hub: Arc<Hub>) {
     let (guarded, description) = endpoints();
+    let arrivals = arrivals::Arrivals::new(hub.clone());
     let app = guarded
         .layer(DefaultBodyLimit::disable())
         .layer(from_fn_with_state(readers::ResultReaders::new(hub.clone()), readers::ration))
         .layer(from_fn_with_state(hub.clone(), guesses::ration))
+        .layer(from_fn(pauses::refuse))
         .layer(from_fn(access::confirm))
         .layer(from_fn(bodies::receive))
-        .layer(from_fn_with_state(arrivals::Arrivals::new(hub.clone()), arrivals::note))
+        .layer(from_fn_with_state(arrivals.clone(), arrivals::note))
         .layer(from_fn_with_state(hub.clone(), access::guard))
         .layer(from_fn_with_state(Arc::default(), turns::number))
         // These hold nothing about the consortium, so they need no token.
@@ -50,7 +53,7 @@ pub(crate) async fn serve(listeners: Listeners, hub: Arc<Hub>) {
         .route("/v1/openapi.json", get(Json(Arc::new(description))))
         .layer(map_response(wire::finish))
         .with_state(hub.clone());
-    listeners.serve(app, &hub).await;
+    tokio::join!(listeners.serve(app, &hub), arrivals.pauses.watch());
 }
 
 fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {

@@ -35,6 +35,8 @@ pub(crate) struct OrdersView {
     pub changes: Arc<BTreeMap<String, Arc<Change>>>,
     /// The bank's orders by the last transfer that lists any of its own.
     pub inherited: Option<Arc<OrderTags>>,
+    /// The newest stamps of the disk and the tokens, each once it has been held against the log's.
+    pub stamps: BTreeMap<tidewater_protocol::session::Stamped, OrderTag>,
     /// The orders as they were when their sessions were last attended to.
     pub attended: Arc<StandingOrders>,
     /// The last sessions to end unsealed, each with the fingerprint of its roster.

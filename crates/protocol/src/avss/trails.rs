@@ -144,12 +144,4 @@ mod tests {
         let crowd = fit((0..1000).map(|at| trail(at, MAX_MARKS)).collect(), room);
         assert!(crowd.len() > crate::MAX_APPROVALS && codec::encode(&crowd).len() <= room + 2);
     }
-
-    /// A node that has lost its disk takes every key of a night without a trail for a new one.
-    #[test]
-    #[should_panic(expected = "a night's keys are lost without a trace")]
-    fn a_transfer_among_100_banks_leaves_a_trace_of_each_of_66_nights() {
-        let fitted = fit((0..66).map(|at| trail(at, 2)).collect(), MAX_BEQUEATHED / 100);
-        assert_eq!(fitted.len(), 66, "a night's keys are lost without a trace");
-    }
 }

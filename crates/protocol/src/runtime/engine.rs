@@ -246,6 +246,8 @@ impl Engine {
             arrival: Default::default(),
             members: None,
             is_bare: false,
+            leeway: Default::default(),
+            follows_loss: false,
         }
     }
 

@@ -3,7 +3,7 @@
 //! The orders themselves stay on the bank's disk, which cannot tell whether it is a backup. The ledger
 //! can, and a roster's transfer passes that on.
 
-use super::Edition;
+use super::{Edition, Stamped};
 use crate::{Ledger, MAX_ORDERS, OrderTags, Rejected};
 use std::collections::BTreeMap;
 use tidewater_base::{Party, Roster};
@@ -12,7 +12,8 @@ impl Ledger {
     pub(crate) fn admit_edition(&self, author: Party, new: &Edition) -> Result<(), Rejected> {
         // The transfer is signed over them.
         Rejected::WrongPhase.unless(self.successor.is_none())?;
-        Rejected::Malformed.unless(new.orders.len() <= MAX_ORDERS)?;
+        let stamps = Stamped::ALL.iter().filter(|it| new.orders.contains_key(&it.slot())).count();
+        Rejected::Malformed.unless(new.orders.len() - stamps <= MAX_ORDERS)?;
         let next = self.editions.get(&author).map_or(0, |last| last.serial + 1);
         Rejected::Repeated.unless(new.serial == next)
     }

@@ -38,7 +38,7 @@ mod words;
 
 pub use closing::Closing;
 pub(crate) use desk::has_reached_cutoff;
-pub use edition::Edition;
+pub use edition::{Edition, Stamped};
 pub use ending::Ending;
 pub use rules::{Motion, Vote};
 pub use stance::{Stance, Stances};

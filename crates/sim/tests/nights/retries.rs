@@ -232,7 +232,15 @@ fn submit_from(
 fn origin(world: &World) -> Origin {
     let roster = world.identity(BANK).roster.id();
     let proposal = world.session(0).unwrap().terms.proposal;
-    Origin { roster, proposal, arrival: Arrival::default(), members: None, is_bare: false }
+    Origin {
+        roster,
+        proposal,
+        arrival: Arrival::default(),
+        members: None,
+        is_bare: false,
+        leeway: Default::default(),
+        follows_loss: false,
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use super::{
     Filings, Offer, SavedSubmission, SubmissionState,
     trail::{Hasher, key_digest, short},
 };
-use crate::{MAX_KEYS, Refusal, avss::Mark, runtime::context::Cx};
+use crate::{Arrival, MAX_KEYS, Refusal, avss::Mark, runtime::context::Cx};
 use tidewater_base::Digest;
 
 /// The longest key that a client may give a submission.
@@ -22,17 +22,17 @@ fn other_figures() -> Refusal {
 
 fn overtaken() -> Refusal {
     Refusal::Conflict(
-        "a later submission has replaced this one, so nothing was filed; to make this book count \
-         after all, submit it with a new key"
+        "a later submission has replaced this one, or one that came while the node was paused, so \
+         nothing was filed; to make this book count after all, submit it with a new key"
             .into(),
     )
 }
 
 fn unknown_order() -> Refusal {
     Refusal::Conflict(
-        "this node has lost some of the bank's keys for this session with its disk, so it cannot \
-         tell a correction from the retry of a draft, and nothing was filed; if this is the final \
-         book, submit it without a key"
+        "this node may have lost some of the bank's keys for this session with its disk, so it \
+         cannot tell a correction from the retry of a draft, and nothing was filed; if this is the \
+         final book, submit it without a key"
             .into(),
     )
 }
@@ -53,11 +53,13 @@ impl Filings {
             None => {}
         }
         let (arrival, overtakes) = (offer.origin.arrival, std::mem::take(&mut offer.overtakes));
+        let follows_loss = offer.origin.follows_loss;
+        let earliest = Arrival { at: arrival.at.saturating_sub(offer.origin.leeway), ..arrival };
         let version = match filed {
             None if self.saved.trail.may_have_lost(offer.key.as_deref(), arrival) => {
                 return Err(unknown_order());
             }
-            None if !self.saved.trail.has_overtaken(arrival) => self.file(cx, offer)?,
+            None if !self.saved.trail.has_overtaken(earliest) => self.file(cx, offer)?,
             // The key is kept, or its retry could undo a correction.
             _ => {
                 self.keep_key(cx, filed, offer.key.as_deref())?;
@@ -70,6 +72,10 @@ impl Filings {
             if trail.find(key).is_none() && trail.key_count() < MAX_KEYS {
                 trail.mark(cx, None, Some(key));
             }
+        }
+        // A lost key is newer than all that the log had, and so could be taken until now.
+        if follows_loss {
+            trail.note_loss(cx);
         }
         trail.note_arrival(arrival);
         self.save(cx.disk);

@@ -29,7 +29,7 @@ pub(super) struct OwnTrail {
     /// Those of all the trails that this disk has made or taken in. The last is its own.
     stamps: Vec<u64>,
     marks: Vec<Mark<Key>>,
-    /// When this disk last learnt that the bank has used keys which it cannot read back.
+    /// When this disk last learnt that the bank may have used keys which it cannot read back.
     lacks_keys: Option<Duration>,
     last: Option<LastWord>,
     /// When the request for the last word first reached the node.
@@ -105,6 +105,14 @@ impl OwnTrail {
         key.zip(self.lacks_keys).is_some_and(|(key, learnt)| {
             !key.starts_with(MADE_UP_KEY) || arrival.at < arrival.started.min(learnt)
         })
+    }
+
+    /// Notes that the last word may be newer than keys which only a lost disk had.
+    pub fn note_loss(&mut self, cx: &Cx) {
+        if self.lacks_keys.is_none() {
+            self.lacks_keys = Some(cx.clock.unix);
+            self.stamp(cx);
+        }
     }
 
     /// The newest submission with this key.

@@ -1,0 +1,123 @@
+//! Tells a restored `data/` or `tokens.json` from one that was only stopped.
+//!
+//! Each has a list of random *stamps*, and gets a new one when it changes in a way that a backup must
+//! not undo. The bank's edition in the log has the newest. A copy that lacks that one is a backup.
+
+use crate::{
+    api::Problem,
+    hub::{Hub, View, blocking, unix_ms},
+    tokens::Tokens,
+};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tidewater_base::{Digest, Table, fresh_entropy};
+use tidewater_protocol::{OrderTag, Refusal, name_digest, session::Stamped};
+
+const DISK: Table<(), DiskStamps> = Table::public("disk-stamps", 1);
+/// A standing order approves a night at most this long before its cut-off, so the lost disk had no
+/// night that the order approves later.
+const DOUBT_MS: u64 = 24 * 3600 * 1000;
+/// The stamps that may wait for the log before only a start adds another.
+const MAX_WAITING: usize = 16;
+const RETRY: Duration = Duration::from_millis(250);
+/// How long the end of a token waits for the log.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct DiskStamps {
+    /// From the one that the log had last.
+    stamps: Vec<OrderTag>,
+    /// A day after the node last found that it had lost a disk.
+    doubts_until_ms: u64,
+    /// The sessions that it heard of until then. A lost disk may have had keys of theirs.
+    doubted: BTreeSet<Digest>,
+}
+
+/// Stamps the disk at each start, and whenever the bank's sessions change, so that few backups have the
+/// newest stamp. It also ends a backup's tokens for good.
+pub(crate) async fn keep(hub: Arc<Hub>) {
+    let mut seen = None;
+    loop {
+        let has_news = |view: &View| view.engine.active && seen != Some(sessions(view));
+        let view = hub.view_when(Duration::MAX, has_news).await;
+        let hub = hub.clone();
+        let stamped = blocking(move || {
+            stamp_disk(&hub, None)?;
+            let _writing = hub.writing();
+            if let Err(cause) = Tokens::of(&hub).settle() {
+                tracing::warn!(%cause, "the tokens cannot be held against the log");
+            }
+            Ok(())
+        });
+        match stamped.await {
+            Ok(()) => seen = Some(sessions(&view)),
+            Err(_) => tokio::time::sleep(RETRY).await,
+        }
+    }
+}
+
+/// The names that the bank has approved, or that others have proposed or opened.
+fn sessions(view: &View) -> BTreeSet<(Digest, bool)> {
+    let open = view.engine.sessions.iter().map(|session| &session.name);
+    let proposed = view.engine.approvals.iter().map(|approval| &approval.name);
+    let all = open.chain(proposed).chain(view.plans.keys());
+    all.map(|name| (name_digest(name), view.plans.contains_key(name))).collect()
+}
+
+/// Stamps the disk for a book, and says whether a lost disk may have had keys of its session.
+pub(crate) async fn before_book(hub: &Arc<Hub>, session: &str) -> Result<bool, Problem> {
+    // It only repeats what it has.
+    if hub.view().service()?.has_left {
+        return Ok(false);
+    }
+    let (hub, session) = (hub.clone(), name_digest(session));
+    blocking(move || Ok(stamp_disk(&hub, Some(session))?.contains(&session))).await
+}
+
+/// Returns the doubted sessions.
+fn stamp_disk(hub: &Hub, session: Option<Digest>) -> Result<BTreeSet<Digest>, Problem> {
+    let _writing = hub.writing();
+    let view = hub.view();
+    if !view.engine.active {
+        return Err(Refusal::CatchingUp.into());
+    }
+    let logged = view.logged_stamp(Stamped::Disk);
+    let is_start = !view.orders.stamps.contains_key(&Stamped::Disk);
+    let own = hub.transact(|disk| {
+        let before = DISK.salvage(disk, &()).unwrap_or_default();
+        let mut own = before.clone();
+        if let Some(logged) = logged {
+            let place = own.stamps.iter().position(|stamp| *stamp == logged);
+            if place.is_none() {
+                tracing::warn!("this disk is older than the log, and may lack some books' keys");
+                own.doubts_until_ms = unix_ms() + DOUBT_MS;
+                own.stamps = vec![logged];
+            }
+            own.stamps.drain(..place.unwrap_or_default());
+        }
+        if unix_ms() < own.doubts_until_ms {
+            own.doubted.extend(sessions(&view).into_iter().map(|(name, _)| name).chain(session));
+        }
+        if is_start || own.stamps.len() < MAX_WAITING {
+            own.stamps.push(OrderTag::of(&fresh_entropy()));
+        }
+        if own != before {
+            DISK.put(disk, &(), &own);
+        }
+        own
+    })?;
+    hub.post_stamp(Stamped::Disk, own.stamps.last().copied());
+    Ok(own.doubted)
+}
+
+/// Gives the log some time to take the tokens' newest stamp. Without a quorum it does so later.
+pub(crate) async fn await_tokens(hub: &Hub) {
+    let is_over = |view: &View| {
+        let own = view.orders.stamps.get(&Stamped::Tokens).copied();
+        !view.engine.active || view.logged_stamp(Stamped::Tokens) == own
+    };
+    hub.view_when(PATIENCE, is_over).await;
+}
+
+#[cfg(test)]
+tidewater_golden::pin!(table(DISK));
