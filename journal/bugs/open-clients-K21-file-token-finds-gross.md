@@ -8,5 +8,6 @@
 - **Fix.** For a token without `read`, the thresholds follow only from the powers of two around the gross. The same goes for the test of whether a book repeats one that was filed with `--unusual`, which told tonight's gross.
 - **What is left.** The token learns the gross to within a factor of two. Any check that refuses a book 100 times too large and passes a usual one tells the size to within 100, and a coarser grid would let a slip into cents pass on a quiet day.
 - **What failed, on paper.** A ration of refusals does nothing, since a token can raise its guess in small steps until the first. A random threshold is averaged away over some nights. Leaving the check out for such tokens takes it from the very job that files each night.
+  Comparing a token's book only with those that its own name sent leaks nothing. But a slip of units then passes on each new token's first night, and a wrong result is the worse bug. Refusing that first book instead only moves it to `--unusual`, which checks nothing.
 - **Tests.** `a_token_that_may_only_file_cannot_find_last_nights_gross`. What is left: `a_token_that_may_only_file_learns_nothing_of_last_nights_gross`.
 - **Cost.** Such a token's book is refused from somewhere between 20 and 40 times the last, in place of 20.

@@ -8,6 +8,6 @@
 
 **Fix.** A name that has opened under the roster in service is not interrupted. Two quorums share an honest member, so it cannot have opened under both.
 
-**Test.** `a_bank_that_upgrades_late_joins_the_night_that_it_had_approved_alone`.
+**Test.** `a_bank_that_upgrades_late_joins_the_night_that_it_had_approved_alone_when_told`.
 
 **Costs and misses.** Until a quorum of the others has opened it, that bank still cannot approve it, as it cannot know that the night never ran.

@@ -10,4 +10,4 @@ A node [no longer files saved figures](rerun-files-a-backups-draft.md) at all.
 
 **Fix.** If the night opened on the very terms that the bank had approved, the node approves it again and files the saved book. Under other terms the bank must submit anew, as after any fallback.
 
-**Test.** `a_bank_that_upgrades_late_joins_the_night_that_it_had_approved_alone`.
+**Test.** `a_bank_that_upgrades_late_joins_the_night_that_it_had_approved_alone_when_told`.

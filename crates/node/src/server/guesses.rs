@@ -16,9 +16,13 @@ use axum::{
     middleware::Next,
     response::Response,
 };
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, OnceLock},
+};
 use tidewater_base::{Digest, Table};
 use tidewater_protocol::{Phase, name_digest};
+use tokio::sync::Mutex as Gate;
 
 /// By the digests of a session's name and a token's, once that has sent a book in time: how many of its
 /// books were refused as conflicting, late or too many, or have no answer yet.
@@ -26,6 +30,9 @@ const MISSES: Table<(Digest, Digest), u32> = Table::public("missed-books", 1);
 const MAX_MISSES: u32 = 16;
 /// The last release that did not note which tokens sent books.
 const LAST_UNNOTED_RELEASE: u32 = 3;
+
+/// By the name of a token, what lets its books through one at a time.
+pub(super) type Gates = Arc<Mutex<BTreeMap<String, Arc<Gate<()>>>>>;
 
 /// Goes with a book's request, to hear whether its refusal may tell that the figures are not the bank's.
 #[derive(Clone, Default)]
@@ -52,7 +59,7 @@ fn is_unnoted(terms: &[Term], roster: Digest) -> bool {
 }
 
 pub(super) async fn ration(
-    State(hub): State<Arc<Hub>>,
+    State((hub, gates)): State<(Arc<Hub>, Gates)>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
@@ -65,6 +72,9 @@ pub(super) async fn ration(
         return Ok(next.run(request).await);
     };
     let Path(name): Path<String> = request.extract_parts().await.map_err(Problem::invalid)?;
+    let gate =
+        gates.lock().expect("the lock is not poisoned").entry(token.clone()).or_default().clone();
+    let _turn = gate.lock().await;
     let view = hub.view();
     let is_closed = match (view.result(&name), view.session(&name)) {
         (Some(_), _) => true,
@@ -73,7 +83,7 @@ pub(super) async fn ration(
     };
     let roster = view.result(&name).map(|result| result.roster);
     let key = (name_digest(&name), name_digest(&token));
-    // Each counts as a miss until it is answered, or many guesses could be sent at once.
+    // Each counts as a miss until it is answered, so that no crash loses one.
     let charge = hub.with_archive(move |hub| {
         let is_heard = match roster {
             Some(roster) => is_unnoted(&hub.archive.terms()?, roster),

@@ -39,7 +39,7 @@ pub(crate) async fn serve(listeners: Listeners, hub: Arc<Hub>) {
     let app = guarded
         .layer(DefaultBodyLimit::disable())
         .layer(from_fn_with_state(readers::ResultReaders::new(hub.clone()), readers::ration))
-        .layer(from_fn_with_state(hub.clone(), guesses::ration))
+        .layer(from_fn_with_state((hub.clone(), Arc::default()), guesses::ration))
         .layer(from_fn(pauses::refuse))
         .layer(from_fn(access::confirm))
         .layer(from_fn(bodies::receive))

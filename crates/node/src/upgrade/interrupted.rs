@@ -3,14 +3,13 @@
 //! One never runs again by itself. A bank with a receipt could be left out of the second run, and
 //! liars may have seen the first one's result, so that a second would show them the difference.
 //!
-//! Its saved figures are never filed either. A backup has the very bytes of a node that was stopped at
-//! that moment, so nothing shows that the bank did not correct them.
+//! Its saved approval and figures are never used either. A backup has the very bytes of a node that was
+//! stopped at that moment, so nothing shows that the bank did not withdraw or correct them.
 
 use crate::{
     api::{Code, FORMAT, Problem, SavedBook},
     fates::{FATES, Fate, Fates, fates},
     hub::{Hub, View},
-    proposals,
     stored_jobs::revived,
 };
 use std::{sync::Arc, time::Duration};
@@ -20,7 +19,6 @@ use tidewater_protocol::{Command, Proposal, inheritance::Unfinished, name_digest
 /// By the digest of the session's name, until its fate is settled.
 const PROPOSALS: Table<Digest, Proposal> = Table::public("interrupted-proposal", 1);
 const FIGURES: Table<Digest, Vec<i128>> = Table::secret("interrupted-figures", 1);
-const RETRY: Duration = Duration::from_millis(250);
 
 /// What approving a rerun means.
 pub(crate) const WARNING: &str = "This runs an interrupted session again, and this bank must submit \
@@ -73,31 +71,6 @@ pub(crate) async fn note_rerun(hub: &Arc<Hub>, old: String, new: String) -> Resu
     hub.with_archive(move |hub| decide(hub, &old, Fate::Rerun(new))).await
 }
 
-/// Takes part in a session that the others have opened since the upgrade, if it has the very terms
-/// that this bank had approved alone before it.
-async fn resume(hub: &Arc<Hub>, name: &str) -> Result<(), Problem> {
-    let view = hub.view();
-    let old = name_digest(name);
-    let read = move |disk: &mut dyn Disk| PROPOSALS.get(disk, &old);
-    let proposal = hub.with_archive(move |hub| hub.archive.transact(read)).await?;
-    let Some((proposal, session)) = proposal.zip(view.session(name)) else { return Ok(()) };
-    let service = view.service()?;
-    // Under a later roster, a quorum of newcomers may have opened a name that had run before.
-    if session.proposal != proposal.digest() || !service.identity.roster.is_upgrade() {
-        return Ok(());
-    }
-    // A receipt shows that the session had opened before. This disk may lack a later `cancel`.
-    let (own, rosters) = (name.to_owned(), view.rosters.clone());
-    let old = hub.with_archive(move |hub| hub.archive.submissions(&own, &rosters)).await?;
-    let declined = service.query(|engine, _| engine.declined()).await?;
-    if old.iter().any(|own| own.receipt.is_some()) || declined.contains(name) {
-        return Ok(());
-    }
-    proposals::approve(hub, proposal).await?;
-    tracing::warn!(session = name, "approved again after the upgrade; submit its book anew");
-    Ok(())
-}
-
 /// Erases an interrupted session's figures at the bank's wish. Says whether there is such a session.
 pub(crate) async fn discard(hub: &Arc<Hub>, name: String) -> Result<bool, Problem> {
     let view = hub.view();
@@ -139,14 +112,8 @@ pub(crate) async fn tend(hub: Arc<Hub>) {
     while hub.view().fates.values().any(|fate| *fate != Fate::Settled) {
         let view = hub.view_when(Duration::MAX, |view| next_step(view).is_some()).await;
         let Some((name, fate)) = next_step(&view) else { continue };
-        if fate != Fate::Settled
-            && let Err(problem) = resume(&hub, &name).await
-        {
-            if problem.code == Code::Unavailable {
-                tokio::time::sleep(RETRY).await;
-                continue;
-            }
-            tracing::warn!(session = name, cause = problem.message, "it is not approved again");
+        if fate != Fate::Settled {
+            tracing::warn!(session = name, "the others have opened it; approve it and submit anew");
         }
         let saved = hub.with_archive(move |hub| decide(hub, &name, fate)).await;
         if saved.is_err() {

@@ -367,7 +367,7 @@ fn upgrade_running(consortium: &mut Consortium, banks: &[usize]) {
 }
 
 #[test]
-fn a_bank_that_upgrades_late_joins_the_night_that_it_had_approved_alone() {
+fn a_bank_that_upgrades_late_joins_the_night_that_it_had_approved_alone_when_told() {
     let mut consortium = Consortium::found(4);
     upgrade_running(&mut consortium, &[0, 1, 2]);
     let tonight = clearing("tonight", CATALOGUE);
@@ -376,7 +376,10 @@ fn a_bank_that_upgrades_late_joins_the_night_that_it_had_approved_alone() {
     consortium.banks[3].client().submit_csv("tonight", &book("acme-fx,7\n"), None).unwrap();
     upgrade_running(&mut consortium, &[3]);
     let late = consortium.banks[3].client();
-    eventually("its approval", || late.check_csv("tonight", &book("acme-fx,7\n")).is_ok());
+    // Its disk could be a backup from before a `cancel`.
+    consortium.night(&clearing("other", CATALOGUE), "acme-fx,1\n");
+    assert_eq!(code(late.check_csv("tonight", &book("acme-fx,7\n"))), Code::NotFound);
+    late.approve(&tonight).unwrap();
     submit_saved(&consortium.banks[3], "tonight", "tonight");
     consortium.banks[0].stop();
     consortium.night(&tonight, "acme-fx,1\n");

@@ -99,6 +99,19 @@ fn a_token_that_may_only_file_gets_few_guesses_at_a_book_and_none_if_it_sent_no_
 }
 
 #[test]
+fn books_that_have_no_answer_yet_are_not_called_refused() {
+    let consortium = Consortium::found(4);
+    consortium.approve(&clearing("night", CATALOGUE));
+    let job = with_rights(&consortium.banks[0], "job", &[Right::File]);
+    let file = book(&"acme-fx,1\n".repeat(20_000));
+    std::thread::scope(|scope| {
+        for _ in 0..40 {
+            scope.spawn(|| job.submit_csv("night", &file, Some("draft")).unwrap());
+        }
+    });
+}
+
+#[test]
 fn a_session_that_takes_no_more_submissions_gives_no_more_guesses() {
     let consortium = Consortium::found(4);
     consortium.approve(&clearing("night", CATALOGUE));
