@@ -180,3 +180,12 @@ fn a_size_of_zero_is_no_flag() {
         refused(book(name, rows), "", &["gives sides"]);
     }
 }
+
+/// A long position of no size makes the very same file, and must be read.
+#[test]
+#[should_panic(expected = "the shorts are added")]
+fn shorts_with_a_flag_that_is_named_as_a_size_are_not_added() {
+    let text = book("long_position", "0:9|0:8");
+    let net = totals(&catalogue(CATALOGUE).unwrap(), text, "").map(|totals| totals.net);
+    assert!(net != Ok("17.00".into()), "the shorts are added");
+}
