@@ -162,7 +162,7 @@ impl Holdings {
         let Some(header) = self.headers.get(cx.disk, dealing.id) else { return };
         let shape = session.shape_of(dealing);
         let key = Key::own(cx.identity, &shape, &header);
-        self.deltas.put(cx.disk, dealing.id, key.delta_for(cx.committee, &shape, shares));
+        self.deltas.put(cx.disk, dealing.id, key.delta_for(cx.committee, &shape, &header, shares));
         self.restored.put(cx.disk, dealing.id, Bytes::new());
         cx.again();
     }

@@ -127,6 +127,11 @@ impl<'a> LinearCheck<'a> {
         Self { span, forms: Forms::new(seed, span.blinding.extent.len, &extents) }
     }
 
+    /// What these values of the secrets add to each check polynomial.
+    pub(super) fn of_secrets(&self, values: &[ColumnView]) -> Column {
+        self.forms.apply(values)
+    }
+
     /// The value of each check polynomial at one point. `read` overwrites its last argument with
     /// these elements of a column's values at that point.
     pub(super) fn apply(&self, read: impl Fn(&Place, Range<usize>, &mut Column)) -> Column {

@@ -103,15 +103,30 @@ impl Key {
         shape.spans(committee).into_iter().flat_map(|span| span.secrets).map(column).collect()
     }
 
-    /// A delta for which [`Key::shares`] gives `shares`. It does not match the header, because its
-    /// blinding elements are zero.
-    pub fn delta_for(&self, committee: Committee, shape: &Shape, shares: &[ColumnView]) -> Bytes {
+    /// A delta for which [`Key::shares`] gives `shares`, and which passes the header's check. That check
+    /// leaves one choice of blinding elements. So if the dealer's delta was good and had these shares,
+    /// this is that delta.
+    pub fn delta_for(
+        &self,
+        committee: Committee,
+        shape: &Shape,
+        header: &Header,
+        shares: &[ColumnView],
+    ) -> Bytes {
         let mut delta = Joined::zeros(shape.blinded(committee));
         let mut columns = delta.views_mut();
-        let mut shares = shares.iter();
-        for place in shape.spans(committee).iter().flat_map(|span| &span.secrets) {
-            columns[place.index].copy_from(shares.next().expect("a share for every secret"));
-            self.pad(place).sub_from(0, &mut columns[place.index]);
+        let mut shares = shares;
+        for (index, span) in shape.spans(committee).iter().enumerate() {
+            let own = shares.split_off(..span.secrets.len()).expect("a share for every secret");
+            let weights = shape.weights(committee, header.seeded, span, &[point(self.party)]);
+            let zeros = || span.blinding.extent.zeros();
+            let mut blinding =
+                header.sections[index].checks_at(span, weights.row(0)).unwrap_or_else(zeros);
+            blinding.sub(&header.check(shape, index, span).of_secrets(own));
+            for (place, values) in span.places().zip(own.iter().copied().chain([blinding.view()])) {
+                columns[place.index].copy_from(values);
+                self.pad(place).sub_from(0, &mut columns[place.index]);
+            }
         }
         delta.into_bytes()
     }

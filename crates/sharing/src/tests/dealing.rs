@@ -167,7 +167,7 @@ fn a_delta_can_be_made_again(modulus: Modulus) {
             assert_eq!(again, delta(&dealing, party));
             let key = setting.key(&dealing.header, party);
             let repaired = random(party, &shape.sections.concat());
-            let delta = key.delta_for(committee, shape, &views(&repaired));
+            let delta = key.delta_for(committee, shape, &dealing.header, &views(&repaired));
             assert_eq!(key.shares(committee, shape, &delta), repaired);
         }
     }
@@ -317,12 +317,11 @@ fn errors_in_two_precisions_do_not_cancel(modulus: Modulus) {
     }
 }
 
-/// A known issue: a cheat's victim needs t+1 holders whose shares it can check against the header.
+/// A cheat's victim needs t+1 holders whose shares it can check against the header.
 #[test]
-#[should_panic(expected = "a repaired holder cannot expose its shares")]
 fn repaired_shares_can_be_shown_to_a_cheats_victim() {
     let committee = Committee { n: 7 };
-    let setting = Setting::new(Modulus::ring(3), committee, &[33], false);
+    let setting = Setting::new(Modulus::ring(3), committee, &[33, 9000], false);
     let dealing = setting.deal();
     let (shape, header) = (&setting.shape, &dealing.header);
     let holder = *dealing.deltas.keys().next().unwrap();
@@ -333,6 +332,8 @@ fn repaired_shares_can_be_shown_to_a_cheats_victim() {
     };
     assert!(shows(&delta(&dealing, holder)));
     let shares = key.shares(committee, shape, &delta(&dealing, holder));
-    let repaired = key.delta_for(committee, shape, &views(&shares));
+    let repaired = key.delta_for(committee, shape, header, &views(&shares));
     assert!(shows(&repaired), "a repaired holder cannot expose its shares");
+    let others = random(1, &shape.sections.concat());
+    assert!(!shows(&key.delta_for(committee, shape, header, &views(&others))));
 }
