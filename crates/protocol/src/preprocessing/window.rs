@@ -8,6 +8,9 @@ use std::collections::BTreeMap;
 use tidewater_algebra::ring::{Demand, Item};
 use tidewater_base::Committee;
 
+/// A first window may lack one part in so many of a lot. Less than that is not worth making.
+const LEFT_IDLE: u64 = 8;
+
 /// The bounds on one kind's tape.
 pub(super) struct StockWindow {
     /// How long it should be by now.
@@ -78,6 +81,10 @@ impl Session {
         // Part of a lot costs more for each item, but may feed a starved session a stretch more. So it
         // gets all the whole stretches that fit under the ceiling.
         let is_starved = self.online.attempt.stock.get(item) < used + stretch;
+        if self.online.attempt.checkpoints.is_empty() {
+            // No stretch has shown its length yet, so any part of the window may be the one that it lacks.
+            target = target.max(ceiling - lot / LEFT_IDLE);
+        }
         if is_starved {
             target = target.max(ceiling - (ceiling - used) % stretch);
         }

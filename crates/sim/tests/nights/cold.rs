@@ -80,6 +80,31 @@ fn lots_that_nobody_can_replay_leave_the_ledger_and_the_disk() -> Outcome {
     world.finish().map(drop)
 }
 
+/// Its first lots fall short, and what is added must not leave most of a lot's room idle. The night
+/// would then take a whole round of lots more.
+#[test]
+fn a_first_window_that_fell_short_is_filled_for_two_stretches() -> Outcome {
+    for dice in [300_549, 1] {
+        let mut scenario = Scenario::draw(300_549, tidewater_sim::Mix::Crashes, 4..=13);
+        scenario.seed = dice;
+        let committee = scenario.committee;
+        let mut world = World::new(scenario);
+        let limits = tidewater_protocol::Limits::tiny();
+        let mut expected = Default::default();
+        world.run_until(|world| {
+            let Some(night) = world.session(0) else { return false };
+            if night.online.attempt.checkpoints.is_empty() {
+                expected = night.expected_stock(committee, &limits, &world.ledger().record);
+            }
+            !night.online.attempt.checkpoints.is_empty()
+        })?;
+        for (item, used) in world.session(0).unwrap().online.attempt.checkpoints[0].used.iter() {
+            assert!(expected.get(item) >= 2 * used, "{} for twice {used}", expected.get(item));
+        }
+    }
+    Ok(())
+}
+
 /// A known issue: each window costs six trips through the log, and here a trip takes 10 s.
 #[test]
 #[should_panic(expected = "the run is too slow")]
