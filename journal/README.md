@@ -332,7 +332,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-K16-lost-disk-loses-receipts](bugs/open-K16-lost-disk-loses-receipts.md) | A lost disk lost the bank's receipts, and its positions in past reports |
 | [open-absent-follower-lets-one-member-undo](bugs/open-absent-follower-lets-one-member-undo.md) | A follower that missed a cancelled night let one member undo its regrouping |
 | [open-backup-lacks-a-cancelled-night](bugs/open-backup-lacks-a-cancelled-night.md) | A vote to cancel is lost if the node missed a change of roster and its backup never knew the night |
-| [open-cheats-victim-stalls-after-lost-disks](bugs/open-cheats-victim-stalls-after-lost-disks.md) | A cheat's victim can stall if the other holders have been repaired |
+| [core-cheats-victim-stalled-after-lost-disks](bugs/core-cheats-victim-stalled-after-lost-disks.md) | A cheat's victim can stall if the other holders have been repaired |
 | [open-clear-is-never-logged](bugs/open-clear-is-never-logged.md) | A `schedule clear` was forgotten before the log had it |
 | [open-clients-K21-file-token-finds-gross](bugs/open-clients-K21-file-token-finds-gross.md) | A token that may only `file` finds the size of last night's gross |
 | [open-file-token-cannot-repeat-its-book](bugs/open-file-token-cannot-repeat-its-book.md) | A `file` token's repeat of the book that counted was refused |
@@ -350,7 +350,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [core-own-figures-were-not-counted](bugs/core-own-figures-were-not-counted.md) | A bank's own figures for waiting nights can fill its disk |
 | [open-port-taken-from-a-browser](bugs/open-port-taken-from-a-browser.md) | A browser or Prometheus sends its token to whoever has a stopped node's port |
 | [open-removed-while-away](bugs/open-removed-while-away.md) | A bank that is removed while it is away cannot fetch its last results |
-| [open-repair-starts-again-with-new-stock](bugs/open-repair-starts-again-with-new-stock.md) | A restore on a narrow link can have the stock made several times |
+| [core-slow-repair-remade-the-stock](bugs/core-slow-repair-remade-the-stock.md) | A restore on a narrow link can have the stock made several times |
 | [rerun-files-a-backups-draft](bugs/open-rerun-files-a-backups-draft.md) | `approve --from` can file a corrected draft from a backup that never caught up |
 | [open-restored-folder-revives-tokens](bugs/open-restored-folder-revives-tokens.md) | Restoring a whole folder brings back the tokens that were revoked since the backup |
 | [open-retry-vouches-for-an-old-file](bugs/open-retry-vouches-for-an-old-file.md) | A command's own retry made a follower's old file vouch |

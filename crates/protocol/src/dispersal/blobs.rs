@@ -68,6 +68,15 @@ impl Blobs {
         !self.lost.is_empty()
     }
 
+    /// Whether it has lost a fragment of anything but a bank's input.
+    pub fn has_lost_of_attempt(&self, session: &Session) -> bool {
+        let is_of_input = |id| match session.blobs.get(id).map(|blob| blob.kind) {
+            Some(BlobKind::Delta(dealing, _)) => session.input_ids().any(|input| input == dealing),
+            _ => false,
+        };
+        !self.lost.iter().all(is_of_input)
+    }
+
     pub fn advance(&mut self, cx: &mut Cx, session: &Session) {
         if cx.thorough {
             self.tidy(cx, session);

@@ -104,12 +104,14 @@ impl NightWork {
             headway.held =
                 session.avss.dealings.keys().filter(|id| self.holdings.holds(**id)).count();
         }
+        let has_lost_product = Lots::has_lost_product(cx, session, &self.blobs);
         Losses {
             headway,
             acked,
             inputs: inputs.filter(|input| input.complete).map(|input| input.dealer).collect(),
             lots,
-            blobs: self.blobs.has_loss() || Lots::has_lost_product(cx, session, &self.blobs),
+            blobs: self.blobs.has_loss() || has_lost_product,
+            attempt_blobs: self.blobs.has_lost_of_attempt(session) || has_lost_product,
             books: self.debts.are_open,
         }
     }

@@ -24,6 +24,8 @@ pub(crate) struct Losses {
     pub lots: PartySet,
     /// Whether it has lost a fragment that it vouched for, or a product of its own.
     pub blobs: bool,
+    /// Whether any of those is of this attempt, and not of a book.
+    pub attempt_blobs: bool,
     /// Whether it has lost something of filers' books, or of their total.
     pub books: bool,
     pub headway: Headway,
@@ -145,7 +147,8 @@ impl StallWatch {
             self.overdue = Timer::default();
         }
         self.losses = losses;
-        if (losses.acked || losses.blobs) && session.takes_disk_loss(cx.me) {
+        // Books outlast the attempt, so a new one would not bring their shares back.
+        if (!losses.lots.is_empty() || losses.attempt_blobs) && session.takes_disk_loss(cx.me) {
             cx.motion(session, online::Motion::DiskLoss(attempt));
         }
         if losses.lots.is_empty()

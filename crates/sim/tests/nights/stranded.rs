@@ -2,7 +2,7 @@
 
 use crate::*;
 use tidewater_protocol::{Lack, Missing, Motion, Vote, preprocessing};
-use tidewater_sim::Milestone;
+use tidewater_sim::{Milestone, Traffic};
 
 /// Seven parties whose stock of several lots is full.
 fn stocked(cutoff: u64) -> Result<World, Breach> {
@@ -83,5 +83,30 @@ fn a_party_past_its_ration_of_losses_still_says_what_it_lacks() -> Outcome {
     world.run_for(seconds(600))?;
     assert_eq!(world.status(1).unwrap().lacks[0].from, [dead]);
     assert_eq!(world.tally().of("new attempts"), 2);
+    world.finish().map(drop)
+}
+
+/// Its repair begins again with the new attempt, and is slow.
+#[test]
+fn a_party_that_still_lacks_a_book_does_not_have_the_new_stock_made_again() -> Outcome {
+    let mut world = stocked(300)?;
+    let session = world.session(0).unwrap();
+    assert!(!session.accepted_of(1).unwrap().seeded.contains(1), "it needs no repair");
+    let of_lots = session.preprocessing.lots.values().flat_map(|lot| lot.dealings.values());
+    let mut dealings = of_lots.map(|id| &session.avss.dealings[id]);
+    let dead = dealings.find(|it| it.dealer > 1 && !it.seeded.contains(1)).unwrap().dealer;
+    let mute = (2..7).find(|party| *party != dead).unwrap();
+    world.play([
+        Step::Crash(set([dead])),
+        Step::Deafen(set([1]), Traffic::Remedies),
+        // The evaluation then needs party 1.
+        Step::Gag(set([mute, 0]), Traffic::Steps),
+    ])?;
+    world.play(replace(1, Loss::Empty))?;
+    world.run_for(seconds(500))?;
+    let session = world.session(0).unwrap();
+    assert!(session.is_sealed() && session.outcome.is_none() && session.repair_of(1).is_some());
+    assert_eq!(world.tally().of("new attempts"), 1);
+    world.play([Step::Feed(set([1])), Step::Feed(set([mute, 0]))])?;
     world.finish().map(drop)
 }

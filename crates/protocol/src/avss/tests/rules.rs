@@ -148,18 +148,17 @@ fn junk_uses_up_only_its_own_authors_allowance() {
     assert_eq!([2, 6].map(|bank| bench.session().pending_of(bank).is_some()), [true, false]);
 }
 
-/// A known issue: the party then still lacks its shares, and taints the new attempt too.
+/// A known issue: nobody can tell it from a liar's, and liars must not force new attempts for ever.
 #[test]
-#[should_panic(expected = "the repair begins again")]
-fn a_repair_outlasts_the_attempt_that_its_loss_has_tainted() {
+#[should_panic(expected = "its loss is not taken")]
+fn a_fifth_loss_of_stock_in_one_night_brings_a_new_attempt() {
     use crate::online::Motion::{DiskLoss, Stalled};
     let mut bench = Bench::open(0);
-    let input = Input::honest(&bench, 2).post(&mut bench, 0..7);
-    let attempt = bench.session().online.attempt.id;
-    bench.cast([2], DiskLoss(attempt));
-    bench.cast([2], Motion::Repair(vec![input]));
-    assert!(bench.session().repair_of(2).is_some());
-    bench.cast(0..5, Stalled(attempt, bench.session().online.attempt.moves));
-    assert_ne!(bench.session().online.attempt.id, attempt);
-    assert!(bench.session().repair_of(2).is_some(), "the repair begins again");
+    for loss in 0..5 {
+        let attempt = bench.session().online.attempt.id;
+        let refusal = bench.cast([2], DiskLoss(attempt));
+        assert!(refusal.is_none() || loss < 4, "its loss is not taken");
+        bench.cast(0..5, Stalled(attempt, bench.session().online.attempt.moves));
+        assert_eq!(bench.session().online.attempt.number, loss + 1);
+    }
 }

@@ -305,6 +305,15 @@ fn each_loss_counts_once_and_a_member_has_four() {
     assert_eq!(rig.bench.cast([6], Motion::Lost(4)), Some(Rejected::Rationed));
 }
 
+/// A known issue: nobody can tell it from a liar's, and liars must not force new folds for ever.
+#[test]
+#[should_panic(expected = "its loss is not taken")]
+fn a_fifth_loss_of_filers_data_in_one_night_is_taken() {
+    let (mut rig, ..) = with_base();
+    (0..4).for_each(|before| assert_eq!(rig.bench.cast([6], Motion::Lost(before)), None));
+    assert!(rig.bench.cast([6], Motion::Lost(4)).is_none(), "its loss is not taken");
+}
+
 #[test]
 fn a_loss_takes_its_authors_votes_off_the_incomplete_books_and_drops_its_own() {
     let (mut rig, first, _) = with_base();
