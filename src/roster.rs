@@ -15,7 +15,7 @@ use std::{
 use tidewater_base::{Card, Digest, Roster};
 use tidewater_node::{
     RosterFile,
-    api::{HandoverStage, Readiness, Status, Term, check_stayers, verify_lineage},
+    api::{HandoverStage, Readiness, Status, Term, check_stayers, upgrading, verify_lineage},
     read_card, read_roster, write_roster,
 };
 use tidewater_protocol::membership::LAPSE;
@@ -123,7 +123,14 @@ impl RosterCommand {
                 context.print(&json!({ "fingerprints": ids }), text)
             }
             Self::Follow { history } => {
-                let own = context.ask(|node| node.status())?.roster;
+                // A node whose upgrade is not certified follows on from the roster that it has upgraded.
+                let known = context.ask(|node| node.rosters())?;
+                let own = match upgrading(&known) {
+                    Some(term) => {
+                        term.roster.roster().map_err(|cause| Kind::Unsound.because(cause))?.id()
+                    }
+                    None => context.ask(|node| node.status())?.roster,
+                };
                 let terms = read_history(&history, own)?;
                 let next = terms.iter().find(|term| term.roster.predecessor == Some(own));
                 let current =

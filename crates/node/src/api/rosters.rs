@@ -72,6 +72,12 @@ pub struct RosterChange {
     pub sessions: Vec<String>,
 }
 
+/// The term that a node has upgraded, if its last is an upgrade that is not certified yet.
+pub fn upgrading(terms: &[Term]) -> Option<&Term> {
+    let [.., upgraded, last] = terms else { return None };
+    (last.roster.is_upgrade() && last.succession.is_none()).then_some(upgraded)
+}
+
 /// Checks that each roster was handed over to by the one before it, and returns their fingerprints.
 ///
 /// Each fingerprint covers its predecessor's, so whoever trusts one of them can trust them all.

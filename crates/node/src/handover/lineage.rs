@@ -6,7 +6,7 @@
 use super::orders::proven;
 use crate::{
     Error, Folder, RosterFile,
-    api::{ResultSummary, Term, verify_lineage},
+    api::{ResultSummary, Term, upgrading, verify_lineage},
     archive::{ACCUSATIONS, BANK},
     driver::EngineSeat,
     files,
@@ -72,7 +72,7 @@ impl Lineage {
 
     /// Whether the roster in service is an upgrade that its members have yet to certify.
     pub fn inherits(&self) -> bool {
-        matches!(&self.terms[..], [_, .., last] if last.roster.is_upgrade() && last.succession.is_none())
+        upgrading(&self.terms).is_some()
     }
 
     /// The terms that `term` leads to, while an upgrade is not certified.

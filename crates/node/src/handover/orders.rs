@@ -3,18 +3,27 @@
 use super::absentees::absentees;
 use crate::{
     api::{
-        HandoverStage, HandoverStatus, Problem, RosterChange, Term, check_stayers, verify_lineage,
+        Code, HandoverStage, HandoverStatus, Problem, RosterChange, Term, check_stayers, upgrading,
+        verify_lineage,
     },
     hub::{Approved, Hub, View, blocking},
 };
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tidewater_base::{Card, PartySet, Roster};
 use tidewater_protocol::membership::{Command, HandoverPhase};
+
+/// Far longer than a node takes to save a term.
+const FOLLOWING: Duration = Duration::from_secs(10);
 
 /// Approves the next roster. If `next` holds its succession, the change is already a fact.
 pub(crate) async fn approve(hub: &Arc<Hub>, next: Term) -> Result<RosterChange, Problem> {
     let view = hub.view();
     let service = view.service()?;
+    let terms = hub.with_archive(|hub| hub.archive.terms()).await?;
+    if let Some(upgraded) = upgrading(&terms).filter(|_| next.succession.is_some()) {
+        return follow_upgrade(hub, upgraded.roster.roster().map_err(Problem::invalid)?, next)
+            .await;
+    }
     let shared = hub.clone();
     let current = service.identity.roster.clone();
     let term = next.clone();
@@ -37,6 +46,34 @@ pub(crate) async fn approve(hub: &Arc<Hub>, next: Term) -> Result<RosterChange, 
     .await?;
     tracing::info!(%successor, "roster approved");
     Ok(change)
+}
+
+/// Takes the proof of what followed the roster that this node has upgraded. Without that no later change
+/// may be followed, as the node would never learn which result was that roster's last.
+async fn follow_upgrade(
+    hub: &Arc<Hub>,
+    upgraded: Roster,
+    next: Term,
+) -> Result<RosterChange, Problem> {
+    if next.roster.predecessor != Some(upgraded.id()) {
+        return Err(Problem::invalid(format_args!(
+            "this node's upgrade is not certified yet, so first give it the term that follows roster {}",
+            upgraded.id()
+        )));
+    }
+    let (shared, term) = (hub.clone(), next.clone());
+    let (roster, change) = blocking(move || examine(&shared, &upgraded, &term)).await?;
+    let brought = Arc::new(Approved { roster, term: next });
+    hub.update(|view| view.successor = Some(brought.clone()));
+    let is_taken =
+        |view: &View| view.successor.as_ref().is_none_or(|it| !Arc::ptr_eq(it, &brought));
+    let mut views = hub.watch();
+    match tokio::time::timeout(FOLLOWING, views.wait_for(is_taken)).await {
+        Ok(_) => Ok(change),
+        Err(_) => {
+            Err(Problem::new(Code::Unavailable, "this node has not taken that term; try again"))
+        }
+    }
 }
 
 /// Takes this bank's approval back. The roster stays on file, in case a quorum was quicker.

@@ -150,13 +150,15 @@ impl ServingRoster {
         }
     }
 
-    /// The terms that lead to an upgrade, once this node's engine has certified it.
+    /// The terms that lead to an upgrade, once this node's engine has certified it, or its operator has
+    /// brought what followed the upgraded roster.
     fn inherited(&self, view: &View) -> Option<Vec<Term>> {
-        let succession = Some(view.engine.inherited.clone()?.into());
-        self.lineage.amended(
-            &Term { roster: (&**self.lineage.current()).into(), succession },
-            &view.results,
-        )
+        let certified = view.engine.inherited.clone().map(|signed| Term {
+            roster: (&**self.lineage.current()).into(),
+            succession: Some(signed.into()),
+        });
+        let brought = view.successor.as_ref().map(|approved| &approved.term);
+        certified.iter().chain(brought).find_map(|term| self.lineage.amended(term, &view.results))
     }
 
     /// Returns the next term once it is time to switch.
@@ -170,7 +172,9 @@ impl ServingRoster {
             })
         });
         let approved = view.successor.as_ref().map(|approved| &approved.term);
-        let brought = approved.filter(|term| term.succession.is_some());
+        let current = Some(self.lineage.current().id());
+        let brought =
+            approved.filter(|term| term.succession.is_some() && term.roster.predecessor == current);
         if let Some(next) = certified.as_ref().or(brought) {
             self.learn(node, next)?;
         }

@@ -119,3 +119,24 @@ fn data_whose_member_cannot_be_read_is_not_upgraded() {
     fs::write(store.join("owner"), "damaged").unwrap();
     assert!(refusal_to_start(own).contains("owner"));
 }
+
+#[test]
+fn a_late_upgrader_that_reaches_nobody_follows_the_upgrade_before_any_later_change() {
+    let mut consortium = unpack("third-settled");
+    start(&mut consortium, &[0, 1, 2]);
+    consortium.roster = consortium.banks[0].folder.roster().unwrap();
+    consortium.rotate(0);
+    let history = consortium.banks[0].client().rosters().unwrap();
+    let [.., upgrade, rotation] = &history[..] else { panic!("it has three terms") };
+    consortium.banks[..3].iter_mut().for_each(Bank::stop);
+
+    consortium.banks[3].start();
+    let late = consortium.banks[3].client();
+    assert!(refusal(late.hand_over(rotation)).message.contains("upgrade is not certified"));
+    late.hand_over(upgrade).unwrap();
+    eventually("it follows", || late.hand_over(rotation).is_ok());
+    consortium.banks[..3].iter_mut().for_each(Bank::start);
+    consortium.await_switch(&consortium.roster.clone());
+    let results = |bank: &Bank| bank.client().results(0, Default::default()).unwrap().len();
+    assert_eq!(results(&consortium.banks[3]), results(&consortium.banks[0]));
+}
