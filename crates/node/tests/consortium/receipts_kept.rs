@@ -1,7 +1,17 @@
 //! Receipts that outlast both the bank's disk and the roster that signed them.
 
 use crate::{harness::*, upgrade};
-use tidewater_protocol::Receipt;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+use tidewater_base::{Disk, Party};
+use tidewater_node::{Hooks, api::Readiness};
+use tidewater_protocol::{
+    Clock, Command, Conduct, Effects, Engine, Input, Links, Message, Receipt, Refusal, Reply,
+    Request,
+    session::Request::{ReceiptCopy, Versions},
+};
 
 fn receipt(bank: &Bank, night: &str) -> Option<Receipt> {
     bank.client().own_book(night).ok()?.counted?.receipt
@@ -60,4 +70,68 @@ fn a_receipt_from_before_an_upgrade_outlasts_a_disk_that_is_lost_after_it() {
     lose_disk(&mut consortium.banks[0]);
     let own = || receipt(&consortium.banks[0], "monday");
     eventually("the receipt is back", || own().as_ref() == Some(&before));
+}
+
+/// An engine whose requests for versions and for copies of receipts are slow, until it is told otherwise.
+struct Slow {
+    engine: Engine,
+    is_slow: Arc<AtomicBool>,
+    held: Vec<(Party, Message)>,
+}
+
+impl Conduct for Slow {
+    fn handle(&mut self, clock: Clock, disk: &mut dyn Disk, input: Input) {
+        self.engine.handle(clock, disk, input);
+    }
+
+    fn command(&mut self, at: Clock, disk: &mut dyn Disk, it: Command) -> Result<Reply, Refusal> {
+        self.engine.command(at, disk, it)
+    }
+
+    fn turn(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
+        let mut effects = self.engine.turn(clock, disk, links);
+        for (to, message) in &mut effects.sends {
+            if let Message::Ask(asks, _) = message {
+                let slow = asks.extract_if(.., |(_, it)| {
+                    matches!(it, Request::Session(Versions(_) | ReceiptCopy(_)))
+                });
+                self.held.push((*to, Message::Ask(slow.collect(), Vec::new())));
+            }
+        }
+        if !self.is_slow.load(Relaxed) {
+            effects.sends.append(&mut self.held);
+        }
+        effects
+    }
+
+    fn engine(&self) -> &Engine {
+        &self.engine
+    }
+}
+
+#[test]
+fn a_node_has_not_caught_up_while_it_fetches_what_gives_receipts_back() {
+    for has_changed in [false, true] {
+        let mut consortium = Consortium::found(4);
+        consortium.night(&clearing("monday", CATALOGUE), "acme-fx,1\n");
+        if has_changed {
+            consortium.rotate(0);
+        }
+        let bank = &mut consortium.banks[3];
+        bank.stop();
+        std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+        let is_slow = Arc::new(AtomicBool::new(true));
+        let own = is_slow.clone();
+        let slow = move |engine, _: &_| -> Box<dyn Conduct + Send> {
+            Box::new(Slow { engine, is_slow: own.clone(), held: Vec::new() })
+        };
+        bank.start_with(Hooks { conduct: Some(Box::new(slow)), ..Hooks::default() });
+        eventually("the result", || bank.client().table_csv("monday", "cells").is_ok());
+        let status =
+            bank.client().wait_status(Readiness::CaughtUp, std::time::Duration::from_secs(3));
+        assert_eq!(status.unwrap().readiness, Readiness::Active);
+        is_slow.store(false, Relaxed);
+        bank.ready();
+        eventually("the receipt", || receipt(bank, "monday").is_some());
+    }
 }

@@ -12,13 +12,22 @@ impl Engine {
         let tasks = &self.tasks;
         let open = self.ledger().sessions.values().filter(|session| tasks.may_work_on(session));
         let mut lacks: Vec<_> = open.flat_map(|session| self.lacks_in(session)).collect();
-        if !tasks.results.is_current(self.ledger()) {
+        if !tasks.results.is_current(self.ledger()) || self.lacks_receipts() {
             lacks.push(Lack::general(Missing::Results));
         }
         if tasks.results.owes_outcome(self.ledger()) {
             lacks.push(Lack::general(Missing::Verdict));
         }
         lacks
+    }
+
+    /// Whether it is still fetching what gives receipts back. If the next member lost its disk now, that
+    /// could be gone for good.
+    fn lacks_receipts(&self) -> bool {
+        let (tasks, committee) = (&self.tasks, self.shared.identity.committee());
+        self.shared.active
+            && (tasks.desk.lost_receipts.lacks_versions(committee, self.ledger(), &tasks.results)
+                || tasks.results.lacks_old_receipts())
     }
 
     fn lacks_in(&self, session: &Session) -> Vec<Lack> {

@@ -11,7 +11,7 @@ use super::{
     results::Results,
 };
 use crate::{
-    Acceptance, Attested, Statement, Verdict,
+    Acceptance, Attested, Ledger, Statement, Verdict,
     runtime::{context::Cx, serving::Serve, view::View},
 };
 use std::collections::BTreeMap;
@@ -20,8 +20,8 @@ use tidewater_base::{Committee, Digest, MAX_PARTIES, Party, PartySet, Signature,
 /// The version and the digest of each bank's input, by the session's place in the delivery order.
 /// An empty entry says that too few peers knew them. They are then sought again at the next start.
 const VERSIONS: Table<u64, BTreeMap<Party, (u32, Digest)>> = Table::public("input-versions", 1);
-/// The results whose versions or receipt are sought at once.
-const AT_ONCE: usize = 8;
+/// The results whose versions are sought at once, and as many whose receipts are.
+const AT_ONCE: usize = 32;
 /// The results that one turn looks over.
 const PER_TURN: u64 = 64;
 
@@ -80,12 +80,34 @@ impl LostReceipts {
         if end < results.count() {
             cx.again();
         }
-        let newest = self.sought.iter_mut().rev().take(AT_ONCE);
-        let over = newest.filter_map(|(at, search)| search.is_over(cx, *at).then_some(*at));
-        for sequence in Vec::from_iter(over) {
-            self.sought.remove(&sequence);
-            cx.again();
+        let due = [false, true].into_iter().flat_map(|has_versions| self.newest(has_versions));
+        for sequence in Vec::from_iter(due.map(|(sequence, _)| *sequence)) {
+            let search = self.sought.get_mut(&sequence).expect("it is sought");
+            let had_versions = search.has_versions;
+            if search.is_over(cx, sequence) {
+                self.sought.remove(&sequence);
+                cx.again();
+            } else if search.has_versions != had_versions {
+                cx.again();
+            }
         }
+    }
+
+    /// The searches whose turn it is, among those for receipts or those for versions.
+    fn newest(&self, has_versions: bool) -> impl Iterator<Item = (&u64, &Search)> {
+        self.sought
+            .iter()
+            .rev()
+            .filter(move |(_, it)| it.has_versions == has_versions)
+            .take(AT_ONCE)
+    }
+
+    /// Whether this party has yet to hear a quorum on versions that it lacks. Until then it counts as
+    /// faulty, as the others may need those from it.
+    pub fn lacks_versions(&self, committee: Committee, ledger: &Ledger, results: &Results) -> bool {
+        let is_live = |at| ledger.sessions.values().any(|session| session.sequence() == Some(at));
+        let is_unheard = |(_, search): (_, &Search)| search.told.0.len() + 1 < committee.quorum();
+        !(self.next..results.count()).all(is_live) || self.newest(false).any(is_unheard)
     }
 }
 

@@ -60,7 +60,7 @@ pub(crate) struct Desk {
     pub endings: Endings,
     filings: BTreeMap<String, Filings>,
     pub earlier_trails: EarlierTrails,
-    lost_receipts: LostReceipts,
+    pub lost_receipts: LostReceipts,
     means: Means,
     pub room: Room,
     /// Whether this party can afford each open session whose plan it has.

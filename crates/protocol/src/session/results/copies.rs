@@ -21,14 +21,14 @@ use crate::{
 };
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use tidewater_base::{Digest, Disk, MAX_PARTIES, Party, codec};
+use tidewater_base::{Digest, Disk, MAX_PARTIES, Party, Roster, codec};
 
 /// Room for a receipt of the largest consortium.
 const RECEIPT_BYTES: usize = 512 + 72 * MAX_PARTIES;
 /// The receipts of delivered results that one peer is asked for at once.
-const AT_ONCE: usize = 4;
+const AT_ONCE: usize = 32;
 /// The results that one turn looks over.
-const PER_TURN: usize = 4;
+const PER_TURN: usize = 16;
 
 /// A receipt of a delivered result that this party lacks.
 #[derive(Clone)]
@@ -77,9 +77,9 @@ pub(super) fn serve_own(view: &mut View, session: &str, input: Digest) -> Serve 
     }
 }
 
-/// The copy of a bank's receipt, or nothing.
-pub(super) fn serve_copy(view: &mut View, place: Place, bank: Party) -> Serve {
-    let copy = RECEIPT_COPIES.salvage(view.disk, &(place, bank as u64));
+/// The copy of the receipt of the bank that had this party in the result's roster, or nothing.
+pub(super) fn serve_copy(view: &mut View, place: Place, bank: Option<Party>) -> Serve {
+    let copy = bank.and_then(|bank| RECEIPT_COPIES.salvage(view.disk, &(place, bank as u64)));
     Serve::Now(copy.unwrap_or_default().into())
 }
 
@@ -118,6 +118,13 @@ impl Copies {
         }
         self.fetch_theirs(cx);
         self.fetch_own(cx, terms);
+    }
+
+    /// Whether an earlier roster's result has yet to be looked over, or more peers than may be dead have
+    /// yet to say whether they have a receipt that this bank lacks.
+    pub fn is_fetching(&self, listing: &[Listed], present: &Roster) -> bool {
+        self.own.len() > present.committee().t()
+            || listing[self.next..].iter().any(|listed| listed.place.roster != present.id())
     }
 
     /// Fetches the receipts of the inputs that the ledger has accepted. Their banks may be gone by the result.

@@ -122,6 +122,11 @@ impl Results {
         !self.is_behind(ledger) && !self.listing.is_held
     }
 
+    /// Whether it is still fetching its own receipts of earlier rosters.
+    pub fn lacks_old_receipts(&self) -> bool {
+        self.copies.is_fetching(&self.listing.entries, &self.term.roster)
+    }
+
     fn named(&self, name: &str) -> Option<&Verdict> {
         self.chain.places.get(name).map(|place| &self.chain.verdicts[*place])
     }

@@ -54,10 +54,7 @@ impl Results {
                 let term = self.past.iter().find(|term| term.roster.id() == place.roster);
                 let bank =
                     term.and_then(|it| it.roster.cards().iter().position(|c| c.name == *name));
-                match bank.filter(|_| place.sequence < self.earlier[&place.roster].count()) {
-                    Some(bank) => copies::serve_copy(view, place, bank),
-                    None => Serve::NotYou,
-                }
+                copies::serve_copy(view, place, bank)
             }
             Request::Versions(sequence) => self.serve_versions(view, sequence),
             Request::Signature(sequence) => self.signature(view, sequence).into(),
