@@ -27,7 +27,7 @@ impl Engine {
         let (tasks, committee) = (&self.tasks, self.shared.identity.committee());
         self.shared.active
             && (tasks.desk.lost_receipts.lacks_versions(committee, self.ledger(), &tasks.results)
-                || tasks.results.lacks_old_receipts())
+                || tasks.desk.copies.is_fetching(self.listing(), &self.shared.identity.roster))
     }
 
     fn lacks_in(&self, session: &Session) -> Vec<Lack> {

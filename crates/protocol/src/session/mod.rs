@@ -14,6 +14,7 @@ mod approvals;
 pub mod archive;
 pub(crate) mod carried;
 mod closing;
+mod copies;
 pub(crate) mod desk;
 mod edition;
 mod editions;

@@ -14,8 +14,8 @@ pub(crate) use cutoffs::has_reached_cutoff;
 
 use super::carried::{Carried, Timing};
 use super::{
-    Stance, Word, filing::Filings, lost_receipts::LostReceipts, names::Endings, results::Results,
-    room::Room,
+    Stance, Word, copies::Copies, filing::Filings, lost_receipts::LostReceipts, names::Endings,
+    results::Results, room::Room,
 };
 use crate::{
     Ending, Means, Refusal, SessionId, Terms, avss::EarlierTrails, ledger::Session,
@@ -61,6 +61,7 @@ pub(crate) struct Desk {
     filings: BTreeMap<String, Filings>,
     pub earlier_trails: EarlierTrails,
     pub lost_receipts: LostReceipts,
+    pub copies: Copies,
     means: Means,
     pub room: Room,
     /// Whether this party can afford each open session whose plan it has.
@@ -82,6 +83,7 @@ impl Desk {
             filings,
             earlier_trails: EarlierTrails::default(),
             lost_receipts: LostReceipts::default(),
+            copies: Copies::default(),
             means: Means::default(),
             room: Room::load(disk),
             affords: BTreeMap::new(),

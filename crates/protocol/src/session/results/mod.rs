@@ -6,7 +6,6 @@
 mod bygone;
 mod certify;
 mod chain;
-mod copies;
 mod expiry;
 mod gaps;
 mod headway;
@@ -35,7 +34,6 @@ use crate::{
 };
 use bytes::Bytes;
 use chain::Chain;
-use copies::Copies;
 use listing::Listing;
 use signatures::Signing;
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,7 +51,6 @@ pub(crate) struct Results {
     /// Those of them that lack a result which no member has.
     lost: BTreeSet<Digest>,
     listing: Listing,
-    copies: Copies,
     /// The sessions whose outcomes this party may have reported or signed before it started.
     owed: BTreeSet<SessionId>,
 }
@@ -80,7 +77,6 @@ impl Results {
             earlier,
             lost: BTreeSet::new(),
             listing: Listing::new(archive::listing(disk)),
-            copies: Copies::default(),
             owed: BTreeSet::new(),
         }
     }
@@ -122,9 +118,14 @@ impl Results {
         !self.is_behind(ledger) && !self.listing.is_held
     }
 
-    /// Whether it is still fetching its own receipts of earlier rosters.
-    pub fn lacks_old_receipts(&self) -> bool {
-        self.copies.is_fetching(&self.listing.entries, &self.term.roster)
+    /// This bank's place in a roster, if it was a member.
+    pub fn term(&self, roster: Digest) -> Option<&Term> {
+        self.past.iter().chain([&self.term]).find(|term| term.roster.id() == roster)
+    }
+
+    /// Whether a session of this name has a result here, under any roster.
+    pub fn has_result(&self, name: &str) -> bool {
+        self.chains().any(|chain| chain.places.contains_key(name))
     }
 
     fn named(&self, name: &str) -> Option<&Verdict> {
@@ -214,9 +215,6 @@ impl Results {
         }
         self.chain.mend(cx, &self.term, proposals);
         self.follow_past(cx, proposals);
-        let terms = Vec::from_iter(self.past.iter().chain([&self.term]));
-        let is_delivered = |name: &str| self.chain.places.contains_key(name);
-        self.copies.advance(cx, &self.listing.entries, &terms, is_delivered);
         for session in cx.ledger.sessions.values().filter(|session| session.is_sealed()) {
             if let Some(verdict) = self.named(&session.terms.name) {
                 self.watch_late_signers(cx, verdict);

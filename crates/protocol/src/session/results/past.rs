@@ -108,7 +108,7 @@ impl Results {
 
     /// Fetches what earlier rosters certified while this bank was away, and lists what is new.
     pub fn follow_past(&mut self, cx: &mut Cx, proposals: &mut Proposals) {
-        let mut is_held = false;
+        let (listed, mut is_held) = (self.listing.entries.len(), false);
         for term in &self.past {
             let chain = self.earlier.get_mut(&term.roster.id()).expect("every term has its chain");
             chain.mend(cx, term, proposals);
@@ -133,5 +133,9 @@ impl Results {
             self.listing.extend(cx.disk, &self.chain);
         }
         self.listing.is_held = is_held;
+        // Tasks that came earlier in this turn follow the listing.
+        if self.listing.entries.len() > listed {
+            cx.again();
+        }
     }
 }

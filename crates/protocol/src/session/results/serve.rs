@@ -1,6 +1,6 @@
 //! What a party tells its peers of results: documents, certificates and its own signatures.
 
-use super::{Results, chain::Chain, copies, stripes};
+use super::{Results, chain::Chain, stripes};
 use crate::{
     Acceptance, Purpose, Statement, Verdict,
     ledger::Dealing,
@@ -45,17 +45,9 @@ impl Results {
             }
             Request::LostReceipt(sequence) => self.sign_lost_receipt(view, sequence, asker),
             Request::OwnReceipt { ref session, input } => {
-                let is_known = view.ledger.session_named(session).is_some()
-                    || self.chains().any(|chain| chain.places.contains_key(session));
-                if is_known { copies::serve_own(view, session, input) } else { Serve::Later }
+                self.serve_own_receipt(view, session, input)
             }
-            Request::ReceiptCopy(place) => {
-                let name = &view.identity.roster.cards()[asker].name;
-                let term = self.past.iter().find(|term| term.roster.id() == place.roster);
-                let bank =
-                    term.and_then(|it| it.roster.cards().iter().position(|c| c.name == *name));
-                copies::serve_copy(view, place, bank)
-            }
+            Request::ReceiptCopy(place) => self.serve_receipt_copy(view, place, asker),
             Request::Versions(sequence) => self.serve_versions(view, sequence),
             Request::Signature(sequence) => self.signature(view, sequence).into(),
             Request::Abandonment(sequence) => {

@@ -17,6 +17,7 @@ use crate::{
         Request,
         archive::{CERTIFICATES, EXPIRED, Listed, Place, RECEIPT_COPIES, REGAINED},
         filing::Filings,
+        results::Results,
     },
 };
 use bytes::Bytes;
@@ -46,7 +47,7 @@ type Lacks = BTreeMap<Party, BTreeMap<usize, Lack>>;
 type Early = BTreeMap<Party, (Digest, Option<Bytes>)>;
 
 #[derive(Default)]
-pub(super) struct Copies {
+pub(crate) struct Copies {
     /// By the name of each session whose result is not listed yet.
     early: BTreeMap<String, Early>,
     /// The listed results before this one have been looked over.
@@ -63,24 +64,33 @@ fn own_receipt(disk: &mut dyn Disk, filings: &Filings, input: Digest) -> Option<
     filings.report().into_iter().find_map(accepted).or_else(|| REGAINED.salvage(disk, &input))
 }
 
-/// This bank's receipt of an input, or nothing if it lacks that for good.
-pub(super) fn serve_own(view: &mut View, session: &str, input: Digest) -> Serve {
-    let live = view.ledger.session_named(session);
-    if live.is_some_and(|live| live.accepted_of(view.me).is_none_or(|own| own.digest != input)) {
-        return Serve::Later;
+impl Results {
+    /// This bank's receipt of an input, or nothing if it is not about to get that.
+    pub(super) fn serve_own_receipt(&self, view: &mut View, session: &str, input: Digest) -> Serve {
+        let live = view.ledger.session_named(session);
+        let is_known = match live {
+            Some(live) => live.accepted_of(view.me).is_some_and(|own| own.digest == input),
+            None => self.has_result(session),
+        };
+        if !is_known {
+            return Serve::Later;
+        }
+        let filings = Filings::load(view.disk, session);
+        match own_receipt(view.disk, &filings, input) {
+            Some(receipt) => Serve::Now(codec::encode(&receipt).into()),
+            None if live.is_some() && filings.awaits_receipt() => Serve::Later,
+            None => Serve::Now(Bytes::new()),
+        }
     }
-    let filings = Filings::load(view.disk, session);
-    match own_receipt(view.disk, &filings, input) {
-        Some(receipt) => Serve::Now(codec::encode(&receipt).into()),
-        None if live.is_some() && filings.awaits_receipt() => Serve::Later,
-        None => Serve::Now(Bytes::new()),
-    }
-}
 
-/// The copy of the receipt of the bank that had this party in the result's roster, or nothing.
-pub(super) fn serve_copy(view: &mut View, place: Place, bank: Option<Party>) -> Serve {
-    let copy = bank.and_then(|bank| RECEIPT_COPIES.salvage(view.disk, &(place, bank as u64)));
-    Serve::Now(copy.unwrap_or_default().into())
+    /// The copy of the asker's receipt for a result, or nothing.
+    pub(super) fn serve_receipt_copy(&self, view: &mut View, place: Place, asker: Party) -> Serve {
+        let name = &view.identity.roster.cards()[asker].name;
+        let cards = self.term(place.roster).map(|term| term.roster.cards());
+        let bank = cards.and_then(|cards| cards.iter().position(|card| card.name == *name));
+        let copy = bank.and_then(|bank| RECEIPT_COPIES.salvage(view.disk, &(place, bank as u64)));
+        Serve::Now(copy.unwrap_or_default().into())
+    }
 }
 
 fn ask(cx: &mut Cx, request: Request, peer: Party) -> Option<Bytes> {
@@ -93,18 +103,12 @@ fn ask_owner(cx: &mut Cx, owner: Party, session: &str, input: Digest) -> Option<
 }
 
 impl Copies {
-    /// `terms` are this bank's rosters, and `is_delivered` tells the names that have a result here.
-    pub fn advance(
-        &mut self,
-        cx: &mut Cx,
-        listing: &[Listed],
-        terms: &[&Term],
-        is_delivered: impl Fn(&str) -> bool,
-    ) {
-        self.follow_ledger(cx, is_delivered);
+    pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
+        self.follow_ledger(cx, results);
+        let listing = results.listing();
         for (index, listed) in listing.iter().enumerate().skip(self.next).take(PER_TURN) {
             let early = self.early.remove(&listed.name).unwrap_or_default();
-            let term = terms.iter().find(|term| term.roster.id() == listed.place.roster);
+            let term = results.term(listed.place.roster);
             if let Some(term) = term.filter(|_| !listed.abandoned)
                 && let Some(Certificate { statement, .. }) =
                     CERTIFICATES.get(cx.disk, &listed.place)
@@ -117,7 +121,7 @@ impl Copies {
             cx.again();
         }
         self.fetch_theirs(cx);
-        self.fetch_own(cx, terms);
+        self.fetch_own(cx, results);
     }
 
     /// Whether an earlier roster's result has yet to be looked over, or more peers than may be dead have
@@ -128,11 +132,11 @@ impl Copies {
     }
 
     /// Fetches the receipts of the inputs that the ledger has accepted. Their banks may be gone by the result.
-    fn follow_ledger(&mut self, cx: &mut Cx, is_delivered: impl Fn(&str) -> bool) {
+    fn follow_ledger(&mut self, cx: &mut Cx, results: &Results) {
         let ledger = cx.ledger;
         if cx.thorough {
             self.early.retain(|name, _| !ledger.ended.contains_key(name));
-            for session in ledger.sessions.values().filter(|it| !is_delivered(&it.terms.name)) {
+            for session in ledger.sessions.values().filter(|it| !results.has_delivered(it)) {
                 for input in session.accepted().filter(|input| input.dealer != cx.me) {
                     let early = self.early.entry(session.terms.name.clone()).or_default();
                     if early.get(&input.dealer).is_none_or(|(known, _)| *known != input.digest) {
@@ -199,7 +203,7 @@ impl Copies {
         self.theirs.retain(|_, lacks| !lacks.is_empty());
     }
 
-    fn fetch_own(&mut self, cx: &mut Cx, terms: &[&Term]) {
+    fn fetch_own(&mut self, cx: &mut Cx, results: &Results) {
         let mut asked = BTreeMap::<usize, (Lack, Vec<Party>)>::new();
         for (peer, lacks) in &self.own {
             for index in newest(lacks) {
@@ -214,7 +218,7 @@ impl Copies {
             let request = Request::ReceiptCopy(lack.place);
             for (peer, bytes) in cx.gather(request, peers.into_iter().collect(), RECEIPT_BYTES) {
                 cx.again();
-                let Some(receipt) = checked(&bytes, &lack, terms) else {
+                let Some(receipt) = checked(&bytes, &lack, results) else {
                     self.own.get_mut(&peer).and_then(|lacks| lacks.remove(&index));
                     continue;
                 };
@@ -241,8 +245,8 @@ fn keep(disk: &mut dyn Disk, lack: &Lack, copy: &[u8]) {
 }
 
 /// The receipt in a peer's answer, if it is the one that is lacking.
-fn checked(bytes: &[u8], lack: &Lack, terms: &[&Term]) -> Option<Receipt> {
-    let term = terms.iter().find(|term| term.roster.id() == lack.place.roster)?;
+fn checked(bytes: &[u8], lack: &Lack, results: &Results) -> Option<Receipt> {
+    let term = results.term(lack.place.roster)?;
     codec::decode::<Receipt>(bytes).filter(|receipt| {
         let said = &receipt.statement;
         (&said.session, said.bank, said.input) == (&lack.session, lack.bank, lack.input)
