@@ -9,10 +9,9 @@ must misread the one or refuse the other. We refuse where the sound twin is rare
 | An unquoted `1,234` in a row that leaves out its last field, before a column of like numbers | An amount of 1 and a quantity of 234 | `an_unquoted_comma_does_not_fill_a_column_of_like_numbers` |
 | An adjoining table under unrelated names, whose cells are each row's own, all one, or numbers | A name or an id, and a quantity | `an_adjoining_table_of_the_same_cells_is_not_left_out` |
 | A table that adjoins a catalogue under unrelated names | An owner, a desk and a year | `a_table_that_adjoins_a_catalogue_is_not_left_out` |
-| Unsigned shorts alone, with a flag `long_position` of 0 | A long position of size 0 | `shorts_with_a_flag_that_is_named_as_a_size_are_not_added` |
 
 A catalogue makes its own labels, so nothing marks a word as a cell. But a book that has one of the lost cells is refused, unless it sets them aside.
 
 - **Found by** models acting as testers.
 - **What was fixed.** [Subtotals](files-unmarked-subtotal-added.md), [split numbers](files-split-number-fills-an-omitted-column.md) and [tables](files-adjoining-tables-left-out.md), wherever the file shows them.
-- **What lost.** Refusing every column that is not read, until `--ignore` names it. That would end the last three rows, but refuse nearly every export that works today.
+- **What lost.** Refusing every column that is not read, until `--ignore` names it. That would end the last two rows, but refuse nearly every export that works today.

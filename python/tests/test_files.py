@@ -106,6 +106,10 @@ def test_ignore_settles_a_doubt_in_a_catalogue_or_register(node: Client, tmp_pat
     node.preview("night-1", limits, register=register, ignore=ignored)
 
 
+def test_a_frames_first_name_may_start_with_a_hash(node: Client) -> None:
+    assert node.check("files", pandas.DataFrame({"#cell": ["a"], "amount": [9]}))[0].net == 9
+
+
 def test_a_decimal_identifier_keeps_its_zeros(node: Client) -> None:
     frame = pandas.DataFrame({"cell": [Decimal("1.1")], "amount": [Decimal("2.500")]})
     assert node.check("files", frame)[0].net == Decimal("2.5")

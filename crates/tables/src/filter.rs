@@ -4,7 +4,7 @@ use crate::{
     DecimalMark, decimal,
     lookalikes::look,
     mixture::days::{
-        Moment, has_clock, is_same_day, is_same_moment, may_be_same_moment, without_time,
+        Moment, has_clock, is_same_day, is_same_moment, may_be_that_day, without_time,
     },
     mixture::names::{is_currency, is_missing, names_dates, unit},
 };
@@ -48,7 +48,7 @@ const OTHER_TIME: Verdict = Verdict::Doubts(
     "give the day alone to keep all its rows",
 );
 const OTHER_ZONE: Verdict =
-    Verdict::Doubts("may have the wanted moment in another zone", "write each zone as an offset");
+    Verdict::Doubts("may have the wanted day in another zone", "write all times in one zone");
 
 impl<'a> Filter<'a> {
     pub fn new(
@@ -82,7 +82,7 @@ impl<'a> Filter<'a> {
             _ if is_missing(field) && !is_missing(self.value) => NO_VALUE,
             _ if self.has_clock && is_same_moment(self.value, field) => Verdict::Keeps,
             _ if self.has_clock
-                && may_be_same_moment(self.value, field)
+                && may_be_that_day(self.value, field)
                 && !is_same_day(self.value, field) =>
             {
                 OTHER_ZONE

@@ -1,8 +1,13 @@
 //! Reads a sheet's fields as labels, and finds the entry that a row names.
 
 use crate::{
-    DecimalMark, Error, Labels, MAX_ENTRIES, decimal, lookalikes::look,
-    mixture::names::is_currency, rounding::Unrounded, rows::Rows, sheet::Sheet,
+    DecimalMark, Error, Labels, MAX_ENTRIES,
+    decimal::{self, Flaw},
+    lookalikes::look,
+    mixture::names::is_currency,
+    rounding::Unrounded,
+    rows::Rows,
+    sheet::Sheet,
 };
 use foldhash::{HashMap, HashSet};
 use std::cell::{Cell, OnceCell};
@@ -47,7 +52,7 @@ struct Index<'a> {
     /// The labels by how they look, for hints.
     looks: OnceCell<HashMap<String, &'a str>>,
     /// The values of those that are numbers.
-    numbers: OnceCell<HashSet<Unrounded>>,
+    numbers: OnceCell<HashSet<Value<'a>>>,
 }
 
 impl Index<'_> {
@@ -77,12 +82,19 @@ impl Index<'_> {
     }
 }
 
+/// A label's number, or its digits without zeros in front if they are too many.
+type Value<'a> = Result<Unrounded, &'a str>;
+
 /// What a label is as a number, under either decimal mark. A spreadsheet may mark it as text, as in
 /// `'007` or `="007"`.
-fn values(label: &str) -> impl Iterator<Item = Unrounded> {
+fn values(label: &str) -> impl Iterator<Item = Value<'_>> {
     let number = label.trim_matches(['\'', '=', '"']);
     let marks = [DecimalMark::Point, DecimalMark::Comma].into_iter();
-    marks.filter_map(move |mark| decimal::parse_unrounded(number, mark, 0).ok())
+    marks.filter_map(move |mark| match decimal::parse_unrounded(number, mark, 0) {
+        Ok(value) => Some(Ok(value)),
+        Err(Flaw::TooLarge) => Some(Err(number.trim_start_matches('0'))),
+        Err(_) => None,
+    })
 }
 
 impl Axis<'_> {
@@ -203,9 +215,9 @@ impl<'a> Keys<'a> {
         self.unknown(rows).any(|(axis, column)| {
             let label = rows.field(column);
             let is_slip = match &axis.positions {
-                Positions::Numbered(len) => {
-                    values(label).any(|own| own.rest == 0 && (0..*len as i128).contains(&own.units))
-                }
+                Positions::Numbered(len) => values(label)
+                    .flatten()
+                    .any(|own| own.rest == 0 && (0..*len as i128).contains(&own.units)),
                 Positions::Labelled(index) => {
                     index.lookalike(label).is_some() || index.has_number(label)
                 }

@@ -143,9 +143,9 @@ def _to_csv(frame: pandas.DataFrame, *, floats: bool) -> bytes:
         values = column.astype(object).where(column.notna(), "").tolist()
         columns.append([v if type(v) is str else _spell(v, str(name), floats) for v in values])
     text = io.StringIO()
+    csv.writer(text).writerow(frame.columns)
     # Quotes show that 1 and 234.50 in two columns are no 1,234.50.
     writer = csv.writer(text, quoting=csv.QUOTE_ALL)
-    writer.writerow(frame.columns)
     writer.writerows(zip(*columns, strict=True))
     return text.getvalue().encode()
 

@@ -20,6 +20,8 @@ struct Entry {
     /// Those between the first and the last.
     between: Sum,
     last: Row,
+    /// The largest number of units that divides each row.
+    step: u128,
 }
 
 #[derive(Default)]
@@ -33,15 +35,17 @@ impl Unmarked {
         if let Some(entry) = self.0.get_mut(&position) {
             entry.between.add(entry.last.1);
             entry.last = last;
+            entry.step = common_step(entry.step, units(last.1));
         } else if self.0.len() < MAX_ENTRIES {
-            self.0.insert(position, Entry { first: before, between: Sum::default(), last });
+            let step = common_step(units(before.1), units(last.1));
+            self.0.insert(position, Entry { first: before, between: Sum::default(), last, step });
         }
     }
 
     /// The first row that is a total, if there are such rows.
     pub fn first_total(&self) -> Option<Origin> {
         let (mut totals, mut bits, mut misses) = (Vec::new(), 0, 0);
-        for &Entry { first, between, last } in self.0.values() {
+        for &Entry { first, between, last, step } in self.0.values() {
             let total = [(last, first), (first, last)].into_iter().find(|(total, other)| {
                 let mut others = between;
                 others.add(other.1);
@@ -50,8 +54,9 @@ impl Unmarked {
             match total {
                 // Two equal rows say nothing either way.
                 Some((total, other)) if total.1.abs_diff(other.1) < FINE.unsigned_abs() => {}
-                Some((total, other)) => {
-                    bits += steps(total.1, other.1).checked_ilog2().unwrap_or(0);
+                Some((total, _)) => {
+                    bits +=
+                        units(total.1).checked_div(step).and_then(u128::checked_ilog2).unwrap_or(0);
                     totals.push(total.0);
                 }
                 None => misses += 1,
@@ -61,13 +66,14 @@ impl Unmarked {
     }
 }
 
-/// A total, in the largest step that also divides one of its parts.
-fn steps(total: i128, part: i128) -> u128 {
-    let [total, part] = [total, part]
-        .map(|fine| (fine.unsigned_abs() + FINE.unsigned_abs() / 2) / FINE.unsigned_abs());
-    let (mut step, mut rest) = (total, part);
+/// The size of a fine amount, to the nearest unit.
+fn units(fine: i128) -> u128 {
+    (fine.unsigned_abs() + FINE.unsigned_abs() / 2) / FINE.unsigned_abs()
+}
+
+fn common_step(mut step: u128, mut rest: u128) -> u128 {
     while rest != 0 {
         (step, rest) = (rest, step % rest);
     }
-    total.checked_div(step).unwrap_or(0)
+    step
 }

@@ -32,7 +32,7 @@ pub(crate) enum Day {
 /// A field that names a day.
 pub(crate) struct Moment<'a> {
     pub day: Day,
-    /// The time of day as it is spelled, if there is one.
+    /// The time of day as it is spelled, if there is one, with all that follows it.
     pub time: &'a str,
     /// Three short numbers, as in `10.1.20`, may as well be a code, and so may a row of digits.
     pub may_be_code: bool,
@@ -73,7 +73,7 @@ impl<'a> Moment<'a> {
                 (false, _) if is_attached && ["st", "nd", "rd", "th"].contains(&word) => continue,
                 // In `31JAN30:17:00:00` the first number before a colon is the year.
                 (true, 1 | 2) if rest.starts_with(':') && !is_attached => {
-                    (time, rest) = token.split_at(token.find(' ')?);
+                    (time, rest) = (token, &token[token.find(' ')?..]);
                     continue;
                 }
                 (true, 1 | 2) => Part::Short(word.parse().ok()?),
@@ -89,7 +89,8 @@ impl<'a> Moment<'a> {
             count += 1;
         }
         if !rest.is_empty() {
-            time = time_in(rest)?;
+            let late = time_in(rest)?;
+            time = if time.is_empty() { late } else { time };
         }
         let is_short = time.is_empty() && parts.iter().all(|part| matches!(part, Part::Short(_)));
         let may_be_code = is_short || text.bytes().all(|byte| byte.is_ascii_digit());
@@ -201,23 +202,30 @@ pub(crate) fn is_same_moment(a: &str, b: &str) -> bool {
     instant(a).is_some_and(|own| instant(b) == Some(own))
 }
 
-/// Whether two times may be one although their days differ, as their zones do and one is not understood.
-pub(crate) fn may_be_same_moment(a: &str, b: &str) -> bool {
-    let Some((own, other)) = Clock::of(a).zip(Clock::of(b)) else { return false };
+/// Whether a time in another zone may be on the wanted one's day, although it shows another.
+pub(crate) fn may_be_that_day(wanted: &str, found: &str) -> bool {
+    let Some((own, other)) = Clock::of(wanted).zip(Clock::of(found)) else { return false };
+    // The same clock on another day is that day's export, also once the clocks have changed.
+    if own.zone == other.zone || own.time == other.time {
+        return false;
+    }
+    if let Some((midnight, found)) = at(wanted, "00:00", own.zone).zip(instant(found)) {
+        return (0..24 * 3600).contains(&(found.as_second() - midnight.as_second()));
+    }
     let are_near = |(a, b): (Moment, Moment)| {
         a.day.dates().any(|a| b.day.dates().any(|b| (a - b).get_days().abs() <= 1))
     };
-    own.zone != other.zone
-        && own.time != other.time
-        && instant(a).and_then(|_| instant(b)).is_none()
-        && Moment::of(a).zip(Moment::of(b)).is_none_or(are_near)
+    Moment::of(wanted).zip(Moment::of(found)).is_none_or(are_near)
 }
 
-/// The moment of a time in UTC, or with an offset. Other zones' names are ambiguous.
 fn instant(text: &str) -> Option<jiff::Timestamp> {
-    let Clock { time, zone } = Clock::of(text).filter(|clock| !clock.zone.is_empty())?;
+    Clock::of(text).and_then(|Clock { time, zone }| at(text, time, zone))
+}
+
+/// A time on a text's day, if its whole zone is `UTC` or an offset. Other names are ambiguous.
+fn at(text: &str, time: &str, zone: &str) -> Option<jiff::Timestamp> {
+    let offset = if zone == "UTC" { "Z" } else { Some(zone).filter(|own| !own.is_empty())? };
     let day @ Day::Known(_) = Moment::of(text)?.day else { return None };
-    let offset = if zone == "UTC" { "Z" } else { zone };
     format!("{}T{time}{offset}", day.dates().next()?).parse().ok()
 }
 
@@ -229,16 +237,21 @@ pub(crate) fn has_clock(text: &str) -> bool {
 struct Clock<'a> {
     /// With any half of the day.
     time: &'a str,
+    /// All that follows the time.
     zone: &'a str,
 }
 
 impl<'a> Clock<'a> {
     fn of(text: &'a str) -> Option<Self> {
+        let is_digit = |c: char| c.is_ascii_digit();
         let tail = match Moment::of(text) {
-            Some(moment) => &text[text.rfind(moment.time)?..],
-            None => text[without_time(text).len()..].trim_start_matches([' ', 'T']),
+            Some(moment) => moment.time,
+            None => {
+                let (before, _) = text.split_once(':').filter(|it| it.1.starts_with(is_digit))?;
+                &text[before.trim_end_matches(is_digit).len()..]
+            }
         };
-        let clock = tail.trim_start_matches(|c: char| c.is_ascii_digit() || ":.,".contains(c));
+        let clock = tail.trim_start_matches(|c: char| is_digit(c) || ":.,".contains(c));
         let mut rest = clock.trim_start();
         if let Some((half, after)) = rest.split_at_checked(2)
             && is_half_of_day(half)
@@ -246,9 +259,7 @@ impl<'a> Clock<'a> {
             rest = after;
         }
         let time = tail[..tail.len() - rest.len()].trim_end();
-        let is_zone = |word: &&str| !word.starts_with(|c: char| c.is_ascii_digit());
-        let zone = rest.split_whitespace().next().filter(is_zone).unwrap_or("");
-        (clock.len() < tail.len()).then_some(Self { time, zone })
+        tail.starts_with(is_digit).then_some(Self { time, zone: rest.trim() })
     }
 }
 

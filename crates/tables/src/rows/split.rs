@@ -6,39 +6,67 @@
 use super::{Rows, shape::goes_on};
 use crate::{DecimalMark, Error, decimal, numbers::Numbers, sheet::Sheet};
 
-#[derive(Clone, Copy)]
+/// The most commas that are looked for in one number.
+const MAX_COMMAS: usize = 8;
+
+#[derive(Clone, Copy, PartialEq)]
 enum Shape {
+    Blank,
+    Text,
     Whole,
     Decimal,
     /// As `007` or `000.50`.
     Padded,
-    Text,
 }
 
 impl Shape {
-    fn of(field: &str) -> Option<Self> {
-        Some(match field.as_bytes() {
-            [] => return None,
+    const NUMBERS: [Self; 3] = [Self::Whole, Self::Decimal, Self::Padded];
+
+    fn of(field: &str) -> Self {
+        match field.as_bytes() {
+            [] => Self::Blank,
             _ if !decimal::is_number(field) => Self::Text,
             [b'0', b'0'..=b'9', ..] => Self::Padded,
             _ if field.contains(['.', ',']) => Self::Decimal,
             _ => Self::Whole,
-        })
+        }
+    }
+
+    fn is_number(self) -> bool {
+        Self::NUMBERS.contains(&self)
     }
 }
 
-/// For each shape, where a column first has it.
-#[derive(Clone, Default)]
-struct Shapes {
-    /// In a row that no comma can have split.
-    sure: [Option<usize>; 4],
-    doubtful: [Option<usize>; 4],
+/// The shapes that a column has in rows that no comma can have split.
+#[derive(Clone, Copy, Default)]
+struct Shown([bool; 5]);
+
+impl Shown {
+    fn add(&mut self, shape: Shape) {
+        self.0[shape as usize] = true;
+    }
+
+    fn has(self, shape: Shape) -> bool {
+        self.0[shape as usize]
+    }
+
+    /// Whether the column has values, and only of another kind: text for a number, or the reverse,
+    /// or any for a blank.
+    fn clashes(self, shape: Shape) -> bool {
+        let has_numbers = Shape::NUMBERS.into_iter().any(|own| self.has(own));
+        let has_kind = if shape.is_number() { has_numbers } else { self.has(shape) };
+        !has_kind && (has_numbers || self.has(Shape::Text))
+    }
 }
 
-impl Shapes {
-    fn is_shown(&self) -> bool {
-        self.doubtful.iter().zip(self.sure).all(|(own, sure)| own.is_none() || sure.is_some())
-    }
+/// Whether a doubtful row is to be read as it stands: its values are like the others', or they fit
+/// their columns and would not if its leading numbers were pieces of the amount.
+fn stands(shapes: &[Shape], columns: &[Shown]) -> bool {
+    let clashes =
+        |pieces: usize| shapes[pieces..].iter().zip(columns).any(|(it, own)| own.clashes(*it));
+    let numbers = shapes.iter().take_while(|shape| shape.is_number()).count();
+    shapes.iter().zip(columns).all(|(shape, own)| *shape == Shape::Blank || own.has(*shape))
+        || (!clashes(0) && (1..=numbers.min(MAX_COMMAS)).all(clashes))
 }
 
 /// The table's last column has its numbers. `needed` are the places that every row of the file must
@@ -59,40 +87,30 @@ pub(crate) fn check_split(
         return Ok(());
     }
     let mark = Numbers::new(sheet, sheet.places.len() - 1, "", 0).mark();
-    let mut columns = vec![Shapes::default(); sheet.named - next];
+    // A row of another width is refused for that.
+    let fits = |rows: &Rows| (sheet.named..=sheet.fields.len()).contains(&rows.width());
+    let is_doubtful = |rows: &Rows| fits(rows) && rows.may_spill_into(next, mark);
+    if first_row(sheet, is_doubtful)?.is_none() {
+        return Ok(());
+    }
+    let mut columns = vec![Shown::default(); sheet.named - next];
     // A column that is read has whole numbers. Beside whole ones, it may have decimals too.
     let is_read = optional.contains(&next);
     if is_read {
-        columns[0].sure[Shape::Whole as usize] = Some(0);
+        columns[0].add(Shape::Whole);
     }
-    // First the doubtful rows, and then the others until they have shown each of those shapes.
-    for is_doubtful in [true, false] {
-        let mut rows = sheet.rows();
-        while (is_doubtful || !columns.iter().all(Shapes::is_shown)) && rows.next_record()? {
-            // A row of another width is refused for that.
-            let fits = (sheet.named..=sheet.fields.len()).contains(&rows.width());
-            if !fits || rows.may_spill_into(next, mark) != is_doubtful {
-                continue;
-            }
-            if is_read && !is_doubtful && matches!(Shape::of(rows.at(place)), Some(Shape::Whole)) {
-                columns[0].sure[Shape::Decimal as usize] = Some(0);
-            }
-            for (at, column) in (next..).zip(&mut columns) {
-                let Some(shape) = Shape::of(rows.at(at)) else { continue };
-                let seen = if is_doubtful { &mut column.doubtful } else { &mut column.sure };
-                seen[shape as usize].get_or_insert(rows.offset);
+    let mut rows = sheet.rows();
+    while rows.next_record()? {
+        if fits(&rows) && !is_doubtful(&rows) {
+            (next..).zip(&mut columns).for_each(|(at, own)| own.add(Shape::of(rows.at(at))));
+            if is_read && Shape::of(rows.at(place)) == Shape::Whole {
+                columns[0].add(Shape::Decimal);
             }
         }
     }
-    // A value is out of place if it is new to its column, and could be from the one before.
-    let strays = columns.iter().enumerate().flat_map(|(at, column)| {
-        let before = at.checked_sub(1).map(|before| &columns[before]);
-        let is_stray = move |shape: &usize| {
-            column.sure[*shape].is_none() && before.is_none_or(|own| own.sure[*shape].is_some())
-        };
-        (0..column.sure.len()).filter(is_stray).filter_map(|shape| column.doubtful[shape])
-    });
-    let Some(offset) = strays.min() else { return Ok(()) };
+    let shapes = |rows: &Rows| Vec::from_iter((next..sheet.named).map(|at| Shape::of(rows.at(at))));
+    let is_split = |rows: &Rows| is_doubtful(rows) && !stands(&shapes(rows), &columns);
+    let Some(offset) = first_row(sheet, is_split)? else { return Ok(()) };
     let name = &sheet.fields[next];
     let cause = format!(
         "a comma may have split a value, and put a number into the column {name:?}; put quotes \
@@ -101,26 +119,49 @@ pub(crate) fn check_split(
     Err(sheet.text.error(offset, cause))
 }
 
+fn first_row(sheet: &Sheet, is_it: impl Fn(&Rows) -> bool) -> Result<Option<usize>, Error> {
+    let mut rows = sheet.rows();
+    while rows.next_record()? {
+        if is_it(&rows) {
+            return Ok(Some(rows.offset));
+        }
+    }
+    Ok(None)
+}
+
 impl Rows<'_> {
-    /// Whether a loose comma may have moved the wanted number, or its end, to this place. Only
-    /// numbers can move unnoticed.
+    /// Whether loose commas may have moved the wanted number, or its end, to this place. Only numbers
+    /// can move unnoticed, and a filter that finds its value there or beyond shows that none has.
     fn may_spill_into(&self, next: usize, mark: DecimalMark) -> bool {
-        let is_key = |at: usize| self.sheet.used_places().any(|used| used == at) && at + 1 < next;
-        let line = &self.sheet.text.content[self.offset..self.position()];
-        for right in (1..=next).rev() {
-            let pair = [&self.record[right - 1], &self.record[right]];
-            let is_number = decimal::is_number(self.at(right));
-            let is_loose = match is_number {
-                true => !is_key(right - 1) && decimal::has_mark(pair.join(",").trim(), mark),
-                false => right < next - 1 && goes_on(self.sheet, pair[1]),
-            };
-            if is_loose && line.contains(&pair.join(",")) {
-                return true;
+        let is_number = |at: usize| decimal::is_number(self.at(at));
+        let mut filters = self.sheet.filters.iter().filter(|filter| filter.place >= next);
+        if !is_number(next) || filters.any(|filter| filter.keeps(self.at(filter.place))) {
+            return false;
+        }
+        let is_key = |at: usize| at + 1 < next && self.sheet.used_places().any(|used| used == at);
+        for left in (0..next).rev().take(MAX_COMMAS) {
+            let mut joined = self.record[left].to_owned();
+            if left + 1 < next && !is_number(left + 1) {
+                joined.extend([",", &self.record[left + 1]]);
+                return goes_on(self.sheet, &self.record[left + 1]) && self.has_unquoted(&joined);
             }
-            if !is_number || is_key(right - 1) {
+            if is_key(left) {
                 break;
+            }
+            // In `12,34,567` only all three pieces are a number.
+            for right in (left + 1..self.width()).take(MAX_COMMAS).take_while(|at| is_number(*at)) {
+                joined.extend([",", &self.record[right]]);
+                if decimal::has_mark(joined.trim(), mark) && self.has_unquoted(&joined) {
+                    return true;
+                }
             }
         }
         false
+    }
+
+    /// Whether the row's line has these fields just so.
+    fn has_unquoted(&self, fields: &str) -> bool {
+        let line = self.sheet.text.content[self.offset..self.position()].trim_matches(['\r', '\n']);
+        format!(",{line},").contains(&format!(",{fields},"))
     }
 }

@@ -12,6 +12,7 @@ use crate::{
 use std::{
     borrow::Cow,
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     ptr,
 };
 
@@ -72,17 +73,14 @@ pub(crate) fn twins(sheet: &Sheet, own: &[usize], spare: &[usize]) -> Vec<usize>
     spare.iter().copied().filter(|place| stems.contains(&stem(place))).collect()
 }
 
-pub(crate) fn has_gap(sheet: &Sheet) -> bool {
-    sheet.fields.iter().any(|name| name.trim().is_empty())
-}
-
-/// Whether a column without a name sets a place apart from all of a table's own. On the left that
-/// column must be blank too, since the columns of an index have no names.
-pub(crate) fn is_apart(rows: &Rows, own: &[usize], place: usize) -> bool {
-    let is_unnamed = |at: &usize| rows.sheet.fields[*at].trim().is_empty();
-    let [first, last] = [own.iter().min(), own.iter().max()].map(|at| *at.unwrap_or(&place));
-    (place..first).filter(is_unnamed).any(|at| rows.at(at).is_empty())
-        || (last..=place).any(|at| is_unnamed(&at))
+/// The places that no column without a name sets apart from a table's own. On the left that column
+/// must be blank too, since the columns of an index have no names.
+pub(crate) fn joined_places(rows: &Rows, own: &[usize]) -> Range<usize> {
+    let fields = &rows.sheet.fields;
+    let is_unnamed = |at: &usize| fields[*at].trim().is_empty();
+    let [first, last] = [own.iter().min(), own.iter().max()].map(|at| *at.unwrap_or(&0));
+    let gap = (0..first).rev().filter(is_unnamed).find(|at| rows.at(*at).is_empty());
+    gap.map_or(0, |gap| gap + 1)..(last..fields.len()).find(is_unnamed).unwrap_or(fields.len())
 }
 
 pub(crate) fn refusal(sheet: &Sheet, offset: usize, place: usize) -> Error {
@@ -108,7 +106,6 @@ pub(crate) fn check_second_table(sheet: &Sheet, keys: &Keys, spare: &[usize]) ->
         spare.iter().copied().filter(|at| own.iter().all(|own| is_beyond(at, own))).collect()
     };
     let sides = [side(usize::lt), side(usize::gt)];
-    let has_gap = has_gap(sheet);
     let mut adjoining = Adjoining::default();
     let mut rows = sheet.rows();
     while rows.next_record()? {
@@ -120,9 +117,9 @@ pub(crate) fn check_second_table(sheet: &Sheet, keys: &Keys, spare: &[usize]) ->
         if let Some(place) = labels.iter().find(is_entry) {
             return Err(refusal(sheet, rows.offset, *place));
         }
-        for side in sides.iter().filter(|side| side.len() > 1) {
-            let apart = side.iter().copied().filter(|at| has_gap && is_apart(&rows, &own, *at));
-            let apart: Vec<_> = apart.collect();
+        let joined = joined_places(&rows, &own);
+        for side in sides.iter().filter(|side| side.len() > 1 && has_amount(side, None)) {
+            let apart: Vec<_> = side.iter().copied().filter(|at| !joined.contains(at)).collect();
             // A label that is a number could be any number, unless its column's name says so.
             let is_entry = |at: &&usize| {
                 is_label(**at)
@@ -133,9 +130,7 @@ pub(crate) fn check_second_table(sheet: &Sheet, keys: &Keys, spare: &[usize]) ->
                 return Err(refusal(sheet, rows.offset, *place));
             }
             for place in other_labels(&rows, keys, side) {
-                if has_amount(side, None) {
-                    adjoining.found.entry(place).or_insert(rows.offset);
-                }
+                adjoining.found.entry(place).or_insert(rows.offset);
             }
         }
         if !rows.field(key.len()).is_empty() {

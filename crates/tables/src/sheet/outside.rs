@@ -7,7 +7,7 @@ use crate::{
     mixture::names::names_dates,
     register,
     rows::{Rows, check_split},
-    sheet::beside::{has_gap, is_apart, refusal, twins},
+    sheet::beside::{joined_places, refusal, twins},
     sheet::{SEPARATORS, Sheet, Text, find},
 };
 use std::ptr;
@@ -169,7 +169,7 @@ fn check_beside(tables: &[&Public], read: &[usize]) -> Result<(), Error> {
     });
     let named: Vec<_> = named.collect();
     let own: Vec<_> = tables.iter().flat_map(|table| table.sheet.places.concat()).collect();
-    let has_gap = has_gap(sheet);
+    let has_gap = sheet.fields.iter().any(|name| name.trim().is_empty());
     let moved = spare.iter().filter_map(|at| {
         let shift = *at as isize - own[0] as isize;
         let place = |own: &usize| own.checked_add_signed(shift).filter(|at| spare.contains(at));
@@ -180,8 +180,9 @@ fn check_beside(tables: &[&Public], read: &[usize]) -> Result<(), Error> {
     let mut rows = sheet.rows();
     while !(named.is_empty() && moved.is_empty()) && rows.next_record()? {
         let is_filled = |places: &&Vec<usize>| places.iter().all(|at| !rows.at(*at).is_empty());
+        let joined = joined_places(&rows, &own);
         let shaped = moved.iter().filter(|(shift, places)| {
-            places.iter().all(|at| is_apart(&rows, &own, *at))
+            places.iter().all(|at| !joined.contains(at))
                 && tables.iter().all(|table| table.fits(&rows, *shift))
         });
         if let Some(places) = named.iter().filter(is_filled).chain(shaped.map(|it| &it.1)).next() {

@@ -84,8 +84,6 @@ enum Name {
     Sides(Option<&'static str>),
     /// A flag that marks this side, or else amounts.
     Bare(&'static str),
-    /// The same where amounts are likelier, as in `long_position`. Zeros alone make it no flag.
-    Size(&'static str),
     /// `position` may hold sizes or ids, but a side in it is one whatever else it holds.
     Position,
     Terms,
@@ -98,8 +96,7 @@ impl Name {
         let is_among = |names: &[&str]| words(name).iter().any(|word| names.contains(&&**word));
         match flagged_side(name).map(|(side, _)| side) {
             flagged if names_sides(name) => Self::Sides(flagged),
-            Some(side) if fold(name) == side => Self::Bare(side),
-            Some(side) => Self::Size(side),
+            Some(side) => Self::Bare(side),
             None if fold(name) == "position" => Self::Position,
             None if is_among(&TERMS) => Self::Terms,
             None if is_among(&GRADES) => Self::Grades,
@@ -128,7 +125,7 @@ impl Suspect {
         let side = side(field).or_else(|| side_of_phrase(field));
         let Column { values, others } = &mut self.column;
         let may_be_side = match self.name {
-            Name::Sides(_) | Name::Bare(_) | Name::Size(_) => true,
+            Name::Sides(_) | Name::Bare(_) => true,
             Name::Position => is_missing(field),
             _ => false,
         };
@@ -178,9 +175,6 @@ impl Suspect {
         let (is_named, flagged) = match self.name {
             Name::Sides(flagged) => (true, flagged),
             Name::Bare(side) if has_flags => (true, Some(side)),
-            Name::Size(side) if has_flags && !said().all(|own| is_same_word(&own.text, "0")) => {
-                (true, Some(side))
-            }
             Name::Position => (has_sides, None),
             _ => (false, None),
         };

@@ -1,6 +1,7 @@
 //! Files that can be read in two ways are refused, and their plain neighbours are read.
 
 use crate::{columns::book, support::*, workbooks::written};
+use tidewater_tables::format_decimal;
 
 fn lines(header: &str, rows: &str) -> String {
     format!("{header}\n{}\n", rows.replace('|', "\n"))
@@ -15,6 +16,9 @@ fn an_unquoted_comma_does_not_fill_a_column_that_its_row_omits() {
         ("cell,amount,note", "acme/rates,400.00,|acme/fx,1,900.50"),
         ("cell,amount,note", "acme/rates,400.00,hedge|acme/fx,1,900"),
         ("cell,amount,note,id", "acme/fx,1,234,900.50"),
+        ("cell,amount,note,id", "acme/rates,5.00,x,y|acme/fx,12,34,567.50"),
+        ("cell,amount,note,id", "acme/rates,400,,|acme/fx,1,900.50,hedge"),
+        ("cell,amount,note,id", "acme/rates,400,x,y|acme/fx,1,900.50,"),
         ("cell,amount,qty", "acme/rates,400.00,7|acme/fx,1,900.50"),
         ("cell,amount,qty,desk", "acme/rates,400,7,rates|acme/fx,1,900,5"),
         ("cell,qty,amount,note", "acme/rates,7,400,x|acme/fx,1,000,900"),
@@ -24,12 +28,18 @@ fn an_unquoted_comma_does_not_fill_a_column_that_its_row_omits() {
         refused(lines(header, rows), "", &split);
     }
     refused(lines("cell,amount,desk,note", "acme/fx,5,a,|acme/fx,1,900,a"), "where desk=a", &split);
+    gives(lines("cell,desk,amount,day", "acme/fx,1,900,20300131"), "where day=20300131", "900.00");
     gives(lines("cell,amount,price", "acme/fx,900,101.25"), "ignore price", "900.00");
     for (header, rows) in [
         ("cell,amount,price", "acme/fx,800,101.25|acme/rates,100,99.50"),
         ("cell,amount,price,note", "acme/fx,800,101.25,rolled|acme/rates,100,99.50,"),
         ("cell,amount,qty", "acme/fx,900.00,100"),
         ("cell,amount,qty", "acme/fx,900,50"),
+        (
+            "cell,lots,amount,id,who,note",
+            "acme/fx,5,650,,Ann,|acme/fx,5,0,7,Ann,|acme/fx,5,250,8,Bob,new",
+        ),
+        ("cell,amount,qty,note", "acme/fx,\"900\",\"100\",\"was 900,100\""),
         ("cell,amount,qty", "\"acme/fx\",\"900\",\"100\""),
         ("cell, amount, qty", "acme/fx, 900, 100"),
         ("cell;amount;qty", "acme/fx;900;100"),
@@ -66,7 +76,7 @@ fn a_filter_drops_no_moment_for_the_spelling_of_its_zone() {
         ("2030-02-01 07:00:00 +0900", "940.00"),
         ("2030-02-01T07:00:00+09:00", "940.00"),
         ("2030-01-31T22:00:00Z", "940.00"),
-        ("2030-02-01 08:00:00 +0900", "900.00"),
+        ("2030-02-01 09:00:00 +0900", "900.00"),
         ("2030-01-30 21:00:00 UTC", "900.00"),
         ("2030-01-30 22:00:00 BST", "900.00"),
         ("2030-01-20 07:00:00 JST", "900.00"),
@@ -76,6 +86,11 @@ fn a_filter_drops_no_moment_for_the_spelling_of_its_zone() {
     }
     for (wanted, other) in [
         (utc, "2030-02-01 07:00:00 JST"),
+        (utc, "2030-02-01 07:00:01 +0900"),
+        (utc, "2030-02-01 07:00:00 UTC +09:00"),
+        ("Thu Jan 31 22:00:00 2030 +0000", "Fri Feb 1 07:00:00 2030 +0900"),
+        ("jeu. 31 janv. 22:00 2030 +0000", "ven. 1 mars 07:00 2030 +0900"),
+        ("2030-01-31 18:00 Central Standard Time", "2030-02-01 01:00 Central European Time"),
         (utc, "2030-02-01 07:00:00 Asia/Tokyo"),
         (utc, "Fri Feb 1 07:00:00 JST 2030"),
         ("1/31/2030 5:00 PM EST", "2/1/2030 7:00 AM JST"),
@@ -85,6 +100,10 @@ fn a_filter_drops_no_moment_for_the_spelling_of_its_zone() {
         refused(&*text, &option, &["line 3", "another zone", "--ignore"]);
         gives(text, &format!("{option}, ignore as_of"), "900.00");
     }
+    let (text, option) = with("Thu Jan 31 22:00:00 2030 +0000", "Thu Jan 31 09:00:00 2030 +0000");
+    refused(text, &option, &["another time"]);
+    let (text, option) = with("2030-03-10 00:00:00-05:00", "2030-03-11 00:00:00-04:00");
+    gives(text, &option, "900.00");
     let (text, option) = with("1/31/2030 5:00 PM", "1/30/2030 9:00 AM");
     gives(text, &option, "900.00");
 }
@@ -100,6 +119,9 @@ fn no_spelling_of_a_known_number_is_set_aside() {
     for cell in ["-1001", "1,002", "10.01", "12345E10"] {
         assert_eq!(with(cell).unwrap().net, "1.00", "{cell}");
     }
+    let long = "1".repeat(40);
+    let plan = catalogue(&format!("cell,group,limit\na,g,5\n0{long},g,5\n")).unwrap();
+    assert!(totals(&plan, format!("cell,amount\na,1\n{long},2\n"), "unknown set-aside").is_err());
     let source = "axis k = 2\ninput x[k]: integer in 0 .. 9\noutput y: integer = sum(x)\n";
     let plan = program(source, &[]).unwrap();
     assert!(totals(&plan, "k,x\n0,1\n1.0,2\n", "unknown set-aside").is_err());
@@ -120,6 +142,7 @@ fn a_subtotal_without_a_mark_is_known_by_its_digits() {
     };
     for rows in [
         "a123.45|a678.91|a802.36",
+        "a0|a123.45|a678.91|a802.36",
         "a802.36|a123.45|a678.91",
         "a123.45|z7|a-678.91|a-555.46|z7",
         "a410|z130|a270|z290|a680|z420",
@@ -168,24 +191,55 @@ fn a_flags_unknown_word_is_the_opposite_of_its_known_one() {
 }
 
 #[test]
-fn a_size_of_zero_is_no_flag() {
-    gives(book("long_position", "0:9|0.0:8"), "", "17.00");
-    for (name, rows) in [
-        ("long_position", "1:9|0:8"),
-        ("long_position", "False:9|False:8"),
-        ("short_position", "1:9|1:8"),
-        ("long", "0:9|0:8"),
-        ("is_long_position", "0:9|0:8"),
-    ] {
-        refused(book(name, rows), "", &["gives sides"]);
+fn zeros_under_a_sides_name_may_flag_shorts() {
+    for name in ["long_position", "long", "is_long_position"] {
+        let text = book(name, "0:9|0:8");
+        refused(&*text, "", &[&format!("--negate '{name}="), &format!("--ignore '{name}'")]);
+        gives(&*text, &format!("negate {name}=0"), "-17.00");
+        gives(text, &format!("ignore {name}"), "17.00");
     }
 }
 
-/// A long position of no size makes the very same file, and must be read.
 #[test]
-#[should_panic(expected = "the shorts are added")]
-fn shorts_with_a_flag_that_is_named_as_a_size_are_not_added() {
-    let text = book("long_position", "0:9|0:8");
-    let net = totals(&catalogue(CATALOGUE).unwrap(), text, "").map(|totals| totals.net);
-    assert!(net != Ok("17.00".into()), "the shorts are added");
+fn large_ordinary_books_are_read_on_every_night() {
+    let cells: String = (0..500).map(|cell| format!("c{cell},g,5\n")).collect();
+    let plan = catalogue(&format!("cell,group,limit\n{cells}")).unwrap();
+    let mut state = 1u64;
+    let mut below = |end: u64| {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (state >> 33) % end
+    };
+    for header in [
+        "cell,lots,amount,id,trader,comment",
+        "as_of,id,cell,amount,price,lots,comment",
+        "cell,lots,amount,id,comment,ref",
+        "id,name,cell,,amount,price,,trader",
+        "cell,amount",
+    ] {
+        for night in 0..40 {
+            let (mut text, mut net) = (format!("{header}\n"), 0);
+            for row in 0..2000 {
+                let cell = below(500);
+                let size = 10u64.pow(4 + below(5) as u32);
+                // Some nights have round amounts, and a spreadsheet drops their cents.
+                let cents = if night % 4 == 0 { (1 + below(5)) * size } else { below(size) };
+                let cents = cents as i128 * [1, -1][below(2) as usize];
+                net += cents;
+                let field = |name| match name {
+                    "cell" | "name" => format!("c{cell}"),
+                    "amount" => format_decimal(cents, 2).replace(".00", ""),
+                    "lots" => (1 + below(9)).to_string(),
+                    "price" => format_decimal(9000 + i128::from(below(2000)), 2),
+                    "id" => (880_000 + row).to_string(),
+                    "trader" => ["Ann", "Bob"][below(2) as usize].into(),
+                    "as_of" => "2030-01-31".into(),
+                    "comment" if below(2000) == 0 => "rolled".into(),
+                    _ => String::new(),
+                };
+                text += &(header.split(',').map(field).collect::<Vec<_>>().join(",") + "\n");
+            }
+            let read = totals(&plan, text, "").map(|totals| totals.net);
+            assert_eq!(read, Ok(format_decimal(net, 2)), "{header}, night {night}");
+        }
+    }
 }
