@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     api::{AuditEntry, Code, Problem, Scheduled},
-    hub::{Hub, View, blocking},
+    hub::{Hub, View, blocking, unix_ms},
     proposals,
     service::{Service, names},
     standing::{Remark, Standing},
@@ -19,6 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_base::{Digest, PartySet};
+use tidewater_protocol::{MAX_APPROVALS, Phase, SessionStatus};
 
 /// How long a bank that comes late waits for terms that are on their way, before it falls back.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -275,6 +276,9 @@ impl DueSession {
         if !present.is_some_and(|order| self.is_of(order)) || view.declined.contains(session) {
             return Ok(());
         }
+        if !self.has_room(&view) {
+            return Ok(());
+        }
         let earlier = view.session(session).filter(|own| own.approved).map(|own| own.proposal);
         proposals::approve(hub, terms.proposal.clone()).await?;
         let mut detail = format!("{session} on the terms {}", terms.digest);
@@ -295,6 +299,21 @@ impl DueSession {
         };
         hub.audit.note(entry).await;
         Ok(())
+    }
+
+    /// Whether this night may take a place among the approvals that await a quorum. Past its cut-off
+    /// it displaces only an earlier one, or nights that were dropped would drop each other for ever.
+    fn has_room(&self, view: &View) -> bool {
+        let Scheduled { name, cutoff_unix_s, .. } = &self.night;
+        let waiting = view.engine.sessions.iter().filter(|it| it.phase == Phase::Approving);
+        let is_earlier = |it: &SessionStatus| {
+            proposals::cutoff_unix_s(it.cutoff)
+                .is_some_and(|at| (at, &it.name) < (*cutoff_unix_s, name))
+        };
+        view.session(name).is_some()
+            || unix_ms() / 1000 < *cutoff_unix_s
+            || waiting.clone().count() < MAX_APPROVALS
+            || waiting.clone().any(is_earlier)
     }
 
     /// What the session lacks, when there is nothing for this order to do.

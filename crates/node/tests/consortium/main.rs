@@ -21,6 +21,7 @@ mod leavers;
 mod listener;
 mod night;
 mod orders;
+mod orders_backlog;
 mod orders_last_night;
 mod orders_pending;
 mod orders_restored;
