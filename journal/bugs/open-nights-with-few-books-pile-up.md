@@ -8,4 +8,6 @@
 
 **Tried and dropped.** A cap for each bank: one with books in 16 late nights may not be the first to file in another, so its empty nights lapse. In the simulator, 40 nights in which one bank filed then left 17 open in place of 41, and the next full night counted every book. But that bank had no receipt until another had filed, 150 s later. Beside banks that file at the last moment its book would miss the night, which is worse than a slow one. The cap must also be lifted once a quorum has reached it, or nobody could file.
 
+**Weighed and not built.** Standing orders could vote to cancel a night that is weeks late, but that is a timer voiding a receipt, which the manual rules out. A cap high enough to spare honest consortia turns a slow night into none, until the same `cancel` that cures the slowness. The only bound is a roster's 25,000 sessions.
+
 **What is left to try.** Skip a parked night in every turn in which no vote names it. The nights would stay, and cost no time.

@@ -115,6 +115,19 @@ def test_one_member_cannot_undo_a_regrouping_that_the_upgrade_interrupted(
     expect(not birch.json("status")["sessions"], "it went back on one member's word")
 
 
+@pytest.mark.usefixtures("old_release")
+def test_an_order_that_was_cleared_before_the_upgrade_stays_so(consortium: Consortium) -> None:
+    timetable = Timetable(consortium)
+    alder = timetable.nodes[0]
+    timetable.set(alder, 1000)
+    alder.back_up()
+    start([alder])
+    alder.ok("schedule", "clear")
+    consortium.upgrade()
+    timetable.run(1, 1000)
+    timetable.expect_the_backups_order_to_wait(alder)
+
+
 def test_an_outdated_table_over_the_banks_hides_no_order(consortium: Consortium) -> None:
     alder, birch, *_ = nodes = consortium.found()
     table = consortium.write("limits.csv", "bank,limit\nalder,1\nbirch,2\ncedar,3\ndogwood,4\n")
