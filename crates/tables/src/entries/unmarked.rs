@@ -20,6 +20,8 @@ struct Entry {
     /// Those between the first and the last.
     between: Sum,
     last: Row,
+    /// The amounts right after the first row, and right before the last.
+    inner: [i128; 2],
     /// The largest number of units that divides each row.
     step: u128,
 }
@@ -34,27 +36,33 @@ impl Unmarked {
         let [before, last] = [before, row].map(|(origin, amount)| (origin, amount.fine()));
         if let Some(entry) = self.0.get_mut(&position) {
             entry.between.add(entry.last.1);
-            entry.last = last;
+            (entry.inner[1], entry.last) = (entry.last.1, last);
             entry.step = common_step(entry.step, units(last.1));
         } else if self.0.len() < MAX_ENTRIES {
+            let inner = [last.1, before.1];
             let step = common_step(units(before.1), units(last.1));
-            self.0.insert(position, Entry { first: before, between: Sum::default(), last, step });
+            self.0.insert(
+                position,
+                Entry { first: before, between: Sum::default(), last, inner, step },
+            );
         }
     }
 
     /// The first row that is a total, if there are such rows.
     pub fn first_total(&self) -> Option<Origin> {
         let (mut totals, mut bits, mut misses) = (Vec::new(), 0, 0);
-        for &Entry { first, between, last, step } in self.0.values() {
-            let total = [(last, first), (first, last)].into_iter().find(|(total, other)| {
+        for &Entry { first, between, last, inner, step } in self.0.values() {
+            let ends = [(last, first.1, inner[1]), (first, last.1, inner[0])];
+            let total = ends.into_iter().find(|(total, other, _)| {
                 let mut others = between;
-                others.add(other.1);
+                others.add(*other);
                 total.1 != 0 && others.is(total.1)
             });
+            let is_equal = |a: i128, b: i128| a.abs_diff(b) < FINE.unsigned_abs();
             match total {
-                // Two equal rows say nothing either way.
-                Some((total, other)) if total.1.abs_diff(other.1) < FINE.unsigned_abs() => {}
-                Some((total, _)) => {
+                // Two equal rows say nothing either way, also beside a trade and its reversal.
+                Some((total, far, near)) if is_equal(total.1, far) || is_equal(total.1, near) => {}
+                Some((total, ..)) => {
                     bits +=
                         units(total.1).checked_div(step).and_then(u128::checked_ilog2).unwrap_or(0);
                     totals.push(total.0);

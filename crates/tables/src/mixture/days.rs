@@ -259,7 +259,9 @@ impl<'a> Clock<'a> {
             rest = after;
         }
         let time = tail[..tail.len() - rest.len()].trim_end();
-        tail.starts_with(is_digit).then_some(Self { time, zone: rest.trim() })
+        // A label such as `17:00 final` has no day.
+        let has_day = text.matches(is_digit).count() > time.matches(is_digit).count();
+        (has_day && tail.starts_with(is_digit)).then_some(Self { time, zone: rest.trim() })
     }
 }
 

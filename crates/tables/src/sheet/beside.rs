@@ -73,13 +73,14 @@ pub(crate) fn twins(sheet: &Sheet, own: &[usize], spare: &[usize]) -> Vec<usize>
     spare.iter().copied().filter(|place| stems.contains(&stem(place))).collect()
 }
 
-/// The places that no column without a name sets apart from a table's own. On the left that column
-/// must be blank too, since the columns of an index have no names.
+/// The places that no column without a name sets apart from a table's own. An index has no names
+/// either, so before the first name such a column must be blank too.
 pub(crate) fn joined_places(rows: &Rows, own: &[usize]) -> Range<usize> {
     let fields = &rows.sheet.fields;
     let is_unnamed = |at: &usize| fields[*at].trim().is_empty();
     let [first, last] = [own.iter().min(), own.iter().max()].map(|at| *at.unwrap_or(&0));
-    let gap = (0..first).rev().filter(is_unnamed).find(|at| rows.at(*at).is_empty());
+    let index = (0..first).take_while(is_unnamed).count();
+    let gap = (0..first).rev().filter(is_unnamed).find(|at| *at > index || rows.at(*at).is_empty());
     gap.map_or(0, |gap| gap + 1)..(last..fields.len()).find(is_unnamed).unwrap_or(fields.len())
 }
 
@@ -102,10 +103,9 @@ pub(crate) fn check_second_table(sheet: &Sheet, keys: &Keys, spare: &[usize]) ->
     }
     let own = sheet.places.concat();
     let (labels, amounts) = (twins(sheet, &key.concat(), spare), twins(sheet, amount, spare));
-    let side = |is_beyond: fn(&usize, &usize) -> bool| -> Vec<_> {
-        spare.iter().copied().filter(|at| own.iter().all(|own| is_beyond(at, own))).collect()
-    };
-    let sides = [side(usize::lt), side(usize::gt)];
+    // Those on the left of the table, within it, and on its right.
+    let side = |at: &usize| [own.iter().all(|own| at < own), own.iter().all(|own| at > own)];
+    let sides: Vec<_> = spare.chunk_by(|a, b| side(a) == side(b)).collect();
     let mut adjoining = Adjoining::default();
     let mut rows = sheet.rows();
     while rows.next_record()? {

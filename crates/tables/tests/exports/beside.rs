@@ -50,6 +50,8 @@ fn a_table_that_adjoins_the_first_is_refused_under_any_names() {
     for text in [
         "cell,amount,London,USD\nacme/fx,1,zenith/fx,900\n",
         "cell,amount,USD,Trader,London\nacme/fx,1.00,900,Ann,zenith/fx\nacme/rates,0,,,\n",
+        "cell,local,,London,USD,,amount\nacme/fx,1,,zenith/fx,900,,1\n",
+        "London,USD,,cell,amount\nacme/fx,900,vs,acme/fx,1\n",
         "London,USD,cell,amount\nacme/fx,5,acme/fx,1\nzenith/fx,900,acme/rates,0\n",
     ] {
         refused(text, "", &["a second table", "--ignore 'London'"]);

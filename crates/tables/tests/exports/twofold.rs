@@ -104,6 +104,8 @@ fn a_filter_drops_no_moment_for_the_spelling_of_its_zone() {
     refused(text, &option, &["another time"]);
     let (text, option) = with("2030-03-10 00:00:00-05:00", "2030-03-11 00:00:00-04:00");
     gives(text, &option, "900.00");
+    let (text, option) = with("17:00 final", "12:00 draft");
+    gives(text, &option, "900.00");
     let (text, option) = with("1/31/2030 5:00 PM", "1/30/2030 9:00 AM");
     gives(text, &option, "900.00");
 }
@@ -155,6 +157,7 @@ fn a_subtotal_without_a_mark_is_known_by_its_digits() {
         ("a123.45|a123.45|a246.90", "493.80"),
         ("a123.45|a-123.45|a123.45", "123.45"),
         ("a123.45|a-123.45|a0", "0.00"),
+        ("a1234.56|a-1234.56|a777.77|a777.77", "1555.54"),
         ("a123.45|a123.45|z67.89|z67.89", "382.68"),
         ("a123.45|a678.91|a802.36|z1|z2", "1607.72"),
     ] {
