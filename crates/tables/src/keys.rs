@@ -69,7 +69,9 @@ impl Index<'_> {
     /// Whether this may be the same number as one of the labels.
     fn has_number(&self, label: &str) -> bool {
         let known = || {
-            self.numbers.get_or_init(|| self.labels.iter().flat_map(|own| values(own)).collect())
+            self.numbers.get_or_init(|| {
+                self.labels.iter().flat_map(|own| values(own)).flat_map(as_saved).collect()
+            })
         };
         // A spreadsheet writes such an exponent after dropping digits.
         let is_cut = label.contains("E+") || label.contains("e+");
@@ -95,6 +97,17 @@ fn values(label: &str) -> impl Iterator<Item = Value<'_>> {
         Err(Flaw::TooLarge) => Some(Err(number.trim_start_matches('0'))),
         Err(_) => None,
     })
+}
+
+/// A value, and what a spreadsheet makes of it by cutting or rounding it to 15 digits.
+fn as_saved(value: Value) -> [Value; 3] {
+    let Ok(Unrounded { units: units @ 1_000_000_000_000_000.., .. }) = value else {
+        return [value; 3];
+    };
+    let step = 10i128.pow(units.ilog10() - 14);
+    let [cut, rounded] =
+        [units, units.saturating_add(step / 2)].map(|own| Ok((own / step * step).into()));
+    [value, cut, rounded]
 }
 
 impl Axis<'_> {

@@ -115,10 +115,20 @@ fn no_spelling_of_a_known_number_is_set_aside() {
     let plan = catalogue("cell,group,limit\n1001,g,5\n123456789012345678,g,5\n").unwrap();
     let with =
         |cell| totals(&plan, format!("cell,amount\n1001,1\n\"{cell}\",2\n"), "unknown set-aside");
-    for cell in ["1,001", "+1001", "1.001", "1'001.00", "1001,0", "'1001", "1.23457E+17"] {
+    for cell in [
+        "1,001",
+        "+1001",
+        "1.001",
+        "1'001.00",
+        "1001,0",
+        "'1001",
+        "1.23457E+17",
+        "123456789012345000",
+        "123456789012346000",
+    ] {
         assert!(with(cell).unwrap_err().cause.contains("store the column as text"), "{cell}");
     }
-    for cell in ["-1001", "1,002", "10.01", "12345E10"] {
+    for cell in ["-1001", "1,002", "10.01", "12345E10", "123456789012345679"] {
         assert_eq!(with(cell).unwrap().net, "1.00", "{cell}");
     }
     let long = "1".repeat(40);
@@ -181,6 +191,14 @@ fn an_unquoted_comma_does_not_fill_a_column_of_like_numbers() {
     let text = "cell,amount,qty\nacme/fx,5000,7\nacme/rates,1,234\n";
     let net = totals(&catalogue(CATALOGUE).unwrap(), text, "").map(|totals| totals.net);
     assert!(net != Ok("5001.00".into()), "the amount is cut");
+}
+
+/// A quantity of 50 makes the very same file, and must be read.
+#[test]
+#[should_panic(expected = "the cents are lost")]
+fn an_unquoted_decimal_comma_does_not_fill_an_omitted_column() {
+    let net = totals(&catalogue(CATALOGUE).unwrap(), "cell,amount,qty\nacme/fx,1234,50\n", "");
+    assert!(net.map(|totals| totals.net) != Ok("1234.00".into()), "the cents are lost");
 }
 
 #[test]
