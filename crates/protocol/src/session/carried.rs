@@ -2,6 +2,7 @@
 
 use crate::{Cutoff, LoggedWord, LoggedWords, NameTag, Proposal};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 use tidewater_base::Digest;
 use tidewater_evidence::LoggedTiming;
 
@@ -84,7 +85,32 @@ impl Timing {
 pub(super) struct Held {
     /// In seconds since the Unix epoch.
     pub since: u64,
+    /// When this party first saw it open, likewise.
+    pub opened: Option<u64>,
     /// Whether its cut-off came meanwhile or found it without a quorum of books, or a book of the
     /// bank's waited for it.
     pub was_due: bool,
+}
+
+impl Held {
+    /// What is left, at this time since the Unix epoch, of as long as it was held or else of `most`.
+    pub fn time_left(&self, now: Duration, most: Duration) -> Duration {
+        let opened = self.opened.map_or(now, Duration::from_secs);
+        let owed = opened.saturating_sub(Duration::from_secs(self.since)).min(most);
+        owed.saturating_sub(now.saturating_sub(opened))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_start_owes_a_held_session_only_the_rest_of_its_time() {
+        let s = Duration::from_secs;
+        let left =
+            |opened, now| Held { since: 100, opened, was_due: false }.time_left(s(now), s(900));
+        assert_eq!([left(None, 120), left(None, 5000)], [s(20), s(900)]);
+        assert_eq!([0, 125, 190].map(|now| left(Some(120), now)), [20, 15, 0].map(s));
+    }
 }

@@ -11,7 +11,6 @@ use crate::{
         carried::{Held, Timing},
     },
 };
-use std::time::Duration;
 
 impl Desk {
     /// Follows the bank's approvals whose sessions are held back.
@@ -23,6 +22,7 @@ impl Desk {
             let timing = self.timing(&terms);
             let held = Some(Held {
                 since: timing.held.map_or(cx.clock.unix.as_secs(), |held| held.since),
+                opened: None,
                 was_due: timing.held.is_some_and(|held| held.was_due)
                     || self.times(&terms.name).due.is_some(),
             });
@@ -36,7 +36,11 @@ impl Desk {
             let Some(own) = self.orders.timings.get_mut(&session.terms.name) else { continue };
             // Without its votes to seal, the ledger cannot see that a session is late.
             let is_late = times.due.is_some() && !session.has_books(cx.committee);
-            let held = own.held.map(|held| Held { was_due: held.was_due || is_late, ..held });
+            let held = own.held.map(|held| Held {
+                opened: held.opened.or(Some(cx.clock.unix.as_secs())),
+                was_due: held.was_due || is_late,
+                ..held
+            });
             // Once they have had their time, a restart must not give it to them again.
             let held = held.filter(|_| times.makes_amends);
             if std::mem::replace(&mut own.held, held) != held {
@@ -74,9 +78,10 @@ impl Desk {
     /// they all come at once or must be submitted again. So the members are then waited for as in a
     /// late session, which the ledger cannot see that it is.
     pub(super) fn owes_time(&self, cx: &mut Cx, session: &Session, times: &mut Times) -> bool {
-        let Some(Held { since, was_due }) = self.timing(&session.terms).held else { return false };
-        let lost = cx.clock.unix.saturating_sub(Duration::from_secs(since));
-        let has_had_time = cx.after(&mut times.amends, lost.min(cx.wait(Wait::Amends)));
+        let Some(held) = self.timing(&session.terms).held else { return false };
+        let was_due = held.was_due;
+        let has_had_time =
+            cx.after(&mut times.amends, held.time_left(cx.clock.unix, cx.wait(Wait::Amends)));
         let timer = match session.has_books(cx.committee) {
             true => &mut times.last_books,
             false => &mut times.first_books,
