@@ -39,7 +39,7 @@ pub enum Input {
     /// The earlier rosters that this bank was a member of, oldest first. It fetches those of their
     /// results that it lacks, and serves them to their other members.
     Past(Vec<Term>),
-    /// This bank has left, and so have these other parties. No log runs, and [`Input::Past`] has ended
+    /// This bank has left, and these parties give it nothing. No log runs, and [`Input::Past`] has ended
     /// with this roster. The engine only fetches the results that it lacks, from those that stay.
     Left(PartySet),
     /// The names that the transfers before this roster list. It comes before any event from the log.

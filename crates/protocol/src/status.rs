@@ -36,6 +36,8 @@ pub struct Status {
     pub earlier_names: Arc<UsedNames>,
     /// The earlier rosters whose results this bank is still fetching.
     pub awaited: Vec<Digest>,
+    /// Whether the bank has left, and no member will give it its last result.
+    pub has_left_without_last: bool,
     /// The proof that the roster before an upgrade has ended, until the driver has taken it up.
     pub inherited: Option<Succession>,
     /// The sessions whose results are damaged on this disk, and being fetched again.

@@ -48,7 +48,7 @@ use tokio::runtime::Handle;
 #[derive(Clone, Copy)]
 pub(crate) enum Part {
     Member,
-    /// It has left, as have these parties. No log runs, so the engine only fetches its last results.
+    /// It has left, and these parties give it nothing. No log runs, so the engine only fetches its last results.
     Left(PartySet),
 }
 

@@ -23,7 +23,16 @@ impl LeftRoster {
         tracing::warn!(%roster, "this bank is not in the roster, so its node only serves its results");
         let ended = lineage.retirements().into_iter().find(|it| it.roster.id() == own);
         let ended = ended.expect("a roster that has handed over is retired");
-        let (part, ear) = (Part::Left(ended.readers.into_keys().collect()), node.ear(own));
+        // Nobody serves the old key of a bank that has moved to a new folder.
+        let unhelpful = match ended.readers.contains_key(&last.me) {
+            true => ended.readers.into_keys().collect(),
+            false => last.committee().all(),
+        };
+        // It has learnt of this while it upgraded, and has no part in that upgrade to wait for.
+        if lineage.inherits() && node.host.trial.has_earlier_store(own)? {
+            node.host.trial.erase_earlier()?;
+        }
+        let (part, ear) = (Part::Left(unhelpful), node.ear(own));
         let running = RunningRoster::start(&node.hub, &mut node.host, last, part, ear)?;
         node.retired.insert(own, Retired::over(running.service.network.clone(), ended.news));
         Ok(Self(running))

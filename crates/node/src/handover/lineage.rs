@@ -122,15 +122,16 @@ impl Lineage {
         all
     }
 
-    /// The parties of a roster whose banks are in no later one, each with the rosters that it was in.
-    /// A key that its bank has replaced is not among them, as it may have been stolen.
+    /// The parties of a roster that the next one dropped, each with the rosters whose results it may read.
+    /// A key that its bank has replaced may have been stolen. So one that has joined again gets none.
     pub fn leavers(&self, at: usize) -> BTreeMap<Party, Vec<Digest>> {
         let (so_far, later) = self.rosters.split_at(at + 1);
         let leaver = |(party, card): (Party, &Card)| {
             let has_it =
                 |roster: &&Arc<Roster>| roster.cards().iter().any(|it| it.name == card.name);
-            let own = so_far.iter().filter(has_it).map(|roster| roster.id());
-            later.iter().find(has_it).is_none().then(|| (party, own.collect()))
+            let is_back = later.iter().find(has_it).is_some();
+            let own = so_far.iter().filter(|it| has_it(it) && !is_back).map(|roster| roster.id());
+            later.first().filter(has_it).is_none().then(|| (party, own.collect()))
         };
         self.rosters[at].cards().iter().enumerate().filter_map(leaver).collect()
     }
@@ -164,9 +165,7 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
     let written = hub.folder.roster()?;
     let mut terms = hub.archive.terms()?;
     if terms.is_empty() || is_dropped(hub, &terms, &written) {
-        // A roster without this bank is a mistake, which must not claim the data folder.
-        folder.identity()?;
-        terms = vec![Term { roster: RosterFile::from(&written), succession: None }];
+        terms = first_terms(folder, &written)?;
         hub.archive.set_terms(&terms)?;
     }
     let later = later_terms(folder, &terms);
@@ -260,6 +259,25 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         view.old_liars = old_liars.unwrap_or_default().into();
     });
     Ok((lineage, identity))
+}
+
+/// The terms of an empty archive: `roster.json`, after those that the folder's history proves to lead to it.
+/// A bank that has left has nobody to ask for those.
+fn first_terms(folder: &Folder, written: &Roster) -> Result<Vec<Term>, Error> {
+    let lineage = |terms: Vec<Term>| {
+        let rosters = terms.iter().map(|term| term.roster.roster().ok().map(Arc::new));
+        Some(Lineage { rosters: rosters.collect::<Option<_>>()?, terms, is_behind: false })
+    };
+    let alone = vec![Term { roster: RosterFile::from(written), succession: None }];
+    let history = lineage(folder.history().unwrap_or_default());
+    let earlier = history.as_ref().and_then(|history| history.leading_to(written.id()));
+    let whole =
+        earlier.and_then(|earlier| lineage(lineage(alone.clone())?.extended(earlier.to_vec())?));
+    // A roster without this bank is a mistake, which must not claim the data folder, unless it has left.
+    if whole.as_ref().map(|whole| whole.last_place(folder)).transpose()?.flatten().is_none() {
+        folder.identity()?;
+    }
+    Ok(whole.map_or(alone, |whole| whole.terms))
 }
 
 /// Refuses another bank's archive. All banks share a lineage, and one that has left has no store to

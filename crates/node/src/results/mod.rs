@@ -40,7 +40,9 @@ impl View {
 
     pub fn knows_the_latest(&self) -> bool {
         let lacks_one = self.engine.lacks.iter().any(|lack| lack.what == Missing::Results);
-        (self.engine.active || self.engine.caught_up) && !lacks_one
+        (self.engine.active || self.engine.caught_up)
+            && !lacks_one
+            && !self.engine.has_left_without_last
     }
 
     /// The refusal for a name that is neither a result's nor a session's.
@@ -49,6 +51,10 @@ impl View {
             "latest" if self.knows_the_latest() => {
                 Problem::new(Code::NotFound, "no result has been delivered yet")
             }
+            "latest" if self.engine.has_left_without_last => Problem::new(
+                Code::Conflict,
+                "this bank has left the roster, and no member gives this node its last result; name the session",
+            ),
             "latest" => Problem::new(
                 Code::Unavailable,
                 "this node is still catching up, so it cannot tell which result is the latest; \

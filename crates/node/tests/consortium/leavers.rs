@@ -1,8 +1,8 @@
 //! Banks that are removed while they are away.
 
-use crate::harness::*;
+use crate::{harness::*, releases::next_release};
 use std::time::Duration;
-use tidewater_node::{Config, api::*};
+use tidewater_node::{Config, Folder, api::*};
 
 fn results(bank: &Bank) -> Vec<String> {
     let listed = bank.client().results(0, Duration::ZERO).unwrap_or_default();
@@ -72,5 +72,64 @@ fn a_leaver_that_lacks_a_result_calls_no_older_one_the_latest_and_goes_on_after_
                 false
             }
         });
+    }
+}
+
+#[test]
+fn a_leaver_gets_the_results_of_all_its_rosters_on_an_empty_disk_before_and_after_it_has_left() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("monday", CATALOGUE), "acme-fx,1\n");
+    consortium.rotate(0);
+    consortium.banks[3].stop();
+    let mut leaver = remove_the_last(&mut consortium);
+    for _ in 0..2 {
+        std::fs::remove_dir_all(leaver.folder.data_path()).unwrap();
+        leaver.start();
+        eventually("its results", || results(&leaver) == ["monday"]);
+        leaver.node.take().unwrap().stop().unwrap();
+    }
+}
+
+#[test]
+fn an_old_node_that_no_member_serves_says_so_for_good() {
+    for has_rejoined in [false, true] {
+        let mut consortium = Consortium::found(4);
+        consortium.night(&clearing("monday", CATALOGUE), "acme-fx,1\n");
+        consortium.banks[3].stop();
+        consortium.night(&clearing("tuesday", CATALOGUE), "acme-fx,1\n");
+        let mut old = Bank { folder: consortium.banks[3].folder.clone(), node: None };
+        if has_rejoined {
+            consortium.replace(3, "elm");
+        }
+        // The new folder takes the old one's name, and so its path.
+        let aside = consortium.root.path().join("aside");
+        std::fs::rename(old.folder.path(), &aside).unwrap();
+        old.folder = Folder::at(aside);
+        consortium.replace(3, "bank-003");
+        old.start();
+        for name in ["latest", "tuesday"] {
+            let refused = || old.client().table_csv(name, "cells").err().and_then(|it| it.code());
+            eventually("a final answer", || refused() == Some(Code::Conflict));
+        }
+        assert_eq!(results(&old), ["monday"]);
+    }
+}
+
+#[test]
+fn a_bank_that_was_removed_while_away_gets_its_results_after_the_others_have_upgraded() {
+    let mut consortium = Consortium::found(4);
+    consortium.banks[3].stop();
+    consortium.night(&clearing("monday", CATALOGUE), "acme-fx,1\n");
+    let mut leaver = remove_the_last(&mut consortium);
+    consortium.banks.iter_mut().for_each(Bank::stop);
+    consortium.banks.iter_mut().for_each(|bank| bank.start_with(next_release()));
+    for bank in consortium.running() {
+        let is_caught_up = |own: Status| own.readiness == Readiness::CaughtUp;
+        eventually("the upgrade", || bank.client().status().is_ok_and(is_caught_up));
+    }
+    for _ in 0..2 {
+        leaver.start_with(next_release());
+        eventually("its results", || results(&leaver) == ["monday"]);
+        leaver.node.take().unwrap().stop().unwrap();
     }
 }

@@ -23,7 +23,7 @@ pub(crate) struct Io {
     pub reputation: Reputation,
     /// The parties with a live link, and this one.
     pub reachable: PartySet,
-    /// The parties that this roster's successor has dropped, if this is one of them.
+    /// If this party has left, it and those that give it nothing, as they have left too.
     pub leavers: PartySet,
     /// When those with a link last became fewer than a quorum.
     pub quorum_lost: Duration,

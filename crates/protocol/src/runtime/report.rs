@@ -48,6 +48,7 @@ impl Engine {
             ended: tasks.desk.endings.known.clone(),
             last_ended: ledger.record.last_ended.iter().cloned().collect(),
             earlier_names: tasks.desk.endings.earlier.clone(),
+            has_left_without_last: self.shared.has_left() && tasks.results.lacks_the_last(),
             awaited: tasks.results.awaited(),
             inherited: tasks.heir.as_ref().and_then(|heir| heir.succession.clone()),
             damaged: tasks.results.damaged().cloned().collect(),

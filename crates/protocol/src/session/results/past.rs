@@ -52,6 +52,12 @@ impl Results {
         lacking.filter(|roster| !self.lost.contains(roster)).collect()
     }
 
+    /// Whether the last earlier roster that has any result lacks some that no member will give.
+    pub fn lacks_the_last(&self) -> bool {
+        let last = self.past.iter().rfind(|term| term.last != Some(term.roster.id()));
+        last.is_some_and(|term| self.lost.contains(&term.roster.id()))
+    }
+
     /// Whether a result of an earlier roster may yet come, whose private outputs need that day's key.
     pub fn needs_old_keys(&self) -> bool {
         let expects = |term: &Term| self.earlier[&term.roster.id()].gaps.expects_any();
