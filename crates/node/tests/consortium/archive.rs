@@ -169,7 +169,7 @@ fn a_bank_that_still_fetches_an_earlier_rosters_results_approves_none_of_their_n
     });
     let approve = |bank: &Bank, name| bank.client().approve(&clearing(name, CATALOGUE));
     assert_eq!(code(approve(away, "missed")), Code::Conflict);
-    assert!(names(away).is_empty(), "it has the result already");
+    assert_eq!(away.client().status().unwrap().results, 0, "it has the result already");
     approve(away, "next").unwrap();
     away.ready();
     assert_eq!(code(approve(away, "missed")), Code::Conflict);
