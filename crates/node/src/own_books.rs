@@ -109,6 +109,13 @@ pub(crate) fn abandoned(name: &str) -> Problem {
     Problem::new(Code::Closed, format_args!("a quorum abandoned {name:?}, so no book counts in it"))
 }
 
+/// Why the node cannot say which book counts in a session.
+fn doubt(view: &View, name: &str) -> Problem {
+    let has_ended = view.ending(name).is_some() || view.interruption(name).is_some();
+    let may_come = view.session(name).is_some() || (!view.engine.caught_up && !has_ended);
+    if may_come { Refusal::CatchingUp.into() } else { view.missing(name) }
+}
+
 /// This bank's submissions to one session, held against the input that counts.
 pub(crate) struct OwnBooks {
     /// Oldest first.
@@ -223,6 +230,23 @@ impl OwnBooks {
         Some(own.map_or((posted, None), |own| (own.version, own.id.clone())))
     }
 
+    /// The submissions, unless a later book may have replaced one that a restored disk calls accepted.
+    pub fn list(self, view: &View, name: &str) -> Result<Vec<Submission>, Problem> {
+        let is_accepted = self.submissions.iter().any(|own| own.state == SubmissionState::Accepted);
+        if is_accepted && !self.is_sure {
+            let doubt = doubt(view, name);
+            if doubt.code == Code::Unavailable {
+                return Err(doubt);
+            }
+        }
+        let is_known = view.session(name).is_some() || view.result(name).is_some();
+        if is_known || !self.submissions.is_empty() {
+            Ok(self.submissions)
+        } else {
+            Err(view.missing(name))
+        }
+    }
+
     /// Says which book counts. A session that has ended without a result has none.
     pub fn describe(&self, view: &View, name: &str) -> Result<OwnBook, Problem> {
         if view.result(name).is_some_and(|result| result.abandoned) {
@@ -237,8 +261,7 @@ impl OwnBooks {
             return Ok(OwnBook { counts: false, counted: None, later: None, interrupted, note });
         }
         if !self.is_sure {
-            let is_known = view.session(name).is_some() || !view.engine.caught_up;
-            return Err(if is_known { Refusal::CatchingUp.into() } else { view.missing(name) });
+            return Err(doubt(view, name));
         }
         let counted = self.receipted().cloned().or_else(|| self.regained());
         let is_later =

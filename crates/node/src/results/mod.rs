@@ -33,11 +33,6 @@ impl View {
         self.result(name).or(self.latest().filter(|_| is_latest && self.knows_the_latest()))
     }
 
-    /// Whether this node may answer from its disk, which can be a backup of any age.
-    pub fn has_joined(&self) -> bool {
-        self.engine.active || self.service.as_ref().is_some_and(|it| it.check_membership().is_err())
-    }
-
     pub fn knows_the_latest(&self) -> bool {
         let lacks_one = self.engine.lacks.iter().any(|lack| lack.what == Missing::Results);
         (self.engine.active || self.engine.caught_up)

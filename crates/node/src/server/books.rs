@@ -225,14 +225,7 @@ pub(super) async fn saved(
 
 async fn list(hub: &Arc<Hub>, name: &str) -> Result<Vec<Submission>, Problem> {
     let view = hub.view();
-    let found = OwnBooks::of(hub, name).await?.submissions;
-    // A later book may have replaced one that a restored disk calls accepted.
-    let is_sure = view.has_joined() || view.result(name).is_some();
-    if !is_sure && found.iter().any(|own| own.state == SubmissionState::Accepted) {
-        return Err(tidewater_protocol::Refusal::CatchingUp.into());
-    }
-    let known = !found.is_empty() || view.session(name).is_some() || view.result(name).is_some();
-    if known { Ok(found) } else { Err(view.missing(name)) }
+    OwnBooks::of(hub, name).await?.list(&view, name)
 }
 
 /// A book that has been read.

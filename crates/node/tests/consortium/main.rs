@@ -36,6 +36,7 @@ mod revocation;
 mod rights;
 mod sessions;
 mod stale;
+mod stale_books;
 mod stops;
 mod terms;
 mod unusual;

@@ -71,3 +71,11 @@ fn what_spoiling_costs_at_25() -> Outcome {
     let lies = [How::KeptSeeds, How::ThinSpoiling, How::TakeTurns, How::JunkVotes].map(Some);
     [None].into_iter().chain(lies).try_for_each(|how| nights(25, how).map(drop))
 }
+
+#[test]
+#[should_panic(expected = "liars slowed the night")]
+fn liars_cannot_slow_a_night() {
+    let [healthy, lying] =
+        [None, Some(How::ThinSpoiling)].map(|how| nights(7, how).unwrap().1[0].0);
+    assert!(lying < healthy * 5 / 4, "liars slowed the night from {healthy:?} to {lying:?}");
+}
