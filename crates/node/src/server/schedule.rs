@@ -2,7 +2,7 @@
 
 use super::{
     access::{Detail, detail},
-    turns::{Subject, Turn},
+    turns::{Subject, Turn, word_of},
     wire::parse,
 };
 use crate::{
@@ -243,7 +243,8 @@ pub(super) async fn clear_schedule(
     Extension(turn): Extension<Turn>,
     Query(which): Query<WhichOrder>,
 ) -> Result<(Extension<Detail>, StatusCode), Problem> {
-    let _turn = turn.take(Subject::Order(which.prefix.clone())).await?;
+    let _turn =
+        turn.since_first_try(word_of(&"clear")).take(Subject::Order(which.prefix.clone())).await?;
     let view = hub.view();
     let is_empty = view.given_orders().is_empty();
     let prefix = match (which.find(&view)?, which.prefix) {

@@ -2,7 +2,7 @@
 
 use super::{
     access::{Detail, detail},
-    turns::{Subject, Turn},
+    turns::{Subject, Turn, word_of},
     wire::{Wait, parse},
 };
 use crate::{
@@ -251,7 +251,8 @@ pub(super) async fn cancel(
     Extension(turn): Extension<Turn>,
     Path(name): Path<String>,
 ) -> Result<StatusCode, Problem> {
-    let _turn = turn.take(Subject::Session(name.clone())).await?;
+    let _turn =
+        turn.since_first_try(word_of(&"cancel")).take(Subject::Session(name.clone())).await?;
     let was_interrupted = interrupted::discard(&hub, name.clone()).await?;
     if was_interrupted {
         return Ok(StatusCode::NO_CONTENT);

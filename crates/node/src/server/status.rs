@@ -2,7 +2,7 @@
 
 use super::{
     access::{Detail, detail},
-    turns::{Subject, Turn},
+    turns::{Subject, Turn, word_of},
     wire::{Wait, parse},
 };
 use crate::{
@@ -59,8 +59,8 @@ pub(super) async fn hand_over(
     Extension(turn): Extension<Turn>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<RosterChange>), Problem> {
-    let next = blocking(move || parse(&body)).await?;
-    let _turn = turn.take(Subject::Roster).await?;
+    let next: Term = blocking(move || parse(&body)).await?;
+    let _turn = turn.since_first_try(word_of(&next.roster)).take(Subject::Roster).await?;
     crate::mandate::exercise().await?;
     let change = handover::approve(&hub, next).await?;
     Ok((detail(format_args!("the roster {}", change.successor)), Json(change)))
@@ -73,7 +73,7 @@ pub(super) async fn withdraw(
     State(hub): State<Arc<Hub>>,
     Extension(turn): Extension<Turn>,
 ) -> Result<StatusCode, Problem> {
-    let _turn = turn.take(Subject::Roster).await?;
+    let _turn = turn.since_first_try(word_of(&"withdraw")).take(Subject::Roster).await?;
     handover::withdraw(&hub).await.map(|()| StatusCode::NO_CONTENT)
 }
 

@@ -11,6 +11,7 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use serde::Serialize;
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},
@@ -114,6 +115,11 @@ impl Turn {
         self.speak(&mut last);
         Ok(last)
     }
+}
+
+/// What tells a request from others, but not from its own retries.
+pub(super) fn word_of(request: &impl Serialize) -> Digest {
+    Digest::of("tidewater 1 request", request)
 }
 
 /// Gives a request its [`Turn`], before its body is read.
