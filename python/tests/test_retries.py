@@ -183,3 +183,18 @@ def test_a_job_that_met_no_node_undoes_no_correction_when_it_runs_again(
     assert not list(tmp_path.glob("state/*/*"))
     for node in nodes[:3]:
         node.cancel("missed")
+
+
+def test_submit_keeps_its_timeout_while_the_node_catches_up(tmp_path: Path) -> None:
+    class CatchingUp(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_error(503)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), CatchingUp) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        node, began = Client(f"http://127.0.0.1:{server.server_port}", "token"), time.monotonic()
+        with pytest.raises(UnavailableError):
+            node.submit("night", book(tmp_path, 1), timeout=1)
+        server.shutdown()
+    assert time.monotonic() - began < 25

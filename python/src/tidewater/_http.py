@@ -99,7 +99,7 @@ class Line:
             try:
                 return self._send(method, path, body, {**age, **(headers or {})})
             except _NotYet:
-                if time.monotonic() > began + _CATCH_UP_S:
+                if time.monotonic() > began + min(_CATCH_UP_S, self.answer_s):
                     raise
                 time.sleep(_RETRY_S)
 

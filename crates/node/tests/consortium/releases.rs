@@ -406,6 +406,7 @@ fn an_interrupted_session_is_listed_again_once_its_rerun_is_cancelled() {
         let warning = bank.client().preview(&third).unwrap().warnings.pop().unwrap();
         assert!(warning.contains("submit its book anew"), "{warning}");
         assert_eq!(bank.client().submissions("third").unwrap(), []);
+        assert!(!saved_figures(bank, "open").is_empty());
     }
 }
 
