@@ -363,6 +363,21 @@ pub(crate) struct Words {
 pub(crate) struct Word {
     pub serial: u64,
     pub cancels: bool,
+    pub timing: Option<Timing>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Timing {
+    pub proposal: String,
+    pub cutoff: Option<Cutoff>,
+    pub extension: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Cutoff {
+    Manual,
+    At(u64),
 }
 
 pub(crate) fn history_path(records: &Path, bank: usize) -> PathBuf {

@@ -62,7 +62,12 @@ pub(super) fn transfer_digest(said: &Transfer) -> String {
     };
     let orders = Vec::from_iter(orders.iter().map(|(bank, own)| (bank, tags(own))));
     let words = Vec::from_iter(words.iter().map(|own| {
-        (Vec::from_iter(own.last.iter().map(|(tag, word)| (bytes(tag), word))), own.floor)
+        let last = own.last.iter().map(|(tag, word)| {
+            let timing = word.timing.as_ref();
+            let timing = timing.map(|it| (bytes(&it.proposal), &it.cutoff, it.extension));
+            (bytes(tag), word.serial, word.cancels, timing)
+        });
+        (Vec::from_iter(last), own.floor)
     }));
     digest("bequest", &(bytes(successor), bytes(last), Some(names), trails, orders, words))
 }

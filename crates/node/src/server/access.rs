@@ -77,8 +77,11 @@ fn identify(hub: &Hub, offered: Option<&HeaderValue>) -> Result<TokenHolder, Pro
     let offered = offered.and_then(|value| value.to_str().ok()?.split_once(' '));
     let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
     let holder = offered.map_or(Ok(None), |(_, token)| Tokens::of(hub).holder(token.trim_start()));
-    let holder = holder.inspect_err(|cause| tracing::warn!(%cause, "a token cannot be checked"));
-    holder.ok().flatten().ok_or_else(|| {
+    let holder = holder.map_err(|cause| {
+        tracing::warn!(%cause, "a token cannot be checked");
+        Problem::new(Code::Unavailable, "this node cannot check tokens now, and its log says why")
+    })?;
+    holder.ok_or_else(|| {
         let message = "send `Authorization: Bearer <token>`, with the token in the bank's folder";
         Problem::new(Code::Unauthorized, message)
     })
@@ -112,7 +115,7 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     }
     let admitted = holder.clone().and_then(|holder| admit(&holder, &method, &route));
     // A book keeps its place in time even so. `confirm` refuses it once that is noted.
-    let is_book = method == Method::POST && route.ends_with("/submissions");
+    let is_book = holder.is_ok() && method == Method::POST && route.ends_with("/submissions");
     let admitted = admitted
         .or_else(|it| if is_book && it.code == Code::Unavailable { Ok(()) } else { Err(it) });
     let is_secret =

@@ -168,6 +168,22 @@ fn a_strangers_list_of_tokens_grants_nothing() {
     reader.status().unwrap();
     // Only root can give a file away.
     if std::os::unix::fs::chown(bank.folder.path().join("tokens.json"), Some(54321), None).is_ok() {
-        assert_eq!(code(reader.status()), Code::Unauthorized);
+        assert_eq!(code(reader.status()), Code::Unavailable);
     }
+}
+
+#[test]
+fn a_token_that_cannot_be_checked_is_not_called_wrong_and_files_nothing() {
+    let consortium = Consortium::found(4);
+    consortium.approve(&clearing("night", CATALOGUE));
+    let bank = &consortium.banks[0];
+    let job = with_rights(bank, "job", &[Right::File]);
+    let (path, aside) = (bank.folder.path().join("tokens.json"), bank.folder.path().join("aside"));
+    std::fs::rename(&path, &aside).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    assert_eq!(code(job.submit_csv("night", &book("acme-fx,1\n"), None)), Code::Unavailable);
+    assert_eq!(bank.client().submissions("night").unwrap(), []);
+    std::fs::remove_dir(&path).unwrap();
+    std::fs::rename(&aside, &path).unwrap();
+    job.submit_csv("night", &book("acme-fx,1\n"), None).unwrap();
 }

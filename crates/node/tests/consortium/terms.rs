@@ -131,6 +131,7 @@ fn old_results_are_discarded_and_a_restored_node_gets_what_any_member_keeps() {
     let mut lines = client.audit(999).unwrap();
     lines.retain(|line| line.who.as_deref() == Some("keep_results"));
     let discards: Vec<_> = lines.iter().map(|line| line.request.as_str()).collect();
+    // A line is written when a result falls due, which is in order even if the discard is not.
     assert_eq!(discards, ["first", "second", "third"].map(|it| format!("DELETE /v1/results/{it}")));
 
     let restored = &mut consortium.banks[3];
