@@ -182,10 +182,13 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 
 | Entry | What went wrong |
 | --- | --- |
+| [absent-follower-lets-one-member-undo](bugs/absent-follower-lets-one-member-undo.md) | A follower that missed a cancelled night let one member undo its regrouping |
+| [access-unreadable-token-was-called-wrong](bugs/access-unreadable-token-was-called-wrong.md) | A failed read of the token file was answered as a wrong token |
 | [audit-readers-take-any-memory](bugs/audit-readers-take-any-memory.md) | Readers of the audit log took any amount of memory |
 | [books-answers-of-two-moments](bugs/books-answers-of-two-moments.md) | `submit --no-wait` made up its state, and `receipt` could save two versions' files |
 | [books-bare-figures-retried-in-another-order](bugs/books-bare-figures-retried-in-another-order.md) | A keyed retry filed bare figures under other members, or other terms |
 | [books-broken-off-draft-outlives-a-restore](bugs/books-broken-off-draft-outlives-a-restore.md) | The retry of a draft that broke off replaced its correction, after a restore or a restart |
+| [books-caught-up-before-the-versions](bugs/books-caught-up-before-the-versions.md) | A node said `caught-up` before it had the receipts' versions back, so disks lost in turn still lost receipts |
 | [books-failed-look-taken-for-absence](bugs/books-failed-look-taken-for-absence.md) | Four commands took a failed look at a file for its absence |
 | [books-interrupted-night-resumes-wrongly](bugs/books-interrupted-night-resumes-wrongly.md) | A node took up an interrupted night that its bank had cancelled, corrected or already run |
 | [books-keyed-repeat-fails-after-a-change](bugs/books-keyed-repeat-fails-after-a-change.md) | The keyed repeat of a corrected draft failed once the roster had changed |
@@ -196,6 +199,8 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [books-result-out-races-the-result](bugs/books-result-out-races-the-result.md) | `result --out` without `--wait` could save a good night with no tables |
 | [books-saved-figures-outdated-wrongly](bugs/books-saved-figures-outdated-wrongly.md) | A refused book erased an interrupted night's figures, and a restored node filed them over a later book |
 | [books-third-lost-disk-loses-receipts](bugs/books-third-lost-disk-loses-receipts.md) | Of three disks lost in turn, the third lost its receipts for good |
+| [books-w2-8-restored-node-answered-from-its-backup](bugs/books-w2-8-restored-node-answered-from-its-backup.md) | A restored node called a corrected draft accepted, and said that it had no results |
+| [clear-is-never-logged](bugs/clear-is-never-logged.md) | A `schedule clear` was forgotten before the log had it |
 | [clients-1-book-filed-under-other-catalogue](bugs/clients-1-book-filed-under-other-catalogue.md) | A book was filed under another catalogue than it was read with |
 | [clients-2-stopped-draft-overtakes-correction](bugs/clients-2-stopped-draft-overtakes-correction.md) | A draft that was stopped with Ctrl-C overtook its correction |
 | [clients-3-old-key-confirms-unfiled-book](bugs/clients-3-old-key-confirms-unfiled-book.md) | A new book under an old key was reported accepted, and never filed |
@@ -232,18 +237,23 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [core-K38-absent-dealer-stays-a-debtor](bugs/core-K38-absent-dealer-stays-a-debtor.md) | An honest bank that was down during an audit stayed a debtor until the roster changed |
 | [core-books-of-waiting-nights-fill-the-disk](bugs/core-books-of-waiting-nights-fill-the-disk.md) | The books of waiting nights could fill a node's disk |
 | [core-books-take-the-last-byte](bugs/core-books-take-the-last-byte.md) | A node took books up to its disk's last byte, and stopped |
+| [core-books-took-the-reserve](bugs/core-books-took-the-reserve.md) | The books of waiting nights took the disk that the next night needed |
+| [core-cheats-victim-stalled-after-lost-disks](bugs/core-cheats-victim-stalled-after-lost-disks.md) | A cheat's victim could stall if the other holders had been repaired |
 | [core-contradicting-certificate-was-ignored](bugs/core-contradicting-certificate-was-ignored.md) | A node ignored a certificate that contradicted its own results |
 | [core-lost-disks-use-up-repairs](bugs/core-lost-disks-use-up-repairs.md) | Disks lost in turn used up the ration of repairs |
 | [core-more-than-t-lost-disks-stall-a-night](bugs/core-more-than-t-lost-disks-stall-a-night.md) | After more than t lost disks a night stood still, and the status gave the wrong reason |
 | [core-no-room-for-the-first-sealed-night](bugs/core-no-room-for-the-first-sealed-night.md) | A node with room for one night never worked for a sealed night that its bank had not approved |
 | [core-one-lost-disk-remakes-the-stock](bugs/core-one-lost-disk-remakes-the-stock.md) | One lost disk on narrow links had the finished stock thrown away, up to four times |
 | [core-open-nights-slow-every-later-one](bugs/core-open-nights-slow-every-later-one.md) | Nights that one bank kept open slowed every later night |
+| [core-own-figures-were-not-counted](bugs/core-own-figures-were-not-counted.md) | A bank's own figures for waiting nights could fill its disk |
 | [core-repaired-shares-were-acked](bugs/core-repaired-shares-were-acked.md) | A cheat's victim acked its repaired shares, so the cheat went free, and the victim later halted |
 | [core-second-night-fills-the-disk](bugs/core-second-night-fills-the-disk.md) | A second night filled a disk that had room for one |
+| [core-slow-repair-remade-the-stock](bugs/core-slow-repair-remade-the-stock.md) | A restore on a narrow link could have the stock made several times |
 | [core-terms-are-never-fetched-again](bugs/core-terms-are-never-fetched-again.md) | A node that once asked in vain for a member's terms never got them |
 | [core-waiting-books-stall-another-night](bugs/core-waiting-books-stall-another-night.md) | The books of a waiting night stalled another that every bank had approved |
 | [core-whole-gross-refused-large-bounds](bugs/core-whole-gross-refused-large-bounds.md) | Programs with a very large gross no longer compiled |
 | [dots-pass-the-limit-on-work](bugs/dots-pass-the-limit-on-work.md) | A loop of products of matrices passed the limit on work |
+| [early-key-cannot-repeat](bugs/early-key-cannot-repeat.md) | A job that once ran too early could not repeat the book that counted |
 | [extension-seals-a-late-night](bugs/extension-seals-a-late-night.md) | A vote to extend a late night sealed it at once, and shut the voter out |
 | [figures-in-columns-that-are-not-read](bugs/figures-in-columns-that-are-not-read.md) | A misnamed input, and a second table beside the first, were left out in silence |
 | [file-token-tests-guesses](bugs/file-token-tests-guesses.md) | A token that may only `file` could find a sealed bid |
@@ -260,7 +270,9 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [filers-11-never-files-again](bugs/filers-11-never-files-again.md) | On a thin link, or with a rotten packet, `filer submit` failed however often it was run |
 | [filers-failed-read-taken-for-absence](bugs/filers-failed-read-taken-for-absence.md) | A filer took a file that it could not read for one that was not there |
 | [filers-held-night-blocks-agendas](bugs/filers-held-night-blocks-agendas.md) | A member that held another night signed no agenda |
+| [filers-late-night-needs-its-name](bugs/filers-late-night-needs-its-name.md) | A filer must name a late night if another could be meant |
 | [filers-missed-night-is-not-seen](bugs/filers-missed-night-is-not-seen.md) | A retry without a name filed a missed night's book in the next, if nights closed out of order or lapsed |
+| [filers-missing-register-counts-as-read](bugs/filers-missing-register-counts-as-read.md) | A listener took an old result's register for read although its proposal was missing |
 | [filers-no-agenda-leaves-no-trace](bugs/filers-no-agenda-leaves-no-trace.md) | A run that reached no quorum left no trace, and its retry filed in the next night |
 | [filers-one-cancel-vote-hides-a-receipt](bugs/filers-one-cancel-vote-hides-a-receipt.md) | With one vote to cancel and one member down, a filer was told that it had no receipt yet |
 | [filers-repeat-after-a-long-extension](bugs/filers-repeat-after-a-long-extension.md) | A book without a name went to the next night after a long extension, or after a run that left no trace |
@@ -288,13 +300,16 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [files-18-grouped-workbook-quadratic](bugs/files-18-grouped-workbook-quadratic.md) | A grouped workbook took quadratic time |
 | [files-19-name-value-row-is-zero](bugs/files-19-name-value-row-is-zero.md) | A single figure saved as `name,value` counted as zero |
 | [files-20-refusal-quotes-amounts](bugs/files-20-refusal-quotes-amounts.md) | A refusal quoted amounts |
+| [files-adjoining-tables-left-out](bugs/files-adjoining-tables-left-out.md) | An adjoining table, a second table beside a catalogue and a misnamed input were left out |
 | [files-blank-beside-longs](bugs/files-blank-beside-longs.md) | A ledger that marks only its longs was added up as all long |
 | [files-catalogue-with-a-log-was-refused](bugs/files-catalogue-with-a-log-was-refused.md) | `check` refused a catalogue with a log of changes, and its advice did not work |
 | [files-class-turned-off-sides](bugs/files-class-turned-off-sides.md) | A name with `class` and one third value turned off the check for sides |
 | [files-dated-sheet-taken-for-a-log](bugs/files-dated-sheet-taken-for-a-log.md) | A catalogue's further sheet was left out if its labels were dates |
 | [files-false-flag-counts-as-long](bugs/files-false-flag-counts-as-long.md) | A book with `is_long` false in every row was added up as long |
 | [files-further-sheets-still-dropped](bugs/files-further-sheets-still-dropped.md) | A second sheet was left out if its cells were numbers or joined, or its amounts were formulas |
+| [files-grouped-number-set-aside](bugs/files-grouped-number-set-aside.md) | `--unknown set-aside` took `1,001` and `+1001` for new cells |
 | [files-id-hid-dates](bugs/files-id-hid-dates.md) | `id` in a date's name turned off the check for dates |
+| [files-lakhs-zeros-and-long-ids](bugs/files-lakhs-zeros-and-long-ids.md) | A number in lakhs, a subtotal after a zero and a long id slipped past the new checks |
 | [files-merged-group-limit-lost](bugs/files-merged-group-limit-lost.md) | A group's limit was lost with a row that was left out, and a breach certified as none |
 | [files-more-flags-and-double-negation](bugs/files-more-flags-and-double-negation.md) | Shorts counted as longs under more names, and `--negate` could make both sides negative |
 | [files-narrowed-rules-let-wrong-sums-in](bugs/files-narrowed-rules-let-wrong-sums-in.md) | Rules that were narrowed to refuse less let shorts, two days and two currencies in again |
@@ -306,16 +321,27 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [files-respelled-number-set-aside](bugs/files-respelled-number-set-aside.md) | `--unknown set-aside` left out the known cell 1001 as `1001.0` |
 | [files-round-hid-subtotals](bugs/files-round-hid-subtotals.md) | With `--round`, a subtotal was added to its rows |
 | [files-sheet-with-a-group-column-was-dropped](bugs/files-sheet-with-a-group-column-was-dropped.md) | A further sheet was dropped if it had a column `group`, or began in column B |
+| [files-spacers-indexes-and-flags-refused](bugs/files-spacers-indexes-and-flags-refused.md) | A spacer column, an index of two columns and a sound flag were refused |
+| [files-split-check-refused-sound-books](bugs/files-split-check-refused-sound-books.md) | The check for split numbers refused sound books on some nights |
+| [files-split-number-fills-an-omitted-column](bugs/files-split-number-fills-an-omitted-column.md) | An unquoted 1,234.50 was read as 1 if its row left out a last column |
 | [files-third-pass-of-sides-and-subtotals](bugs/files-third-pass-of-sides-and-subtotals.md) | More shorts counted as longs, and the last fixes misread or refused some files |
+| [files-tied-subtotal-in-remarks](bugs/files-tied-subtotal-in-remarks.md) | A subtotal with a blank remark was added if one trade had a blank remark too |
 | [files-two-reporting-currencies](bugs/files-two-reporting-currencies.md) | Amounts in two reporting currencies were added |
+| [files-unmarked-subtotal-added](bugs/files-unmarked-subtotal-added.md) | A subtotal without any mark was added |
 | [files-usual-subtotals-were-added](bugs/files-usual-subtotals-were-added.md) | The usual layouts of subtotals were still added |
+| [files-w3-8-saving-again-spoiled-a-folder](bugs/files-w3-8-saving-again-spoiled-a-folder.md) | Saving a discarded result again made its saved folder fail `verify` |
+| [files-where-drops-named-zones](bugs/files-where-drops-named-zones.md) | `--where` dropped the wanted moment if one zone was spelled `UTC` |
 | [files-where-drops-other-zones](bugs/files-where-drops-other-zones.md) | `--where` dropped rows of the wanted moment in another zone, or of a day that it could not read |
 | [files-where-midnight-kept-every-snapshot](bugs/files-where-midnight-kept-every-snapshot.md) | `--where` with a time of midnight kept every snapshot of the day |
 | [files-where-took-codes-for-dates](bugs/files-where-took-codes-for-dates.md) | `--where` took codes for dates, and `2.0` for `2` |
+| [files-zone-was-its-first-word](bugs/files-zone-was-its-first-word.md) | `--where` still dropped the wanted moment if two zones began alike |
 | [fine-bins-get-no-warning](bugs/fine-bins-get-no-warning.md) | Approval gave no warning for fine bins, or a `when` with one holder |
 | [full-session-gives-unlimited-guesses](bugs/full-session-gives-unlimited-guesses.md) | A session with 64 submissions gave a `file` token unlimited guesses at the book |
+| [holiday-put-back-is-lost](bugs/holiday-put-back-is-lost.md) | A holiday that was put back in an outage was lost |
+| [holidays-at-once-are-said-to-fail](bugs/holidays-at-once-are-said-to-fail.md) | Of changes of holidays at once, all but the last were said to have failed |
 | [holidays-at-once](bugs/holidays-at-once.md) | Of two changes of holidays at once, one was lost |
 | [holidays-refused-after-the-followed-member-left](bugs/holidays-refused-after-the-followed-member-left.md) | An order's holidays could not be changed once the followed member had left |
+| [interrupted-night-lets-one-member-undo](bugs/interrupted-night-lets-one-member-undo.md) | After an upgrade in mid-night, one member took the followers back to an older grouping |
 | [keys-read-only-keys-stop-the-node](bugs/keys-read-only-keys-stop-the-node.md) | With a read-only `keys/`, a rotation ended the node at every start |
 | [keys-renamed-key-is-never-erased](bugs/keys-renamed-key-is-never-erased.md) | A retired key was never erased if its file had another name |
 | [keys-retired-key-serves-again](bugs/keys-retired-key-serves-again.md) | With `key_command`, `rotate-key` put a retired key back into service |
@@ -328,37 +354,34 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [net-twins-that-take-turns-are-not-told](bugs/net-twins-that-take-turns-are-not-told.md) | Two nodes with one key took a quiet link in turn, and neither was told |
 | [new-command-beside-an-old-node](bugs/new-command-beside-an-old-node.md) | Beside an older node, `status` said "missing field needs_key" |
 | [old-backup-overwrites-the-roster](bugs/old-backup-overwrites-the-roster.md) | An old backup overwrote the folder's roster, and the node never caught up |
+| [old-backup-resumes-a-withdrawn-night](bugs/old-backup-resumes-a-withdrawn-night.md) | A backup of the old release, restored after the upgrade, took part in a night that the bank had cancelled |
 | [old-report-keeps-a-wrong-cure](bugs/old-report-keeps-a-wrong-cure.md) | A report of 0.2.0 still called another series' breach cured |
-| [open-K16-lost-disk-loses-receipts](bugs/open-K16-lost-disk-loses-receipts.md) | A lost disk lost the bank's receipts, and its positions in past reports |
-| [open-absent-follower-lets-one-member-undo](bugs/open-absent-follower-lets-one-member-undo.md) | A follower that missed a cancelled night let one member undo its regrouping |
-| [open-backup-lacks-a-cancelled-night](bugs/open-backup-lacks-a-cancelled-night.md) | A vote to cancel is lost if the node missed a change of roster and its backup never knew the night |
-| [core-cheats-victim-stalled-after-lost-disks](bugs/core-cheats-victim-stalled-after-lost-disks.md) | A cheat's victim can stall if the other holders have been repaired |
-| [open-clear-is-never-logged](bugs/open-clear-is-never-logged.md) | A `schedule clear` was forgotten before the log had it |
+| [one-cut-off-a-day-goes-back-a-catalogue](bugs/one-cut-off-a-day-goes-back-a-catalogue.md) | When several cut-offs a day became one, the morning was last night |
+| [open-K16-lost-disk-loses-receipts](bugs/open-K16-lost-disk-loses-receipts.md) | A lost disk lost the bank's receipts, the proofs of its books and its positions in past reports |
+| [open-change-waits-for-an-absent-member](bugs/open-change-waits-for-an-absent-member.md) | A change of roster can need an absent member, although n−t have approved it |
 | [open-clients-K21-file-token-finds-gross](bugs/open-clients-K21-file-token-finds-gross.md) | A token that may only `file` finds the size of last night's gross |
+| [open-fifth-loss-of-stock](bugs/open-fifth-loss-of-stock.md) | A fifth loss of stock or of filers' data in one night is not made good |
 | [open-file-token-cannot-repeat-its-book](bugs/open-file-token-cannot-repeat-its-book.md) | A `file` token's repeat of the book that counted was refused |
 | [open-filers-6-too-few-members-remain](bugs/open-filers-6-too-few-members-remain.md) | A filer gets no receipt from a member that has joined since, or once at most t of its night's members remain |
 | [open-filers-K36-cheats-delay-filers](bugs/open-filers-K36-cheats-delay-filers.md) | Registered filers that cheat together delay an honest one at a listener |
+| [open-files-that-look-sound](bugs/open-files-that-look-sound.md) | Some faulty files are the same as sound ones |
 | [open-founding-needs-a-timely-network](bugs/open-founding-needs-a-timely-network.md) | A network that works against a founding can hold it up |
-| [open-gross-of-a-long-input](bugs/open-gross-of-a-long-input.md) | The gross of an input of over 16,384 entries is only partly proven |
-| [open-holiday-put-back-is-lost](bugs/open-holiday-put-back-is-lost.md) | A holiday that was put back in an outage was lost |
-| [open-keys-that-leave-no-trace](bugs/open-keys-that-leave-no-trace.md) | A draft's retry replaces its correction if a lost disk left no trace of its key |
+| [open-gross-of-a-long-input](bugs/open-gross-of-a-long-input.md) | The gross of a long input among many banks is only partly proven |
+| [open-job-that-met-no-node](bugs/open-job-that-met-no-node.md) | A keyed job that met a stopped node undid a correction when it ran again |
+| [open-keys-that-leave-no-trace](bugs/open-keys-that-leave-no-trace.md) | A draft's retry replaced its correction if a lost disk left no trace of its key |
 | [open-last-holder-holds-results-back](bugs/open-last-holder-holds-results-back.md) | A bank gets no newer result while the only holder of an older one is down |
+| [open-late-nights-put-a-change-off](bugs/open-late-nights-put-a-change-off.md) | Nights that each lack their books until the next one's cut-off put a change of roster off |
 | [open-liars-lower-a-budget](bugs/open-liars-lower-a-budget.md) | Open: t liars beside one narrow peer can lower an honest node's uplink budget |
-| [open-night-beside-acked-books](bugs/open-night-beside-acked-books.md) | A night that does not fit beside another's books waits for an operator |
+| [open-liars-slow-a-night](bugs/open-liars-slow-a-night.md) | Liars can slow a night |
+| [open-night-beside-acked-books](bugs/open-night-beside-acked-books.md) | A night can wait behind one whose receipts needed a small disk |
 | [open-nights-with-few-books-pile-up](bugs/open-nights-with-few-books-pile-up.md) | Nothing limits the nights that stay open with a few books |
 | [open-old-name-with-few-witnesses](bugs/open-old-name-with-few-witnesses.md) | A name from before 0.3.0 can be used again if t or fewer members know it |
-| [core-own-figures-were-not-counted](bugs/core-own-figures-were-not-counted.md) | A bank's own figures for waiting nights can fill its disk |
+| [open-order-restored-before-the-upgrade](bugs/open-order-restored-before-the-upgrade.md) | An order that was restored before the upgrade passed for the bank's newest |
+| [open-pauses-in-every-layer](bugs/open-pauses-in-every-layer.md) | A pause in every layer adds 44% to the time after the cut-off |
 | [open-port-taken-from-a-browser](bugs/open-port-taken-from-a-browser.md) | A browser or Prometheus sends its token to whoever has a stopped node's port |
-| [open-removed-while-away](bugs/open-removed-while-away.md) | A bank that is removed while it is away cannot fetch its last results |
-| [core-slow-repair-remade-the-stock](bugs/core-slow-repair-remade-the-stock.md) | A restore on a narrow link can have the stock made several times |
-| [rerun-files-a-backups-draft](bugs/open-rerun-files-a-backups-draft.md) | `approve --from` can file a corrected draft from a backup that never caught up |
 | [open-restored-folder-revives-tokens](bugs/open-restored-folder-revives-tokens.md) | Restoring a whole folder brings back the tokens that were revoked since the backup |
-| [open-retry-vouches-for-an-old-file](bugs/open-retry-vouches-for-an-old-file.md) | A command's own retry made a follower's old file vouch |
-| [open-second-release-pad-is-guessed](bugs/open-second-release-pad-is-guessed.md) | A private output of the second release can be read wrongly, once in 2^32 times |
 | [open-slip-of-units](bugs/open-slip-of-units.md) | A book in the wrong units is not always refused |
 | [open-slow-cold-night](bugs/open-slow-cold-night.md) | A long cold night on very slow links misses the simulator's limit |
-| [submit-waits-past-its-limit](bugs/submit-waits-past-its-limit.md) | On a node that hangs, `submit` waited for twice its limit, and still waits 10 s too long |
-| [open-tile-stays-green-after-downtime](bugs/open-tile-stays-green-after-downtime.md) | The page's tile stays green if a night was cancelled while the node was down |
 | [operator-1-slow-fetch-gives-up-results](bugs/operator-1-slow-fetch-gives-up-results.md) | A restored node gave up every old result if one took over a minute to fetch |
 | [operator-2-late-upgrader-locked-out](bugs/operator-2-late-upgrader-locked-out.md) | A bank that upgraded after the others was locked out of tonight's session |
 | [operator-3-wrong-private-output-after-upgrade](bugs/operator-3-wrong-private-output-after-upgrade.md) | A private output of the second release could be unpadded wrongly, every time |
@@ -380,9 +403,14 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [operator-K25-sessions-together-fill-the-disk](bugs/operator-K25-sessions-together-fill-the-disk.md) | Sessions that each fit a node's disk together stopped it at every start |
 | [operator-K38-one-twin-is-never-told](bugs/operator-K38-one-twin-is-never-told.md) | Of two nodes with one key, one was never told |
 | [operator-empty-archive-passes-for-new](bugs/operator-empty-archive-passes-for-new.md) | An empty `data/archive` passed for a new one |
+| [order-approves-dropped-nights-again](bugs/order-approves-dropped-nights-again.md) | With over 16 nights waiting, an order approved the dropped ones again and again |
+| [order-cleared-before-the-upgrade-revives](bugs/order-cleared-before-the-upgrade-revives.md) | A restore after the upgrade revived an order that the bank had cleared before it |
 | [order-log-first-version](bugs/order-log-first-version.md) | The log's list of orders stopped good orders, and let an outdated one act |
 | [outdated-table-fails-schedule-list](bugs/outdated-table-fails-schedule-list.md) | An order with an outdated table over `bank` made `schedule list` fail |
+| [own-retry-undoes-a-later-word](bugs/own-retry-undoes-a-later-word.md) | A command's own retry undid the `approve` or `cancel` that followed it |
 | [page-1-status-page-shows-false-green](bugs/page-1-status-page-shows-false-green.md) | The status page showed false green |
+| [pause-uses-up-a-tokens-guesses](bugs/pause-uses-up-a-tokens-guesses.md) | A `file` token was told of refusals that never were |
+| [paused-node-lets-the-draft-win](bugs/paused-node-lets-the-draft-win.md) | After a pause of the node, a draft beat the correction that was sent seconds later |
 | [posted-job-takes-negative-limits](bugs/posted-job-takes-negative-limits.md) | A posted clearing job could have a negative limit |
 | [programs-1-program-without-input-kills-every-node](bugs/programs-1-program-without-input-kills-every-node.md) | A program without an input killed every node, at every start |
 | [programs-2-compile-exhausts-memory](bugs/programs-2-compile-exhausts-memory.md) | Previewing a job that was too large killed the node |
@@ -407,13 +435,19 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [record-15-backup-revives-withdrawn-approval](bugs/record-15-backup-revives-withdrawn-approval.md) | A restored backup cast a withdrawn approval again, and the withdrawn book counted |
 | [record-16-lagging-listener-called-unsound](bugs/record-16-lagging-listener-called-unsound.md) | A filer exited 6 because one honest member had yet to follow a change of roster |
 | [record-17-false-twin-alarm](bugs/record-17-false-twin-alarm.md) | A node that restarted while a peer was paused was told that another node uses its key |
+| [rejoiner-takes-its-old-night-for-last](bugs/rejoiner-takes-its-old-night-for-last.md) | A bank that had rejoined took a night of its first membership for last night |
+| [reports-w2-7-alert-of-another-type](bugs/reports-w2-7-alert-of-another-type.md) | The summary said "0 raised" for an alert that was 1.00, or a count |
+| [rerun-files-a-backups-draft](bugs/rerun-files-a-backups-draft.md) | `approve --from` filed a corrected draft from a backup that never caught up |
 | [rerun-is-compared-with-its-own-night](bugs/rerun-is-compared-with-its-own-night.md) | A rerun's report compared it with its own night |
 | [restore-of-a-leavers-data](bugs/restore-of-a-leavers-data.md) | A node served the private outputs of a bank that had left, from that bank's `data/` |
+| [restored-follower-takes-its-replaced-job](bugs/restored-follower-takes-its-replaced-job.md) | A restored follower that gave no job got the one that it had replaced |
 | [restored-node-answers-from-its-backup](bugs/restored-node-answers-from-its-backup.md) | A restored node gave an old night as `latest`, and a corrected draft as accepted |
 | [restored-order-brings-old-limits-back](bugs/restored-order-brings-old-limits-back.md) | A restored order brought old limits back |
 | [restored-order-heeds-an-old-catalogue](bugs/restored-order-heeds-an-old-catalogue.md) | A restored order still brought an old limit back, in three ways |
 | [restored-order-overrules-an-approval-by-hand](bugs/restored-order-overrules-an-approval-by-hand.md) | After a restore, an order cast again an approval that the bank had replaced by hand |
 | [results-keyless-result-cannot-be-saved](bugs/results-keyless-result-cannot-be-saved.md) | Without the key of its day, `result --out` saved nothing of a night |
+| [retry-of-an-order-undoes-a-clear](bugs/retry-of-an-order-undoes-a-clear.md) | The retry of a `schedule set` undid a later `clear` |
+| [retry-vouches-for-an-old-file](bugs/retry-vouches-for-an-old-file.md) | A command's own retry made a follower's old file vouch |
 | [roster-change-drops-open-nights](bugs/roster-change-drops-open-nights.md) | A change of roster dropped open nights if more than 16 were open |
 | [rosters-1-bank-table-shifts](bugs/rosters-1-bank-table-shifts.md) | After a member was replaced, a table over `bank` gave each bank another bank's row |
 | [rosters-2-name-with-a-result-runs-again](bugs/rosters-2-name-with-a-result-runs-again.md) | A name that had a result ran again, and the second result hid the first |
@@ -438,27 +472,43 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [rosters-held-night-shuts-filers-out](bugs/rosters-held-night-shuts-filers-out.md) | A night that a change of roster held back ran without its filers |
 | [rosters-leaver-fails-doctor](bugs/rosters-leaver-fails-doctor.md) | A leaver's `doctor` called its folder unsound |
 | [rosters-leaver-keeps-its-book](bugs/rosters-leaver-keeps-its-book.md) | A bank that left kept its book of a night that never ran |
+| [rosters-leavers-that-got-no-results](bugs/rosters-leavers-that-got-no-results.md) | Some banks that had left still got no results, or waited for them for ever |
+| [rosters-lost-disk-loses-old-receipts](bugs/rosters-lost-disk-loses-old-receipts.md) | A lost disk lost the bank's receipts of earlier rosters |
 | [rosters-moved-members-pass-for-stayers](bugs/rosters-moved-members-pass-for-stayers.md) | Members that moved to new folders passed for stayers, and one dead member ended the consortium |
 | [rosters-recalled-name-opens](bugs/rosters-recalled-name-opens.md) | The ledger let a recalled name open |
+| [rosters-removed-while-away](bugs/rosters-removed-while-away.md) | A bank that was removed while it was away could not fetch its last results |
+| [rosters-restart-lengthens-a-held-night](bugs/rosters-restart-lengthens-a-held-night.md) | A restart began a held night's wait again, and counted the downtime as time that the night was held |
 | [rosters-restore-after-two-rotations-has-left](bugs/rosters-restore-after-two-rotations-has-left.md) | A member that restored a backup from before two rotations said that it had left |
 | [rosters-restore-takes-foreign-data](bugs/rosters-restore-takes-foreign-data.md) | After a change of roster, a node served another bank's `data/`, or erased a backup's receipts |
 | [rosters-two-charters](bugs/rosters-two-charters.md) | Restores in turn gave a pending roster two charters |
+| [rosters-w1-2-leaver-was-always-catching-up](bugs/rosters-w1-2-leaver-was-always-catching-up.md) | A bank that had left was told for ever to try again |
 | [saving-replaces-the-log](bugs/saving-replaces-the-log.md) | Saving to `/dev/stdout` replaced the log that a job appended to |
 | [schedule-clear-waited-for-the-log](bugs/schedule-clear-waited-for-the-log.md) | In an outage, `schedule clear` waited 20 s for each `schedule set` before it |
 | [second-rerun-is-compared-with-the-first](bugs/second-rerun-is-compared-with-the-first.md) | The second rerun of a cancelled night was compared with the first |
 | [sheet-under-a-title-left-out](bugs/sheet-under-a-title-left-out.md) | A table that went on in a second sheet under a title lost those rows |
+| [show-calls-a-dead-order-effective](bugs/show-calls-a-dead-order-effective.md) | After a restore, `schedule show` said that a replaced order takes effect |
 | [side-session-sends-followers-to-their-first-file](bugs/side-session-sends-followers-to-their-first-file.md) | A session of another program sent the followers back to their first catalogue |
 | [slow-preview-blocks-schedule-set](bugs/slow-preview-blocks-schedule-set.md) | A reader's slow preview kept `schedule set` waiting |
+| [stale-approval-lets-one-member-undo](bugs/stale-approval-lets-one-member-undo.md) | A follower took its own approval for the terms of a cancelled night |
 | [status-quotes-limits](bugs/status-quotes-limits.md) | The status quoted a proposal's cells and limits to a token without rights |
+| [status-says-more-than-it-knows](bugs/status-says-more-than-it-knows.md) | The status named an old result as the last, and showed no votes to cancel |
 | [stopped-approval-overtakes-cancel](bugs/stopped-approval-overtakes-cancel.md) | An `approve` that was stopped with Ctrl-C undid the `cancel` that followed it |
 | [strangers-token-list-is-believed](bugs/strangers-token-list-is-believed.md) | A list of tokens that another user had put in the folder was believed |
+| [submit-waits-past-its-limit](bugs/submit-waits-past-its-limit.md) | On a node that hangs, `submit` waited for twice its limit |
 | [subtotal-row-added](bugs/subtotal-row-added.md) | A subtotal that repeated its cell was added |
+| [suffix-reads-as-a-time](bugs/suffix-reads-as-a-time.md) | A side run whose suffix read as a time became last night |
+| [summary-warnings-stop-no-approval](bugs/summary-warnings-stop-no-approval.md) | `unless_warned` approved a program whose summary had warnings |
+| [tests-expiry-waited-for-the-newest-only](bugs/tests-expiry-waited-for-the-newest-only.md) | The test of discarded results failed once in a hundred runs |
+| [tests-recorder-named-a-past-cut-off](bugs/tests-recorder-named-a-past-cut-off.md) | The history check blamed the node for two mistakes of its own |
+| [tile-stays-green-after-downtime](bugs/tile-stays-green-after-downtime.md) | The page's tile stayed green if a night was cancelled while the node was down |
 | [token-lost-to-an-unwritable-file](bugs/token-lost-to-an-unwritable-file.md) | `token new --out` ended the old token, and then could not save the new one |
 | [unknown-alerts-read-as-not-raised](bugs/unknown-alerts-read-as-not-raised.md) | A result's summary took unknown alerts for ones that are not raised |
 | [upgrade-abandonment-not-inherited](bugs/upgrade-abandonment-not-inherited.md) | The others upgraded past an abandonment that one bank held certified |
+| [upgrade-another-banks-old-backup](bugs/upgrade-another-banks-old-backup.md) | After the upgrade, a node took another member's old backup for its own |
 | [upgrade-cancelled-rerun-keeps-figures](bugs/upgrade-cancelled-rerun-keeps-figures.md) | A cancelled rerun left the interrupted book on disk, unlisted |
 | [upgrade-check-advises-a-restore](bugs/upgrade-check-advises-a-restore.md) | `upgrade --check` beside a busy node said that the disk had failed |
 | [upgrade-first-release-order-misses-a-night](bugs/upgrade-first-release-order-misses-a-night.md) | After the upgrade from the first release, `doctor` missed a night from before the order was set |
+| [upgrade-follow-skips-the-proof](bugs/upgrade-follow-skips-the-proof.md) | `roster follow` at a late upgrader skipped the upgrade's proof, and the bank never got a result again |
 | [upgrade-interrupted-name-gets-the-old-book](bugs/upgrade-interrupted-name-gets-the-old-book.md) | A later roster opened an interrupted session's name, and a founder's node filed its old book unasked |
 | [upgrade-interrupted-name-opens-again](bugs/upgrade-interrupted-name-opens-again.md) | An interrupted session's name could be used again |
 | [upgrade-late-upgraders-book-is-erased](bugs/upgrade-late-upgraders-book-is-erased.md) | A late upgrader's saved book was erased when the others opened that night |
@@ -467,6 +517,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [upgrade-rerun-files-a-corrected-draft](bugs/upgrade-rerun-files-a-corrected-draft.md) | After a restore and an upgrade, `approve --from` filed a draft that the bank had corrected |
 | [upgrade-rerun-files-nothing-in-silence](bugs/upgrade-rerun-files-nothing-in-silence.md) | `approve --from` filed nothing, and said what it says when it files |
 | [upgrade-rerun-refiles-by-position](bugs/upgrade-rerun-refiles-by-position.md) | After an upgrade and a change of members, `approve --from` booked each debt to another bank |
+| [upgrade-second-release-pad-is-guessed](bugs/upgrade-second-release-pad-is-guessed.md) | A private output of the second release could be read wrongly, once in 2^32 times |
 | [upgrade-second-rerun-undoes-correction](bugs/upgrade-second-rerun-undoes-correction.md) | A second `approve --from` filed the draft that the bank had corrected in the first rerun |
 | [upgrade-start-erases-other-folders](bugs/upgrade-start-erases-other-folders.md) | Every start deleted any other folder in `data/archive` |
 | [upgrade-takes-a-lost-engine-for-none](bugs/upgrade-takes-a-lost-engine-for-none.md) | A folder of the first release was upgraded although its engine's index was gone |
@@ -475,8 +526,10 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [verify-passes-without-private-table](bugs/verify-passes-without-private-table.md) | `verify` passed a folder whose private table had been deleted |
 | [verify-private-result-fails-its-roster](bugs/verify-private-result-fails-its-roster.md) | A genuine result with a private table failed under its own roster, if it was saved after a change |
 | [verify-refuses-a-discarded-results-folder](bugs/verify-refuses-a-discarded-results-folder.md) | `verify` failed on the folder that `result --out` saves for a discarded result |
+| [what-if-hides-a-missing-night](bugs/what-if-hides-a-missing-night.md) | A what-if session hid that the order's night had no result |
 | [what-if-session-becomes-last-night](bugs/what-if-session-becomes-last-night.md) | A what-if run of the clearing job became every bank's catalogue |
 | [withdrawn-rerun-hides-the-saved-figures](bugs/withdrawn-rerun-hides-the-saved-figures.md) | After a withdrawn rerun, an interrupted night's figures stayed on disk and were not listed |
+| [words-backup-lacks-a-cancelled-night](bugs/words-backup-lacks-a-cancelled-night.md) | A bank's votes were lost if its node missed a change of roster and its backup lacked them |
 | [words-backup-revives-word-across-rosters](bugs/words-backup-revives-word-across-rosters.md) | After a change of roster, a backup cast a vote or an approval that its bank had taken back |
 | [words-lost-by-a-node-that-missed-the-change](bugs/words-lost-by-a-node-that-missed-the-change.md) | A node that was down at a change of roster carried no approval or cancellation over |
 | [words-order-promises-cancelled-night](bugs/words-order-promises-cancelled-night.md) | An order passed over a cancelled night while every tool said that it would approve it |

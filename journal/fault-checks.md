@@ -333,3 +333,40 @@ A dealer was convicted, so `Convictions` was tested. The plans do not aim at `St
 
 The campaigns ran again on `550b347`, and nothing failed: 5,000 seeds each of `liars` from 5,100,000, `all --handover` from 5,200,000 and `all` from 5,300,000, and 1,000 of `filers --largest 10` from 5,400,000.
 `writes`, the three single seeds above and ten minutes of each fuzz target passed too. The README's tests and its demo passed in a fresh clone on two cores, one fix earlier.
+
+## The checks of version 0.3.0
+
+These ran on one machine, and were started by the model that led the fixes.
+
+### 17 members, with power losses
+
+Five consortia of 17 banks ran at once, with `--wan --faults kills,pauses,outages,disks,lies`. Their folders were on one ext4 image. A power loss shut that down without a flush and killed every
+recorder and node, and a canary file showed that unsynced writes were dropped. The only partitions were the plans' cut-offs.
+
+| Consortium | Other options |
+| --- | --- |
+| From `2098ecb` | `--nights 6 --overlap 3 --cells 2000 --upgrade 2 --upgrade-from 1 --handover 4`, and the fault `sleeper` |
+| From `5673f44` | `--nights 4 --overlap 2 --cells 2000 --filers 34 --upgrade 1 --upgrade-from 2 --handover 2`, and `sleeper` |
+| From `efc05e2` | `--nights 7 --overlap 2 --cells 2000 --filers 17 --upgrade 1 --upgrade-from 3 --handover 4`, and `sleeper` |
+| Endings | `--nights 9 --overlap 3 --cells 10000 --filers 17 --timed 0 --late 1 --parked 2 --reprieved 4 --abandoned 5,8 --extended 6 --cancelled 7` |
+| Full size | `--nights 2 --cells 200000 --filers 4` |
+
+| Product | Seeds | Outcome |
+| --- | --- | --- |
+| `a45cb99` | 200 to 204 | The second did not start, for lack of that release's lab. The third had an earlier plan. It and Endings showed [two mistakes of the recorder's](bugs/tests-recorder-named-a-past-cut-off.md). All else was kept. |
+| `54a443c` | 201 to 205 | Three power losses came in mid-run, and three after the last result. One node [called a right token wrong](bugs/access-unreadable-token-was-called-wrong.md) as its disk failed. All else was kept, in 28 nights. |
+
+### The default night
+
+`night --generate 200000 --banks 100` on `a45cb99`, once each, on an idle machine of 32 cores. The nodes shared those cores, so the times say little.
+
+| Scenario | Honest results | In total | After the cut-off | The machine's memory |
+| --- | --- | --- | --- | --- |
+| `wan` | 100, all exact | 161 s | 9.0 s | 71 GB |
+| `wan-faulty` | 83, all exact | 174 s | 9.2 s | 72 GB |
+| `wan-crisis` | 85, all exact | 182 s | 9.9 s | 77 GB |
+
+### Fuzzing
+
+Ten minutes of each target on `54a443c` found nothing. The machine was very busy, so they made only 1,160 runs of `engine`, 6,108 of `job`, 18,867 of `log`, 47,140 of `ledger`, 353,426 of `upload`,
+361,966 of `language` and 632,467 of `parity`.

@@ -36,7 +36,7 @@ member may so derive one of several fingerprints for a roster that the others ha
 
 **Old private outputs are unpadded without the compiler.** Today's compiler may open an output modulo another power of the prime, and
 would then give a wrong number in silence. The padded values are uniform, so the largest shows the power, but for once in 2^32 times with
-two counted banks, and once in 2^48 with three. Storing the modulus would have changed a type that never changes.
+two counted banks, and once in 2^48 with three. Storing the modulus would have changed a type that never changes. An output of two values that is in doubt [is now withheld](bugs/upgrade-second-release-pad-is-guessed.md).
 
 **The rulebook hashes the golden ledgers.** `REVISION` was still 1 after six recordings. A generated constant would be one more file to
 conflict and go stale. A rulebook pinned in the binary would catch every faulty processor, but would stop every node of a developer who
