@@ -9,7 +9,7 @@ use crate::{
 const DAY_S: u64 = 86_400;
 
 /// Alder's order has the limit 275.00. The others run a later night on this one before it upgrades.
-fn upgrade_after_a_night(limit: u32) -> (Desk, u64) {
+fn upgrade_after_a_night(limit: u32, options: &str) -> (Desk, u64) {
     let mut desk = unpack("third-settled");
     // The clocks are half a day from the orders' cut-off, and leave room for some nights.
     let recorded_s = recorded(&desk, "/v1/schedule")["next"]["cutoff_unix_s"].as_u64().unwrap();
@@ -19,13 +19,13 @@ fn upgrade_after_a_night(limit: u32) -> (Desk, u64) {
     for bank in &BANKS[1..] {
         desk.nodes.push(start_shifted(&desk, bank));
     }
-    run(&desk, recorded_s, limit);
+    run(&desk, recorded_s, limit, options);
     desk.nodes.push(start_shifted(&desk, "alder"));
     desk.eventually("-C alder status", |_, status| status.contains("caught-up"));
     (desk, recorded_s)
 }
 
-fn run(desk: &Desk, cutoff_s: u64, limit: u32) -> String {
+fn run(desk: &Desk, cutoff_s: u64, limit: u32, options: &str) -> String {
     let night = jiff::Timestamp::from_second(cutoff_s as i64).unwrap().strftime("nightly-%F");
     desk.write(
         "today.csv",
@@ -36,7 +36,7 @@ fn run(desk: &Desk, cutoff_s: u64, limit: u32) -> String {
         desk.eventually(&format!("-C {bank} status"), |_, status| status.contains("caught-up"));
     }
     for step in [
-        format!("approve {night} --catalogue today.csv --yes"),
+        format!("approve {night} --catalogue today.csv --yes{options}"),
         format!("submit {night} today-book.csv --unusual --timeout 60"),
         format!("cutoff {night}"),
         format!("result {night} --wait --timeout 60"),
@@ -48,7 +48,7 @@ fn run(desk: &Desk, cutoff_s: u64, limit: u32) -> String {
 
 #[test]
 fn an_order_from_before_the_upgrade_waits_if_a_later_night_ran_on_other_tables() {
-    let (desk, _) = upgrade_after_a_night(100);
+    let (desk, _) = upgrade_after_a_night(100, "");
     desk.eventually("-C alder status", |_, status| status.contains("set it again"));
     assert!(desk.ok("-C alder schedule show").contains("It cannot approve"));
     desk.fails("-C alder schedule holidays --add 2099-12-25", 4, "set it again");
@@ -58,9 +58,16 @@ fn an_order_from_before_the_upgrade_waits_if_a_later_night_ran_on_other_tables()
 
 #[test]
 fn an_order_from_before_the_upgrade_goes_on_for_good_if_last_night_ran_on_its_tables() {
-    let (desk, recorded_s) = upgrade_after_a_night(275);
-    let night = run(&desk, recorded_s + DAY_S, 100);
+    let (desk, recorded_s) = upgrade_after_a_night(275, "");
+    let night = run(&desk, recorded_s + DAY_S, 100, "");
     desk.ok(&format!("-C alder result {night} --wait --timeout 60"));
     desk.ok("-C alder schedule holidays --add 2099-12-25");
     assert!(desk.json("-C alder status")["scheduled"]["error"].is_null());
+}
+
+#[test]
+fn an_order_from_before_the_upgrade_waits_if_a_later_night_ran_at_another_level() {
+    let (desk, _) = upgrade_after_a_night(275, " --disclose alerts");
+    desk.eventually("-C alder status", |_, status| status.contains("set it again"));
+    assert!(desk.ok("-C alder schedule show").contains("It cannot approve"));
 }

@@ -72,11 +72,26 @@ type Nights<'a> = BTreeMap<String, Source<'a>>;
 /// The answer is `unavailable` while a later session's terms or result are being fetched.
 pub(super) fn before(hub: &Hub, order: &Standing, name: &str) -> Result<Option<Baseline>, Problem> {
     let view = hub.view();
-    let running =
-        order.running_before(&view, name).map(|it| (it.name.clone(), Source::Running(it)));
     let delivered =
         delivered_before(hub, order, name)?.map(|it| (it.name.clone(), Source::Saved(it)));
-    newest_of(hub, order, running.chain(delivered).collect())
+    newest_of(hub, order, opened(&view, order, name).into_iter().chain(delivered).collect())
+}
+
+/// The last night before the session `name` that is running or whose result is kept, with its own program.
+pub(super) fn as_run(hub: &Hub, order: &Standing, name: &str) -> Result<Option<Baseline>, Problem> {
+    let view = hub.view();
+    let mut nights = opened(&view, order, name);
+    nights.extend(delivered(order.results_before(&view, name), &outlived(hub, &view)?));
+    let is_night = |name: &str, cutoff_s| order.is_night(name, cutoff_s);
+    newest(hub, &order.timetable.prefix, &nights, is_night, |night| renewed(hub, night).map(Some))
+}
+
+fn opened<'a>(view: &'a View, order: &Standing, name: &str) -> Nights<'a> {
+    order.running_before(view, name).map(|it| (it.name.clone(), Source::Running(it))).collect()
+}
+
+fn renewed(hub: &Hub, night: Baseline) -> Result<Baseline, Problem> {
+    Ok(Baseline { job: hub.transact(|disk| revived(disk, night.job))?, ..night })
 }
 
 /// The newest of these that is the order's night, with its program.
@@ -179,12 +194,12 @@ pub(super) fn latest(hub: &Hub, order: &Standing) -> Result<Option<Baseline>, Pr
     fitted(hub, last, order)
 }
 
-/// The job of a prefix's order, or else that of its last night.
-pub(crate) fn job_of(hub: &Hub, prefix: &str) -> Result<Arc<Job>, Problem> {
+/// The job of a prefix's order, or else that of its last night, with that night's name.
+pub(crate) fn job_of(hub: &Hub, prefix: &str) -> Result<(Arc<Job>, Option<String>), Problem> {
     let view = hub.view();
     // Until then the disk may be a backup, or have fetched only the oldest nights.
     if let Some(order) = view.newest_order(prefix).filter(|_| view.engine.active) {
-        return Ok(order.job.clone());
+        return Ok((order.job.clone(), None));
     }
     if !view.knows_the_latest() {
         return Err(Refusal::CatchingUp.into());
@@ -199,7 +214,7 @@ pub(crate) fn job_of(hub: &Hub, prefix: &str) -> Result<Arc<Job>, Problem> {
         );
         Problem::new(Code::NotFound, cause)
     })?;
-    hub.transact(|disk| revived(disk, last.job))
+    renewed(hub, last).map(|last| (last.job, Some(last.name)))
 }
 
 fn fitted(
@@ -208,8 +223,8 @@ fn fitted(
     order: &Standing,
 ) -> Result<Option<Baseline>, Problem> {
     let Some(last) = last else { return Ok(None) };
-    let job = hub.transact(|disk| revived(disk, last.job))?;
-    Ok(with_tables(&order.job, &job).map(|job| Baseline { job, ..last }))
+    let last = renewed(hub, last)?;
+    Ok(with_tables(&order.job, &last.job).map(|job| Baseline { job, ..last }))
 }
 
 /// Gives nothing for a result that has been discarded, or whose cut-off is not wanted.

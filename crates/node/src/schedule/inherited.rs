@@ -1,10 +1,14 @@
 //! Orders that an earlier release saved.
 //!
 //! Those releases logged no orders, so only the nights can show that one is a backup's. An order that
-//! follows nobody has its tables run on each night after it was set. If last night ran on others, the
-//! bank may have replaced it. A follower's old file vouches for nothing as it is.
+//! follows nobody has its program and tables run on each night after it was set. If last night ran on
+//! others, the bank may have replaced it. A follower's old file vouches for nothing as it is.
 
-use super::{baseline, record};
+use super::{
+    baseline::{self, Baseline},
+    changes::is_same_program,
+    record,
+};
 use crate::{
     api::{Code, Problem},
     hub::{Hub, blocking, unix_ms},
@@ -24,16 +28,20 @@ pub(crate) fn check(hub: &Hub, order: &Standing) -> Result<(), Problem> {
         return Err(Problem::new(Code::Unavailable, cause));
     }
     let next = order.upcoming(&view, unix_ms() / 1000);
-    let Some(last) = baseline::before(hub, order, &next.name)? else { return Ok(()) };
-    let own = order.on_calendar(&last.name).filter(|it| it.cutoff_unix_s == last.cutoff_unix_s);
-    let due_s = own.map_or(last.cutoff_unix_s, |night| night.approval_unix_s);
-    let has_same_tables =
-        Job { source: order.job.source.clone(), ..Job::clone(&last.job) } == *order.job;
-    if has_same_tables || order.set_unix_ms / 1000 >= due_s {
+    let is_later = |last: &Baseline| {
+        let own = order.on_calendar(&last.name).filter(|it| it.cutoff_unix_s == last.cutoff_unix_s);
+        order.set_unix_ms / 1000 < own.map_or(last.cutoff_unix_s, |night| night.approval_unix_s)
+    };
+    let other_tables = baseline::before(hub, order, &next.name)?.filter(|last| {
+        Job { source: order.job.source.clone(), ..Job::clone(&last.job) } != *order.job
+    });
+    let other_program = baseline::as_run(hub, order, &next.name)?
+        .filter(|last| !is_same_program(&order.job, &last.job));
+    let Some(last) = other_program.into_iter().chain(other_tables).find(is_later) else {
         return Ok(());
-    }
+    };
     let cause = format!(
-        "this order is from before the upgrade, and {} has run on other tables since it was set. It \
+        "this order is from before the upgrade, and {} has run on other terms since it was set. It \
          may be a backup's and approves nothing, so set it again with today's file",
         last.name
     );

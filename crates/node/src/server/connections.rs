@@ -12,7 +12,12 @@ use crate::{
 };
 use axum::Router;
 use std::{
-    fs, net::SocketAddr, os::unix::fs::PermissionsExt, path::PathBuf, sync::Mutex, time::Duration,
+    fs,
+    net::SocketAddr,
+    os::unix::fs::PermissionsExt,
+    path::PathBuf,
+    sync::Mutex,
+    time::{Duration, Instant},
 };
 use tokio::{
     net::{TcpListener, UnixListener},
@@ -33,6 +38,8 @@ const RENEWAL_PERIOD: Duration = Duration::from_secs(1);
 /// The API's port and socket.
 pub(crate) struct Listeners {
     pub address: SocketAddr,
+    /// No request has reached this process before then.
+    pub opened: Instant,
     port: TcpListener,
     tls: Option<Certified>,
     socket: UnixListener,
@@ -60,6 +67,7 @@ impl Listeners {
         let refuse = |cause| {
             Error::Start(format!("cannot listen on TCP {api}: {cause}; change `api` in node.toml"))
         };
+        let opened = Instant::now();
         let port = TcpListener::bind(api).await.map_err(refuse)?;
         let address = port.local_addr().map_err(refuse)?;
         folder.set_endpoint(address)?;
@@ -69,7 +77,7 @@ impl Listeners {
                 fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).map(|()| socket)
             })
             .map_err(|cause| Error::file(&path, cause))?;
-        Ok(Self { address, port, tls, socket, file: SocketFile(path) })
+        Ok(Self { address, opened, port, tls, socket, file: SocketFile(path) })
     }
 
     /// Serves for as long as the runtime lives.

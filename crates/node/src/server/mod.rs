@@ -45,7 +45,7 @@ pub(crate) async fn serve(listeners: Listeners, hub: Arc<Hub>) {
         .layer(from_fn(bodies::receive))
         .layer(from_fn_with_state(arrivals.clone(), arrivals::note))
         .layer(from_fn_with_state(hub.clone(), access::guard))
-        .layer(from_fn_with_state(Arc::default(), turns::number))
+        .layer(from_fn_with_state(turns::Turns::since(listeners.opened), turns::number))
         // These hold nothing about the consortium, so they need no token.
         .merge(page::routes())
         .route("/healthz", get("ok\n"))

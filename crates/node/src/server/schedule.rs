@@ -193,11 +193,18 @@ fn read_order(hub: &Hub, body: &Bytes) -> Result<(Standing, JobSource), Problem>
         schedule::check_inherited(hub, kept)?;
     }
     let blame = proposals::blame(&program);
-    let job = match program {
+    let (job, taken_from) = match program {
         Program::Order(prefix) if prefix == timetable.prefix => job_of(hub, &prefix)?,
-        program => proposals::job(program, &banks).map_err(&blame)?,
+        program => (proposals::job(program, &banks).map_err(&blame)?, None),
     };
     let order = Standing::new(timetable, job, cold).map_err(Problem::invalid)?;
+    if let Some(name) = taken_from.filter(|name| !order.is_night(name, None)) {
+        let cause = format!(
+            "{name} has a time that this timetable lacks, so it may be a side run, and the order \
+             does not take its job; give a catalogue or a program"
+        );
+        return Err(Problem::new(Code::Conflict, cause));
+    }
     let night = order.proposal(&order.next(unix_ms() / 1000));
     let means = hub.means(&service.identity.roster);
     proposals::check_means(&night, &banks, &means).map_err(blame)?;

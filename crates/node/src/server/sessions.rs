@@ -119,7 +119,7 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
                 let terms = interrupted::terms(&hub, &old, &name)?;
                 (terms.job, terms.cold || cold, Some(old))
             }
-            Program::Order(prefix) => (job_of(&hub, &prefix)?, cold, None),
+            Program::Order(prefix) => (job_of(&hub, &prefix)?.0, cold, None),
             program => (proposals::job(program, &banks)?, cold, None),
         };
         let proposal = Proposal { name, job, cutoff, cold };

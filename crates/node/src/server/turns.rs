@@ -1,8 +1,8 @@
 //! Keeps a bank's words on one thing in the order in which their requests came.
 //!
 //! A request with a large job takes long to read, and runs on when its client has gone. A client also
-//! tries again while the node is unavailable. Neither must undo the `cancel` that followed it. No
-//! request outlives the process, so memory is enough.
+//! tries again while the node is unavailable. Neither must undo the `cancel` that followed it. The
+//! order is kept in memory, so the retry of a request from before the node started is refused.
 
 use super::arrivals::age;
 use crate::api::{Code, Problem};
@@ -47,9 +47,15 @@ pub(super) struct Turns {
     last: BTreeMap<Subject, Arc<Gate<Last>>>,
     /// When a forgotten subject was last spoken on. Any other may have been then.
     forgotten: Option<Instant>,
+    /// Nothing is known of the words before this.
+    started: Option<Instant>,
 }
 
 impl Turns {
+    pub fn since(started: Instant) -> Arc<Mutex<Self>> {
+        Arc::new(Self { started: Some(started), ..Self::default() }.into())
+    }
+
     fn gate(&mut self, subject: Subject) -> Arc<Gate<Last>> {
         let first = Last { at: self.forgotten, word: None };
         let gate = self.last.entry(subject).or_insert_with(|| Arc::new(first.into())).clone();
@@ -99,6 +105,11 @@ impl Turn {
 
     /// Refuses this request if a later one has spoken on the subject. Others wait until the guard goes.
     pub async fn heed(&self, subject: Subject) -> Result<OwnedMutexGuard<Last>, Problem> {
+        if self.own.at < self.turns.lock().expect("the lock is not poisoned").started {
+            let cause = "this request was first tried before the node started, and a later one may \
+                         have overruled it; if it still holds, send it as a new request";
+            return Err(Problem::new(Code::Conflict, cause));
+        }
         let last = self.wait_for(subject).await;
         let is_same = last.word.is_some() && last.word == self.own.word;
         if last.at > self.own.at && !is_same {

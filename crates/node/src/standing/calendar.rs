@@ -14,6 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const DAYS: [&str; 7] = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
 const DEFAULT_LEAD_MINUTES: u32 = 720;
+const MAX_LEAD_MINUTES: u32 = 1440;
+pub(super) const MAX_LEAD_S: u64 = 60 * MAX_LEAD_MINUTES as u64;
 const MAX_CUTOFFS: usize = 24;
 const DAY_S: u64 = 86_400;
 const MAX_HOLIDAYS: usize = 1000;
@@ -47,8 +49,9 @@ impl<'a> Calendar<'a> {
         if let Some(day) = timetable.days.iter().find(|day| !DAYS.contains(&day.as_str())) {
             return Err(format!("{day:?} is no day; use {}", DAYS.join(", ")));
         }
-        if timetable.lead_minutes.is_some_and(|minutes| !(1..=1440).contains(&minutes)) {
-            return Err("lead_minutes must be 1 to 1440".into());
+        if timetable.lead_minutes.is_some_and(|minutes| !(1..=MAX_LEAD_MINUTES).contains(&minutes))
+        {
+            return Err(format!("lead_minutes must be 1 to {MAX_LEAD_MINUTES}"));
         }
         if timetable.holidays.len() > MAX_HOLIDAYS {
             return Err(format!("a schedule has at most {MAX_HOLIDAYS} holidays"));

@@ -240,9 +240,9 @@ impl Standing {
     /// timetable lacks must be that of an earlier one, or it is some suffix of a session by hand.
     pub fn is_night(&self, name: &str, cutoff_unix_s: Option<u64>) -> bool {
         let prefix = &self.timetable.prefix;
-        let is_earlier = cutoff_unix_s.filter(|cutoff_s| {
-            cutoff_s.saturating_sub(calendar::lead_s(&self.timetable)) <= self.since_unix_ms / 1000
-        });
+        // The earlier timetable's lead is not known, as that order may have been cleared or lost.
+        let latest_s = self.since_unix_ms / 1000 + calendar::MAX_LEAD_S;
+        let is_earlier = cutoff_unix_s.filter(|cutoff_s| *cutoff_s <= latest_s);
         date_in(name, prefix).is_some_and(|date| self.calendar().has_time_of(name, date))
             || was_night_of(name, prefix, is_earlier)
     }
@@ -341,6 +341,8 @@ mod tests {
         assert!(!twice.is_night("night-1970-01-01-2008", india_s));
         assert!(!is_night("01-1700", None) && !is_night("01-0100", Some(17)));
         assert!(!is_night("05-1700", Some(4 * 24 + 16)));
+        // Its lead may have been a whole day.
+        assert!(is_night("04-0000", Some(72)) && !is_night("04-0100", Some(73)));
     }
 
     #[test]

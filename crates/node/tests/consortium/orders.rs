@@ -141,9 +141,50 @@ fn a_follower_takes_no_other_level_or_cut_off_even_from_more_members_than_can_be
 #[test]
 fn one_member_cannot_undo_a_regrouping_while_its_first_session_is_running() {
     let consortium = Consortium::found(4);
+    consortium.night(&clearing("night-2020-01-01-1000", &catalogue()), "");
+    let running = "night-2020-01-01-1400";
+    consortium.approve(&clearing(running, &regrouped()));
+    consortium.running().for_each(|bank| drop(bank.reach(running, Milestone::Open)));
+    // The orders have those two cut-offs and tonight's, in a zone where that is far from both.
+    let cutoff = halfway_in(290);
+    let (zone, offset_s) = match cutoff / 3600 % 24 {
+        8..=15 => ("Asia/Tokyo", 9 * 3600),
+        _ => ("UTC", 0),
+    };
+    for (bank, catalogue, follow) in [(0, catalogue(), None), (1, regrouped(), LEADER)] {
+        let mut request = order(cutoff, &catalogue, follow);
+        let tonight = time_of_day(cutoff + offset_s);
+        request.timetable.cutoff = Some(format!("10:00,14:00,{tonight} {zone}"));
+        consortium.banks[bank].client().set_schedule(&request).unwrap();
+    }
+    assert_waits_for_backing(&consortium);
+}
+
+#[test]
+fn one_member_cannot_undo_a_regrouping_while_yesterdays_night_is_running() {
+    let consortium = Consortium::found(4);
     consortium.night(&clearing("night-2020-01-01", &catalogue()), "");
     consortium.approve(&clearing("night-2020-01-02", &regrouped()));
     consortium.running().for_each(|bank| drop(bank.reach("night-2020-01-02", Milestone::Open)));
+    let cutoff = halfway_in(290);
+    set(&consortium.banks[0], cutoff, &catalogue(), None);
+    set(&consortium.banks[1], cutoff, &regrouped(), LEADER);
+    assert_waits_for_backing(&consortium);
+}
+
+#[test]
+fn one_member_cannot_undo_a_regrouping_that_opened_under_a_longer_lead() {
+    let consortium = Consortium::found(4);
+    consortium.night(&clearing("night-2020-01-01", &catalogue()), "");
+    // An order with several cut-offs a day, and a lead of hours, would open this.
+    let earlier = (now() + 3 * 3600).next_multiple_of(60);
+    let time = jiff::Timestamp::from_second(earlier as i64).unwrap();
+    // In this zone its date is never later than tonight's.
+    let local = time.to_zoned(jiff::tz::offset(-12).to_time_zone());
+    let name = local.strftime("night-%F-%H%M").to_string();
+    let night = SessionRequest { cutoff_unix_s: Some(earlier), ..clearing(&name, &regrouped()) };
+    consortium.approve(&night);
+    consortium.running().for_each(|bank| drop(bank.reach(&name, Milestone::Open)));
     let cutoff = halfway_in(290);
     set(&consortium.banks[0], cutoff, &catalogue(), None);
     set(&consortium.banks[1], cutoff, &regrouped(), LEADER);
@@ -279,8 +320,11 @@ fn last_nights_catalogue_outlasts_its_result_and_a_restart() {
         let config = Config { keep_results: Some("1s".into()), ..bank.folder.config().unwrap() };
         bank.folder.set_config(&config).unwrap();
         bank.start();
-        eventually("the discard", || bank.client().overview("other").is_err());
         bank.ready();
+        for name in ["night-2020-01-01", "other"] {
+            let refused = || bank.client().overview(name).err().and_then(|it| it.code());
+            eventually("the discard", || refused() == Some(Code::NotFound));
+        }
     }
     consortium.banks[0].stop();
     let cutoff = halfway_in(0);

@@ -53,6 +53,38 @@ fn falls_back_on_the_night_before(suffix: &str) {
     assert_eq!(terms(&kept), terms(&clearing("any", USUAL)));
 }
 
+/// Runs a session whose suffix is its cut-off three hours west of UTC, unless that comes too soon.
+fn run_a_timed_what_if(ahead_s: u64) -> Option<(Consortium, String, u64)> {
+    let consortium = Consortium::found(4);
+    consortium.night(&clearing("night-2020-01-01", USUAL), "");
+    // No name spells out zero seconds.
+    let cutoff = (now() + ahead_s) | 1;
+    let time = jiff::Timestamp::from_second(cutoff as i64 - 3 * 3600).unwrap();
+    let name = time.strftime("night-%F-%H%M%S").to_string();
+    let what_if = clearing(&name, &USUAL.replace("9.00", "9000.00"));
+    let what_if = SessionRequest { cutoff_unix_s: Some(cutoff), ..what_if };
+    consortium.running().try_for_each(|bank| bank.client().approve(&what_if).map(drop)).ok()?;
+    let file = |bank: &Bank| bank.client().submit_csv(&name, &book(""), None).map(drop);
+    consortium.running().try_for_each(file).ok()?;
+    std::thread::sleep(std::time::Duration::from_secs(cutoff.saturating_sub(now())));
+    let end = consortium.banks[1].client().wait_session(&name, Milestone::Delivered, WAIT).ok()?;
+    end.has_reached(Milestone::Delivered).then_some((consortium, name, cutoff))
+}
+
+#[test]
+fn an_order_takes_no_job_from_a_session_at_a_time_that_its_timetable_lacks() {
+    let (consortium, name, cutoff) =
+        [10, 40, 160].into_iter().find_map(run_a_timed_what_if).unwrap();
+    let follower = consortium.banks[1].client();
+    let program = Program::Order("night".into());
+    let mut request = ScheduleRequest { program, ..order(cutoff + 7200, "", LEADER) };
+    let refused = refusal(follower.set_schedule(&request));
+    assert!(refused.message.contains(&name) && refused.message.contains("give a catalogue"));
+    let times = [cutoff - 3 * 3600, cutoff + 7200].map(time_of_day).join(",");
+    request.timetable.cutoff = Some(format!("{times} UTC"));
+    follower.set_schedule(&request).unwrap();
+}
+
 #[test]
 fn last_night_outlasts_a_change_of_the_cut_offs() {
     let consortium = Consortium::found(4);

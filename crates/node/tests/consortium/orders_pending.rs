@@ -154,6 +154,22 @@ fn the_retry_of_an_order_undoes_no_later_clear() {
     client.set_schedule(&request).unwrap();
 }
 
+#[test]
+fn the_retry_of_an_order_undoes_no_clear_from_before_a_restart() {
+    let mut consortium = Consortium::found(4);
+    let (bank, request) = (&mut consortium.banks[0], order(now() + 7200, OLD, None));
+    let began = Instant::now();
+    bank.client().set_schedule(&request).unwrap();
+    bank.client().clear_schedule().unwrap();
+    bank.stop();
+    bank.start();
+    bank.ready();
+    let refused = refusal(bank.client().retrying(began.elapsed()).set_schedule(&request));
+    assert!(refused.code == Code::Conflict && refused.message.contains("before the node started"));
+    assert!(bank.client().schedule().unwrap().is_none());
+    bank.client().set_schedule(&request).unwrap();
+}
+
 /// Whether a follower's old file vouches, if a request that gives it to move the cut-off comes twice.
 fn repeat_vouches(is_pending: bool) -> bool {
     let mut consortium = Consortium::found(4);

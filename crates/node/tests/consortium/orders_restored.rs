@@ -1,6 +1,7 @@
 //! An order that comes back from a backup, and orders that only look like one.
 
 use crate::{harness::*, orders::order};
+use std::time::Duration;
 use tidewater_node::api::*;
 
 fn limit(amount: u32) -> String {
@@ -45,13 +46,32 @@ fn assert_is_held(bank: &Bank) {
     assert!(bank.client().schedule().unwrap().unwrap().error.unwrap().contains("set it again"));
 }
 
-/// Gives the first bank an order with a limit of 1000, backs it up, and cuts the limit to 100.
-fn back_up_and_cut(consortium: &mut Consortium) -> (tempfile::TempDir, u64) {
-    let leader = &mut consortium.banks[0];
-    let cutoff = set_ahead(leader, &limit(1000));
-    let backup = leader.back_up();
-    leader.client().set_schedule(&order(cutoff, &limit(100), None)).unwrap();
-    (backup, cutoff)
+/// After a night on this limit, gives the first bank an order with a limit of 1000, backs it up, cuts
+/// the limit to 100, runs `meanwhile` and stops the bank. Returns when the order's night is due.
+///
+/// The bank must not approve that night first. So a setup that takes too long starts again, with more time.
+fn back_up_and_cut(
+    first_limit: u32,
+    meanwhile: impl Fn(&Consortium),
+) -> (Consortium, tempfile::TempDir, u64) {
+    let mut ahead_s = 30;
+    loop {
+        let mut consortium = Consortium::found(4);
+        consortium.night(&clearing("night-2020-01-01", &limit(first_limit)), "");
+        let due = now() + ahead_s;
+        let cutoff = due + 600;
+        let leader = &mut consortium.banks[0];
+        leader.client().set_schedule(&order(cutoff, &limit(1000), None)).unwrap();
+        let backup = leader.back_up();
+        leader.client().set_schedule(&order(cutoff, &limit(100), None)).unwrap();
+        meanwhile(&consortium);
+        consortium.banks[0].stop();
+        if now() < due {
+            std::thread::sleep(Duration::from_secs(due.saturating_sub(now())));
+            return (consortium, backup, cutoff);
+        }
+        ahead_s = 2 * (ahead_s + now() - due);
+    }
 }
 
 /// Restores the first bank once the night with this cut-off is due.
@@ -64,12 +84,11 @@ fn restore_when_due(consortium: &mut Consortium, backup: &tempfile::TempDir, cut
 
 #[test]
 fn an_order_from_before_the_catalogue_changed_waits_to_be_set_again() {
-    let mut consortium = Consortium::found(4);
-    consortium.night(&clearing("night-2020-01-01", &limit(100)), "");
-    let (backup, cutoff) = back_up_and_cut(&mut consortium);
-    // The nights' tables have come back to those that the backup knows.
-    consortium.night(&clearing("night-2020-01-02", &limit(100)), "");
-    restore_when_due(&mut consortium, &backup, cutoff);
+    let (mut consortium, backup, cutoff) = back_up_and_cut(100, |consortium| {
+        // The nights' tables have come back to those that the backup knows.
+        consortium.night(&clearing("night-2020-01-02", &limit(100)), "");
+    });
+    consortium.banks[0].restore(&backup);
     let leader = &consortium.banks[0];
     assert_is_held(leader);
     // A change of the timetable alone says nothing for the backup's catalogue.
@@ -83,10 +102,8 @@ fn an_order_from_before_the_catalogue_changed_waits_to_be_set_again() {
 
 #[test]
 fn an_order_waits_after_a_restore_even_if_its_successor_never_ran() {
-    let mut consortium = Consortium::found(4);
-    consortium.night(&clearing("night-2020-01-01", &limit(1000)), "");
-    let (backup, cutoff) = back_up_and_cut(&mut consortium);
-    restore_when_due(&mut consortium, &backup, cutoff);
+    let (mut consortium, backup, _) = back_up_and_cut(1000, |_| ());
+    consortium.banks[0].restore(&backup);
     assert_is_held(&consortium.banks[0]);
 }
 

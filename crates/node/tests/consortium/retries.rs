@@ -251,7 +251,10 @@ fn bare_figures_by_member_are_not_filed_again_for_other_members() {
 fn the_retry_of_an_approval_or_a_cancel_undoes_no_later_word() {
     let consortium = Consortium::found(4);
     let client = consortium.banks[0].client();
-    let earlier = client.clone().retrying(std::time::Duration::from_secs(20));
+    // A first try from before the node started would be refused for that alone.
+    let age = std::time::Duration::from_secs(20);
+    std::thread::sleep(age);
+    let earlier = client.clone().retrying(age);
     let [old, new] =
         [CATALOGUE, "cell,group,limit\nother,other,1\n"].map(|it| clearing("night", it));
     client.approve(&new).unwrap();
