@@ -54,6 +54,7 @@ impl TermsArgs {
         eprint!("\nApprove this? [y/N] ");
         let mut answer = String::new();
         io::stdin().read_line(&mut answer)?;
+        context.note_answer();
         match answer.trim().to_lowercase().as_str() {
             "y" | "yes" => Ok(()),
             _ => Err(Kind::Failed.because("nothing was approved")),

@@ -10,6 +10,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::{
     io::{self, Write},
     path::{Path, PathBuf},
+    sync::Mutex,
     thread,
     time::{Duration, Instant},
 };
@@ -45,6 +46,9 @@ pub struct Context {
     /// Print JSON, one value a line, and any error as JSON on standard error
     #[arg(long, global = true)]
     pub json: bool,
+    /// When the user gave the command, or last confirmed it. Each request is dated by that.
+    #[arg(skip = Mutex::new(Instant::now()))]
+    given: Mutex<Instant>,
 }
 
 /// The option of every command that waits.
@@ -86,8 +90,9 @@ impl Context {
     /// Sends one request to the bank's node.
     pub fn ask<T>(&self, request: impl Fn(&Client) -> Result<T, ClientError>) -> Result<T> {
         let start = Instant::now();
+        let given = *self.given.lock().expect("the lock is not poisoned");
         loop {
-            match request(&self.client()?.retrying(start.elapsed())) {
+            match request(&self.client()?.retrying(given.elapsed())) {
                 Err(error)
                     if error.code() == Some(Code::Unavailable) && start.elapsed() < CATCH_UP =>
                 {
@@ -96,6 +101,11 @@ impl Context {
                 answer => return Ok(answer?),
             }
         }
+    }
+
+    /// Dates later requests from now, as the user has just answered a question.
+    pub fn note_answer(&self) {
+        *self.given.lock().expect("the lock is not poisoned") = Instant::now();
     }
 
     /// Names the node that requests go to.

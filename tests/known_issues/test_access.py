@@ -57,10 +57,15 @@ def test_a_readers_slow_preview_keeps_no_order_waiting(consortium: Consortium) -
 
 
 def back_up_folder(node: Node) -> None:
+    back_up_folder_alone(node)
+    node.ready()
+
+
+def back_up_folder_alone(node: Node) -> None:
     node.kill()
     backup = node.folder.with_suffix(".whole")
     shutil.copytree(node.folder, backup, ignore=shutil.ignore_patterns("api.sock"))
-    start([node])
+    node.start()
 
 
 def restore_folder(node: Node) -> None:
@@ -125,3 +130,51 @@ def test_a_restored_folder_revives_no_token_of_its_own(consortium: Consortium) -
     restore_folder(alder)
     start([alder])
     expect(alder.answer("--token-file", old, "results").returncode, "the old token reads results")
+
+
+def test_a_new_list_of_tokens_outlasts_a_restart_without_a_quorum(consortium: Consortium) -> None:
+    alder, *others = nodes = consortium.found()
+    alder.token("read")
+    consortium.night("monday", nodes)
+    each(Node.kill, nodes)
+    (alder.folder / "tokens.json").unlink()
+    alder.start()
+    token = alder.token("read")
+    back_up_folder_alone(alder)
+    start(others)
+    alder.ready()
+    assert alder.answer("--token-file", token, "results").returncode == 0
+
+    # A backup from that time is still one.
+    alder.ok("token", "revoke", "weak")
+    restore_folder(alder)
+    start([alder])
+    assert "Bearer" in alder.answer("--token-file", token, "results").stderr
+
+
+def test_a_restored_leaver_ends_its_backups_tokens(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    token = alder.token("read")
+    consortium.night("monday", nodes)
+    old = (alder.folder / "tokens.json").read_bytes()
+    alder.ok("token", "revoke", "weak")
+    consortium.replace(alder, "elm", nodes)
+    alder.kill()
+    (alder.folder / "tokens.json").write_bytes(old)
+    alder.start()
+    assert soon(lambda: "Bearer" in alder.run("--token-file", token, "status").stderr, 30)
+
+
+def test_a_token_works_until_the_command_that_replaces_it_has_the_new_one(
+    consortium: Consortium,
+) -> None:
+    alder, *others = consortium.found()
+    token = alder.token("read")
+    each(Node.kill, others)
+    replace = alder.command("token", "new", "weak", "--allow", "read", "--out", token)
+    with subprocess.Popen(replace) as job:
+        # The node waits 10 s for the log.
+        time.sleep(3)
+        assert alder.run("--token-file", token, "status").returncode == 0
+        assert job.wait(PATIENCE) == 0
+    alder.ok("--token-file", token, "status")

@@ -38,11 +38,14 @@ struct DiskStamps {
 pub(crate) async fn keep(hub: Arc<Hub>) {
     let mut seen = None;
     loop {
-        let has_news = |view: &View| view.engine.active && seen != Some(sessions(view));
+        let has_news =
+            |view: &View| (view.engine.active || has_left(view)) && seen != Some(sessions(view));
         let view = hub.view_when(Duration::MAX, has_news).await;
-        let hub = hub.clone();
+        let (hub, has_left) = (hub.clone(), has_left(&view));
         let stamped = blocking(move || {
-            stamp_disk(&hub, None)?;
+            if !has_left {
+                stamp_disk(&hub, None)?;
+            }
             let _writing = hub.writing();
             if let Err(cause) = Tokens::of(&hub).settle() {
                 tracing::warn!(%cause, "the tokens cannot be held against the log");
@@ -54,6 +57,10 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
             Err(_) => tokio::time::sleep(RETRY).await,
         }
     }
+}
+
+fn has_left(view: &View) -> bool {
+    view.service.as_ref().is_some_and(|service| service.has_left)
 }
 
 /// The names that the bank has approved, or that others have proposed or opened.

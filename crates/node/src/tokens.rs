@@ -31,6 +31,9 @@ struct NamedTokens {
     /// Oldest first.
     #[serde(default)]
     stamps: Vec<OrderTag>,
+    /// Whether this file was begun from nothing, and has not been held against the log since.
+    #[serde(default)]
+    is_untried: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,7 +49,13 @@ fn digest(token: &str) -> Digest {
 
 impl NamedTokens {
     fn stamp(&mut self) {
-        self.stamps.push(OrderTag::of(&fresh_entropy()));
+        let stamp = OrderTag::of(&fresh_entropy());
+        self.stamps.push(self.stamps.first().map_or(stamp, |first| stamp.in_line_of(*first)));
+    }
+
+    /// Whether a stamp is from the file that this one took the place of, as in a bank's old folder.
+    fn has_replaced(&self, stamp: OrderTag) -> bool {
+        self.is_untried && self.stamps.first().is_none_or(|first| stamp.in_line_of(*first) != stamp)
     }
 }
 
@@ -112,6 +121,16 @@ impl<'a> Tokens<'a> {
         self.save(named)
     }
 
+    /// Makes every backup outdated, if a token has this name, and says whether one has.
+    pub fn prepare_end(&self, name: &str) -> Result<bool, Error> {
+        let mut named = self.named()?;
+        if !named.tokens.iter().any(|entry| entry.grant.name == name) {
+            return Ok(false);
+        }
+        named.stamp();
+        self.save(named).map(|()| true)
+    }
+
     /// Ends a token, and says whether there was one.
     pub fn revoke(&self, name: &str) -> Result<bool, Error> {
         let mut named = self.named()?;
@@ -133,14 +152,14 @@ impl<'a> Tokens<'a> {
 
     /// Saves what the log's stamp means for the file, and has the log list the file's.
     pub fn settle(&self) -> Result<(), Error> {
-        let stored = self.stored()?.stamps;
+        let stored = self.stored()?;
         let named = self.named()?;
-        let is_unstamped = named.stamps.is_empty() && !named.tokens.is_empty();
-        if named.stamps == stored && !is_unstamped {
+        let is_unsaved = !named.tokens.is_empty() && (named.stamps.is_empty() || stored.is_untried);
+        if named.stamps == stored.stamps && !is_unsaved {
             self.post(named.stamps.last().copied());
             return Ok(());
         }
-        if named.stamps != stored {
+        if named.tokens.len() < stored.tokens.len() {
             tracing::warn!("tokens.json is a backup, so its tokens have ended; make them again");
         }
         self.save(named)
@@ -159,16 +178,21 @@ impl<'a> Tokens<'a> {
     fn named(&self) -> Result<NamedTokens, Error> {
         let mut named = self.stored()?;
         if let Some(logged) = self.lacked_by(&named) {
-            named.tokens.retain(|entry| self.is_new(entry));
+            if !named.has_replaced(logged) {
+                named.tokens.retain(|entry| self.is_new(entry));
+            }
+            // Its own line comes first, also in a file that has none yet.
+            named.stamp();
             named.stamps.push(logged);
             named.stamp();
         }
+        named.is_untried &= !self.is_confirmed;
         Ok(named)
     }
 
     fn stored(&self) -> Result<NamedTokens, Error> {
         if !files::exists(&self.path())? {
-            return Ok(NamedTokens::default());
+            return Ok(NamedTokens { is_untried: true, ..NamedTokens::default() });
         }
         crate::secrets::check_not_public(&self.path())?;
         Ok(files::read_json::<Versioned<NamedTokens>>(&self.path())?.body)

@@ -197,6 +197,11 @@ pub(super) async fn new_token(
     let name = grant.name.clone();
     let new = NewToken { grant, token: token.unwrap_or_else(secrets::new_token) };
     let own = new.clone();
+    // The wait for the log comes first, as the client keeps the old token until it has the answer.
+    let old = name.clone();
+    if change_tokens(&hub, move |hub| Tokens::of(hub).prepare_end(&old).map_err(unusable)).await? {
+        stamps::await_tokens(&hub).await;
+    }
     end_token(&hub, &name, move |hub| Tokens::of(hub).grant(&own).map_err(unusable)).await?;
     Ok((note, Json(new)))
 }
@@ -208,15 +213,21 @@ async fn end_token<T: Send + 'static>(
     change: impl FnOnce(&Hub) -> Result<T, Problem> + Send + 'static,
 ) -> Result<T, Problem> {
     mandate::exercise().await?;
-    let own = hub.clone();
-    let changed = blocking(move || {
-        let _writing = own.writing();
-        change(&own)
-    });
-    let changed = changed.await?;
+    let changed = change_tokens(hub, change).await?;
     hub.changes.ended(Some(name)).await;
-    stamps::await_tokens(hub).await;
     Ok(changed)
+}
+
+async fn change_tokens<T: Send + 'static>(
+    hub: &Arc<Hub>,
+    change: impl FnOnce(&Hub) -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
+    let hub = hub.clone();
+    blocking(move || {
+        let _writing = hub.writing();
+        change(&hub)
+    })
+    .await
 }
 
 /// End a named token.
@@ -232,7 +243,9 @@ pub(super) async fn revoke_token(
         true => Ok(StatusCode::NO_CONTENT),
         false => Err(missing),
     };
-    end_token(&hub, &name, revoke).await
+    let status = end_token(&hub, &name, revoke).await?;
+    stamps::await_tokens(&hub).await;
+    Ok(status)
 }
 
 #[derive(Deserialize, IntoParams)]
