@@ -9,4 +9,4 @@
   Holders check nothing, as that would take 6,600 signatures a night among 100 banks, and only the owner is harmed by a bad copy.
 - **Tests.** The three in `receipts_kept.rs`, and on real processes `test_a_receipt_outlasts_a_change_of_roster_and_a_lost_disk`, which was expected to fail.
 - **Cost.** By arithmetic, about 450 kB of disk and of traffic for each member and night among 100 banks, until the result is discarded. A start looks over every result once.
-- **Limits.** A copy is in memory until the result, so one that all members lose by restarts is fetched again only while its owner has it. Copies go with a discarded result, and newcomers get none.
+- **Limits.** At first a copy was in memory until the result, which was [a bug of its own](receipts-x3-3-restarts-dropped-the-copies.md). Copies go with a discarded result, and newcomers get none.

@@ -55,7 +55,13 @@ impl<'a> Arbitrary<'a> {
                 )
             }
             None => match self.below(4) {
-                0 => Vote::Session(session::Vote::Approve(self.terms(), self.number())),
+                0 => Vote::Session(match (self.terms(), self.number()) {
+                    (terms, serial) if serial % 2 == 0 => session::Vote::Approve(terms, serial),
+                    (terms, serial) => {
+                        let votes = session::Votes { cancels: true, timing: None };
+                        session::Vote::ApproveWith(terms, serial, votes)
+                    }
+                }),
                 1 if self.below(3) == 0 => Vote::Orders(session::Edition {
                     serial: self.number(),
                     orders: (0..self.below(12))

@@ -362,3 +362,73 @@ fn a_vote_to_cancel_that_a_restored_node_has_learnt_crosses_a_change() {
     consortium.rotate(0);
     assert_a_third_vote_stands(&consortium, "monday");
 }
+
+/// One approver is away, so the nights open again only when the last bank has stopped.
+#[test]
+fn votes_outlast_a_disk_that_is_lost_after_a_change_and_before_their_nights_open_again() {
+    for changes in [1, 2] {
+        let mut consortium = Consortium::found(4);
+        let late = timed("extended", 3600);
+        let until = late.cutoff_unix_s.unwrap() + 60;
+        let taken_back = clearing("taken-back", CATALOGUE);
+        for request in [&late, &clearing("doubted", CATALOGUE), &taken_back] {
+            for bank in [0, 1, 3] {
+                consortium.banks[bank].client().approve(request).unwrap();
+            }
+            consortium.banks[3].reach(&request.name, Milestone::Open);
+        }
+        let client = consortium.banks[3].client();
+        client.extend("extended", until).unwrap();
+        ["doubted", "taken-back"].into_iter().for_each(|name| client.cancel(name).unwrap());
+        flush(&consortium, "before");
+        consortium.banks[1].stop();
+        for change in 0..changes {
+            consortium.rotate(0);
+            flush(&consortium, &format!("between-{change}"));
+        }
+        consortium.banks[3].client().approve(&taken_back).unwrap();
+        flush(&consortium, "said");
+        consortium.banks[3].stop();
+        consortium.banks[1].start();
+        consortium.await_switch(&consortium.roster.clone());
+        for name in ["extended", "doubted", "taken-back"] {
+            consortium.banks[0].reach(name, Milestone::Open);
+        }
+        std::fs::remove_dir_all(consortium.banks[3].folder.data_path()).unwrap();
+        consortium.banks[3].start();
+        consortium.banks[3].ready();
+        cast_two_votes(&consortium, "taken-back");
+        assert_a_third_vote_stands(&consortium, "doubted");
+        for bank in &consortium.banks[..2] {
+            bank.client().extend("extended", until).unwrap();
+        }
+        eventually("the extension", || {
+            sessions(&consortium.banks[0]).iter().any(|it| it.cutoff_unix_s == Some(until))
+        });
+        flush(&consortium, "after");
+        consortium.banks[0].file("taken-back", "acme-fx,1\n");
+    }
+}
+
+/// The bank never approved the night, so only the transfer has its vote.
+#[test]
+fn a_word_on_one_night_outdates_no_vote_on_another() {
+    let mut consortium = Consortium::found(4);
+    for bank in &consortium.banks[..3] {
+        bank.client().approve(&clearing("cut", CATALOGUE)).unwrap();
+    }
+    flush(&consortium, "opened");
+    consortium.banks[3].client().cut_off("cut").unwrap();
+    flush(&consortium, "before");
+    consortium.banks[2].stop();
+    consortium.rotate(0);
+    consortium.banks[3].client().approve(&clearing("other", CATALOGUE)).unwrap();
+    flush(&consortium, "said");
+    consortium.banks[3].stop();
+    std::fs::remove_dir_all(consortium.banks[3].folder.data_path()).unwrap();
+    consortium.banks[2..].iter_mut().for_each(Bank::start);
+    consortium.await_switch(&consortium.roster.clone());
+    consortium.banks[..3].iter().for_each(|bank| drop(bank.file("cut", "acme-fx,1\n")));
+    consortium.banks[..2].iter().for_each(|bank| bank.client().cut_off("cut").unwrap());
+    consortium.banks[0].reach("cut", Milestone::Delivered);
+}

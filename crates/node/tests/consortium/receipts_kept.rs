@@ -48,12 +48,26 @@ fn receipts_of_an_earlier_roster_outlast_every_members_disk_in_turn() {
 
 #[test]
 fn a_bank_that_lost_its_disk_in_the_night_gets_its_receipt_after_a_change_of_roster() {
+    lose_disk_in_the_night(false);
+}
+
+#[test]
+fn copies_of_a_dead_banks_receipt_outlast_restarts_before_the_result() {
+    lose_disk_in_the_night(true);
+}
+
+fn lose_disk_in_the_night(do_others_restart: bool) {
     let mut consortium = Consortium::found(4);
     consortium.approve(&clearing("monday", CATALOGUE));
     consortium.banks[3].file("monday", "acme-fx,9\n");
     let before = consortium.banks[3].file("monday", "acme-fx,1\n").receipt;
     let_copies_pass(&consortium, "meanwhile");
     consortium.banks[3].stop();
+    for bank in consortium.banks[..3].iter_mut().filter(|_| do_others_restart) {
+        bank.stop();
+        bank.start();
+        bank.ready();
+    }
     consortium.running().for_each(|bank| drop(bank.file("monday", "acme-fx,1\n")));
     consortium.finish("monday");
     consortium.rotate(0);

@@ -32,11 +32,12 @@ impl Ledger {
                 LoggedWord { serial: word.serial, cancels: word.proposal.is_none(), timing: None },
             );
         }
-        words.opposed.iter().for_each(|name| all.entry(name).or_default().cancels = true);
-        words
-            .timings
-            .iter()
-            .for_each(|(name, own)| all.entry(name).or_default().timing = Some(*own));
+        for name in words.opposed.iter().filter(|name| !self.names.contains(*name)) {
+            all.entry(name).or_default().cancels = true;
+        }
+        for (name, own) in words.timings.iter().filter(|(name, _)| !self.names.contains(*name)) {
+            all.entry(name).or_default().timing = Some(*own);
+        }
         let mut all = Vec::from_iter(all.into_iter().map(|(name, word)| (NameTag::of(name), word)));
         all.sort_by_key(|(_, word)| Reverse(word.serial));
         let most = (MAX_APPROVALS + MAX_IDLE_WORDS).min(MAX_LOGGED_WORDS / self.words.len());

@@ -38,6 +38,8 @@ impl Ledger {
     pub(super) fn trim_words(&mut self, bank: Party) {
         let mut words = std::mem::take(&mut self.words[bank]);
         words.last.retain(|name, _| self.takes_words_on(name));
+        words.opposed.retain(|name| self.takes_words_on(name));
+        words.timings.retain(|name, _| self.takes_words_on(name));
         let standing = self.approvals.iter().filter(|(_, by)| by.contains(bank));
         let standing: BTreeSet<_> = standing.map(|(terms, _)| &terms.name).collect();
         let is_idle = |name: &String| !standing.contains(name) && !self.names.contains(name);
@@ -46,6 +48,8 @@ impl Ledger {
         idle.sort();
         for (serial, name) in idle.iter().rev().skip(MAX_IDLE_WORDS) {
             words.last.remove(name);
+            words.opposed.remove(name);
+            words.timings.remove(name);
             words.floor = words.floor.max(serial.saturating_add(1));
         }
         self.words[bank] = words;

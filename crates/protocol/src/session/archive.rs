@@ -32,6 +32,10 @@ pub const LISTING: Table<u64, Listed> = Table::public("archive/listing", 1);
 pub const OPENINGS: Table<Digest, Opening> = Table::public("archive/opening", 1);
 /// What each other bank gave as its encoded receipt for a result, by its party in that result's roster.
 pub const RECEIPT_COPIES: Table<(Place, u64), Vec<u8>> = Table::public("archive/receipt-copy", 1);
+/// The same until the result is listed, by the digest of the session's name. With each are that name and
+/// the input's digest.
+pub const EARLY_COPIES: Table<(Digest, u64), (String, Digest, Vec<u8>)> =
+    Table::public("archive/early-receipt-copy", 1);
 /// This bank's receipts that are with no submission, by the digests of their inputs: those that the
 /// others have given back after a lost disk, and those of earlier releases.
 pub const REGAINED: Table<Digest, Receipt> = Table::public("archive/regained", 1);
@@ -147,6 +151,7 @@ tidewater_golden::pin!(
     table(LISTING),
     table(OPENINGS),
     table(RECEIPT_COPIES),
+    table(EARLY_COPIES),
     table(REGAINED),
     table(ENDED)
 );

@@ -66,6 +66,13 @@ pub(super) struct Timing {
 }
 
 impl Timing {
+    /// Its votes, if it has any.
+    pub fn votes(self) -> Option<LoggedTiming> {
+        let Self { proposal, cutoff, extension, .. } = self;
+        let votes = LoggedTiming { proposal, cutoff, extension };
+        (cutoff.is_some() || extension.is_some()).then_some(votes)
+    }
+
     /// The votes that a log has, with a disk's words if those are on the same terms.
     pub fn joined(own: Option<Self>, logged: LoggedTiming) -> Self {
         let LoggedTiming { proposal, cutoff, extension } = logged;

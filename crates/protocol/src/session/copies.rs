@@ -1,13 +1,13 @@
 //! The copies that members keep of each other's receipts.
 //!
 //! Only a night's own roster can sign its receipts, and that may be gone when a bank loses its disk. So
-//! each member fetches every other's receipt as soon as the input is accepted, and archives it with the
-//! result. A bank that lacks one of an earlier roster asks that roster's members, and one copy is enough.
+//! each member fetches every other's receipt as soon as the input is accepted, saves it, and later files it
+//! under the result. A bank that lacks one of an earlier roster asks that roster's members, and one copy is enough.
 //!
 //! Only the owner checks a copy, so a liar can spoil none but its own.
 
 use crate::{
-    Certificate, Receipt, Submission, Term, Verdict,
+    Certificate, Receipt, Submission, Term, Usage, Verdict, name_digest,
     runtime::{
         context::{Cx, one},
         serving::Serve,
@@ -15,8 +15,9 @@ use crate::{
     },
     session::{
         Request,
-        archive::{CERTIFICATES, EXPIRED, Listed, Place, RECEIPT_COPIES, REGAINED},
+        archive::{CERTIFICATES, EARLY_COPIES, EXPIRED, Listed, Place, RECEIPT_COPIES, REGAINED},
         filing::Filings,
+        names::Endings,
         results::Results,
     },
 };
@@ -103,11 +104,25 @@ fn ask_owner(cx: &mut Cx, owner: Party, session: &str, input: Digest) -> Option<
 }
 
 impl Copies {
-    pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
-        self.follow_ledger(cx, results);
+    pub fn load(disk: &mut dyn Disk) -> Self {
+        let mut copies = Self::default();
+        for key in EARLY_COPIES.keys(disk) {
+            match EARLY_COPIES.salvage(disk, &key) {
+                Some((name, input, copy)) => {
+                    let early = copies.early.entry(name).or_default();
+                    early.insert(key.1 as Party, (input, Some(copy.into())));
+                }
+                None => EARLY_COPIES.remove(disk, &key),
+            }
+        }
+        copies
+    }
+
+    pub fn advance(&mut self, cx: &mut Cx, results: &Results, endings: &Endings) {
+        self.follow_ledger(cx, results, endings);
         let listing = results.listing();
         for (index, listed) in listing.iter().enumerate().skip(self.next).take(PER_TURN) {
-            let early = self.early.remove(&listed.name).unwrap_or_default();
+            let early = self.take_early(cx.disk, &listed.name);
             let term = results.term(listed.place.roster);
             if let Some(term) = term.filter(|_| !listed.abandoned)
                 && let Some(Certificate { statement, .. }) =
@@ -131,11 +146,25 @@ impl Copies {
             || listing[self.next..].iter().any(|listed| listed.place.roster != present.id())
     }
 
+    fn take_early(&mut self, disk: &mut dyn Disk, name: &str) -> Early {
+        let early = self.early.remove(name).unwrap_or_default();
+        for bank in early.keys() {
+            EARLY_COPIES.remove(disk, &(name_digest(name), *bank as u64));
+        }
+        early
+    }
+
     /// Fetches the receipts of the inputs that the ledger has accepted. Their banks may be gone by the result.
-    fn follow_ledger(&mut self, cx: &mut Cx, results: &Results) {
+    fn follow_ledger(&mut self, cx: &mut Cx, results: &Results, endings: &Endings) {
         let ledger = cx.ledger;
         if cx.thorough {
-            self.early.retain(|name, _| !ledger.ended.contains_key(name));
+            let has_ended = |name: &&String| {
+                ledger.ended.contains_key(*name)
+                    || endings.usage(ledger, name).is_some_and(|usage| usage != Usage::Sealed)
+            };
+            for name in Vec::from_iter(self.early.keys().filter(has_ended).cloned()) {
+                self.take_early(cx.disk, &name);
+            }
             for session in ledger.sessions.values().filter(|it| !results.has_delivered(it)) {
                 for input in session.accepted().filter(|input| input.dealer != cx.me) {
                     let early = self.early.entry(session.terms.name.clone()).or_default();
@@ -148,6 +177,10 @@ impl Copies {
         for (name, early) in &mut self.early {
             for (owner, (input, copy)) in early.iter_mut().filter(|(_, (_, copy))| copy.is_none()) {
                 *copy = ask_owner(cx, *owner, name, *input);
+                if let Some(copy) = copy.as_ref().filter(|it| !it.is_empty()) {
+                    let saved = (name.clone(), *input, copy.to_vec());
+                    EARLY_COPIES.put(cx.disk, &(name_digest(name), *owner as u64), &saved);
+                }
             }
         }
     }

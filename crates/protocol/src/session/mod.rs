@@ -43,7 +43,7 @@ pub use edition::{Edition, Stamped};
 pub use ending::Ending;
 pub use rules::{Motion, Vote};
 pub use stance::{Stance, Stances};
-pub use words::{Word, Words};
+pub use words::{Votes, Word, Words};
 
 use archive::Place;
 use serde::{Deserialize, Serialize};

@@ -1,7 +1,7 @@
 //! The rules of a session: its approval, its inputs and its seal.
 
 use super::{
-    Ending, Stance, Word,
+    Ending, Stance, Votes, Word,
     state::{Session, SessionPhase, Terms},
 };
 use crate::{
@@ -32,6 +32,8 @@ pub enum Vote {
     Recall(NameTag, Usage),
     /// Drop the author's approval of this name to make room. That is no word of the bank's.
     Shed(String),
+    /// The same as `Approve`, from a bank that has voted on this session already, as under an earlier roster.
+    ApproveWith(Terms, u64, Votes),
 }
 
 /// A vote on a session itself.
@@ -142,13 +144,10 @@ impl Ledger {
     ) -> Result<(), Rejected> {
         match vote {
             Vote::Approve(terms, serial) => {
-                Rejected::Malformed.unless(terms.fit())?;
-                Rejected::NameTaken.unless(!self.is_barred(&terms.name))?;
-                let word = Word { serial, proposal: Some(terms.proposal) };
-                self.take_word(author, &terms.name, word)?;
-                if !self.names.contains(&terms.name) {
-                    self.approve(author, terms);
-                }
+                self.take_approval(author, terms, serial, Votes::default())?
+            }
+            Vote::ApproveWith(terms, serial, votes) => {
+                self.take_approval(author, terms, serial, votes)?
             }
             Vote::Cancel(name, serial) => {
                 self.take_word(author, &name, Word { serial, proposal: None })?;
@@ -158,6 +157,25 @@ impl Ledger {
             Vote::Recall(name, usage) => self.recall(committee, limits, author, name, usage)?,
         }
         self.trim_words(author);
+        Ok(())
+    }
+
+    fn take_approval(
+        &mut self,
+        author: Party,
+        terms: Terms,
+        serial: u64,
+        votes: Votes,
+    ) -> Result<(), Rejected> {
+        Rejected::Malformed.unless(terms.fit())?;
+        Rejected::NameTaken.unless(!self.is_barred(&terms.name))?;
+        self.take_word(author, &terms.name, Word { serial, proposal: Some(terms.proposal) })?;
+        let words = &mut self.words[author];
+        words.opposed.extend(votes.cancels.then(|| terms.name.clone()));
+        words.timings.extend(votes.timing.map(|timing| (terms.name.clone(), timing)));
+        if !self.names.contains(&terms.name) {
+            self.approve(author, terms);
+        }
         Ok(())
     }
 

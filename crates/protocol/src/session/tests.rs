@@ -1,16 +1,20 @@
 //! The rules and the desk, on a [`Bench`] of seven parties: t is 2 and a quorum is 5.
 
 use super::{
-    Ending, Motion, Request, Stance, Vote, desk::Desk, proposals::Proposals, results::Results,
+    Ending, Motion, Request, Stance, Vote, Votes, desk::Desk, proposals::Proposals,
+    results::Results,
 };
 use crate::{
-    Command, Cutoff, MAX_APPROVALS, MAX_SESSIONS, Purpose, Refusal, Rejected, Terms, Verdict, avss,
+    Command, Cutoff, MAX_APPROVALS, MAX_SESSIONS, NameTag, Proposal, Purpose, Refusal, Rejected,
+    Terms, Verdict, avss,
     bench::{Bench, Station, set},
     membership::{self, Approval, Membership},
     runtime::{context::Cx, serving::Serve},
 };
 use std::ops::Range;
 use tidewater_base::{Digest, Disk, Party};
+use tidewater_evidence::LoggedTiming;
+use tidewater_program::Job;
 
 fn open(bench: &mut Bench, name: &str, cutoff: Cutoff) {
     let terms = Terms { name: name.into(), cutoff, ..bench.session().terms.clone() };
@@ -509,6 +513,45 @@ fn a_member_with_the_outcome_may_abandon_until_that_is_fixed_and_then_never_sign
     bench.cast(1..5, Motion::Abandon(Stance(1)));
     assert_eq!(bench.cast(5..7, computed()), Some(Rejected::WrongPhase));
     assert!(bench.session().is_abandoned() && !clerk.signs(&bench, station));
+}
+
+#[test]
+fn no_vote_is_taken_back_once_the_transfer_could_not_show_that() {
+    let mut bench = Bench::open(0);
+    bench.cast([0], Motion::Cancel(Stance(1)));
+    let station = &mut Station::new(&bench, 0);
+    let mut clerk = Clerk::start(&bench, station);
+    station.turn(&bench, |cx, _| clerk.0.heed_log(cx.disk, cx.ledger, 0));
+    vote_for_successor(&mut bench);
+    assert!(bench.ledger.last_words.as_ref().unwrap()[0].last[&NameTag::of("night")].cancels);
+    let mut approve = |name: &str| {
+        let source = "input x: integer in 0 .. 9\noutput total: integer = sum(x)".into();
+        let job = Job { source, ..Job::default() }.into();
+        let proposal = Proposal { name: name.into(), job, cutoff: Cutoff::Manual, cold: false };
+        let command = Command::Approve(proposal);
+        station.bare_turn(&bench, |cx| clerk.0.command(cx, &mut clerk.2, &clerk.1, command)).err()
+    };
+    assert!(matches!(approve("night"), Some(Refusal::CatchingUp)));
+    assert!(approve("new").is_none(), "a first word takes nothing back");
+    assert!(clerk.0.cancels("night"));
+}
+
+#[test]
+fn the_ledger_keeps_the_votes_that_come_with_an_approval_only_while_it_keeps_that_word() {
+    let mut bench = Bench::open(0);
+    let night = bench.session().terms.clone();
+    let terms = |name: &str| Terms { name: name.into(), ..night.clone() };
+    let timing = Some(LoggedTiming { proposal: night.proposal, cutoff: None, extension: Some(9) });
+    let votes = Votes { cancels: true, timing };
+    for serial in 1..100 {
+        bench.commit([(0, Vote::ApproveWith(terms(&serial.to_string()), serial, votes).into())]);
+    }
+    let words = &bench.ledger.words[0];
+    assert!(words.opposed.len() < 50 && words.opposed.iter().eq(words.timings.keys()));
+    assert!(words.opposed.contains("99"));
+    bench.commit([(0, Vote::Approve(terms("99"), 100).into())]);
+    assert_eq!(bench.commit([(0, Vote::ApproveWith(terms("99"), 99, votes).into())]).len(), 1);
+    assert!(!bench.ledger.words[0].opposed.contains("99"));
 }
 
 /// Others' approvals keep two of its own at the head of the list, where the ledger drops first.

@@ -17,6 +17,16 @@ pub struct Word {
     pub proposal: Option<Digest>,
 }
 
+/// The votes that an approval leaves standing. They count only once they are cast in the open session.
+/// Until then the ledger keeps them for the bank, which may lose its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Votes {
+    /// Whether it votes to cancel.
+    pub cancels: bool,
+    /// Those on the cut-off.
+    pub timing: Option<LoggedTiming>,
+}
+
 /// What one bank has said.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Words {
@@ -24,7 +34,8 @@ pub struct Words {
     pub last: BTreeMap<String, Word>,
     /// A word below this that is not in `last` has been dropped for room, or overtaken by one that was.
     pub floor: u64,
-    /// The sessions that it voted to cancel and that a handover then dropped, until its next word on each.
+    /// The sessions that it voted to cancel and that a handover then dropped, this roster's or an earlier
+    /// one's, until its next word on each.
     pub opposed: BTreeSet<String>,
     /// Its votes on the cut-offs of the sessions that a handover dropped, until it withdraws from each.
     pub timings: BTreeMap<String, LoggedTiming>,

@@ -54,10 +54,7 @@ impl Desk {
         if self.orders.has_taken_over {
             return;
         }
-        let has_spoken = has_spoken(cx);
-        for Carried { tag, name, approval, timing, cancels } in
-            all.into_iter().filter(|_| !has_spoken)
-        {
+        for Carried { tag, name, approval, timing, cancels } in all {
             let Some(name) = name else {
                 let words = Carried { tag, name, approval, timing, cancels };
                 self.orders
@@ -65,7 +62,7 @@ impl Desk {
                     .extend((!self.endings.earlier.contains_key(&tag)).then_some(words));
                 continue;
             };
-            if self.closure(cx, &name).is_some() {
+            if may_have_spoken(cx, &name) || self.closure(cx, &name).is_some() {
                 continue;
             }
             let is_withdrawn = cancels && approval.is_none();
@@ -79,6 +76,7 @@ impl Desk {
             }
             self.vote_again(cx, name, is_withdrawn, cancels, timing);
         }
+        self.recognise_all(cx);
         self.orders.has_taken_over = true;
         ORDERS.put(cx.disk, &(), &self.orders);
     }
@@ -109,30 +107,34 @@ impl Desk {
         let tag = NameTag::of(name);
         let Some(at) = self.orders.nameless.iter().position(|own| own.tag == tag) else { return };
         let Carried { timing, cancels, .. } = self.orders.nameless.swap_remove(at);
-        let logged = &cx.ledger.words[cx.me];
-        let stance = cx.ledger.session_named(name).map(|session| session.cancels.of(cx.me));
-        let may_have_spoken = logged.last.contains_key(name)
-            || logged.floor > 0
-            || stance.is_some_and(|own| own != Stance::default());
-        if !may_have_spoken && self.closure(cx, name).is_none() {
+        if !may_have_spoken(cx, name) && self.closure(cx, name).is_none() {
             self.vote_again(cx, name.to_owned(), cancels, cancels, timing);
         }
         ORDERS.put(cx.disk, &(), &self.orders);
     }
 
-    /// The same for each name that a member has approved.
+    /// The same for each name that a member has approved, or that the log has the bank's word on.
     pub(super) fn recognise_all(&mut self, cx: &mut Cx) {
         let ledger = cx.ledger;
         let open = ledger.sessions.values().map(|session| &session.terms);
         for terms in open.chain(ledger.approvals.iter().map(|(terms, _)| terms)) {
             self.recognise(cx, &terms.name);
         }
+        let logged = &ledger.words[cx.me];
+        logged.last.keys().for_each(|name| self.recognise(cx, name));
+        // The log has dropped words, which may have been on any name.
+        if logged.floor > 0 && !self.orders.nameless.is_empty() {
+            self.orders.nameless.clear();
+            ORDERS.put(cx.disk, &(), &self.orders);
+        }
     }
 }
 
-/// Whether this roster's log has a word of the bank's. A disk that has yet to take over is then a backup.
-fn has_spoken(cx: &Cx) -> bool {
-    let mut stances = cx.ledger.sessions.values().map(|session| session.cancels.of(cx.me));
-    let words = &cx.ledger.words[cx.me];
-    !words.last.is_empty() || words.floor > 0 || stances.any(|own| own != Stance::default())
+/// Whether this roster's log has, or may have had, a word of the bank's on a name. That outdates a carried one.
+fn may_have_spoken(cx: &Cx, name: &str) -> bool {
+    let logged = &cx.ledger.words[cx.me];
+    let stance = cx.ledger.session_named(name).map(|session| session.cancels.of(cx.me));
+    logged.last.contains_key(name)
+        || logged.floor > 0
+        || stance.is_some_and(|own| own != Stance::default())
 }

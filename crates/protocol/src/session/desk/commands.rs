@@ -28,7 +28,17 @@ impl Desk {
             | Command::CutOff(name)
             | Command::Extend { session: name, .. }
             | Command::Cancel(name)
-            | Command::Decline(name) => self.recognise(cx, name),
+            | Command::Decline(name) => {
+                self.recognise(cx, name);
+                // The transfer could not show this word, so a restored node would say the earlier one again.
+                let has_spoken = self.orders.words.contains_key(name)
+                    || self.orders.timings.contains_key(name)
+                    || self.cancels(name);
+                if cx.ledger.last_words.is_some() && has_spoken && self.closure(cx, name).is_none()
+                {
+                    return Err(Refusal::CatchingUp);
+                }
+            }
             Command::Submit { .. } | Command::Abandon { .. } | Command::Membership(_) => {}
         }
         match command {

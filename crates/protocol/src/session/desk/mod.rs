@@ -83,7 +83,7 @@ impl Desk {
             filings,
             earlier_trails: EarlierTrails::default(),
             lost_receipts: LostReceipts::default(),
-            copies: Copies::default(),
+            copies: Copies::load(disk),
             means: Means::default(),
             room: Room::load(disk),
             affords: BTreeMap::new(),

@@ -2,10 +2,10 @@
 
 use super::{Desk, ORDERS};
 use crate::{
-    Cutoff, Ledger, MAX_APPROVALS,
+    Cutoff, Ledger, MAX_APPROVALS, Terms,
     limits::MAX_IDLE_WORDS,
     runtime::context::Cx,
-    session::{Vote, Word},
+    session::{Vote, Votes, Word, carried::Timing},
 };
 use std::cmp::Reverse;
 use tidewater_base::{Digest, Disk, Party};
@@ -48,8 +48,12 @@ impl Desk {
             if let Some(word) = logged.last.get(name) {
                 self.orders.words.insert(name.clone(), *word);
                 let own = self.orders.cancels.get(name).copied().unwrap_or_default();
-                let stance = own.turned(word.proposal.is_none());
+                let stance = own.turned(word.proposal.is_none() || logged.opposed.contains(name));
                 self.orders.cancels.extend((stance != own).then(|| (name.clone(), stance)));
+                if let Some(votes) = logged.timings.get(name) {
+                    let own = self.orders.timings.get(name).copied();
+                    self.orders.timings.insert(name.clone(), Timing::joined(own, *votes));
+                }
             }
         }
         let mut has_changed = !outdated.is_empty();
@@ -63,6 +67,15 @@ impl Desk {
         }
         if has_changed {
             ORDERS.put(disk, &(), &self.orders);
+        }
+    }
+
+    fn approval(&self, terms: &Terms, serial: u64) -> Vote {
+        match (self.cancels(&terms.name), self.timing(terms).votes()) {
+            (false, None) => Vote::Approve(terms.clone(), serial),
+            (cancels, timing) => {
+                Vote::ApproveWith(terms.clone(), serial, Votes { cancels, timing })
+            }
         }
     }
 
@@ -90,13 +103,13 @@ impl Desk {
                 Some(terms) if wanted.contains(&terms) && !logged.contains(&terms) => {
                     match in_the_way {
                         Some(dropped) => Vote::Shed(dropped.name.clone()),
-                        None => Vote::Approve(terms.clone(), word.serial),
+                        None => self.approval(terms, word.serial),
                     }
                 }
                 Some(terms)
                     if !is_logged && (ledger.names.contains(name) || logged.contains(&terms)) =>
                 {
-                    Vote::Approve(terms.clone(), word.serial)
+                    self.approval(terms, word.serial)
                 }
                 None if !is_logged && word.proposal.is_none() => {
                     Vote::Cancel(name.clone(), word.serial)
