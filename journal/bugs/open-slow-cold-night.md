@@ -20,7 +20,7 @@ We printed every change of the lots for the eight dice, in version 0.2.0 and now
 2. The rest was a fourth round of lots, of about 360 s, in six of the dice. Version 0.2.0 had it in one. The first lots fall short, as three dealers are gone. More open only while a whole lot fits in the window. After the wait
    the first lots are sealed together, and the tape then ended at 511 items of one kind where two stretches need 583. Sealed one by one, they had happened to fill it to 672.
 
-**Fixed in part.** The first window is now topped up with part of a lot. `a_first_window_that_fell_short_is_filled_for_two_stretches` shows that. A cold night may make one small lot more.
+**Fixed in part.** The first window is now topped up with part of a lot. `a_first_window_that_fell_short_is_filled_for_two_stretches` shows that. At first it ran two dice, which turned out to pass without the fix. It now runs all eight, of which five fail without it. A cold night may make one small lot more.
 
 **Tried.** Leaving the wait out. It cannot stay out: without it, restores in turn split the order.
 

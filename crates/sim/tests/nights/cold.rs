@@ -84,7 +84,7 @@ fn lots_that_nobody_can_replay_leave_the_ledger_and_the_disk() -> Outcome {
 /// would then take a whole round of lots more.
 #[test]
 fn a_first_window_that_fell_short_is_filled_for_two_stretches() -> Outcome {
-    for dice in [300_549, 1] {
+    for dice in [300_549, 1, 2, 3, 4, 5, 6, 7] {
         let mut scenario = Scenario::draw(300_549, tidewater_sim::Mix::Crashes, 4..=13);
         scenario.seed = dice;
         let committee = scenario.committee;
