@@ -10,6 +10,7 @@ use crate::{
     hub::{Hub, View, parsing, unix_ms},
     proposals, report,
     schedule::{job_of, skip},
+    series::was_night_of,
     terms,
     upgrade::interrupted,
 };
@@ -53,7 +54,14 @@ pub(super) async fn approve(
     Query(caution): Query<Caution>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Preview>), Problem> {
-    let Previewed { proposal, preview, rerun_of } = propose(&hub, body).await?;
+    let Previewed { proposal, preview, rerun_of, doubted } = propose(&hub, body).await?;
+    if let Some(name) = doubted {
+        let cause = format!(
+            "this bank has no standing order by which to tell {name} from a side run, so it does \
+             not take that job; give a catalogue or a program"
+        );
+        return Err(Problem::new(Code::Conflict, cause));
+    }
     if caution.unless_warned == Some(true) && !preview.warnings.is_empty() {
         return Ok((detail("nothing, as there were warnings"), Json(preview)));
     }
@@ -72,6 +80,8 @@ struct Previewed {
     preview: Preview,
     /// The name of the interrupted session that it runs again, if any.
     rerun_of: Option<String>,
+    /// The session whose job it takes, if only a timetable could show that to be a night.
+    doubted: Option<String>,
 }
 
 async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
@@ -89,7 +99,7 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
         let banks = view.service()?.banks();
         return parsing(move || {
             let preview = proposals::preview(&proposal, &banks)?;
-            Ok(Previewed { proposal, preview, rerun_of: None })
+            Ok(Previewed { proposal, preview, rerun_of: None, doubted: None })
         })
         .await;
     }
@@ -114,12 +124,17 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
         }
         let banks = view.service()?.banks();
         let cutoff = cutoff_unix_s.map_or(Cutoff::Manual, Cutoff::At);
+        let mut doubted = None;
         let (job, cold, rerun_of) = match program {
             Program::Interrupted(old) => {
                 let terms = interrupted::terms(&hub, &old, &name)?;
                 (terms.job, terms.cold || cold, Some(old))
             }
-            Program::Order(prefix) => (job_of(&hub, &prefix)?.0, cold, None),
+            Program::Order(prefix) => {
+                let (job, taken_from) = job_of(&hub, &prefix)?;
+                doubted = taken_from.filter(|name| !was_night_of(name, &prefix, None));
+                (job, cold, None)
+            }
             program => (proposals::job(program, &banks)?, cold, None),
         };
         let proposal = Proposal { name, job, cutoff, cold };
@@ -127,7 +142,7 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
         if rerun_of.is_some() {
             preview.warnings.push(interrupted::WARNING.into());
         }
-        Ok(Previewed { proposal, preview, rerun_of })
+        Ok(Previewed { proposal, preview, rerun_of, doubted })
     })
     .await
     .map_err(blame)

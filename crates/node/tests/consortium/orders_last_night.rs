@@ -77,6 +77,8 @@ fn an_order_takes_no_job_from_a_session_at_a_time_that_its_timetable_lacks() {
         [10, 40, 160].into_iter().find_map(run_a_timed_what_if).unwrap();
     let follower = consortium.banks[1].client();
     let program = Program::Order("night".into());
+    let by_hand = SessionRequest { program: program.clone(), ..clearing("any", "") };
+    assert!(refusal(follower.approve(&by_hand)).message.contains(&name));
     let mut request = ScheduleRequest { program, ..order(cutoff + 7200, "", LEADER) };
     let refused = refusal(follower.set_schedule(&request));
     assert!(refused.message.contains(&name) && refused.message.contains("give a catalogue"));
