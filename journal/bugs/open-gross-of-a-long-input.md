@@ -1,6 +1,7 @@
 # The gross of a long input among many banks is only partly proven
 
-**Still open** for the default night among over 20 banks. `nor_can_those_of_the_default_night` shows it, and is expected to fail.
+**Still open** for the default night among over 20 banks, and for its filers if they and the banks are over 20. `nor_can_those_of_the_default_night` shows it, and is expected to fail.
+So is `entries_that_cancel_cannot_pass_the_greatest_gross_of_the_field`, for [a program that has no room for the proof](core-x2-5-whole-gross-refused-programs.md).
 
 **Found by** reading, by a model. [Inputs of up to 16,384 entries were fixed first](core-K15-gross-was-partly-proven.md).
 
@@ -18,9 +19,9 @@ A program that relies on the bound can have it proven, by making an output depen
 
 - **The proof is a fifth smaller.** 4v + 1 is an odd square and two even ones, so a bank now proves v = a·(a + 1) + b² + c² with roots of half the size. With the exact bound on those, clearing's gross needs four
   digits in place of five, with 1% to spare. A cell takes 48 bytes in place of 60, and 8 without the proof.
-- **Long inputs have it among fewer banks**, while entries times banks are at most 2^22. `nor_can_those_of_a_long_input` was an expected failure. Such a book is five times as large as before, and so is a filer's packet.
-- **Short inputs have it under any bound.** The stages of the sum no longer need a range in the compiler. `nor_can_those_under_a_huge_bound` was an expected failure. Beside a `field` input, a gross of exactly
-  2^60 − 1 is now refused for them, as G and −1 − G have one residue.
+- **Long inputs have it in fewer books**, while entries times books, [filers' too](core-x2-4-filers-missed-the-cap-on-whole-proofs.md), are at most 2^22. `nor_can_those_of_a_long_input` was an expected failure. Such a book is five times as large as before.
+- **Short inputs have it under huge bounds.** The stages of the sum no longer need a range in the compiler. `nor_can_those_under_a_huge_bound` was an expected failure. Beside a `field` input, a gross of exactly
+  2^60 − 1 cannot have it, as G and −1 − G have one residue.
 
 ## The attempt at all lengths
 

@@ -1,6 +1,6 @@
 //! A compiled program.
 
-use crate::build::Builder;
+use crate::build::{Builder, Grosses};
 use crate::bundles::Bundles;
 use crate::circuit::{Author, Circuit, Node, NodeId};
 use crate::gates::{Gate, gates};
@@ -8,7 +8,7 @@ use crate::layout::Layout;
 use crate::limits::MAX_DEALT_LEN;
 use crate::machine::Wiring;
 use crate::proof::Grid;
-use crate::syntax::{Decimal, parse};
+use crate::syntax::{Decimal, Statement, parse};
 use crate::{Allowance, Cost, Declarations, Error, Filer, InputDeclaration, Job};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -83,21 +83,34 @@ pub(crate) fn build(
     if !(1..=MAX_PARTIES).contains(&banks) {
         return Err(Error::new(1, format!("a program runs for 1 to {MAX_PARTIES} banks")));
     }
-    assemble(job.clone(), banks, allowance, base, effort)
-        .map_err(|error| error.quoting(&job.source))
+    let quote = |error: Error| error.quoting(&job.source);
+    let statements = parse(&job.source).map_err(quote)?;
+    let declared = Declarations::of(&statements);
+    let base = if declared.wrapping { Modulus::F61 } else { base };
+    let has_gross =
+        declared.inputs.iter().chain(&declared.filer_inputs).any(|input| input.gross.is_some());
+    let attempt = |grosses| {
+        let builder = Builder::new(base, allowance.least_window, effort, grosses);
+        assemble(job.clone(), &statements, banks, allowance, builder)
+    };
+    // The whole proofs take digits, values and operations, each of which has a limit. A program that
+    // has no room for them does without, since a stored result opens only if its program compiles.
+    match attempt(Grosses::Whole) {
+        Err(_) if has_gross => attempt(Grosses::Partial),
+        whole => whole,
+    }
+    .map_err(quote)
 }
 
 fn assemble(
     job: Arc<Job>,
+    statements: &[Statement],
     banks: usize,
     allowance: Allowance,
-    base: Modulus,
-    effort: usize,
+    builder: Builder,
 ) -> Result<Plan, Error> {
-    let statements = parse(&job.source)?;
-    let base = if Declarations::of(&statements).wrapping { Modulus::F61 } else { base };
-    let builder = Builder::new(base, allowance.least_window, effort);
-    let (mut circuit, axes) = crate::lower::lower(&statements, &job, banks, builder)?;
+    let base = builder.base;
+    let (mut circuit, axes) = crate::lower::lower(statements, &job, banks, builder)?;
     crate::precision::assign(&mut circuit)?;
     crate::joining::join_flags(&mut circuit);
     let banks = Side::of(&mut circuit, Author::Bank, base)?;
@@ -107,7 +120,7 @@ fn assemble(
     let bundles = Bundles::choose(&circuit.nodes, &gates, allowance);
     let gates = bundles.rewrite(gates);
     let wiring = Wiring::new(&circuit.nodes, &layout.joint, &gates, &bundles);
-    let declarations = Declarations::of(&statements);
+    let declarations = Declarations::of(statements);
     let named = (REVISION, &circuit.nodes, &circuit.outputs, layout, &gates, &bundles);
     let mut fingerprint = Digest::of("tidewater 1 plan", &named);
     if let Some(filers) = &filers {

@@ -19,16 +19,25 @@ use tidewater_algebra::ring::Modulus;
 const DEVIATIONS: i128 = 13;
 
 /// The whole proof of a gross deals six times as much as that of its entries and their sums. An input of
-/// up to so many entries always has it.
+/// up to so many entries has it among any number of books.
 const ALWAYS_WHOLLY_PROVEN: usize = 1 << 14;
-/// A longer one has it while the entries that have it, times the banks, are at most so many. A node's
-/// shares then take no more than those of the default night among 100 banks, which does without. See
+/// A longer one has it while at most so many entries have it, in all the banks' and filers' books. Their
+/// shares then take about as much as those of the default night among 100 banks, which does without. See
 /// `journal/bugs/open-gross-of-a-long-input.md`.
 const MOST_WHOLLY_PROVEN: usize = 1 << 22;
 
 /// The sizes of a gross are added up in stages. A stage takes at least so many together, where the
 /// shares can have room for that, so the proofs of its sums cost little beside those of the sizes.
 const LEAST_TERMS: u128 = 1024;
+
+/// How much of the inputs' grosses is proven.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Grosses {
+    /// The sum of the sizes too, unless an input is long and the books are many.
+    Whole,
+    /// Only each entry, and each sum that the program takes. That rules out overflow.
+    Partial,
+}
 
 /// Why a claim, which holds modulo a power of the prime, says something of an integer.
 #[derive(Clone)]
@@ -75,13 +84,13 @@ struct Squares {
 
 impl Builder {
     /// Proves an input's bounds, by a single claim on its entries. Two claims would each hold of some
-    /// number with an entry's residue, but perhaps not of the same one.
+    /// number with an entry's residue, but perhaps not of the same one. So many `books` may have the input.
     pub fn prove_input(
         &mut self,
         node: NodeId,
         each: Option<Interval>,
         gross: Option<i128>,
-        banks: usize,
+        books: usize,
     ) -> Result<(), Error> {
         if let Some(Interval { low, high }) = each {
             // No entry is larger than the gross.
@@ -93,20 +102,23 @@ impl Builder {
         let len = self.len(node);
         // Otherwise the proof may take a value for each bit of each entry.
         let is_by_squares = self.has_digits() && gross < 1 << 100;
-        let fits = (self.circuit.in_grosses + len).saturating_mul(banks) <= MOST_WHOLLY_PROVEN;
-        if len <= ALWAYS_WHOLLY_PROVEN || is_by_squares && fits {
-            self.prove_total(node, gross)?;
+        let fits =
+            self.wholly_proven.saturating_add(len.saturating_mul(books)) <= MOST_WHOLLY_PROVEN;
+        let is_affordable = len <= ALWAYS_WHOLLY_PROVEN || is_by_squares && fits;
+        if self.grosses == Grosses::Whole && is_affordable {
+            self.prove_total(node, gross, books)?;
         }
         Ok(())
     }
 
     /// Proves that the sizes of entries which are each within the gross add up to no more.
-    fn prove_total(&mut self, node: NodeId, gross: i128) -> Result<(), Error> {
+    fn prove_total(&mut self, node: NodeId, gross: i128, books: usize) -> Result<(), Error> {
         let mut largest = self.range(node)?.magnitude() as u128;
         if largest.saturating_mul(self.len(node) as u128) <= gross as u128 {
             return Ok(());
         }
         self.circuit.in_grosses += self.len(node);
+        self.wholly_proven += self.len(node) * books;
         let mut source = self.abs(node)?;
         while let from @ 2.. = self.len(source) {
             // No sum may wrap round, and each digit more is one more for every entry.

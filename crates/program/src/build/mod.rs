@@ -16,6 +16,7 @@ mod significant;
 mod window;
 mod witness;
 
+pub(crate) use bounds::Grosses;
 pub(crate) use divide::Rounding;
 pub(crate) use order::{Along, Among};
 pub(crate) use range::Interval;
@@ -73,18 +74,23 @@ pub(crate) struct Builder {
     least_window: usize,
     /// The positions that may still be listed or searched.
     effort: Cell<usize>,
+    grosses: Grosses,
+    /// The entries with the whole proof of a gross, in all the banks' and filers' books.
+    wholly_proven: usize,
     facts: Vec<Facts>,
     known: HashMap<(Op, usize), NodeId>,
 }
 
 impl Builder {
-    pub fn new(base: Modulus, least_window: usize, effort: usize) -> Self {
+    pub fn new(base: Modulus, least_window: usize, effort: usize, grosses: Grosses) -> Self {
         Self {
             circuit: Circuit::default(),
             base,
             line: 1,
             least_window,
             effort: effort.into(),
+            grosses,
+            wholly_proven: 0,
             facts: Vec::new(),
             known: HashMap::new(),
         }

@@ -3,8 +3,8 @@
 use crate::clearing::Night;
 use crate::harness::{Books, Setup, job, plan, run, shown, values};
 use tidewater_algebra::ring;
-use tidewater_program::Status;
 use tidewater_program::library::{Disclosure, GROSS_BOUND};
+use tidewater_program::{Status, compile};
 
 #[test]
 fn any_altered_element_fails_the_proof_at_any_precision() {
@@ -66,40 +66,90 @@ fn entries_that_cancel_cannot_pass_the_gross_bound_together() {
         (150, 1 << 56, "input f: field"),
         (150, (1 << 60) - 2, "input f: field"),
     ] {
-        let source = format!(
-            "axis k = {len}  input x[k]: integer gross {gross}  {other}
-             output signs[k]: integer = sum(x >= 0, bank)"
-        );
-        let plan = plan(job(&source), 3);
-        let book = |excess: i128| {
-            let mut figures = vec![0; plan.input_len()];
-            let each = gross / len as i128;
-            figures[..len].fill(each);
-            figures[0] = -each;
-            figures[1] += gross % len as i128 + excess;
-            Some(figures)
-        };
-        let books: Books = vec![book(0), book(1), book(gross / 8)];
-        let statuses = run(&plan, &books, &Setup::default()).outcome.statuses;
-        assert_eq!(statuses, [Status::Counted, Status::OutOfRange, Status::OutOfRange], "{source}");
+        // With the first, only the input's own proof has the signs. The second shares them with it.
+        for output in ["o[bank, k]: integer = x", "signs[k]: integer = sum(x >= 0, bank)"] {
+            let source = format!(
+                "axis k = {len}  input x[k]: integer gross {gross}  {other}  output {output}"
+            );
+            let plan = plan(job(&source), 3);
+            let book = |excess: i128| {
+                let mut figures = vec![0; plan.input_len()];
+                let each = gross / len as i128;
+                figures[..len].fill(each);
+                figures[0] = -each;
+                figures[1] += gross % len as i128 + excess;
+                Some(figures)
+            };
+            let books: Books = vec![book(0), book(1), book(gross / 8)];
+            let statuses = run(&plan, &books, &Setup::default()).outcome.statuses;
+            assert_eq!(
+                statuses,
+                [Status::Counted, Status::OutOfRange, Status::OutOfRange],
+                "{source}"
+            );
+        }
     }
 }
 
-/// In the field, an entry at a bound of 2^60 − 1 has no sign that can be proven.
+/// The greatest bounds are those that version 0.2.0 takes, which has no whole proof.
 #[test]
 fn the_whole_proof_of_a_gross_refuses_no_bound() {
-    for (other, most) in [("", 1 << 125), ("input f: field", (1 << 60) - 2)] {
-        let bounds = (50..127).flat_map(|bits| [-2, -1, 0, 1].map(|step| (1i128 << bits) + step));
-        for gross in bounds.filter(|gross| *gross <= most) {
-            for len in [150, 16_385] {
-                let source = format!(
-                    "axis k = {len}  input x[k]: integer gross {gross}  {other}
-                     output signs[k]: integer = sum(x >= 0, bank)"
-                );
-                assert!(tidewater_program::compile(job(&source).into(), 4).is_ok(), "{source}");
+    for (output, in_ring, in_field) in [
+        ("o[bank, k]: integer = x", (1 << 126) - 1, (1 << 60) - 1),
+        ("signs[k]: integer = sum(x >= 0, bank)", (1 << 126) - 1, (1 << 60) - 2),
+        ("total[k]: integer = sum(x, bank)", (1 << 124) - 1, (1 << 58) - 1),
+    ] {
+        for (other, most) in [("", in_ring), ("input f: field", in_field)] {
+            for gross in
+                (50..127).flat_map(|bits| [-2, -1, 0, 1].map(|step| (1i128 << bits) + step))
+            {
+                for len in [2, 150, 16_385] {
+                    let source = format!(
+                        "axis k = {len}  input x[k]: integer gross {gross}  {other}  output {output}"
+                    );
+                    assert_eq!(compile(job(&source).into(), 4).is_ok(), gross <= most, "{source}");
+                }
             }
         }
     }
+}
+
+/// Version 0.2.0 takes both. Their whole proofs would pass the limit on dealt values.
+#[test]
+fn nor_does_it_refuse_many_wide_inputs() {
+    for (count, gross) in [(12, 1i128 << 112), (6, 1 << 125)] {
+        let input = |nth| {
+            format!(
+                "input x{nth}[k]: integer gross {gross}  output o{nth}[bank, k]: integer = x{nth}\n"
+            )
+        };
+        let source = format!("axis k = 16_384\n{}", String::from_iter((0..count).map(input)));
+        assert_eq!(compile(job(&source).into(), 4).err(), None, "{count} inputs");
+    }
+}
+
+/// Version 0.2.0 takes it.
+#[test]
+fn nor_a_program_just_within_the_limit_on_operations() {
+    let source = "axis k = 200  input x[k]: integer gross 1000  let a = sum(x, bank)
+                  repeat 16_380 { a = a + 1 + 1 + 1 + 1 }  output o[k]: integer = a";
+    assert_eq!(compile(job(source).into(), 4).err(), None);
+}
+
+/// A known issue: the program has no room for the whole proof, as G and −1 − G have one residue.
+#[test]
+#[should_panic(expected = "a gross above the bound counts")]
+fn entries_that_cancel_cannot_pass_the_greatest_gross_of_the_field() {
+    let gross = (1i128 << 60) - 1;
+    let source = format!(
+        "axis k = 2  input x[k]: integer gross {gross}  input f: field
+         output o[bank, k]: integer = x"
+    );
+    let books: Books = vec![Some(vec![-gross, 0, 0]), Some(vec![gross, -gross, 0])];
+    let outcome = run(&plan(job(&source), 2), &books, &Setup::default()).outcome;
+    assert_eq!(outcome.statuses[0], Status::Counted);
+    assert_eq!(values(&outcome, "o")[..2], shown([-gross, 0]));
+    assert!(outcome.statuses[1] == Status::OutOfRange, "a gross above the bound counts");
 }
 
 #[test]

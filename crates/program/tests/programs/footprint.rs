@@ -3,6 +3,7 @@
 use crate::clearing::Night;
 use crate::filers::register;
 use crate::harness::{Books, Setup, job, plan, run};
+use tidewater_algebra::ring;
 use tidewater_base::{Digest, codec};
 use tidewater_evidence::Seat;
 use tidewater_program::library::{Disclosure, clearing, with_filers, yardstick};
@@ -140,7 +141,6 @@ fn a_cold_night_keeps_the_lots_that_its_kinds_share() {
 #[test]
 fn books_and_lots_do_not_peak_together() {
     assert_near(night(4, 200_000, 0).footprint().memory, 620);
-    assert_near(night(7, 200_000, 112).footprint().memory, 874);
     assert_near(night(100, 200_000, 0).footprint().memory, 789);
     assert_near(night(100, 2_000_000, 0).footprint().memory, 3383);
 }
@@ -155,6 +155,29 @@ fn filers_count_towards_the_memory_the_disk_and_the_bytes_sent() {
     // A carrier deals only a few books at once, however many wait in its spool.
     let more = night(100, 200_000, 10_000).footprint();
     assert!(more.memory < needs.memory + (16 << 20) && more.sent > 4 * needs.sent);
+}
+
+/// These were measured on an overloaded machine, and are above their estimates.
+#[test]
+fn whole_proofs_beside_filers_stay_within_what_approval_allows_for() {
+    for (banks, filers, measured_mib) in [(4, 16, 836), (7, 112, 969)] {
+        let estimate = night(banks, 200_000, filers).footprint().memory >> 20;
+        assert!((2 * measured_mib / 3..=measured_mib).contains(&estimate), "{estimate} MiB");
+    }
+}
+
+#[test]
+fn filers_books_count_towards_the_cap_on_whole_proofs() {
+    let bytes_a_cell = |plan: &Plan| ring::bytes(&plan.sections().concat()) / 200_000;
+    for (banks, filers, of_a_filer) in
+        [(4, 16, 40..52), (4, 17, 8..12), (4, 2000, 8..12), (10, 2000, 8..12)]
+    {
+        let plan = night(banks, 200_000, filers);
+        let theirs = bytes_a_cell(&plan.for_filers().unwrap());
+        assert!(of_a_filer.contains(&theirs), "{banks} banks, {filers} filers: {theirs}");
+        assert!(bytes_a_cell(&plan) >= 48, "the banks keep their whole proof");
+        assert!(plan.footprint().disk < 5_000_000_000, "{banks} banks, {filers} filers");
+    }
 }
 
 #[test]
