@@ -18,7 +18,7 @@ use tidewater_base::Roster;
 use tidewater_node::{Client, ClientError, Folder, api::Code};
 use tidewater_tables::{Readers, Source, save};
 
-/// How long a single request bears with a node that is catching up.
+/// How long a single request bears with a node that is catching up, from its first refusal.
 const CATCH_UP: Duration = Duration::from_secs(30);
 /// The longest single poll, and so how stale a progress line can be.
 const POLL: Duration = Duration::from_secs(1);
@@ -89,12 +89,13 @@ impl Context {
 
     /// Sends one request to the bank's node.
     pub fn ask<T>(&self, request: impl Fn(&Client) -> Result<T, ClientError>) -> Result<T> {
-        let start = Instant::now();
+        let mut refused = None;
         let given = *self.given.lock().expect("the lock is not poisoned");
         loop {
             match request(&self.client()?.retrying(given.elapsed())) {
                 Err(error)
-                    if error.code() == Some(Code::Unavailable) && start.elapsed() < CATCH_UP =>
+                    if error.code() == Some(Code::Unavailable)
+                        && refused.get_or_insert_with(Instant::now).elapsed() < CATCH_UP =>
                 {
                     thread::sleep(RETRY_PAUSE);
                 }

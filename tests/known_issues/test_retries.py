@@ -5,8 +5,10 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 from consortium import PATIENCE, UNAVAILABLE, Consortium, Node, each, start, utc
@@ -327,3 +329,24 @@ def test_a_draft_that_no_node_heard_of_undoes_no_correction_from_elsewhere(
     start([alder])
     monkeypatch.setenv("XDG_STATE_HOME", os.fspath(consortium.root / "another"))
     expect_the_correction_to_count(consortium, nodes)
+
+
+def test_what_waited_through_a_long_pause_is_sent_again(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    for name in ["night", "other"]:
+        consortium.open(name, nodes)
+    book = consortium.book("1.00")
+    by_python = (
+        "import sys, tidewater; "
+        "tidewater.Client.from_folder(sys.argv[1]).submit('night', sys.argv[2], timeout=600)"
+    )
+    source = {**os.environ, "PYTHONPATH": os.fspath(Path(__file__).parents[2] / "python" / "src")}
+    assert alder.process
+    alder.process.send_signal(signal.SIGSTOP)
+    jobs = [
+        subprocess.Popen([sys.executable, "-c", by_python, alder.folder, book], env=source),
+        subprocess.Popen(alder.command("submit", "other", book, "--no-wait")),
+    ]
+    time.sleep(35)
+    alder.process.send_signal(signal.SIGCONT)
+    assert [job.wait(PATIENCE) for job in jobs] == [0, 0]

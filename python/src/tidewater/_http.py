@@ -93,13 +93,16 @@ class Line:
     ) -> bytes:
         """One request, with its answer as it comes."""
         began = time.monotonic()
+        deadline = began + self.answer_s
         while True:
             # By this a book that is sent again keeps its place in time.
             age = {"Tidewater-Age-Ms": str(int((self.age_s + time.monotonic() - began) * 1000))}
             try:
                 return self._send(method, path, body, {**age, **(headers or {})})
             except _NotYet:
-                if time.monotonic() > began + min(_CATCH_UP_S, self.answer_s):
+                # The first refusal may itself have waited through a long pause.
+                deadline = min(deadline, time.monotonic() + _CATCH_UP_S)
+                if time.monotonic() > deadline:
                     raise
                 time.sleep(_RETRY_S)
 

@@ -80,4 +80,10 @@ impl Problem {
     pub(crate) fn interrupted() -> Self {
         Self::new(Code::Unavailable, "the node is stopping or changing roster; try again shortly")
     }
+
+    /// [`Client`](crate::Client) knows this refusal by its text.
+    pub(crate) fn paused() -> Self {
+        let message = "the node was paused, and cannot tell when this request came; send it again";
+        Self::new(Code::Unavailable, message)
+    }
 }

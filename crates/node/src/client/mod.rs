@@ -10,7 +10,11 @@ use crate::{Error, Folder, api::*, socket::Dialler};
 use http::{Result, config, node_agent};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Serialize, de::DeserializeOwned};
-use std::{fmt::Display, time::Duration};
+use std::{
+    fmt::Display,
+    thread,
+    time::{Duration, Instant},
+};
 use tidewater_program::Outcome;
 use tidewater_protocol::Certificate;
 use tidewater_tables::Source;
@@ -21,8 +25,12 @@ use ureq::{
 
 /// How long an answer may take, beyond any wait that the request asks for.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// How long a request is sent again to a node that keeps saying that it was paused.
+const STALLS: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
-/// A blocking client. Every request is safe to repeat.
+/// A blocking client. Every request is safe to repeat. It repeats one by itself, with its age, only if
+/// a node that was paused asks for that.
 ///
 /// A method with a `wait` is one long poll of at most [`MAX_WAIT_S`] seconds. It returns as soon as
 /// its condition holds, and otherwise with the state at the end of the wait.
@@ -31,7 +39,7 @@ pub struct Client {
     agent: ureq::Agent,
     url: String,
     token: String,
-    age: Option<Duration>,
+    age: Duration,
     limit: Duration,
 }
 
@@ -51,7 +59,7 @@ impl Client {
             agent,
             url: url.trim_end_matches('/').into(),
             token: token.into(),
-            age: None,
+            age: Duration::ZERO,
             limit: Duration::MAX,
         })
     }
@@ -64,7 +72,7 @@ impl Client {
     /// The same client for a retry of a request that was first tried this long ago. A book or an order that
     /// it sends keeps that place in time, and so undoes nothing that was sent meanwhile.
     pub fn retrying(self, age: Duration) -> Self {
-        Self { age: Some(age), ..self }
+        Self { age, ..self }
     }
 
     /// The same client, which gives up on a node that is silent for this long.
@@ -78,7 +86,7 @@ impl Client {
         let dialler = Dialler(folder.socket_path());
         let url = format!("http://{}", folder.endpoint()?);
         let agent = ureq::Agent::with_parts(config(), dialler, DefaultResolver::default());
-        Ok(Self { agent, url, token: folder.token()?, age: None, limit: Duration::MAX })
+        Ok(Self { agent, url, token: folder.token()?, age: Duration::ZERO, limit: Duration::MAX })
     }
 
     /// The node's address, which is also that of its status page.
@@ -340,13 +348,10 @@ impl Client {
     }
 
     fn request(&self, method: Method, path: &str) -> Builder {
-        let request = Request::builder()
+        Request::builder()
             .method(method)
             .uri(format!("{}{path}", self.url))
-            .header("authorization", format!("Bearer {}", self.token));
-        self.age
-            .into_iter()
-            .fold(request, |it, age| it.header(AGE_HEADER, age.as_millis().to_string()))
+            .header("authorization", format!("Bearer {}", self.token))
     }
 
     fn submission(&self, path: &str, key: Option<&str>) -> Builder {
@@ -394,7 +399,23 @@ impl Client {
             let message = format!("the address, token or key cannot go in a request: {cause}");
             ClientError::Refused(Problem::new(Code::Invalid, message))
         })?;
-        exchange(&self.agent, &self.url, request, wait + PATIENCE, self.limit, u64::MAX)
+        let (start, mut refused) = (Instant::now(), None);
+        loop {
+            let mut request = request.clone();
+            let age = (self.age + start.elapsed()).as_millis();
+            request.headers_mut().insert(AGE_HEADER, u64::try_from(age).unwrap_or(u64::MAX).into());
+            let silence = self.limit.saturating_sub(start.elapsed());
+            match exchange(&self.agent, &self.url, request, wait + PATIENCE, silence, u64::MAX) {
+                Err(ClientError::Refused(problem))
+                    if problem == Problem::paused()
+                        && refused.get_or_insert_with(Instant::now).elapsed() < STALLS
+                        && start.elapsed() + 2 * RETRY_PAUSE < self.limit =>
+                {
+                    thread::sleep(RETRY_PAUSE);
+                }
+                answer => return answer,
+            }
+        }
     }
 }
 
@@ -427,4 +448,34 @@ fn report(name: &str, kind: &str, wanted: &Selection) -> String {
     ];
     let query = pairs.into_iter().flatten().collect::<Vec<_>>().join("&");
     result(name, format_args!("/report{kind}?{query}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{
+        io::{BufRead, BufReader, Write},
+        net::TcpListener,
+    };
+
+    #[test]
+    fn only_the_refusal_of_a_paused_node_is_repeated_and_with_its_age() {
+        let port = TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = Client::new(&format!("http://{}", port.local_addr().unwrap()), "token");
+        let refuse = move |problem: Problem| {
+            let (mut stream, _) = port.accept().unwrap();
+            let head = BufReader::new(&stream).lines().map(|line| line.unwrap());
+            let head: Vec<_> = head.take_while(|line| !line.is_empty()).collect();
+            thread::sleep(Duration::from_secs(1));
+            let body = serde_json::to_string(&problem).unwrap();
+            write!(stream, "HTTP/1.1 503 No\r\nConnection: close\r\n\r\n{body}").unwrap();
+            let age = head.iter().find_map(|line| line.strip_prefix("tidewater-age-ms: "));
+            age.unwrap().parse::<u64>().unwrap()
+        };
+        let node = thread::spawn(|| [Problem::paused(), Problem::interrupted()].map(refuse));
+        let refusal = client.unwrap().retrying(Duration::from_secs(5)).cancel("night").unwrap_err();
+        assert_eq!(refusal.to_string(), Problem::interrupted().message);
+        let [first, second] = node.join().unwrap();
+        assert!(first >= 5000 && second >= first + 1000, "{first} ms, then {second} ms");
+    }
 }

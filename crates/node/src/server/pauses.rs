@@ -3,7 +3,7 @@
 //! Requests that came meanwhile are read together afterwards, in any order. So none of them changes
 //! anything. Its client sends it again, and can then say how old it is.
 
-use crate::api::{Code, Problem};
+use crate::api::Problem;
 use axum::{extract::Request, middleware::Next, response::Response};
 use std::{
     sync::Mutex,
@@ -58,8 +58,7 @@ impl Pauses {
 /// Refuses a request that has [`Waited`], once its body is in.
 pub(super) async fn refuse(request: Request, next: Next) -> Result<Response, Problem> {
     if request.extensions().get::<Waited>().is_some() {
-        let message = "the node was paused, and cannot tell when this request came; send it again";
-        return Err(Problem::new(Code::Unavailable, message));
+        return Err(Problem::paused());
     }
     Ok(next.run(request).await)
 }
