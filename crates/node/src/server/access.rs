@@ -79,7 +79,8 @@ fn identify(hub: &Hub, offered: Option<&HeaderValue>) -> Result<TokenHolder, Pro
     let holder = offered.map_or(Ok(None), |(_, token)| Tokens::of(hub).holder(token.trim_start()));
     let holder = holder.map_err(|cause| {
         tracing::warn!(%cause, "a token cannot be checked");
-        Problem::new(Code::Unavailable, "this node cannot check tokens now, and its log says why")
+        // Not `unavailable`: a draft that is sent again would be dated by that later try.
+        Problem::new(Code::Unauthorized, "this node cannot check tokens now, and its log says why")
     })?;
     holder.ok_or_else(|| {
         let message = "send `Authorization: Bearer <token>`, with the token in the bank's folder";
@@ -115,7 +116,7 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     }
     let admitted = holder.clone().and_then(|holder| admit(&holder, &method, &route));
     // A book keeps its place in time even so. `confirm` refuses it once that is noted.
-    let is_book = holder.is_ok() && method == Method::POST && route.ends_with("/submissions");
+    let is_book = method == Method::POST && route.ends_with("/submissions");
     let admitted = admitted
         .or_else(|it| if is_book && it.code == Code::Unavailable { Ok(()) } else { Err(it) });
     let is_secret =

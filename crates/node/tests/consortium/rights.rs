@@ -168,7 +168,7 @@ fn a_strangers_list_of_tokens_grants_nothing() {
     reader.status().unwrap();
     // Only root can give a file away.
     if std::os::unix::fs::chown(bank.folder.path().join("tokens.json"), Some(54321), None).is_ok() {
-        assert_eq!(code(reader.status()), Code::Unavailable);
+        assert_eq!(code(reader.status()), Code::Unauthorized);
     }
 }
 
@@ -181,7 +181,10 @@ fn a_token_that_cannot_be_checked_is_not_called_wrong_and_files_nothing() {
     let (path, aside) = (bank.folder.path().join("tokens.json"), bank.folder.path().join("aside"));
     std::fs::rename(&path, &aside).unwrap();
     std::fs::create_dir(&path).unwrap();
-    assert_eq!(code(job.submit_csv("night", &book("acme-fx,1\n"), None)), Code::Unavailable);
+    let problem = refusal(job.submit_csv("night", &book("acme-fx,1\n"), None));
+    assert_eq!(problem.code, Code::Unauthorized, "no client may send it again by itself");
+    assert!(problem.message.contains("cannot check tokens"), "{problem}");
+    assert!(bank.client().audit(9).unwrap().iter().any(|line| line.status == 401));
     assert_eq!(bank.client().submissions("night").unwrap(), []);
     std::fs::remove_dir(&path).unwrap();
     std::fs::rename(&aside, &path).unwrap();
