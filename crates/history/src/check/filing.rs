@@ -127,6 +127,7 @@ impl Night<'_> {
                 Event::Note(Note::Settled { book, fate: Fate::Accepted(receipt), .. }) => {
                     receipts.push((*book, receipt))
                 }
+                Event::Note(Note::Doubted { key, .. }) => _ = sent_as.remove(key),
                 Event::Note(Note::Settled { key, fate: Fate::Late, .. }) => _ = late.insert(key),
                 _ => {}
             }

@@ -178,6 +178,7 @@ fn tallies(records: &Records) -> Vec<String> {
                 Event::FilerRefused { .. } => ("filers' books", "refused"),
                 Event::Note(Note::Sent { .. }) => ("books", "sent"),
                 Event::Note(Note::Unheard { .. }) => ("books", "replies lost"),
+                Event::Note(Note::Doubted { .. }) => ("books", "keys doubted"),
                 Event::Note(Note::Settled { fate: Fate::Accepted(_), .. }) => {
                     ("books", "receipted")
                 }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use tidewater_protocol::MADE_UP_KEY;
 
 /// A request or an answer. `disk` counts the data folders that the bank had lost when it asked.
 #[derive(Serialize, Deserialize)]
@@ -16,11 +17,13 @@ pub enum Note<Receipt> {
     Saved { night: usize, book: usize, key: String, version: u32, totals: String },
     /// The same, but the bank acts as if the reply were lost.
     Unheard { night: usize, key: String, version: u32 },
+    /// After a lost disk, the node cannot tell this new key from a lost one, and has filed nothing.
+    Doubted { night: usize, key: String },
     /// A submission is no longer being dealt.
     Settled { night: usize, book: usize, key: String, disk: usize, fate: Fate<Receipt> },
     /// The node has taken the bank's word for the cut-off.
     CutOff { night: usize, disk: usize },
-    /// The node refused, other than for now. `closed` is the one refusal that a good bank can earn.
+    /// The node refused, other than for now. Of these, a good bank can earn only `closed`.
     Refused { night: usize, closed: bool, message: String },
 }
 
@@ -43,6 +46,7 @@ impl<Receipt> Note<Receipt> {
         | Self::Sent { night, .. }
         | Self::Saved { night, .. }
         | Self::Unheard { night, .. }
+        | Self::Doubted { night, .. }
         | Self::Settled { night, .. }
         | Self::CutOff { night, .. }
         | Self::Refused { night, .. }) = self;
@@ -93,6 +97,8 @@ pub struct Diary {
     /// How often each key was sent.
     pub(super) sent: BTreeMap<String, usize>,
     saved: BTreeSet<String>,
+    unheard: BTreeSet<String>,
+    doubted: BTreeSet<String>,
     /// The book and the version of each key that is saved and not settled.
     pub(crate) dealing: BTreeMap<String, (usize, u32)>,
     receipted: Option<usize>,
@@ -136,11 +142,17 @@ impl Diary {
         }
     }
 
-    /// Earlier releases forget their keys with a disk, so each disk gets new ones. After a lost disk a node
-    /// takes a correction only under a key that is made up, as those of the command are.
+    /// Earlier releases forget their keys with a disk, so each disk gets new ones. A book whose key the node
+    /// has doubted goes under a made-up one, as the command sends it when given none.
     pub(super) fn key(&self, book: usize, disk: usize) -> String {
-        let kind = if disk == 0 { "" } else { tidewater_protocol::MADE_UP_KEY };
-        format!("{kind}book{book}-disk{disk}-try{}", self.overtaken)
+        let own = format!("book{book}-disk{disk}-try{}", self.overtaken);
+        if self.doubted.contains(&own) { format!("{MADE_UP_KEY}{own}") } else { own }
+    }
+
+    /// Whether the manual lets a node doubt this key: it is the user's own, and new to a later disk.
+    pub(super) fn may_be_doubted(&self, key: &str, disk: usize) -> bool {
+        let is_known = self.saved.contains(key) || self.unheard.contains(key);
+        disk > 0 && !is_known && !key.starts_with(MADE_UP_KEY)
     }
 
     /// The book that its habits call for now, if any.
@@ -177,7 +189,8 @@ impl Diary {
                     }
                 }
             }
-            Note::Unheard { .. } => {}
+            Note::Unheard { key, .. } => _ = self.unheard.insert(key.clone()),
+            Note::Doubted { key, .. } => _ = self.doubted.insert(key.clone()),
             Note::Settled { book, key, disk, fate, .. } => {
                 if matches!(fate, Fate::Accepted(_)) && book + 1 == self.habits.books {
                     self.filed_on = Some(*disk);
@@ -192,5 +205,21 @@ impl Diary {
             Note::CutOff { disk, .. } => self.cut_off = Some(*disk),
             Note::Refused { .. } => self.closed = true,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_made_up_only_after_the_node_has_doubted_the_users_own() {
+        let mut diary = Diary::new(Habits { books: 2, ..Habits::default() });
+        let [draft, last] = [0, 1].map(|book| diary.key(book, 1));
+        assert!(diary.may_be_doubted(&last, 1) && !diary.may_be_doubted(&diary.key(1, 0), 0));
+        diary.learn(&Note::<()>::Unheard { night: 0, key: draft.clone(), version: 1 });
+        diary.learn(&Note::<()>::Doubted { night: 0, key: last.clone() });
+        assert_eq!([diary.key(0, 1), diary.key(1, 1)], [draft, format!("{MADE_UP_KEY}{last}")]);
+        assert!((0..2).all(|book| !diary.may_be_doubted(&diary.key(book, 1), 1)));
     }
 }

@@ -46,6 +46,11 @@ impl Upload {
     }
 }
 
+/// Whether it is the refusal of a key that a lost disk may have had.
+fn is_doubt(error: &anyhow::Error) -> bool {
+    code(error) == "conflict" && error.to_string().contains("may have lost some of the bank's keys")
+}
+
 /// One bank's client.
 pub trait Driver {
     /// The form in which it reads a receipt.
@@ -76,7 +81,13 @@ pub trait Driver {
         let key = diary.key(book, line.disk);
         let upload = self.upload(night, book)?;
         self.note(line, Note::Sent { night, book, key: key.clone(), hash: upload.hash.clone() })?;
-        let (version, totals) = upload.send(line, night, &key)?;
+        let (version, totals) = match upload.send(line, night, &key) {
+            Err(error) if is_doubt(&error) && diary.may_be_doubted(&key, line.disk) => {
+                self.note(line, Note::Doubted { night, key })?;
+                return Ok(false);
+            }
+            answer => answer?,
+        };
         if diary.habits.loses_replies && !diary.sent.contains_key(&key) {
             self.note(line, Note::Unheard { night, key, version })?;
         } else {
