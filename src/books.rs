@@ -170,7 +170,8 @@ impl Submit {
         let made_up = format!("{MADE_UP_KEY}{}", Digest(fresh_entropy()));
         let key = Some(self.key.as_deref().unwrap_or(&made_up));
         let first = self.key.as_ref().map(|key| FirstTry::note(&context.node_name(), name, key));
-        let earlier = first.iter().flatten().map(|first| first.age).sum::<Duration>();
+        let first = first.transpose()?;
+        let earlier = first.as_ref().map_or(Duration::ZERO, |first| first.age);
         let bytes = files.iter().map(|file| file.bytes.len()).sum();
         let start = Instant::now();
         let send = |node: &Client| {
@@ -197,16 +198,8 @@ impl Submit {
                 Some(Code::Invalid | Code::Conflict | Code::Closed | Code::NotFound)
             )
         });
-        match first {
-            Some(Ok(first)) if is_heard => first.forget(),
-            Some(Err(cause)) if !is_heard => {
-                let risk = format!(
-                    "this try cannot be noted ({cause}), so a later run could undo a correction; set \
-                     XDG_STATE_HOME to a folder that this user can write"
-                );
-                return sent.context(risk);
-            }
-            Some(_) | None => {}
+        if let Some(first) = first.filter(|_| is_heard) {
+            first.forget();
         }
         sent
     }

@@ -1,16 +1,40 @@
 //! When a job first tried to send a keyed book.
 //!
 //! A node that is down cannot note that, and would take the job's next run for the newest request. So the
-//! time stays in the user's state folder until a node has answered.
+//! time stays in the user's state folder until a node has answered. A book whose note cannot be kept or
+//! trusted is not sent.
 
-use std::{
-    env, fs,
-    io::{self, ErrorKind},
-    path::PathBuf,
-    time::Duration,
-};
+use crate::failure::Kind;
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use std::{env, fs, io::ErrorKind, path::PathBuf, time::Duration};
 use tidewater_base::Digest;
 use tidewater_tables::{Readers, save};
+
+/// How far two readings of the time of one boot may differ.
+const SLACK: Duration = Duration::from_secs(2);
+
+/// A time, and that of the host's boot, by the same setting of its clock.
+#[derive(Serialize, Deserialize)]
+struct Moment {
+    at: Duration,
+    boot: Duration,
+}
+
+impl Moment {
+    fn now() -> Result<Self> {
+        let uptime = fs::read_to_string("/proc/uptime").context("cannot read /proc/uptime")?;
+        let uptime = Duration::try_from_secs_f64(uptime.split(' ').next().unwrap_or("").parse()?)?;
+        let at = tidewater_clock::unix();
+        Ok(Self { at, boot: at.saturating_sub(uptime) })
+    }
+
+    /// The time since `first`, if this is the same boot by the same clock, or a later one.
+    fn since(&self, first: &Self) -> Option<Duration> {
+        let is_sound = self.boot.abs_diff(first.boot) <= SLACK || first.at <= self.boot;
+        is_sound.then(|| self.at.saturating_sub(first.at))
+    }
+}
 
 /// A note of a first try.
 pub struct FirstTry {
@@ -21,26 +45,54 @@ pub struct FirstTry {
 
 impl FirstTry {
     /// Finds the note of a key for a session at a node, or makes it.
-    pub fn note(node: &str, session: &str, key: &str) -> io::Result<Self> {
+    pub fn note(node: &str, session: &str, key: &str) -> Result<Self> {
+        let name = Digest::of("tidewater 1 first try", &(node, session, key));
+        let (path, age) = Self::find_or_make(name).map_err(|cause| {
+            Kind::Invalid.because(format!(
+                "nothing was sent, as this try cannot be noted ({cause:#}), and a later run could \
+                 undo a correction; set XDG_STATE_HOME to a folder that this user can write"
+            ))
+        })?;
+        let age = age.ok_or_else(|| {
+            Kind::Refused.because(
+                "nothing was sent, as the clock was set since this key's first try, so it could \
+                 undo a correction; if this is the final book, submit it without a key",
+            )
+        })?;
+        Ok(Self { path, age })
+    }
+
+    fn find_or_make(name: Digest) -> Result<(PathBuf, Option<Duration>)> {
         let state = env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
         let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
-        let state = state.ok_or_else(|| io::Error::other("this user has no home"))?;
-        let name = Digest::of("tidewater 1 first try", &(node, session, key));
-        let path = state.join("tidewater").join(name.to_string());
-        let now_ms = tidewater_clock::unix_ms();
-        let first_ms = match fs::read_to_string(&path) {
-            Ok(text) => text.parse().map_err(io::Error::other)?,
+        let path = state.context("this user has no home")?.join("tidewater").join(name.to_string());
+        let now = Moment::now()?;
+        let age = match fs::read(&path) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => {
-                save(&path, now_ms.to_string().as_bytes(), Readers::Owner)?;
-                now_ms
+                save(&path, &serde_json::to_vec(&now)?, Readers::Owner)?;
+                Some(Duration::ZERO)
             }
-            Err(cause) => return Err(cause),
+            bytes => now.since(&serde_json::from_slice(&bytes?)?),
         };
-        Ok(Self { path, age: Duration::from_millis(now_ms.saturating_sub(first_ms)) })
+        Ok((path, age))
     }
 
     /// The node knows the key now. A note that stays only repeats what it knows.
     pub fn forget(self) {
         drop(fs::remove_file(self.path));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_has_an_age_across_a_boot_but_not_across_a_setting_of_the_clock() {
+        let moment =
+            |boot, at| Moment { at: Duration::from_secs(at), boot: Duration::from_secs(boot) };
+        let age = |boot, at| moment(boot, at).since(&moment(1000, 2000)).map(|age| age.as_secs());
+        assert_eq!([age(1001, 2100), age(2050, 2100)], [Some(100); 2]);
+        assert_eq!([age(400, 1500), age(400, 2100), age(1450, 1500), age(1450, 2100)], [None; 4]);
     }
 }

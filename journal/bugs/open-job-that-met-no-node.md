@@ -11,6 +11,7 @@
 **Fix.** Both clients note a key's first try in the user's state folder, before they send, and give that age until a node has answered. `submit` waits as long as `--timeout` says.
 
 **What is left.** A retry from another host or user, or by a client that keeps no time, is the same request as a true correction. The node has never heard of the first try, so no fix is possible there.
+A client's host that reboots with its clock behind by less than it was down cannot tell, and gives an age that is too low by that much.
 
 **Tests.** `test_a_job_that_met_a_stopped_node_undoes_no_correction`, `test_a_job_that_met_no_node_undoes_no_correction_when_it_runs_again` and `test_submit_keeps_its_timeout_while_the_node_catches_up`.
 

@@ -3,6 +3,7 @@
 import http.client
 import http.server
 import json
+import socket
 import subprocess
 import threading
 import time
@@ -14,7 +15,7 @@ import pandas
 import pytest
 from conftest import tidewater
 
-from tidewater import Client, RefusedError, UnavailableError
+from tidewater import Client, InvalidError, RefusedError, UnavailableError
 
 CATALOGUE = pandas.DataFrame({"cell": ["retried"], "group": ["g"], "limit": ["1"]})
 
@@ -198,3 +199,22 @@ def test_submit_keeps_its_timeout_while_the_node_catches_up(tmp_path: Path) -> N
             node.submit("night", book(tmp_path, 1), timeout=1)
         server.shutdown()
     assert time.monotonic() - began < 25
+
+
+def test_a_keyed_book_is_not_sent_without_a_note_that_can_be_trusted(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        node = Client(f"http://127.0.0.1:{closed.getsockname()[1]}", "token")
+        draft, real = book(tmp_path, 1), time.time
+        monkeypatch.setenv("XDG_STATE_HOME", str(draft))
+        with pytest.raises(InvalidError, match="XDG_STATE_HOME"):
+            node.submit("night", draft, key="draft")
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+        for _ in range(2):
+            with pytest.raises(UnavailableError):
+                node.submit("night", draft, key="draft")
+        monkeypatch.setattr(time, "time", lambda: real() - 600)
+        with pytest.raises(RefusedError, match="the clock was set"):
+            node.submit("night", draft, key="draft")

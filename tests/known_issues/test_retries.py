@@ -268,11 +268,15 @@ def test_a_job_that_ran_too_early_repeats_the_book_that_counted(consortium: Cons
     expect(repeat.returncode == 0, repeat.stderr)
 
 
-def post(node: Node, name: str, amount: str, key: str) -> http.client.HTTPConnection:
+def post(
+    node: Node, name: str, amount: str, key: str, age_s: float = 0
+) -> http.client.HTTPConnection:
     """Sends a book as `curl` would, and leaves the answer unread."""
     token = (node.folder / "token").read_text().strip()
     line = http.client.HTTPConnection(*node.endpoint(), timeout=PATIENCE)
     headers = {"Authorization": f"Bearer {token}", "Idempotency-Key": key}
+    if age_s:
+        headers["Tidewater-Age-Ms"] = str(int(age_s * 1000))
     book = f"cell,amount\nacme/fx,{amount}\n"
     line.request("POST", f"/v1/sessions/{name}/submissions", book, headers)
     return line
@@ -350,3 +354,35 @@ def test_what_waited_through_a_long_pause_is_sent_again(consortium: Consortium) 
     time.sleep(35)
     alder.process.send_signal(signal.SIGCONT)
     assert [job.wait(PATIENCE) for job in jobs] == [0, 0]
+
+
+def test_books_without_a_key_keep_their_order_through_a_restore(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("night", nodes)
+    consortium.night("other", nodes)  # So that the log has heard of this disk.
+    alder.lose_disk()
+    lost = time.monotonic()
+    start([alder])
+    consortium.open("night", [alder])
+
+    def status(amount: str, waited_s: int) -> int:
+        while True:
+            age_s = time.monotonic() - lost + waited_s
+            with closing(post(alder, "night", amount, f"made-up:{amount}", age_s)) as line:
+                if (answer := line.getresponse().status) != 503:
+                    return answer
+            time.sleep(0.3)
+
+    assert [status("111.00", 90), status("222.00", 30), status("133.00", 60)] == [200, 200, 409]
+
+
+def test_a_keyed_book_is_not_sent_if_its_try_cannot_be_noted(
+    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("night", nodes)
+    monkeypatch.setenv("XDG_STATE_HOME", os.fspath(consortium.write("not-a-folder", "")))
+    refusal = alder.run(*submit(consortium, "draft"))
+    assert refusal.returncode == 2
+    assert "XDG_STATE_HOME" in refusal.stderr
+    assert "Version 1 " in alder.ok("submit", "night", consortium.book("222.00"))

@@ -27,10 +27,21 @@ const PATIENCE: Duration = Duration::from_secs(10);
 struct DiskStamps {
     /// From the one that the log had last.
     stamps: Vec<OrderTag>,
-    /// A day after the node last found that it had lost a disk.
-    doubts_until_ms: u64,
-    /// The sessions that it heard of until then. A lost disk may have had keys of theirs.
+    /// When the node last found that it had lost a disk, and each earlier time that its clock has gone
+    /// back to since. Each starts a day of doubt.
+    doubts_from_ms: BTreeSet<u64>,
+    /// The sessions that it heard of on those days. A lost disk may have had keys of theirs.
     doubted: BTreeSet<Digest>,
+}
+
+impl DiskStamps {
+    /// If the clock has gone back, either reading may be the right one, so both have their day.
+    fn doubts(&mut self, now_ms: u64) -> bool {
+        if self.doubts_from_ms.first().is_some_and(|first| now_ms < *first) {
+            self.doubts_from_ms.insert(now_ms);
+        }
+        self.doubts_from_ms.iter().any(|from| (*from..from + DOUBT_MS).contains(&now_ms))
+    }
 }
 
 /// Stamps the disk at each start, and whenever the bank's sessions change, so that few backups have the
@@ -97,12 +108,12 @@ fn stamp_disk(hub: &Hub, session: Option<Digest>) -> Result<BTreeSet<Digest>, Pr
             let place = own.stamps.iter().position(|stamp| *stamp == logged);
             if place.is_none() {
                 tracing::warn!("this disk is older than the log, and may lack some books' keys");
-                own.doubts_until_ms = unix_ms() + DOUBT_MS;
+                own.doubts_from_ms = [unix_ms()].into();
                 own.stamps = vec![logged];
             }
             own.stamps.drain(..place.unwrap_or_default());
         }
-        if unix_ms() < own.doubts_until_ms {
+        if own.doubts(unix_ms()) {
             own.doubted.extend(sessions(&view).into_iter().map(|(name, _)| name).chain(session));
         }
         if is_start || own.stamps.len() < MAX_WAITING {
@@ -128,3 +139,16 @@ pub(crate) async fn await_tokens(hub: &Hub) {
 
 #[cfg(test)]
 tidewater_golden::pin!(table(DISK));
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_goes_back_adds_one_day_of_doubt_and_ends_none() {
+        let mut disk = DiskStamps { doubts_from_ms: [30 * DOUBT_MS].into(), ..Default::default() };
+        let doubts = [3, 4, 29, 30, 31].map(|day| disk.doubts(day * DOUBT_MS));
+        assert_eq!(doubts, [true, false, false, true, false]);
+        assert!(!DiskStamps::default().doubts(0));
+    }
+}

@@ -1,7 +1,8 @@
 """When a job first tried to send a keyed book.
 
 A node that is down cannot note that, and would take the job's next run for the newest request. So
-the time stays in the user's state folder until a node has answered.
+the time stays in the user's state folder until a node has answered. A book whose note cannot be
+kept or trusted is not sent.
 """
 
 from __future__ import annotations
@@ -10,13 +11,15 @@ import hashlib
 import json
 import os
 import time
-import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from ._errors import InvalidError, RefusedError
 from ._saving import save
+
+# How far two readings of the time of one boot may differ.
+_SLACK_S = 2
 
 
 @contextmanager
@@ -26,24 +29,31 @@ def first_try(node: str, path: str, key: str) -> Iterator[float]:
         state = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state")
         name = hashlib.sha256(json.dumps([node, path, key]).encode()).hexdigest()
         note = state / "tidewater" / name
+        now = time.time()
+        boot = now - time.monotonic()
         if not note.exists():
-            save(note, repr(time.time()).encode(), private=True)
-        age = max(time.time() - float(note.read_text()), 0)
+            save(note, f"{now} {boot}".encode(), private=True)
+        first, first_boot = map(float, note.read_text().split())
     except (OSError, RuntimeError, ValueError) as cause:
-        warnings.warn(
-            f"this try cannot be noted ({cause}), so if it fails, a later run could undo a "
-            "correction; set XDG_STATE_HOME to a folder that this user can write",
-            stacklevel=2,
+        raise InvalidError(
+            f"nothing was sent, as this try cannot be noted ({cause}), and a later run could undo "
+            "a correction; set XDG_STATE_HOME to a folder that this user can write"
+        ) from cause
+    # It must be the same boot by the same clock, or a later one.
+    if abs(boot - first_boot) > _SLACK_S and boot < first:
+        raise RefusedError(
+            "conflict",
+            "nothing was sent, as the clock was set since this key's first try, so it could undo "
+            "a correction; if this is the final book, submit it without a key",
         )
-        note, age = None, 0
     is_heard = False
     try:
-        yield age
+        yield max(now - first, 0)
         is_heard = True
     except (InvalidError, RefusedError) as refusal:
         is_heard = getattr(refusal, "code", "") not in ("unauthorized", "forbidden")
         raise
     finally:
-        if note and is_heard:
+        if is_heard:
             with suppress(OSError):
                 note.unlink()

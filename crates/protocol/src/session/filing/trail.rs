@@ -100,10 +100,12 @@ impl OwnTrail {
     }
 
     /// Whether a key that is not [found](Self::find) may have been used all the same. A made-up one
-    /// has not, if it was first sent since the node started or learnt of its loss.
+    /// has not, if it was first sent since the node started or learnt of its loss. Nor does it matter
+    /// whether it has, once a book has come since the start: their times then tell which is the later.
     pub fn may_have_lost(&self, key: Option<&str>, arrival: Arrival) -> bool {
         key.zip(self.lacks_keys).is_some_and(|(key, learnt)| {
-            !key.starts_with(MADE_UP_KEY) || arrival.at < arrival.started.min(learnt)
+            let is_old = arrival.at < arrival.started.min(learnt);
+            !key.starts_with(MADE_UP_KEY) || is_old && self.arrival.started != arrival.started
         })
     }
 
