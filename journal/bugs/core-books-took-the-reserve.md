@@ -11,4 +11,5 @@
 - **Tests.** `a_night_that_overtakes_another_runs_on_a_disk_for_one` was an expected failure. `however_many_nights_are_late_the_next_runs_within_the_disk` and `nights_that_are_filed_together_take_turns_on_disks_for_one` are new, and watch the bytes on the disk.
 - **Considered and dropped.** Dropping a later night's shares: with t liars, the honest ackers may be the only copies behind a receipt. Giving the reserve only after the seal: with more than t small disks, no book would get a receipt.
 - **Cost.** If more than t disks have no room beside the reserve, receipts come 6 s later, or only once a quorum has submitted. A node that stood aside fetches the books after the seal, so its result is later.
+- **Since.** It missed [folds and repairs](disks-1-fold-or-repair-waited-for-a-node-that-stood-aside.md), and [corrections](disks-3-corrections-together-got-no-receipts.md).
 - **Left.** [A night whose receipts needed the reserve](open-night-beside-acked-books.md).

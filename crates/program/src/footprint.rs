@@ -22,8 +22,8 @@ const SENT_FOR_EACH_DOCKET: u64 = 512;
 /// The default size of a carrier's spool.
 const MOST_SPOOLED: u64 = 8 << 30;
 
-/// One node's needs for one session, in bytes, if every bank files once and none is at fault.
-/// Every filer files once too, and each bank carries an equal share of their books.
+/// One node's needs for one session, in bytes, if no bank is at fault and they correct one at a time.
+/// Every filer files once, and each bank carries an equal share of their books.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Footprint {
     /// Its peak memory. Most measured peaks have been from two thirds to four thirds of this.
@@ -95,13 +95,22 @@ impl Plan {
     /// wires are saved only at a checkpoint, and are there twice only for a moment.
     pub fn least_disk(&self, estimate: u64, checkpoint_bytes: u64) -> u64 {
         let wires = self.most_in_wires();
-        let rest = estimate.saturating_sub(self.kept_bytes() + 2 * wires);
+        let rest = estimate.saturating_sub(self.kept_bytes() + self.wires_or_correction(wires));
         if rest < checkpoint_bytes { rest } else { rest + wires }
     }
 
     /// The disk for a node's shares of every bank's book. No dealer need have seeded it.
     pub fn books_bytes(&self) -> u64 {
-        self.banks() as u64 * Footprint::stored(ring::bytes(&self.sections().concat()) as u64)
+        self.banks() as u64 * self.book_bytes()
+    }
+
+    fn book_bytes(&self) -> u64 {
+        Footprint::stored(ring::bytes(&self.sections().concat()) as u64)
+    }
+
+    /// One correction lies beside its draft before the seal, and the `wires` are there twice after it.
+    fn wires_or_correction(&self, wires: u64) -> u64 {
+        self.book_bytes().max(2 * wires)
     }
 
     /// The disk for the bank's own figures, if each has 62 bits.
@@ -160,8 +169,8 @@ impl Plan {
         let overhead = n * n * BYTES_FOR_EACH_PAIR;
         // The job is held decoded, encoded, and indexed by its labels or beside the result.
         let tables = 3 * self.job_bytes();
-        let lasting =
-            overhead + self.kept_bytes() + 2 * wires + 2 * result + filers.disk + filers.spooled;
+        let own = self.kept_bytes() + self.wires_or_correction(wires);
+        let lasting = overhead + own + 2 * result + filers.disk + filers.spooled;
         let passing = making + opened;
         // Kinds share lots, and a lot's dealings and products stay until its last kind is used up.
         let shared_lots = if demand.iter().count() > 1 { 2 * cold_lots } else { 0 };

@@ -31,8 +31,8 @@ pub(crate) struct Receiver {
     /// The versions of the inputs that are in the ledger or may come next.
     versions: BTreeSet<u32>,
     mishaps: Mishaps,
-    /// Whether it saves no new book, for want of [room](crate::session::room).
-    pub refuses_books: bool,
+    /// The books that it does not save, for want of [room](crate::session::room).
+    pub refused_books: BTreeSet<DealingId>,
 }
 
 /// What has gone wrong with dealings.
@@ -106,8 +106,8 @@ struct Stores<'a> {
     holdings: &'a mut Holdings,
     blobs: &'a mut Blobs,
     mishaps: &'a mut Mishaps,
-    /// Whether it seeks only what takes no disk, or has been acked.
-    is_full: bool,
+    /// Of these it seeks only what takes no disk, or has been acked.
+    unwanted: &'a BTreeSet<DealingId>,
 }
 
 impl Receiver {
@@ -133,8 +133,8 @@ impl Receiver {
             self.inflows
                 .retain(|slot, _| !matches!(slot, Slot::Input(v) if !self.versions.contains(v)));
         }
-        let is_full = self.refuses_books;
-        let stores = &mut Stores { holdings, blobs, mishaps: &mut self.mishaps, is_full };
+        let unwanted = &self.refused_books;
+        let stores = &mut Stores { holdings, blobs, mishaps: &mut self.mishaps, unwanted };
         for slot in self.versions.iter().copied().map(Slot::Input) {
             let inflow = self.inflows.entry(slot).or_default();
             receive(cx, session, &mut [(slot, inflow)], stores);
@@ -158,7 +158,8 @@ impl Receiver {
         lot: &Lot,
     ) -> bool {
         let inflow = self.inflows.entry(Slot::Lot(lot.id)).or_default();
-        let stores = &mut Stores { holdings, blobs, mishaps: &mut self.mishaps, is_full: false };
+        let unwanted = &BTreeSet::new();
+        let stores = &mut Stores { holdings, blobs, mishaps: &mut self.mishaps, unwanted };
         receive(cx, session, &mut [(Slot::Lot(lot.id), &mut *inflow)], stores);
         inflow.receptions.is_empty()
     }
@@ -295,7 +296,7 @@ impl Inflow {
                 // crowd out those of a night that runs.
                 if session.is_next(slot, dealer)
                     && !session.is_parked()
-                    && !to.is_full
+                    && to.unwanted.is_empty()
                     && !cx.ledger.record.convicts.contains_key(&dealer)
                 {
                     expected.insert(dealer);
@@ -311,7 +312,7 @@ impl Inflow {
             }
             if holdings.has_lost(cx.me, dealing) {
                 self.lost.insert(dealer);
-            } else if to.is_full && !dealing.seeded.contains(cx.me) {
+            } else if to.unwanted.contains(&dealing.id) && !dealing.seeded.contains(cx.me) {
                 continue;
             }
             let fresh = Reception {

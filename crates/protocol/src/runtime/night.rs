@@ -7,7 +7,7 @@ use super::{
     watch::{Headway, Losses, StallWatch},
 };
 use crate::{
-    Batch, Request, Topic,
+    Batch, DealingId, Request, Topic,
     avss::{
         self,
         dealer::Dealer,
@@ -34,7 +34,7 @@ use crate::{
     require,
     session::filing::Filings,
 };
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 use tidewater_base::{Party, PartySet};
 use tidewater_program::{Outcome, Plan};
 
@@ -124,10 +124,10 @@ impl NightWork {
         (&self.holdings, &self.blobs)
     }
 
-    /// Sets whether it has the disk for more books.
-    pub fn take_books(&mut self, has_disk: bool) {
-        self.receiver.refuses_books = !has_disk;
-        self.holder.refuses_books = !has_disk;
+    /// Sets the books that it has no disk for.
+    pub fn refuse_books(&mut self, books: BTreeSet<DealingId>) {
+        self.receiver.refused_books.clone_from(&books);
+        self.holder.refused_books = books;
     }
 
     /// Does what can be done, and returns the outcome when it is first known. Without
@@ -166,6 +166,7 @@ impl NightWork {
         }
         self.blobs.advance(cx, session);
         self.dealer.advance(cx, session, plan.zip(filings), self.holdouts);
+        self.dealer.keep_headers(cx, session, &mut self.holdings.headers);
         self.receiver.advance(cx, session, &mut self.holdings, &mut self.blobs);
         self.holder.advance(cx, session, &mut self.blobs, self.holdouts);
         self.judge.advance(cx, session, &mut self.holdings.headers, &mut self.blobs);

@@ -53,7 +53,7 @@ impl Tasks {
                 work.note_certificate();
             }
             let has_room = self.desk.room.has(session);
-            work.take_books(self.desk.room.takes_books(session));
+            work.refuse_books(self.desk.room.refused_books(session));
             let outcome =
                 work.advance(cx, session, plan, self.desk.filings(session), carrier, has_room);
             carrier.note_room(has_room);

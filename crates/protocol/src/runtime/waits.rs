@@ -137,8 +137,8 @@ waits! {
     /// After its cut-off, before a session without a quorum of books stops holding later ones back
     /// for a handover. The next day's filers then still have half a day.
     Forgotten = 43200.0;
-    /// For a book to complete without this party, before it spends its last disk on that session.
-    /// The dealer disperses well within this.
+    /// For work on an open session's books to end without this party, before it spends its last disk on them.
+    /// A dealer disperses well within this.
     Needed = 6.0;
     /// For a sealed session to end without a member that has no disk for it, before later sessions
     /// give their stock up. That stock must then be made again.

@@ -9,7 +9,7 @@ mod taking;
 
 use super::{Motion, filing::Filings, means::Means};
 use crate::{
-    Ledger, Limits, SessionId, Terms,
+    DealingId, Ledger, Limits, SessionId, Terms,
     ledger::Session,
     runtime::{
         context::{Cx, Timer},
@@ -17,7 +17,7 @@ use crate::{
     },
 };
 pub(crate) use books::Saved;
-use books::{Books, Need};
+use books::{Books, Need, unfinished};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_base::{Committee, Digest, Disk, Table, codec};
 use tidewater_program::{Footprint, Plan};
@@ -27,8 +27,8 @@ const HOLDERS: Table<(), BTreeSet<SessionId>> = Table::public("room", 1);
 #[derive(Default)]
 pub(crate) struct Room {
     holders: BTreeSet<SessionId>,
-    /// The sessions whose further books it has no disk for.
-    full: BTreeSet<SessionId>,
+    /// The books that it does not take for now, of each session that has any.
+    full: BTreeMap<SessionId, BTreeSet<DealingId>>,
     books: BTreeMap<SessionId, Books>,
     /// For each open session whose books it has stood aside from.
     need: BTreeMap<SessionId, Need>,
@@ -59,8 +59,16 @@ impl Room {
         Self { holders: HOLDERS.get(disk, &()).unwrap_or_default(), ..Self::default() }
     }
 
-    pub fn takes_books(&self, session: &Session) -> bool {
-        !self.full.contains(&session.id)
+    pub fn refused_books(&self, session: &Session) -> BTreeSet<DealingId> {
+        self.full.get(&session.id).cloned().unwrap_or_default()
+    }
+
+    /// Whether it refuses books of a session that may be waiting for it.
+    pub fn holds_up(&self, session: &Session) -> bool {
+        let is_needed = || {
+            matches!(self.need.get(&session.id), Some(Need::Shown)) && unfinished(session).is_some()
+        };
+        self.full.contains_key(&session.id) && (session.is_sealed() || is_needed())
     }
 
     pub fn has(&self, session: &Session) -> bool {
@@ -192,8 +200,9 @@ impl Room {
             }
         }
         let kept = undelivered.iter().filter(|(it, _)| !it.is_abandoned());
-        self.books =
-            kept.map(|(it, _)| (it.id, Books::of(cx, it, works.get(&it.id).copied()))).collect();
+        let books = kept.map(|(it, _)| (it.id, Books::of(cx, it, works.get(&it.id).copied())));
+        let mut lacks: BTreeMap<_, _>;
+        (self.books, lacks) = books.map(|(id, (books, lacks))| ((id, books), (id, lacks))).unzip();
 
         let sessions = undelivered.iter().filter(|(it, works)| *works || self.has(it));
         let mut sessions: Vec<_> = sessions.map(|(session, _)| *session).collect();
@@ -208,10 +217,11 @@ impl Room {
 
         let worked =
             Vec::from_iter(sessions.iter().copied().filter(|it| works.contains_key(&it.id)));
-        self.take_books(cx, means, &worked, &holders, &unopened);
-        let full = worked.iter().filter(|it| self.books_of(it).lacking > 0).map(|it| it.id);
-        let full: BTreeSet<_> = full.collect();
-        if let Some(first) = first.filter(|it| self.has(it) && full.contains(&it.id))
+        self.take_books(cx, means, &worked, &holders, &unopened, &mut lacks);
+        let full = worked.iter().filter_map(|it| lacks.remove_entry(&it.id));
+        let full = full.filter(|(_, lacks)| !lacks.is_empty());
+        let full: BTreeMap<_, _> = full.map(|(id, it)| (id, it.into_keys().collect())).collect();
+        if let Some(first) = first.filter(|it| self.has(it) && full.contains_key(&it.id))
             && holders.len() > 1
         {
             ask_for_way(cx, first);
@@ -237,7 +247,7 @@ impl Room {
             // Every later result waits for the first, so that does not wait for memory.
             if first.is_some_and(|first| first.id == session.id) {
                 let disk = self.disk_for(means, session);
-                if all.disk > disk || full.contains(&session.id) {
+                if all.disk > disk || full.contains_key(&session.id) {
                     // Books do not make way, so beside them it runs if it can at all.
                     if self.taken().saturating_add(self.least(session)) > disk {
                         break;
@@ -271,7 +281,12 @@ impl Room {
         }
     }
 
-    fn settle(&mut self, cx: &mut Cx, holders: BTreeSet<SessionId>, full: BTreeSet<SessionId>) {
+    fn settle(
+        &mut self,
+        cx: &mut Cx,
+        holders: BTreeSet<SessionId>,
+        full: BTreeMap<SessionId, BTreeSet<DealingId>>,
+    ) {
         if holders == self.holders && full == self.full {
             return;
         }
@@ -279,6 +294,8 @@ impl Room {
         cx.epoch += 1;
         // Stock that was given up is erased before other stock takes its place.
         cx.thorough |= !self.holders.is_subset(&holders);
+        // So is a draft, before the next correction does.
+        cx.thorough |= !self.full.is_empty() && full != self.full;
         self.full = full;
         self.holders = holders;
         if self.holders.is_empty() {

@@ -104,8 +104,8 @@ impl Outlook<'_> {
         });
         let abandoners = session.abandoners();
         let (reason, parties) = match phase {
-            Phase::Open | Phase::Evaluating if !self.desk.room.takes_books(session) => (
-                "this node has no disk for its books beside those of other sessions",
+            Phase::Open | Phase::Evaluating if self.desk.room.holds_up(session) => (
+                "this node has no disk for its books beside those that it already holds",
                 PartySet::default(),
             ),
             Phase::Open if self.lacks_holders(session) => {

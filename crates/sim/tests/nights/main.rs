@@ -32,6 +32,7 @@ mod retries;
 mod seeds;
 mod sessions;
 mod spoiling;
+mod standing_aside;
 mod stranded;
 mod traps;
 mod waiting_books;

@@ -1,13 +1,13 @@
 //! The books of a night that waits, on disks that hold little more than one night.
 
 use crate::*;
-use tidewater_protocol::Limits;
+use tidewater_protocol::{Limits, ledger::Dealing};
 
 /// Its disk is mostly books.
-const BOOKS: Program = Program { lanes: 6000, wide: true, ..SUMS };
+pub const BOOKS: Program = Program { lanes: 6000, wide: true, ..SUMS };
 
 /// Nights with these cut-offs, which all banks approve at once and file for after so many seconds.
-fn nights(times: &[(u64, u64)]) -> Scenario {
+pub fn nights(times: &[(u64, u64)]) -> Scenario {
     let mut scenario = Scenario::calm(4, 1, &vec![BOOKS; times.len()]);
     for (night, &(cutoff, filed)) in scenario.nights.iter_mut().zip(times) {
         night.follows = false;
@@ -17,12 +17,12 @@ fn nights(times: &[(u64, u64)]) -> Scenario {
     scenario
 }
 
-fn estimate(scenario: &Scenario) -> u64 {
+pub fn estimate(scenario: &Scenario) -> u64 {
     Limits::tiny().compile(&scenario.proposal(0), 4).unwrap().footprint().disk
 }
 
 /// The `small` parties have this percentage of one night's estimate.
-fn on_disks(scenario: Scenario, small: PartySet, percent: u64) -> World {
+pub fn on_disks(scenario: Scenario, small: PartySet, percent: u64) -> World {
     let means = Means { disk: Some(estimate(&scenario) * percent / 100), ..Means::default() };
     let mut world = World::new(scenario);
     small.iter().for_each(|party| world.tell(party, Input::Means(means.clone())));
@@ -110,7 +110,7 @@ fn file_for_waiting_nights(percent: u64, added: i128) -> Result<usize, Breach> {
 }
 
 /// Runs until a night has its result, while the small parties' disks take no more than they may.
-fn run_within(world: &mut World, small: PartySet, disk: u64, night: usize) -> Outcome {
+pub fn run_within(world: &mut World, small: PartySet, disk: u64, night: usize) -> Outcome {
     let limit = world.now() + seconds(900);
     world.run_until(|world| {
         assert!(world.now() < limit, "it has no result");
@@ -154,16 +154,23 @@ fn nights_that_are_filed_together_take_turns_on_disks_for_one() -> Outcome {
 #[test]
 #[should_panic(expected = "it has no result")]
 fn a_night_runs_that_overtakes_one_whose_receipts_needed_the_disks_for_one() {
-    let mut scenario = nights(&[(3600, 10), (120, 60)]);
+    let mut scenario = nights(&[(3600, 10), (200, 60)]);
     let later = &mut scenario.nights[1].banks;
-    later.iter_mut().for_each(|bank| bank.approves = Some(seconds(40)));
+    later.iter_mut().for_each(|bank| bank.approves = Some(seconds(90)));
     later[0].approves = None;
     later[0].books.clear();
+    scenario.nights[0].banks[3].books[0].0 = seconds(60);
     let mut world = on_disks(scenario, set([0]), 101);
-    world.play([Step::Crash(set([3]))]).unwrap();
-    world.run_for(seconds(35)).unwrap();
-    world.play([Step::Restart(set([3]))]).unwrap();
-    world.run_for(seconds(65)).unwrap();
+    // Each book comes while a member is away, so that none seeds party 0, and all need it.
+    for away in [set([3]), set([2])] {
+        world.play([Step::Crash(away)]).unwrap();
+        world.run_for(seconds(35)).unwrap();
+        world.play([Step::Restart(away)]).unwrap();
+        world.run_for(seconds(5)).unwrap();
+    }
+    let is_held = |book: &&Dealing| book.acks.contains(0) && !book.seeded.contains(0);
+    assert_eq!(world.session(0).unwrap().accepted().filter(is_held).count(), 4);
+    world.run_for(seconds(100)).unwrap();
     assert_eq!(world.session(1).unwrap().accepted().count(), 3);
     world.play([Step::Crash(set([3]))]).unwrap();
     world.run_for(seconds(300)).unwrap();

@@ -9,7 +9,7 @@ use crate::{
     avss::{Slot, headers::Headers},
     ledger::{Dealing, Session},
     require,
-    runtime::{serving::Serve, view::View},
+    runtime::{context::Cx, serving::Serve, view::View},
     session::filing::Filings,
 };
 use bytes::Bytes;
@@ -23,6 +23,16 @@ type Own<'a> = Option<(&'a Plan, &'a Filings)>;
 impl Dealer {
     fn draft_of(&self, dealing: &Dealing) -> Option<&Draft> {
         self.drafts.get(&dealing.slot()).filter(|draft| draft.header_digest == dealing.header)
+    }
+
+    /// Saves the headers of its own inputs, even if it has no disk for its shares. Without one it could
+    /// not deal a Δ again.
+    pub fn keep_headers(&self, cx: &mut Cx, session: &Session, headers: &mut Headers) {
+        for input in session.inputs_of(cx.me).into_iter().flatten() {
+            if let Some(draft) = self.draft_of(input).filter(|_| !headers.has(input.id)) {
+                headers.adopt(cx, session, input, draft.encoded.clone());
+            }
+        }
     }
 
     /// This party's newest header for a slot.

@@ -1,16 +1,16 @@
-//! The disk that a session's books take of this party, and whether they complete without it.
+//! The disk that a session's books take of this party, and whether the session does without it.
 
 use crate::{
-    DealingId,
+    DealingId, Purpose,
     avss::holdings::Holdings,
     dispersal::blobs::Blobs,
-    ledger::Session,
+    ledger::{Dealing, LotUse, Session},
     runtime::{
         context::{Cx, Timer},
         waits::Wait,
     },
 };
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_algebra::ring::{self, Extent};
 use tidewater_program::Footprint;
 use tidewater_sharing::blob;
@@ -30,22 +30,23 @@ pub(super) struct Books {
     pub lacking: u64,
     /// The most that the banks which have yet to file will add, if none is at fault.
     pub to_come: u64,
-    /// The oldest incomplete book of which it lacks something.
-    pub wanted: Option<DealingId>,
     /// The book with which a quorum of banks had filed.
     pub filled: Option<DealingId>,
 }
 
-/// Whether a session's books complete without this party.
+/// The disk that each book would still take, of those that a party lacks in whole or in part.
+pub(super) type Lacks = BTreeMap<DealingId, u64>;
+
+/// Whether an open session comes to [rest](unfinished) without this party.
 #[derive(Clone, Copy)]
 pub(super) enum Need {
-    /// This one has not, since the timer started.
+    /// This has been its oldest unfinished dealing since the timer started.
     Awaits(DealingId, Timer),
     Shown,
 }
 
 impl Books {
-    pub fn of(cx: &Cx, session: &Session, saved: Option<Saved>) -> Self {
+    pub fn of(cx: &Cx, session: &Session, saved: Option<Saved>) -> (Self, Lacks) {
         let size = |sections: &[Vec<Extent>]| -> u64 {
             sections.iter().map(|columns| ring::bytes(columns) as u64).sum()
         };
@@ -54,7 +55,7 @@ impl Books {
         let of_filers = session.terms.filers.iter().map(|terms| size(&terms.sections));
         let of_filers =
             of_filers.flat_map(|each| session.filers.dealings().map(move |id| (id, each)));
-        let mut books = Self::default();
+        let (mut books, mut lacks) = (Self::default(), Lacks::new());
         for (id, bytes) in of_banks.chain(of_filers) {
             let dealing = &session.avss.dealings[&id];
             let shares = Footprint::stored(bytes);
@@ -74,8 +75,8 @@ impl Books {
                     books.lacking += fragment;
                 }
             }
-            if books.lacking > before && !dealing.complete {
-                books.wanted = Some(books.wanted.map_or(id, |oldest| oldest.min(id)));
+            if books.lacking > before {
+                lacks.insert(id, books.lacking - before);
             }
         }
         let filed = session.filings.values().filter_map(|it| it.accepted.or(it.pending));
@@ -84,20 +85,41 @@ impl Books {
         if !session.is_sealed() {
             books.to_come = (cx.committee.n - filed.len()) as u64 * Footprint::stored(each);
         }
-        books
+        (books, lacks)
+    }
+
+    /// The same, once so much of what is lacking is being taken.
+    pub fn taking(self, bytes: u64) -> Self {
+        Self { held: self.held + bytes, lacking: self.lacking - bytes, ..self }
     }
 }
 
+/// The oldest dealing that shows an open session not to be at rest.
+///
+/// At rest it has only stock and the banks' accepted books, which nothing reads before the seal. Any
+/// work on books deals something else, if only a mask. So this need not know what the work is.
+pub(super) fn unfinished(session: &Session) -> Option<DealingId> {
+    let rests = |dealing: &Dealing| match dealing.purpose {
+        Purpose::Lot { lot, .. } => {
+            matches!(session.preprocessing.lots[&lot].usage, LotUse::Stock(..))
+        }
+        purpose => matches!(purpose, Purpose::Input { .. }) && dealing.complete,
+    };
+    session.avss.dealings.values().find(|it| !rests(it)).map(|it| it.id)
+}
+
 impl Need {
-    /// What is known now that the `wanted` book is the oldest which may need this party.
-    pub fn after(known: Option<Self>, cx: &mut Cx, wanted: Option<DealingId>) -> Option<Self> {
+    /// What is known after another look at the session.
+    pub fn after(known: Option<Self>, cx: &mut Cx, session: &Session) -> Option<Self> {
+        if let Some(Self::Shown) = known {
+            return known;
+        }
+        let oldest = unfinished(session)?;
         let mut timer = match known {
-            Some(Self::Shown) => return known,
-            Some(Self::Awaits(book, timer)) if Some(book) == wanted => timer,
+            Some(Self::Awaits(dealing, timer)) if dealing == oldest => timer,
             _ => Timer::default(),
         };
-        let book = wanted?;
         let has_waited = cx.after(&mut timer, cx.wait(Wait::Needed).max(cx.io.log_delay * TRIPS));
-        Some(if has_waited { Self::Shown } else { Self::Awaits(book, timer) })
+        Some(if has_waited { Self::Shown } else { Self::Awaits(oldest, timer) })
     }
 }

@@ -2,19 +2,22 @@
 //!
 //! Shares that it has acked stand behind receipts, so it can never give them back. It therefore keeps
 //! the disk for a whole session in reserve, and takes books freely only beside that. The first sealed
-//! session may use the reserve. So may an open one whose books do not complete without this party, but
+//! session may use the reserve. So may an open one that does not come to rest without this party, but
 //! only if every session that may seal before it could still run. Otherwise it stands aside: the
 //! dealers disperse its shares, and it fetches them when their session's turn has come.
+//!
+//! A correction lies beside its draft until it is accepted. So on the reserve they take turns.
 
 use super::{
     Room,
-    books::{Books, Need},
+    books::{Lacks, Need, unfinished},
 };
-use crate::{Cutoff, Means, Terms, ledger::Session, runtime::context::Cx};
+use crate::{Cutoff, DealingId, Means, SessionId, Terms, ledger::Session, runtime::context::Cx};
+use std::collections::BTreeMap;
 use tidewater_base::Committee;
 
 impl Room {
-    /// Counts the lacking books of these sessions as held, where it has the disk for them.
+    /// Takes the books of these sessions out of `lacks`, and counts them as held, where it has the disk.
     pub(super) fn take_books(
         &mut self,
         cx: &mut Cx,
@@ -22,42 +25,84 @@ impl Room {
         sessions: &[&Session],
         holders: &[&Session],
         unopened: &[&Terms],
+        lacks: &mut BTreeMap<SessionId, Lacks>,
     ) {
-        let mut needs = std::mem::take(&mut self.need);
-        needs.retain(|id, _| self.books.contains_key(id));
-        let first = sessions.first().filter(|it| it.is_sealed()).map(|it| it.id);
-        for session in sessions {
-            let books = self.books[&session.id];
-            if books.lacking == 0 {
+        self.need.retain(|id, _| self.books.contains_key(id));
+        for (nth, session) in sessions.iter().enumerate() {
+            let Some(lacks) = lacks.get_mut(&session.id).filter(|it| !it.is_empty()) else {
+                continue;
+            };
+            let lacking = self.books[&session.id].lacking;
+            let reserve = |room: &Self| room.reserve(sessions, holders, unopened);
+            if self.take(means, session, lacking, reserve) {
+                lacks.clear();
                 continue;
             }
-            self.books.insert(
-                session.id,
-                Books { held: books.held + books.lacking, lacking: 0, ..books },
-            );
-            let spare = self.disk_for(means, session).checked_sub(self.taken());
-            let leaves = |kept: u64| spare.is_some_and(|spare| kept <= spare);
-            if leaves(self.reserve(sessions, holders, unopened)) {
+            let is_needed =
+                if session.is_sealed() { nth == 0 } else { self.is_needed(cx, session) };
+            if !is_needed {
                 continue;
             }
-            let mut is_needed = first == Some(session.id);
-            if !session.is_sealed() {
-                let need = Need::after(needs.remove(&session.id), cx, books.wanted);
-                is_needed = matches!(need, Some(Need::Shown));
-                needs.extend(need.map(|need| (session.id, need)));
+            let kept = |room: &Self| room.kept(cx.committee, session, sessions, holders, unopened);
+            let corrections = corrections(cx, session);
+            let later: u64 = corrections.iter().filter_map(|id| lacks.get(id)).sum();
+            if later < lacking && !self.take(means, session, lacking - later, kept) {
+                continue;
             }
-            let stock = holders.iter().map(|it| self.rest(it)).fold(0, u64::saturating_add);
-            let others = sessions.iter().filter(|it| it.id != session.id);
-            let ahead = others.filter(|it| self.may_precede(cx.committee, it, session));
-            let ahead = ahead.map(|it| self.least(it));
-            let unopened = unopened.iter().filter(|_| books.filled.is_none());
-            let unopened = unopened.map(|terms| self.needs_of(terms).least);
-            let kept = ahead.chain(unopened).fold(self.rest(session).max(stock), u64::max);
-            if !is_needed || !leaves(kept) {
-                self.books.insert(session.id, books);
+            lacks.retain(|id, _| corrections.contains(id));
+            for (place, id) in corrections.iter().enumerate() {
+                let Some(&bytes) = lacks.get(id) else { continue };
+                // The estimate has room for one. The others leave the run its disk, and the first its own.
+                let spare = if place == 0 { 0 } else { self.needs_of(&session.terms).rest + bytes };
+                if !self.take(means, session, bytes, |room| kept(room).max(spare)) {
+                    break;
+                }
+                lacks.remove(id);
             }
         }
-        self.need = needs;
+    }
+
+    /// Counts so much more of a session's books as held, if that leaves the disk that must be `kept`.
+    fn take(
+        &mut self,
+        means: &Means,
+        session: &Session,
+        bytes: u64,
+        kept: impl Fn(&Self) -> u64,
+    ) -> bool {
+        let books = self.books[&session.id];
+        self.books.insert(session.id, books.taking(bytes));
+        let spare = self.disk_for(means, session).checked_sub(self.taken());
+        let fits = spare.is_some_and(|spare| kept(self) <= spare);
+        if !fits {
+            self.books.insert(session.id, books);
+        }
+        fits
+    }
+
+    fn is_needed(&mut self, cx: &mut Cx, session: &Session) -> bool {
+        let need = Need::after(self.need.remove(&session.id), cx, session);
+        self.need.extend(need.map(|need| (session.id, need)));
+        matches!(need, Some(Need::Shown))
+    }
+
+    /// The disk that it keeps even from a session that needs it: for that one's run, for the stock that
+    /// is being made, and for each session that may come first.
+    fn kept(
+        &self,
+        committee: Committee,
+        session: &Session,
+        sessions: &[&Session],
+        holders: &[&Session],
+        unopened: &[&Terms],
+    ) -> u64 {
+        let stock = holders.iter().map(|it| self.rest(it)).fold(0, u64::saturating_add);
+        let others = sessions.iter().filter(|it| it.id != session.id);
+        let ahead = others.filter(|it| self.may_precede(committee, it, session));
+        let ahead = ahead.map(|it| self.least(it));
+        let unopened = unopened.iter().filter(|_| self.books[&session.id].filled.is_none());
+        let unopened = unopened.map(|terms| self.needs_of(terms).least);
+        ahead.chain(unopened).fold(self.rest(session).max(stock), u64::max)
     }
 
     /// The disk that it keeps while it has the choice: for one more session like the largest, and for
@@ -83,9 +128,20 @@ impl Room {
             |it: &Session| if let Cutoff::At(time) = it.closing.cutoff { time } else { u64::MAX };
         let is_expected = !other.is_overdue(committee);
         let is_due_first = time(other) < time(session) && time(session) < u64::MAX && is_expected;
-        let has_stake = theirs.wanted.is_some() || theirs.held > 0 && is_expected;
+        let has_stake =
+            theirs.held > 0 && is_expected || theirs.lacking > 0 && unfinished(other).is_some();
         let is_filled_first =
             theirs.filled.is_some() && (time(other), theirs.filled) < (time(session), own.filled);
         own.filled.is_none() || other.is_sealed() || is_due_first || has_stake && is_filled_first
     }
+}
+
+/// The pending books that would replace accepted ones. All parties take the oldest first, or each could
+/// take another and none complete. One whose dealer is gone holds up no other.
+fn corrections(cx: &Cx, session: &Session) -> Vec<DealingId> {
+    let gone = cx.gone();
+    let filings = session.filings.values();
+    let mut pending = Vec::from_iter(filings.filter_map(|it| it.accepted.and(it.pending)));
+    pending.sort_by_key(|id| (gone.contains(session.avss.dealings[id].dealer), *id));
+    pending
 }

@@ -1,0 +1,127 @@
+//! A party with a disk for one night stands aside from books, and then the open night needs it.
+
+use crate::{waiting_books::*, *};
+use tidewater_protocol::ledger::Dealing;
+use tidewater_sim::{Filer, Milestone, Traffic};
+
+/// A night that is filed for after 10 s: alone, and beside the next, which is filed for much later.
+fn alone_and_in_company() -> [Scenario; 2] {
+    [nights(&[(600, 10)]), nights(&[(600, 10), (1200, 900)])]
+}
+
+fn stands_aside(party: Party, book: &Dealing) -> bool {
+    book.complete && !book.seeded.contains(party) && !book.acks.contains(party)
+}
+
+fn stands_aside_from_a_bank(world: &World, party: Party) -> bool {
+    world.session(0).unwrap().accepted().any(|book| stands_aside(party, book))
+}
+
+#[test]
+fn a_fold_that_needs_a_party_which_stood_aside_ends_before_the_seal() -> Outcome {
+    for mut scenario in alone_and_in_company() {
+        // The second book waits for its fold, as it follows another.
+        let filer = |seat: u64| Filer {
+            books: vec![(seconds(30 + 8 * seat), vec![0; BOOKS.lanes])],
+            seeded: Some(set([2])),
+            ..Filer::honest(seat, BOOKS.lanes, [1])
+        };
+        scenario.nights[0].filers = (0..2).map(filer).collect();
+        let mut world = on_disks(scenario, set([0]), 104);
+        world.run_for(seconds(25))?;
+        assert!(stands_aside_from_a_bank(&world, 0));
+        world.reach(0, Milestone::Folded(1))?;
+        world.run_until(|world| {
+            let session = world.session(0).unwrap();
+            let mut books = session.filers.dealings().map(|id| &session.avss.dealings[&id]);
+            session.filers.tranche.is_none() && books.any(|book| book.complete)
+        })?;
+        world.play([Step::Crash(set([3]))])?;
+        world.run_for(seconds(60))?;
+        assert!(world.filer_receipt(0, 1).is_some(), "the fold did not end");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_repair_that_needs_a_party_which_stood_aside_ends_before_the_seal() -> Outcome {
+    for scenario in alone_and_in_company() {
+        let mut world = on_disks(scenario, set([0]), 110);
+        world.run_for(seconds(60))?;
+        assert!(stands_aside_from_a_bank(&world, 0));
+        world.play(replace(3, Loss::Empty))?;
+        world.run_for(seconds(90))?;
+        assert!(world.status(3).unwrap().caught_up, "it has not caught up");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dealer_that_stands_aside_from_its_own_book_deals_lost_shares_again() -> Outcome {
+    let mut cases = 0;
+    for seed in 0..10 {
+        let scenario = Scenario { seed, ..nights(&[(600, 10)]) };
+        let mut world = on_disks(scenario, set([0]), 110);
+        world.run_for(seconds(16))?;
+        let own = world.session(0).unwrap().inputs_of(0)[0].unwrap();
+        cases += usize::from(stands_aside(0, own) && !own.seeded.contains(3));
+        world.play(replace(3, Loss::Empty))?;
+        // Less than the wait before a repair of shares whose dealer is up.
+        world.run_for(seconds(35))?;
+        assert!(world.status(3).unwrap().caught_up, "it has not caught up, with seed {seed}");
+    }
+    assert!(cases > 0);
+    Ok(())
+}
+
+#[test]
+fn a_party_that_stands_aside_from_a_night_at_rest_reports_no_stall() -> Outcome {
+    let mut world = on_disks(nights(&[(600, 10)]), set([0]), 110);
+    world.run_for(seconds(300))?;
+    assert!(stands_aside_from_a_bank(&world, 0));
+    assert!(world.status(0).unwrap().sessions[0].stall.is_none());
+    Ok(())
+}
+
+/// Every bank corrects its book after a minute.
+fn correcting(mut scenario: Scenario, seed: u64) -> Scenario {
+    scenario.seed = seed;
+    for bank in &mut scenario.nights[0].banks {
+        let mut figures = bank.books[0].1.clone();
+        figures[0] = 2;
+        bank.books.push((seconds(60), figures));
+    }
+    scenario
+}
+
+#[test]
+fn corrections_that_come_together_take_turns_within_the_disk() -> Outcome {
+    for (small, percent) in [(everyone(4), 101), (everyone(4), 130), (set([0, 1]), 101)] {
+        for (scenario, seed) in (0..2).flat_map(|_| alone_and_in_company()).zip(0..) {
+            let scenario = correcting(scenario, seed);
+            let disk = estimate(&scenario) * percent / 100;
+            let mut world = on_disks(scenario, small, percent);
+            run_within(&mut world, small, disk, 0)?;
+            assert_eq!(tags(&mut world, 0), [2; 4], "at {percent}%, with seed {seed}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn the_correction_of_a_bank_that_has_died_holds_up_no_other() -> Outcome {
+    for seed in 0..4 {
+        let mut scenario = correcting(nights(&[(600, 10)]), seed);
+        scenario.nights[0].banks[3].books[1].0 = seconds(58);
+        let mut world = on_disks(scenario, set([0, 1]), 101);
+        world.run_for(seconds(50))?;
+        world.play([Step::Gag(set([3]), Traffic::Dealings)])?;
+        world.run_until(|world| world.session(0).unwrap().inputs_of(3)[1].is_some())?;
+        world.play([Step::Crash(set([3]))])?;
+        world.run_for(seconds(120))?;
+        assert!(world.session(0).unwrap().inputs_of(3)[1].is_some(), "it completed");
+        let receipted = Vec::from_iter((0..3).map(|bank| world.receipted(bank, 0)));
+        assert_eq!(receipted, [Some(2); 3], "with seed {seed}");
+    }
+    Ok(())
+}
