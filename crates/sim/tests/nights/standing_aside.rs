@@ -125,3 +125,25 @@ fn the_correction_of_a_bank_that_has_died_holds_up_no_other() -> Outcome {
     }
     Ok(())
 }
+
+/// A known issue: the party cannot drop shares that it has acked, and they take the room for a correction.
+#[test]
+#[should_panic(expected = "a correction has no receipt")]
+fn a_correction_that_broke_off_after_a_small_disk_saved_it_holds_up_no_other() {
+    for seed in 0..8 {
+        let mut scenario = correcting(nights(&[(600, 10)]), seed);
+        let banks = &mut scenario.nights[0].banks;
+        banks[..3].iter_mut().for_each(|bank| bank.books[1].0 = seconds(180));
+        (banks[3].books[0].0, banks[3].books[1].0) = (seconds(60), seconds(120));
+        let mut world = on_disks(scenario, set([0]), 101);
+        fill_party_0(&mut world);
+        world.run_for(seconds(30)).unwrap();
+        world.play([Step::Deafen(set([1, 2]), Traffic::Dealings)]).unwrap();
+        world.run_for(seconds(40)).unwrap();
+        world.play([Step::Crash(set([3])), Step::Feed(set([1, 2]))]).unwrap();
+        world.run_for(seconds(200)).unwrap();
+        assert!(world.session(0).unwrap().inputs_of(3)[1].is_some(), "it completed");
+        let has_receipt = |bank| world.receipted(bank, 0) == Some(2);
+        assert!((0..3).all(has_receipt), "a correction has no receipt, with seed {seed}");
+    }
+}

@@ -149,6 +149,19 @@ fn nights_that_are_filed_together_take_turns_on_disks_for_one() -> Outcome {
     Ok(())
 }
 
+/// Runs for 80 s, with party 3 away at first and party 2 later. If bank 3 files last, no book seeds
+/// party 0, and all need it.
+pub fn fill_party_0(world: &mut World) {
+    for away in [set([3]), set([2])] {
+        world.play([Step::Crash(away)]).unwrap();
+        world.run_for(seconds(35)).unwrap();
+        world.play([Step::Restart(away)]).unwrap();
+        world.run_for(seconds(5)).unwrap();
+    }
+    let is_held = |book: &&Dealing| book.acks.contains(0) && !book.seeded.contains(0);
+    assert_eq!(world.session(0).unwrap().accepted().filter(is_held).count(), 4);
+}
+
 /// A known issue: a quorum's receipts stand on shares that these parties cannot give back, and nothing
 /// told them that another night would come first.
 #[test]
@@ -161,15 +174,7 @@ fn a_night_runs_that_overtakes_one_whose_receipts_needed_the_disks_for_one() {
     later[0].books.clear();
     scenario.nights[0].banks[3].books[0].0 = seconds(60);
     let mut world = on_disks(scenario, set([0]), 101);
-    // Each book comes while a member is away, so that none seeds party 0, and all need it.
-    for away in [set([3]), set([2])] {
-        world.play([Step::Crash(away)]).unwrap();
-        world.run_for(seconds(35)).unwrap();
-        world.play([Step::Restart(away)]).unwrap();
-        world.run_for(seconds(5)).unwrap();
-    }
-    let is_held = |book: &&Dealing| book.acks.contains(0) && !book.seeded.contains(0);
-    assert_eq!(world.session(0).unwrap().accepted().filter(is_held).count(), 4);
+    fill_party_0(&mut world);
     world.run_for(seconds(100)).unwrap();
     assert_eq!(world.session(1).unwrap().accepted().count(), 3);
     world.play([Step::Crash(set([3]))]).unwrap();
