@@ -34,6 +34,9 @@ pub(crate) struct Moment<'a> {
     pub day: Day,
     /// The time of day as it is spelled, if there is one, with all that follows it.
     pub time: &'a str,
+    /// Where the date ends within that, if the time came early: how many bytes are left at the start
+    /// of its last unbroken parts, and after them.
+    date_in_time: Option<[usize; 2]>,
     /// Three short numbers, as in `10.1.20`, may as well be a code, and so may a row of digits.
     pub may_be_code: bool,
 }
@@ -54,10 +57,13 @@ impl<'a> Moment<'a> {
         let mut parts = [Part::Short(0); 3];
         let mut count = 0;
         let mut time = "";
+        let mut date_in_time: Option<[usize; 2]> = None;
         let mut rest = text;
         while count < 3 {
             let token = rest.trim_start_matches([' ', '-', '/', '.', ',', '\u{a0}']);
             let is_attached = count > 0 && token.len() == rest.len();
+            let is_signed = text[..text.len() - token.len()].ends_with(" -");
+            let start = date_in_time.take().map_or(token.len(), |[start, _]| start);
             let is_number = token.as_bytes().first()?.is_ascii_digit();
             let is_alike = |c: char| if is_number { c.is_ascii_digit() } else { c.is_alphabetic() };
             let word;
@@ -73,9 +79,12 @@ impl<'a> Moment<'a> {
                 (false, _) if is_attached && ["st", "nd", "rd", "th"].contains(&word) => continue,
                 // In `31JAN30:17:00:00` the first number before a colon is the year.
                 (true, 1 | 2) if rest.starts_with(':') && !is_attached => {
-                    (time, rest) = (token, &token[token.find(' ')?..]);
+                    time = if time.is_empty() { token } else { time };
+                    rest = &token[token.find(' ')?..];
                     continue;
                 }
+                // In `17:00 -03 2030` the offset is no year.
+                (true, 2) if is_signed && !time.is_empty() => continue,
                 (true, 1 | 2) => Part::Short(word.parse().ok()?),
                 (true, 4) => Part::Year(word.parse().ok()?),
                 (true, 8 | 12 | 14) if count == 0 => {
@@ -87,6 +96,7 @@ impl<'a> Moment<'a> {
                 _ => return None,
             };
             count += 1;
+            date_in_time = (!time.is_empty()).then_some([start, rest.len()]);
         }
         if !rest.is_empty() {
             let late = time_in(rest)?;
@@ -94,7 +104,7 @@ impl<'a> Moment<'a> {
         }
         let is_short = time.is_empty() && parts.iter().all(|part| matches!(part, Part::Short(_)));
         let may_be_code = is_short || text.bytes().all(|byte| byte.is_ascii_digit());
-        Some(Self { day: Day::of(parts)?, time, may_be_code })
+        Some(Self { day: Day::of(parts)?, time, date_in_time, may_be_code })
     }
 
     /// Whether a moment of the same day is at this one's time, if this one gives any. Programs write
@@ -205,9 +215,14 @@ pub(crate) fn is_same_moment(a: &str, b: &str) -> bool {
 /// Whether a time in another zone may be on the wanted one's day, although it shows another.
 pub(crate) fn may_be_that_day(wanted: &str, found: &str) -> bool {
     let Some((own, other)) = Clock::of(wanted).zip(Clock::of(found)) else { return false };
-    // The same clock on another day is that day's export, also once the clocks have changed.
-    if own.zone == other.zone || own.time == other.time {
+    if own.bare_zone == other.bare_zone {
         return false;
+    }
+    // The same clock on another day is that day's export, also once the clocks have changed, unless
+    // the offsets are a day apart.
+    if own.time == other.time {
+        let by_offset = |text, clock: &Clock| at(text, clock.time, clock.zone.split(' ').next()?);
+        return by_offset(wanted, &own).is_some_and(|it| by_offset(found, &other) == Some(it));
     }
     if let Some((midnight, found)) = at(wanted, "00:00", own.zone).zip(instant(found)) {
         return (0..24 * 3600).contains(&(found.as_second() - midnight.as_second()));
@@ -219,7 +234,7 @@ pub(crate) fn may_be_that_day(wanted: &str, found: &str) -> bool {
 }
 
 fn instant(text: &str) -> Option<jiff::Timestamp> {
-    Clock::of(text).and_then(|Clock { time, zone }| at(text, time, zone))
+    Clock::of(text).and_then(|Clock { time, zone, .. }| at(text, time, zone))
 }
 
 /// A time on a text's day, if its whole zone is `UTC` or an offset. Other names are ambiguous.
@@ -239,12 +254,15 @@ struct Clock<'a> {
     time: &'a str,
     /// All that follows the time.
     zone: &'a str,
+    /// The same before and after a date or a count, which are no part of a zone.
+    bare_zone: [&'a str; 2],
 }
 
 impl<'a> Clock<'a> {
     fn of(text: &'a str) -> Option<Self> {
         let is_digit = |c: char| c.is_ascii_digit();
-        let tail = match Moment::of(text) {
+        let moment = Moment::of(text);
+        let tail = match &moment {
             Some(moment) => moment.time,
             None => {
                 let (before, _) = text.split_once(':').filter(|it| it.1.starts_with(is_digit))?;
@@ -261,7 +279,17 @@ impl<'a> Clock<'a> {
         let time = tail[..tail.len() - rest.len()].trim_end();
         // A label such as `17:00 final` has no day.
         let has_day = text.matches(is_digit).count() > time.matches(is_digit).count();
-        (has_day && tail.starts_with(is_digit)).then_some(Self { time, zone: rest.trim() })
+        let words = rest.trim_end_matches(is_digit);
+        let is_counted = tail == text && words.ends_with(' ') && !words.contains(is_digit);
+        let bare_zone = match moment.and_then(|moment| moment.date_in_time) {
+            Some([start, end]) => {
+                [&rest[..rest.len().saturating_sub(start)], &text[text.len() - end..]]
+            }
+            None if is_counted => [words, ""],
+            None => [rest, ""],
+        };
+        let clock = Self { time, zone: rest.trim(), bare_zone: bare_zone.map(str::trim) };
+        (has_day && tail.starts_with(is_digit)).then_some(clock)
     }
 }
 

@@ -37,17 +37,32 @@ impl Shape {
     }
 }
 
-/// The shapes that a column has in rows that no comma can have split.
+/// A bit for the length of a field up to its decimal mark.
+fn length(field: &str) -> u64 {
+    1 << field.find(['.', ',']).unwrap_or(field.len()).min(63)
+}
+
+/// The lengths of each shape that a column has in rows that no comma can have split.
 #[derive(Clone, Copy, Default)]
-struct Shown([bool; 5]);
+struct Shown([u64; 5]);
 
 impl Shown {
-    fn add(&mut self, shape: Shape) {
-        self.0[shape as usize] = true;
+    fn add(&mut self, field: &str) {
+        self.0[Shape::of(field) as usize] |= length(field);
+    }
+
+    fn add_any(&mut self, shape: Shape) {
+        self.0[shape as usize] = u64::MAX;
     }
 
     fn has(self, shape: Shape) -> bool {
-        self.0[shape as usize]
+        self.0[shape as usize] != 0
+    }
+
+    /// Whether it has this field's shape at about its length, as `99.50` is to `101.25`.
+    fn has_like(self, field: &str) -> bool {
+        let own = length(field);
+        self.0[Shape::of(field) as usize] & (own >> 1 | own | own << 1) != 0
     }
 
     /// Whether the column has values, and only of another kind: text for a number, or the reverse,
@@ -60,13 +75,17 @@ impl Shown {
 }
 
 /// Whether a doubtful row is to be read as it stands: its values are like the others', or they fit
-/// their columns and would not if its leading numbers were pieces of the amount.
-fn stands(shapes: &[Shape], columns: &[Shown]) -> bool {
+/// their columns and would not if its leading numbers were pieces of the amount. A row added by hand
+/// may fit badly too, so those numbers must then be like their columns' own.
+fn stands(fields: &[&str], columns: &[Shown]) -> bool {
+    let shapes = Vec::from_iter(fields.iter().map(|field| Shape::of(field)));
     let clashes =
         |pieces: usize| shapes[pieces..].iter().zip(columns).any(|(it, own)| own.clashes(*it));
     let numbers = shapes.iter().take_while(|shape| shape.is_number()).count();
     shapes.iter().zip(columns).all(|(shape, own)| *shape == Shape::Blank || own.has(*shape))
-        || (!clashes(0) && (1..=numbers.min(MAX_COMMAS)).all(clashes))
+        || (fields[..numbers].iter().zip(columns).all(|(field, own)| own.has_like(field))
+            && !clashes(0)
+            && (1..=numbers.min(MAX_COMMAS)).all(clashes))
 }
 
 /// The table's last column has its numbers. `needed` are the places that every row of the file must
@@ -97,19 +116,21 @@ pub(crate) fn check_split(
     // A column that is read has whole numbers. Beside whole ones, it may have decimals too.
     let is_read = optional.contains(&next);
     if is_read {
-        columns[0].add(Shape::Whole);
+        columns[0].add_any(Shape::Whole);
     }
     let mut rows = sheet.rows();
     while rows.next_record()? {
         if fits(&rows) && !is_doubtful(&rows) {
-            (next..).zip(&mut columns).for_each(|(at, own)| own.add(Shape::of(rows.at(at))));
+            (next..).zip(&mut columns).for_each(|(at, own)| own.add(rows.at(at)));
             if is_read && Shape::of(rows.at(place)) == Shape::Whole {
-                columns[0].add(Shape::Decimal);
+                columns[0].add_any(Shape::Decimal);
             }
         }
     }
-    let shapes = |rows: &Rows| Vec::from_iter((next..sheet.named).map(|at| Shape::of(rows.at(at))));
-    let is_split = |rows: &Rows| is_doubtful(rows) && !stands(&shapes(rows), &columns);
+    let is_split = |rows: &Rows| {
+        is_doubtful(rows)
+            && !stands(&Vec::from_iter((next..sheet.named).map(|at| rows.at(at))), &columns)
+    };
     let Some(offset) = first_row(sheet, is_split)? else { return Ok(()) };
     let name = &sheet.fields[next];
     let cause = format!(
@@ -131,10 +152,10 @@ fn first_row(sheet: &Sheet, is_it: impl Fn(&Rows) -> bool) -> Result<Option<usiz
 
 impl Rows<'_> {
     /// Whether loose commas may have moved the wanted number, or its end, to this place. Only numbers
-    /// can move unnoticed, and a filter that finds its value there or beyond shows that none has.
+    /// can move unnoticed, and a filter that finds its value there shows that none has.
     fn may_spill_into(&self, next: usize, mark: DecimalMark) -> bool {
         let is_number = |at: usize| decimal::is_number(self.at(at));
-        let mut filters = self.sheet.filters.iter().filter(|filter| filter.place >= next);
+        let mut filters = self.sheet.filters.iter().filter(|filter| filter.place == next);
         if !is_number(next) || filters.any(|filter| filter.keeps(self.at(filter.place))) {
             return false;
         }

@@ -106,6 +106,9 @@ pub(crate) fn check_second_table(sheet: &Sheet, keys: &Keys, spare: &[usize]) ->
     // Those on the left of the table, within it, and on its right.
     let side = |at: &usize| [own.iter().all(|own| at < own), own.iter().all(|own| at > own)];
     let sides: Vec<_> = spare.chunk_by(|a, b| side(a) == side(b)).collect();
+    let is_within = |at: usize| side(&at) == [false; 2];
+    let is_unbroken =
+        (0..sheet.fields.len()).all(|at| !is_within(at) || !sheet.fields[at].trim().is_empty());
     let mut adjoining = Adjoining::default();
     let mut rows = sheet.rows();
     while rows.next_record()? {
@@ -129,7 +132,15 @@ pub(crate) fn check_second_table(sheet: &Sheet, keys: &Keys, spare: &[usize]) ->
             if let Some(place) = apart.iter().find(is_entry) {
                 return Err(refusal(sheet, rows.offset, *place));
             }
-            for place in other_labels(&rows, keys, side) {
+            // Within the table, only a gap or a number after its labels can have ended it.
+            let may_start_table = |place: &usize| {
+                let is_past_number = |key: &usize| {
+                    let between = key.min(place)..key.max(place);
+                    side.iter().any(|at| between.contains(&at) && rows.is_amount(*at))
+                };
+                !is_within(*place) || !is_unbroken || key.iter().flatten().any(is_past_number)
+            };
+            for place in other_labels(&rows, keys, side).into_iter().filter(may_start_table) {
                 adjoining.found.entry(place).or_insert(rows.offset);
             }
         }

@@ -65,6 +65,25 @@ fn a_table_that_adjoins_the_first_is_refused_under_any_names() {
 }
 
 #[test]
+fn no_table_starts_before_the_first_has_a_number() {
+    for text in [
+        "cell,hedge_of,id,amount\nacme/fx,,31,900\nacme/rates,acme/fx,32,40\n",
+        "cell,who,hedge_of,id,amount\nacme/fx,Ann,,31,900\nacme/rates,Bob,acme/fx,32,40\n",
+        "amount,id,hedge_of,cell\n900,31,,acme/fx\n40,32,acme/fx,acme/rates\n",
+    ] {
+        gives(text, "", "940.00");
+        gives(written(&[text]), "", "940.00");
+    }
+    for text in [
+        "cell,local,London,amount\nacme/fx,1,zenith/fx,900\n",
+        "amount,London,local,cell\n900,zenith/fx,1,acme/fx\n",
+        "cell,,London,USD,,amount\nacme/fx,,zenith/fx,900,,1\n",
+    ] {
+        refused(text, "", &["a second table", "--ignore 'London'"]);
+    }
+}
+
+#[test]
 fn an_index_or_a_spacer_makes_no_second_table() {
     for text in [
         ",,cell,amount\nacme/fx,0,acme/fx,900\nzenith/fx,1,zenith/fx,-899\n",

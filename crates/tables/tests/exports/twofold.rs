@@ -53,6 +53,74 @@ fn an_unquoted_comma_does_not_fill_a_column_that_its_row_omits() {
 }
 
 #[test]
+fn an_odd_id_does_not_vouch_for_a_split_amount() {
+    let split = ["line 4", "a comma may have split", "--ignore"];
+    let with = |row| {
+        let rows =
+            format!("acme/rates,400.00,880001,Ann,|zenith/fx,5.25,880002,Bob,|acme/fx,{row}");
+        lines("cell,amount,id,trader,comment", &rows)
+    };
+    for amount in ["1,900.50", "25,000", "1,900"] {
+        for id in ["MANUAL", ""] {
+            refused(with(format!("{amount},{id},Bob")), "", &split);
+        }
+    }
+    for row in ["1,900.50,MANUAL", "25,000,ADJ-1", "1,900.50,"] {
+        let rows = format!("acme/rates,400.00,880001,|zenith/fx,5.25,880002,rolled|acme/fx,{row}");
+        refused(lines("cell,amount,id,comment", &rows), "", &split);
+    }
+    let limits = lines("cell,group,limit,desk,note", "a,g,500.00,101,|b,g,1,000.00,new");
+    assert!(catalogue(&limits).is_err_and(|error| error.cause.contains("may have split")));
+}
+
+#[test]
+fn a_filter_further_right_does_not_vouch_for_a_split_amount() {
+    let text = lines("cell,amount,note,ccy", "acme/rates,400.00,,USD|acme/fx,1,900.50,USD");
+    refused(text, "where ccy=USD", &["line 3", "a comma may have split"]);
+}
+
+#[test]
+fn a_date_or_a_count_after_the_clock_is_no_zone() {
+    let with = |wanted: &str, other: &str| {
+        (book("as_of", &format!("{wanted}:900|{other}:40")), format!("where as_of={wanted}"))
+    };
+    for (wanted, other) in [
+        ("17:00 2030-01-31", "17:01 2030-01-30"),
+        ("5:00 PM 1 Feb 2030", "5:01 PM 31 Jan 2030"),
+        ("17:00 CET 31.01.2030", "17:01 CET 30.01.2030"),
+        ("Tue Jan 1 17:00:03 UTC 2030", "Mon Dec 31 17:00:01 UTC 2029"),
+        ("Tue Jan 1 17:00:03 -03 2030", "Mon Dec 31 17:00:01 -03 2029"),
+        ("17:00 run 2", "12:00 run 1"),
+    ] {
+        let (text, option) = with(wanted, other);
+        gives(text, &option, "900.00");
+    }
+    for (wanted, other) in [
+        ("22:00 UTC 2030-01-31", "07:00 JST 2030-02-01"),
+        ("22:00 2030-01-31 -0100", "00:00 2030-02-01 +0100"),
+        ("23:00 -08:00 2030-01-31", "02:00 -05:00 2030-02-01"),
+        ("Mon Dec 31 22:00:00 UTC 2029", "Tue Jan 1 07:00:00 JST 2030"),
+        ("22:00 Jan 31 UTC 2030", "07:00 Feb 1 JST 2030"),
+        ("22:00 UTC 31", "07:00 JST 1"),
+        ("31 janv. 22:00 UTC 0", "1 mars 07:00 UTC 9"),
+    ] {
+        let (text, option) = with(wanted, other);
+        refused(text, &option, &["line 3", "another zone"]);
+    }
+}
+
+#[test]
+fn an_offset_beside_a_year_or_a_name_drops_no_wanted_moment() {
+    for (wanted, other) in [
+        ("Thu Jan 31 22:00:00 -03 2030", "Fri Feb 1 01:00:00 UTC 2030"),
+        ("2030-01-31 23:00 -1000 HST", "2030-02-01 23:00 +1400 LINT"),
+    ] {
+        let text = book("as_of", &format!("{wanted}:900|{other}:40"));
+        refused(text, &format!("where as_of={wanted}"), &["line 3", "another zone"]);
+    }
+}
+
+#[test]
 fn an_unquoted_comma_does_not_split_a_limit() {
     for (last, rows) in [
         ("note", "a,g,1,500|b,g,400,"),
