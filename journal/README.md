@@ -224,6 +224,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [clients-23-packed-files-exhaust-memory](bugs/clients-23-packed-files-exhaust-memory.md) | One preview of 8 MB made the node abort |
 | [clients-K18-port-taken-while-down](bugs/clients-K18-port-taken-while-down.md) | Another local user took a stopped node's port, and got the token and a book |
 | [clients-deferred-accept-hangs](bugs/clients-deferred-accept-hangs.md) | Behind a loopback proxy that defers accepting, each request waited 30 s |
+| [clients-do-not-outlast-a-pause](bugs/clients-do-not-outlast-a-pause.md) | Clients gave up on a node that had been paused |
 | [clients-timeout-is-not-kept](bugs/clients-timeout-is-not-kept.md) | A timeout of seconds took minutes when the node hung |
 | [core-1-wiped-dealer-never-catches-up](bugs/core-1-wiped-dealer-never-catches-up.md) | A node that lost its disk in mid-dealing never caught up |
 | [core-2-wait-grows-with-the-outage](bugs/core-2-wait-grows-with-the-outage.md) | After an outage, a night waited for a dead bank for an eighth of the outage's length |
@@ -252,7 +253,12 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [core-terms-are-never-fetched-again](bugs/core-terms-are-never-fetched-again.md) | A node that once asked in vain for a member's terms never got them |
 | [core-waiting-books-stall-another-night](bugs/core-waiting-books-stall-another-night.md) | The books of a waiting night stalled another that every bank had approved |
 | [core-whole-gross-refused-large-bounds](bugs/core-whole-gross-refused-large-bounds.md) | Programs with a very large gross no longer compiled |
+| [core-x2-4-filers-missed-the-cap-on-whole-proofs](bugs/core-x2-4-filers-missed-the-cap-on-whole-proofs.md) | A night with many filers among few banks needed three times the disk |
+| [core-x2-5-whole-gross-refused-programs](bugs/core-x2-5-whole-gross-refused-programs.md) | The whole proof of a gross took some programs past the compiler's limits |
+| [disks-1-fold-or-repair-waited-for-a-node-that-stood-aside](bugs/disks-1-fold-or-repair-waited-for-a-node-that-stood-aside.md) | A fold or a repair waited for a node that stood aside |
+| [disks-3-corrections-together-got-no-receipts](bugs/disks-3-corrections-together-got-no-receipts.md) | Corrections that came together got no receipts on small disks |
 | [dots-pass-the-limit-on-work](bugs/dots-pass-the-limit-on-work.md) | A loop of products of matrices passed the limit on work |
+| [doubt-outlasts-a-wrong-clock](bugs/doubt-outlasts-a-wrong-clock.md) | A node that was restored with its clock a month ahead refused keyed corrections for a month |
 | [early-key-cannot-repeat](bugs/early-key-cannot-repeat.md) | A job that once ran too early could not repeat the book that counted |
 | [extension-seals-a-late-night](bugs/extension-seals-a-late-night.md) | A vote to extend a late night sealed it at once, and shut the voter out |
 | [figures-in-columns-that-are-not-read](bugs/figures-in-columns-that-are-not-read.md) | A misnamed input, and a second table beside the first, were left out in silence |
@@ -334,14 +340,19 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [files-where-drops-other-zones](bugs/files-where-drops-other-zones.md) | `--where` dropped rows of the wanted moment in another zone, or of a day that it could not read |
 | [files-where-midnight-kept-every-snapshot](bugs/files-where-midnight-kept-every-snapshot.md) | `--where` with a time of midnight kept every snapshot of the day |
 | [files-where-took-codes-for-dates](bugs/files-where-took-codes-for-dates.md) | `--where` took codes for dates, and `2.0` for `2` |
+| [files-x6-3-odd-id-vouched-for-a-split-amount](bugs/files-x6-3-odd-id-vouched-for-a-split-amount.md) | An unquoted 1,900.50 was read as 1 again, if its row's id was a word or blank |
+| [files-x6-4-dates-passed-for-zones](bugs/files-x6-4-dates-passed-for-zones.md) | A date after the clock passed for a zone, and a hedge's cell for a second table |
 | [files-zone-was-its-first-word](bugs/files-zone-was-its-first-word.md) | `--where` still dropped the wanted moment if two zones began alike |
 | [fine-bins-get-no-warning](bugs/fine-bins-get-no-warning.md) | Approval gave no warning for fine bins, or a `when` with one holder |
+| [first-try-without-a-sound-note](bugs/first-try-without-a-sound-note.md) | Without a writable home, or after the clock went back, a draft's retry undid its correction |
+| [follower-takes-a-side-runs-job](bugs/follower-takes-a-side-runs-job.md) | A new follower took a side run's program |
 | [full-session-gives-unlimited-guesses](bugs/full-session-gives-unlimited-guesses.md) | A session with 64 submissions gave a `file` token unlimited guesses at the book |
 | [holiday-put-back-is-lost](bugs/holiday-put-back-is-lost.md) | A holiday that was put back in an outage was lost |
 | [holidays-at-once-are-said-to-fail](bugs/holidays-at-once-are-said-to-fail.md) | Of changes of holidays at once, all but the last were said to have failed |
 | [holidays-at-once](bugs/holidays-at-once.md) | Of two changes of holidays at once, one was lost |
 | [holidays-refused-after-the-followed-member-left](bugs/holidays-refused-after-the-followed-member-left.md) | An order's holidays could not be changed once the followed member had left |
 | [interrupted-night-lets-one-member-undo](bugs/interrupted-night-lets-one-member-undo.md) | After an upgrade in mid-night, one member took the followers back to an older grouping |
+| [keyless-correction-refused-after-a-restore](bugs/keyless-correction-refused-after-a-restore.md) | After a restore, a draft that had waited shut out its correction, though neither had a key |
 | [keys-read-only-keys-stop-the-node](bugs/keys-read-only-keys-stop-the-node.md) | With a read-only `keys/`, a rotation ended the node at every start |
 | [keys-renamed-key-is-never-erased](bugs/keys-renamed-key-is-never-erased.md) | A retired key was never erased if its file had another name |
 | [keys-retired-key-serves-again](bugs/keys-retired-key-serves-again.md) | With `key_command`, `rotate-key` put a retired key back into service |
@@ -358,8 +369,10 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [old-report-keeps-a-wrong-cure](bugs/old-report-keeps-a-wrong-cure.md) | A report of 0.2.0 still called another series' breach cured |
 | [one-cut-off-a-day-goes-back-a-catalogue](bugs/one-cut-off-a-day-goes-back-a-catalogue.md) | When several cut-offs a day became one, the morning was last night |
 | [open-K16-lost-disk-loses-receipts](bugs/open-K16-lost-disk-loses-receipts.md) | A lost disk lost the bank's receipts, the proofs of its books and its positions in past reports |
+| [open-change-under-constant-restarts](bugs/open-change-under-constant-restarts.md) | A change of roster under constant restarts takes ten times as long as it did |
 | [open-change-waits-for-an-absent-member](bugs/open-change-waits-for-an-absent-member.md) | A change of roster can need an absent member, although n−t have approved it |
 | [open-clients-K21-file-token-finds-gross](bugs/open-clients-K21-file-token-finds-gross.md) | A token that may only `file` finds the size of last night's gross |
+| [open-correction-that-broke-off-takes-the-room](bugs/open-correction-that-broke-off-takes-the-room.md) | A correction that broke off can take a small disk's room for the others |
 | [open-fifth-loss-of-stock](bugs/open-fifth-loss-of-stock.md) | A fifth loss of stock or of filers' data in one night is not made good |
 | [open-file-token-cannot-repeat-its-book](bugs/open-file-token-cannot-repeat-its-book.md) | A `file` token's repeat of the book that counted was refused |
 | [open-filers-6-too-few-members-remain](bugs/open-filers-6-too-few-members-remain.md) | A filer gets no receipt from a member that has joined since, or once at most t of its night's members remain |
@@ -422,6 +435,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [programs-8-report-calls-a-hidden-breach-cured](bugs/programs-8-report-calls-a-hidden-breach-cured.md) | The report took a suppressed alert for no breach |
 | [python-order-set-before-its-warning](bugs/python-order-set-before-its-warning.md) | Python's `set_schedule` raised a warning after it had set the order |
 | [python-respells-values](bugs/python-respells-values.md) | Python changed identifiers, and spelled options otherwise than the frame |
+| [receipts-x3-3-restarts-dropped-the-copies](bugs/receipts-x3-3-restarts-dropped-the-copies.md) | A rolling restart dropped every copy of a dead bank's receipt |
 | [record-1-restores-in-turn-split-the-order](bugs/record-1-restores-in-turn-split-the-order.md) | Restores in turn split the log's order, and a receipted book was lost |
 | [record-2-result-and-abandonment](bugs/record-2-result-and-abandonment.md) | Two unnoticed restores gave one night both a result and an abandonment |
 | [record-5-forgotten-draft-wins](bugs/record-5-forgotten-draft-wins.md) | After a restore, a forgotten draft replaced the book that followed it |
@@ -442,11 +456,13 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [restore-of-a-leavers-data](bugs/restore-of-a-leavers-data.md) | A node served the private outputs of a bank that had left, from that bank's `data/` |
 | [restored-follower-takes-its-replaced-job](bugs/restored-follower-takes-its-replaced-job.md) | A restored follower that gave no job got the one that it had replaced |
 | [restored-node-answers-from-its-backup](bugs/restored-node-answers-from-its-backup.md) | A restored node gave an old night as `latest`, and a corrected draft as accepted |
+| [restored-order-brings-back-its-level](bugs/restored-order-brings-back-its-level.md) | An order that was restored before the upgrade brought back its old level of disclosure |
 | [restored-order-brings-old-limits-back](bugs/restored-order-brings-old-limits-back.md) | A restored order brought old limits back |
 | [restored-order-heeds-an-old-catalogue](bugs/restored-order-heeds-an-old-catalogue.md) | A restored order still brought an old limit back, in three ways |
 | [restored-order-overrules-an-approval-by-hand](bugs/restored-order-overrules-an-approval-by-hand.md) | After a restore, an order cast again an approval that the bank had replaced by hand |
 | [results-keyless-result-cannot-be-saved](bugs/results-keyless-result-cannot-be-saved.md) | Without the key of its day, `result --out` saved nothing of a night |
 | [retry-of-an-order-undoes-a-clear](bugs/retry-of-an-order-undoes-a-clear.md) | The retry of a `schedule set` undid a later `clear` |
+| [retry-undoes-a-clear-across-a-restart](bugs/retry-undoes-a-clear-across-a-restart.md) | After a restart, the retry of an order undid a later `clear` |
 | [retry-vouches-for-an-old-file](bugs/retry-vouches-for-an-old-file.md) | A command's own retry made a follower's old file vouch |
 | [roster-change-drops-open-nights](bugs/roster-change-drops-open-nights.md) | A change of roster dropped open nights if more than 16 were open |
 | [rosters-1-bank-table-shifts](bugs/rosters-1-bank-table-shifts.md) | After a member was replaced, a table over `bank` gave each bank another bank's row |
@@ -486,6 +502,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [schedule-clear-waited-for-the-log](bugs/schedule-clear-waited-for-the-log.md) | In an outage, `schedule clear` waited 20 s for each `schedule set` before it |
 | [second-rerun-is-compared-with-the-first](bugs/second-rerun-is-compared-with-the-first.md) | The second rerun of a cancelled night was compared with the first |
 | [sheet-under-a-title-left-out](bugs/sheet-under-a-title-left-out.md) | A table that went on in a second sheet under a title lost those rows |
+| [shorter-lead-hides-last-night](bugs/shorter-lead-hides-last-night.md) | A shorter lead hid last night, and one member undid a regrouping |
 | [show-calls-a-dead-order-effective](bugs/show-calls-a-dead-order-effective.md) | After a restore, `schedule show` said that a replaced order takes effect |
 | [side-session-sends-followers-to-their-first-file](bugs/side-session-sends-followers-to-their-first-file.md) | A session of another program sent the followers back to their first catalogue |
 | [slow-preview-blocks-schedule-set](bugs/slow-preview-blocks-schedule-set.md) | A reader's slow preview kept `schedule set` waiting |
@@ -502,6 +519,9 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [tests-recorder-named-a-past-cut-off](bugs/tests-recorder-named-a-past-cut-off.md) | The history check blamed the node for two mistakes of its own |
 | [tile-stays-green-after-downtime](bugs/tile-stays-green-after-downtime.md) | The page's tile stayed green if a night was cancelled while the node was down |
 | [token-lost-to-an-unwritable-file](bugs/token-lost-to-an-unwritable-file.md) | `token new --out` ended the old token, and then could not save the new one |
+| [tokens-x4-3-new-list-passed-for-a-backup](bugs/tokens-x4-3-new-list-passed-for-a-backup.md) | Tokens that were made before a node caught up ended after a restart |
+| [tokens-x4-5-file-held-a-dead-token](bugs/tokens-x4-5-file-held-a-dead-token.md) | `token new --out` left a dead token in the file while the node waited for the log |
+| [tokens-x4-8-restored-leaver-never-settled](bugs/tokens-x4-8-restored-leaver-never-settled.md) | At a restored bank that had left, a backup's tokens were told for ever to try again |
 | [unknown-alerts-read-as-not-raised](bugs/unknown-alerts-read-as-not-raised.md) | A result's summary took unknown alerts for ones that are not raised |
 | [upgrade-abandonment-not-inherited](bugs/upgrade-abandonment-not-inherited.md) | The others upgraded past an abandonment that one bank held certified |
 | [upgrade-another-banks-old-backup](bugs/upgrade-another-banks-old-backup.md) | After the upgrade, a node took another member's old backup for its own |
@@ -536,3 +556,6 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [words-order-takes-cancel-back](bugs/words-order-takes-cancel-back.md) | At a change of roster, a standing order took a cancellation back |
 | [words-restored-node-drops-cancel-vote](bugs/words-restored-node-drops-cancel-vote.md) | A restored node did not learn its vote to cancel, and a change of roster dropped the vote |
 | [words-restored-node-drops-its-timing](bugs/words-restored-node-drops-its-timing.md) | A restored node dropped its vote to extend, or its word on a cut-off, at the next change of roster |
+| [words-x3-4-vote-lost-before-the-night-reopened](bugs/words-x3-4-vote-lost-before-the-night-reopened.md) | A carried vote was lost with a disk that went before its night had opened again |
+| [words-x3-vote-taken-back-was-cast-again](bugs/words-x3-vote-taken-back-was-cast-again.md) | A vote that was taken back just before a switch of roster was cast again after a lost disk |
+| [words-x4-1-command-was-dated-by-its-last-request](bugs/words-x4-1-command-was-dated-by-its-last-request.md) | After a pause, `schedule set` outlasted the `clear` that followed it |

@@ -370,3 +370,17 @@ recorder and node, and a canary file showed that unsynced writes were dropped. T
 
 Ten minutes of each target on `54a443c` found nothing. The machine was very busy, so they made only 1,160 runs of `engine`, 6,108 of `job`, 18,867 of `log`, 47,140 of `ledger`, 353,426 of `upload`,
 361,966 of `language` and 632,467 of `parity`.
+
+### Campaigns of 0.3.0
+
+These ran on the product of `54a443c`.
+
+| Arguments of the simulator | Passed | Failed |
+| --- | --- | --- |
+| `seeds liars --from 6100000 --count 1500` | 1,500 | 0 |
+| `seeds all --handover --from 6200000 --count 1500` | 1,500 | 0 |
+| `seeds all --from 6300000 --count 1500` | 1,500 | 0 |
+| `seeds restores --from 6500000 --count 1500` | We stopped it after 13 minutes | 6500437 and 6500691 |
+
+Both failures reached the simulator's limit of two hours for a whole run. Each restores eight of 13 parties in turn, on links with delays of up to 7.5 s. The log was still making rounds, and the plot
+had faults left to play. Every honest party had the result, but for one that was being restored. So a restore on such links takes about a quarter of an hour. We did not change the limit.
