@@ -10,7 +10,7 @@ use tidewater_node::{Hooks, api::Readiness};
 use tidewater_protocol::{
     Clock, Command, Conduct, Effects, Engine, Input, Links, Message, Receipt, Refusal, Reply,
     Request,
-    session::Request::{ReceiptCopy, Versions},
+    session::Request::{self as Asked, OwnReceipt, ReceiptCopy, Versions},
 };
 
 fn receipt(bank: &Bank, night: &str) -> Option<Receipt> {
@@ -86,9 +86,10 @@ fn a_receipt_from_before_an_upgrade_outlasts_a_disk_that_is_lost_after_it() {
     eventually("the receipt is back", || own().as_ref() == Some(&before));
 }
 
-/// An engine whose requests for versions and for copies of receipts are slow, until it is told otherwise.
+/// An engine whose requests of some kinds are slow, until it is told otherwise.
 struct Slow {
     engine: Engine,
+    kinds: fn(&Asked) -> bool,
     is_slow: Arc<AtomicBool>,
     held: Vec<(Party, Message)>,
 }
@@ -106,9 +107,10 @@ impl Conduct for Slow {
         let mut effects = self.engine.turn(clock, disk, links);
         for (to, message) in &mut effects.sends {
             if let Message::Ask(asks, _) = message {
-                let slow = asks.extract_if(.., |(_, it)| {
-                    matches!(it, Request::Session(Versions(_) | ReceiptCopy(_)))
-                });
+                let slow = asks.extract_if(
+                    ..,
+                    |(_, it)| matches!(it, Request::Session(it) if (self.kinds)(it)),
+                );
                 self.held.push((*to, Message::Ask(slow.collect(), Vec::new())));
             }
         }
@@ -131,21 +133,55 @@ fn a_node_has_not_caught_up_while_it_fetches_what_gives_receipts_back() {
         if has_changed {
             consortium.rotate(0);
         }
-        let bank = &mut consortium.banks[3];
-        bank.stop();
-        std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
-        let is_slow = Arc::new(AtomicBool::new(true));
-        let own = is_slow.clone();
-        let slow = move |engine, _: &_| -> Box<dyn Conduct + Send> {
-            Box::new(Slow { engine, is_slow: own.clone(), held: Vec::new() })
-        };
-        bank.start_with(Hooks { conduct: Some(Box::new(slow)), ..Hooks::default() });
-        eventually("the result", || bank.client().table_csv("monday", "cells").is_ok());
-        let status =
-            bank.client().wait_status(Readiness::CaughtUp, std::time::Duration::from_secs(3));
-        assert_eq!(status.unwrap().readiness, Readiness::Active);
-        is_slow.store(false, Relaxed);
-        bank.ready();
-        eventually("the receipt", || receipt(bank, "monday").is_some());
+        catches_up_only_after(&mut consortium.banks[3], |it| {
+            matches!(it, Versions(_) | ReceiptCopy(_))
+        });
     }
+}
+
+#[test]
+fn a_node_waits_for_its_only_old_peer_unless_that_is_dead() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("monday", CATALOGUE), "acme-fx,1\n");
+    let_copies_pass(&consortium, "meanwhile");
+    consortium.replace(3, "elm");
+    consortium.replace(2, "fir");
+    catches_up_only_after(&mut consortium.banks[0], |it| matches!(it, ReceiptCopy(_)));
+    catches_up_only_after(&mut consortium.banks[0], |it| matches!(it, OwnReceipt { .. }));
+    lose_disk(&mut consortium.banks[1]);
+    assert!(receipt(&consortium.banks[1], "monday").is_some());
+
+    // It starts without its copies, and their owner is dead.
+    let bank = &mut consortium.banks[0];
+    lose_disk_and_be_slow(bank, |it| matches!(it, OwnReceipt { .. }));
+    eventually("the receipt", || receipt(bank, "meanwhile").is_some());
+    consortium.banks[1].stop();
+    consortium.banks[0].stop();
+    consortium.banks[0].start();
+    let soon = std::time::Duration::from_secs(40);
+    let status = consortium.banks[0].client().wait_status(Readiness::CaughtUp, soon);
+    assert_eq!(status.unwrap().readiness, Readiness::CaughtUp);
+}
+
+/// Gives the switch that keeps those requests back.
+fn lose_disk_and_be_slow(bank: &mut Bank, kinds: fn(&Asked) -> bool) -> Arc<AtomicBool> {
+    bank.stop();
+    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    let is_slow = Arc::new(AtomicBool::new(true));
+    let own = is_slow.clone();
+    let slow = move |engine, _: &_| -> Box<dyn Conduct + Send> {
+        Box::new(Slow { engine, kinds, is_slow: own.clone(), held: Vec::new() })
+    };
+    bank.start_with(Hooks { conduct: Some(Box::new(slow)), ..Hooks::default() });
+    is_slow
+}
+
+fn catches_up_only_after(bank: &mut Bank, kinds: fn(&Asked) -> bool) {
+    let is_slow = lose_disk_and_be_slow(bank, kinds);
+    eventually("the result", || bank.client().table_csv("monday", "cells").is_ok());
+    let status = bank.client().wait_status(Readiness::CaughtUp, std::time::Duration::from_secs(3));
+    assert_eq!(status.unwrap().readiness, Readiness::Active);
+    is_slow.store(false, Relaxed);
+    bank.ready();
+    eventually("the receipt", || receipt(bank, "monday").is_some());
 }

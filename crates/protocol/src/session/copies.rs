@@ -9,9 +9,10 @@
 use crate::{
     Certificate, Receipt, Submission, Term, Usage, Verdict, name_digest,
     runtime::{
-        context::{Cx, one},
+        context::{Cx, Timer, one},
         serving::Serve,
         view::View,
+        waits::Wait,
     },
     session::{
         Request,
@@ -55,6 +56,12 @@ pub(crate) struct Copies {
     next: usize,
     theirs: Lacks,
     own: Lacks,
+    /// The listed results before this one are of earlier rosters, whose receipts nobody can sign again.
+    old: usize,
+    /// The batches of those receipts that peers owe, and the wait for that number to change.
+    owed: (usize, Timer),
+    /// Whether that wait still runs, and one of those peers has a link.
+    expects_more: bool,
 }
 
 fn own_receipt(disk: &mut dyn Disk, filings: &Filings, input: Digest) -> Option<Receipt> {
@@ -131,18 +138,39 @@ impl Copies {
                 self.look_over(cx, index, term, &statement, early);
             }
             self.next = index + 1;
+            if listed.place.roster != cx.identity.roster.id() {
+                self.old = self.next;
+                self.owed = Default::default();
+            }
         }
         if self.next < listing.len() {
             cx.again();
         }
         self.fetch_theirs(cx);
         self.fetch_own(cx, results);
+        self.expects_more = self.awaits_live_peer(cx);
     }
 
-    /// Whether an earlier roster's result has yet to be looked over, or more peers than may be dead have
-    /// yet to say whether they have a receipt that this bank lacks.
+    /// Whether a peer with a link owes an answer on an earlier roster's receipt. It may be that roster's
+    /// only other member. It may also lie, so only a whole batch of answers earns it more time.
+    fn awaits_live_peer(&mut self, cx: &mut Cx) -> bool {
+        let (mut batches, mut is_live) = (0, false);
+        for (peer, lacks) in self.own.iter().chain(&self.theirs) {
+            let owed = lacks.range(..self.old).count();
+            batches += owed.div_ceil(AT_ONCE);
+            is_live |= owed > 0 && cx.io.reachable.contains(*peer);
+        }
+        if batches != self.owed.0 {
+            self.owed = (batches, Timer::default());
+        }
+        is_live && !cx.after(&mut self.owed.1, cx.wait(Wait::Discarded))
+    }
+
+    /// Whether an earlier roster's result has yet to be looked over, a live peer is about to answer, or more
+    /// peers than may be dead have yet to say whether they have a receipt that this bank lacks.
     pub fn is_fetching(&self, listing: &[Listed], present: &Roster) -> bool {
-        self.own.len() > present.committee().t()
+        self.expects_more
+            || self.own.len() > present.committee().t()
             || listing[self.next..].iter().any(|listed| listed.place.roster != present.id())
     }
 
