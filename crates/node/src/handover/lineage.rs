@@ -226,10 +226,12 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
     }
     // The earlier release could not read them.
     if !trial.is_on() && !lineage.is_behind && !is_ahead {
-        if written.id() != current.id() {
-            folder.set_roster(current)?;
+        let terms = if identity.is_some() { &lineage.terms } else { proven_terms(&lineage.terms) };
+        let last = &lineage.rosters[terms.len() - 1];
+        if written.id() != last.id() {
+            folder.set_roster(last)?;
         }
-        folder.set_history(&lineage.terms)?;
+        folder.set_history(terms)?;
     }
     let old_liars = hub.archive.transact(|disk| ACCUSATIONS.get(disk, &current.id()))?;
     let approved = next.or(hub.archive.approved_term()?);
@@ -259,6 +261,11 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         view.old_liars = old_liars.unwrap_or_default().into();
     });
     Ok((lineage, identity))
+}
+
+/// The history of a bank that has left. It omits an upgrade that is not certified, as nobody will give it the proof.
+pub(crate) fn proven_terms(terms: &[Term]) -> &[Term] {
+    &terms[..terms.len() - usize::from(upgrading(terms).is_some())]
 }
 
 /// The terms of an empty archive: `roster.json`, after those that the folder's history proves to lead to it.

@@ -17,5 +17,6 @@ mod serving;
 mod state;
 mod supervisor;
 
+pub(crate) use lineage::proven_terms;
 pub(crate) use orders::{approve, status, withdraw};
 pub(crate) use supervisor::Supervisor;

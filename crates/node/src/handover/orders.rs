@@ -20,7 +20,9 @@ pub(crate) async fn approve(hub: &Arc<Hub>, next: Term) -> Result<RosterChange, 
     let view = hub.view();
     let service = view.service()?;
     let terms = hub.with_archive(|hub| hub.archive.terms()).await?;
-    if let Some(upgraded) = upgrading(&terms).filter(|_| next.succession.is_some()) {
+    if let Some(upgraded) =
+        upgrading(&terms).filter(|_| next.succession.is_some() && !service.has_left)
+    {
         return follow_upgrade(hub, upgraded.roster.roster().map_err(Problem::invalid)?, next)
             .await;
     }

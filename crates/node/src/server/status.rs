@@ -48,7 +48,9 @@ pub(super) async fn status(
 #[utoipa::path(get, path = "/v1/rosters",
     responses((status = OK, body = Vec<Term>, description = "The last is in service.")))]
 pub(super) async fn rosters(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Term>>, Problem> {
-    hub.with_archive(|hub| hub.archive.terms()).await.map(Json)
+    let terms = hub.with_archive(|hub| hub.archive.terms()).await?;
+    let has_left = hub.view().service.as_ref().is_some_and(|service| service.has_left);
+    Ok(Json(if has_left { handover::proven_terms(&terms).to_vec() } else { terms }))
 }
 
 /// Approve the next roster. With its succession, a node that missed the handover follows it.

@@ -127,9 +127,14 @@ fn a_bank_that_was_removed_while_away_gets_its_results_after_the_others_have_upg
         let is_caught_up = |own: Status| own.readiness == Readiness::CaughtUp;
         eventually("the upgrade", || bank.client().status().is_ok_and(is_caught_up));
     }
-    for _ in 0..2 {
+    for loses_disk in [false, false, true] {
+        if loses_disk {
+            std::fs::remove_dir_all(leaver.folder.data_path()).unwrap();
+        }
         leaver.start_with(next_release());
         eventually("its results", || results(&leaver) == ["monday"]);
+        let history = leaver.client().rosters().unwrap();
+        assert_eq!(verify_lineage(&history).map(|rosters| rosters.len()), Ok(2));
         leaver.node.take().unwrap().stop().unwrap();
     }
 }
