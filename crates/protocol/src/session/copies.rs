@@ -148,15 +148,16 @@ impl Copies {
         }
         self.fetch_theirs(cx);
         self.fetch_own(cx, results);
-        self.expects_more = self.awaits_live_peer(cx);
+        self.expects_more = self.awaits_live_peer(cx, results);
     }
 
     /// Whether a peer with a link owes an answer on an earlier roster's receipt. It may be that roster's
     /// only other member. It may also lie, so only a whole batch of answers earns it more time.
-    fn awaits_live_peer(&mut self, cx: &mut Cx) -> bool {
+    fn awaits_live_peer(&mut self, cx: &mut Cx, results: &Results) -> bool {
         let (mut batches, mut is_live) = (0, false);
         for (peer, lacks) in self.own.iter().chain(&self.theirs) {
-            let owed = lacks.range(..self.old).count();
+            // An owner that lacks the result gives no answer.
+            let owed = lacks.range(..self.old).filter(|(_, it)| !results.is_late(it.place)).count();
             batches += owed.div_ceil(AT_ONCE);
             is_live |= owed > 0 && cx.io.reachable.contains(*peer);
         }

@@ -58,6 +58,13 @@ impl Results {
         last.is_some_and(|term| self.lost.contains(&term.roster.id()))
     }
 
+    /// Whether an upgrade ended this result's roster without it, so that other members may never have it.
+    pub fn is_late(&self, place: Place) -> bool {
+        let last = self.term(place.roster).and_then(|term| term.last);
+        let chain = self.earlier.get(&place.roster);
+        chain.zip(last).is_some_and(|(chain, last)| chain.is_after(place.sequence, last))
+    }
+
     /// Whether a result of an earlier roster may yet come, whose private outputs need that day's key.
     pub fn needs_old_keys(&self) -> bool {
         let expects = |term: &Term| self.earlier[&term.roster.id()].gaps.expects_any();
