@@ -46,9 +46,9 @@ pub struct Context {
     /// Print JSON, one value a line, and any error as JSON on standard error
     #[arg(long, global = true)]
     pub json: bool,
-    /// When the user gave the command, or last confirmed it. Each request is dated by that.
-    #[arg(skip = Mutex::new(Instant::now()))]
-    given: Mutex<Instant>,
+    /// When the command first asked the node, since the user last answered it. That dates each request.
+    #[arg(skip)]
+    first_try: Mutex<Option<Instant>>,
 }
 
 /// The option of every command that waits.
@@ -90,9 +90,13 @@ impl Context {
     /// Sends one request to the bank's node.
     pub fn ask<T>(&self, request: impl Fn(&Client) -> Result<T, ClientError>) -> Result<T> {
         let mut refused = None;
-        let given = *self.given.lock().expect("the lock is not poisoned");
+        let first_try = *self
+            .first_try
+            .lock()
+            .expect("the lock is not poisoned")
+            .get_or_insert_with(Instant::now);
         loop {
-            match request(&self.client()?.retrying(given.elapsed())) {
+            match request(&self.client()?.retrying(first_try.elapsed())) {
                 Err(error)
                     if error.code() == Some(Code::Unavailable)
                         && refused.get_or_insert_with(Instant::now).elapsed() < CATCH_UP =>
@@ -106,7 +110,7 @@ impl Context {
 
     /// Dates later requests from now, as the user has just answered a question.
     pub fn note_answer(&self) {
-        *self.given.lock().expect("the lock is not poisoned") = Instant::now();
+        *self.first_try.lock().expect("the lock is not poisoned") = None;
     }
 
     /// Names the node that requests go to.

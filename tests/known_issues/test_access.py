@@ -165,7 +165,7 @@ def test_a_restored_leaver_ends_its_backups_tokens(consortium: Consortium) -> No
     assert soon(lambda: "Bearer" in alder.run("--token-file", token, "status").stderr, 30)
 
 
-def test_a_token_works_until_the_command_that_replaces_it_has_the_new_one(
+def test_a_replaced_token_is_in_its_file_at_once_and_a_later_revocation_stands(
     consortium: Consortium,
 ) -> None:
     alder, *others = consortium.found()
@@ -173,8 +173,9 @@ def test_a_token_works_until_the_command_that_replaces_it_has_the_new_one(
     each(Node.kill, others)
     replace = alder.command("token", "new", "weak", "--allow", "read", "--out", token)
     with subprocess.Popen(replace) as job:
-        # The node waits 10 s for the log.
-        time.sleep(3)
+        # A wait for the log would last 10 s.
+        time.sleep(5)
         assert alder.run("--token-file", token, "status").returncode == 0
+        alder.ok("token", "revoke", "weak")
         assert job.wait(PATIENCE) == 0
-    alder.ok("--token-file", token, "status")
+    assert "Bearer" in alder.run("--token-file", token, "status").stderr

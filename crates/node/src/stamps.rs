@@ -20,7 +20,7 @@ const DOUBT_MS: u64 = 24 * 3600 * 1000;
 /// The stamps that may wait for the log before only a start adds another.
 const MAX_WAITING: usize = 16;
 const RETRY: Duration = Duration::from_millis(250);
-/// How long the end of a token waits for the log.
+/// How long a revocation waits for the log.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

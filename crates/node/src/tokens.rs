@@ -121,16 +121,6 @@ impl<'a> Tokens<'a> {
         self.save(named)
     }
 
-    /// Makes every backup outdated, if a token has this name, and says whether one has.
-    pub fn prepare_end(&self, name: &str) -> Result<bool, Error> {
-        let mut named = self.named()?;
-        if !named.tokens.iter().any(|entry| entry.grant.name == name) {
-            return Ok(false);
-        }
-        named.stamp();
-        self.save(named).map(|()| true)
-    }
-
     /// Ends a token, and says whether there was one.
     pub fn revoke(&self, name: &str) -> Result<bool, Error> {
         let mut named = self.named()?;

@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import os
 import ssl
+import time
 import uuid
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
@@ -85,11 +86,12 @@ class Client:
         slip in the job gives a `CatalogueWarning` first, so a filter can stop the approval.
         """
         request = _request(session, describe_job(catalogue, job), cutoff, cold)
+        began = time.monotonic()
         answer = self._line.ask("POST", "/v1/sessions?unless_warned=true", request)
         for warning in answer["warnings"]:
             warnings.warn(warning, CatalogueWarning, stacklevel=2)
         if answer["warnings"]:
-            answer = self._line.ask("POST", "/v1/sessions", request)
+            answer = self._line.since(began).ask("POST", "/v1/sessions", request)
         return str(answer["explanation"])
 
     def terms(
@@ -148,11 +150,12 @@ class Client:
         has_job = follow is None or catalogue is not None or bool(job)
         program = describe_job(catalogue, job) if has_job else {"order": prefix}
         request = {"timetable": timetable, "program": program, "cold": cold}
+        began = time.monotonic()
         # The warnings come first, so that a filter can stop the order.
         preview = self._line.ask("POST", "/v1/preview", _request(prefix, program, None, cold))
         for warning in preview["warnings"]:
             warnings.warn(warning, CatalogueWarning, stacklevel=2)
-        return dict(self._line.ask("PUT", "/v1/schedule", request))
+        return dict(self._line.since(began).ask("PUT", "/v1/schedule", request))
 
     def change_holidays(
         self,
@@ -162,6 +165,7 @@ class Client:
         remove: Iterable[date | str] = (),
     ) -> Json:
         """Adds or removes holidays, and leaves the rest of a standing order as it is."""
+        began = time.monotonic()
         order = self.schedule(prefix)
         if order is None:
             raise ValueError("there is no such standing order")
@@ -177,7 +181,7 @@ class Client:
             # The node's newest order may lack a date that this one has.
             "holidays_before": sorted(holidays - added),
         }
-        return dict(self._line.ask("PUT", "/v1/schedule", request))
+        return dict(self._line.since(began).ask("PUT", "/v1/schedule", request))
 
     def schedules(self) -> list[Json]:
         """The standing orders, each with its next session."""

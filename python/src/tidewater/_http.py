@@ -79,6 +79,10 @@ class Line:
     age_s: float = 0
     """How long ago an earlier run first tried what this line sends."""
 
+    def since(self, began: float) -> Line:
+        """This line for a later request of a call that began then, by the monotonic clock."""
+        return replace(self, age_s=time.monotonic() - began)
+
     def ask(
         self, method: str, path: str, body: Body = None, headers: Mapping[str, str] | None = None
     ) -> Any:

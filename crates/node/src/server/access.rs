@@ -198,11 +198,7 @@ pub(super) async fn new_token(
     let name = grant.name.clone();
     let new = NewToken { grant, token: token.unwrap_or_else(secrets::new_token) };
     let own = new.clone();
-    // The wait for the log comes first, as the client keeps the old token until it has the answer.
-    let old = name.clone();
-    if change_tokens(&hub, move |hub| Tokens::of(hub).prepare_end(&old).map_err(unusable)).await? {
-        stamps::await_tokens(&hub).await;
-    }
+    // This does not wait for the log, as the client has only a dead token until it has the answer.
     end_token(&hub, &name, move |hub| Tokens::of(hub).grant(&own).map_err(unusable)).await?;
     Ok((note, Json(new)))
 }
@@ -214,21 +210,14 @@ async fn end_token<T: Send + 'static>(
     change: impl FnOnce(&Hub) -> Result<T, Problem> + Send + 'static,
 ) -> Result<T, Problem> {
     mandate::exercise().await?;
-    let changed = change_tokens(hub, change).await?;
+    let own = hub.clone();
+    let changed = blocking(move || {
+        let _writing = own.writing();
+        change(&own)
+    });
+    let changed = changed.await?;
     hub.changes.ended(Some(name)).await;
     Ok(changed)
-}
-
-async fn change_tokens<T: Send + 'static>(
-    hub: &Arc<Hub>,
-    change: impl FnOnce(&Hub) -> Result<T, Problem> + Send + 'static,
-) -> Result<T, Problem> {
-    let hub = hub.clone();
-    blocking(move || {
-        let _writing = hub.writing();
-        change(&hub)
-    })
-    .await
 }
 
 /// End a named token.
