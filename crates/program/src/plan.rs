@@ -95,8 +95,9 @@ pub(crate) fn build(
     };
     // The whole proofs take digits, values and operations, each of which has a limit. A program that
     // has no room for them does without, since a stored result opens only if its program compiles.
+    // A lack of effort must not choose the plan: the run has no such limit, and would choose the other.
     match attempt(Grosses::Whole) {
-        Err(_) if has_gross => attempt(Grosses::Partial),
+        Err(error) if has_gross && !error.is_of_effort => attempt(Grosses::Partial),
         whole => whole,
     }
     .map_err(quote)

@@ -153,6 +153,7 @@ impl Builder {
                 "compiling the program would list or search more than {MAX_EFFORT} positions; \
                  use shorter axes here, or fewer turns"
             ))
+            .of_effort()
         })
     }
 

@@ -130,3 +130,28 @@ fn the_work_of_a_product_of_matrices_counts_its_terms() {
         output o[i, j]: integer = dot(a, index(k) + index(j), k)");
     assert!(admitted(&dots).unwrap().footprint().work > 500 * 500 * 500);
 }
+
+/// The whole proof of the gross takes a few thousand of the positions, so the longer loop is within
+/// the limit only without it.
+#[test]
+fn near_the_limit_on_positions_no_plan_is_admitted_but_the_one_that_runs() {
+    let looping = |turns: usize| {
+        job(&format!(
+            "axis k = 200  input x[k]: integer gross 1000  let a = sum(x, bank)
+             let r = a  repeat 1100 {{ r = rank(a, k) }}
+             let third = sum(index(k) == 7)
+             let b = a[k = 0]  repeat {turns} {{ b = a[k = third] }}
+             output o[k]: integer = a"
+        ))
+    };
+    let within = looping(6920);
+    let runs = compile(within.clone().into(), 4).unwrap();
+    assert_eq!(admitted(&within).unwrap().fingerprint(), runs.fingerprint());
+
+    let past = looping(7020);
+    let runs = compile(past.clone().into(), 4).unwrap();
+    match admitted(&past) {
+        Ok(plan) => assert_eq!(plan.fingerprint(), runs.fingerprint(), "another plan runs"),
+        Err(refusal) => assert!(refusal.contains("more than 134217728 positions"), "{refusal}"),
+    }
+}
