@@ -166,6 +166,20 @@ fn whole_proofs_beside_filers_stay_within_what_approval_allows_for() {
     }
 }
 
+/// A known issue: the estimate is too low for long books beside filers.
+#[test]
+#[should_panic(expected = "MiB against 836")]
+fn the_memory_of_long_books_beside_a_few_filers_is_near_its_estimate() {
+    assert_near(night(4, 200_000, 16).footprint().memory, 836);
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "MiB against 969")]
+fn the_memory_of_long_books_beside_many_filers_is_near_its_estimate() {
+    assert_near(night(7, 200_000, 112).footprint().memory, 969);
+}
+
 #[test]
 fn filers_books_count_towards_the_cap_on_whole_proofs() {
     let bytes_a_cell = |plan: &Plan| ring::bytes(&plan.sections().concat()) / 200_000;
