@@ -157,9 +157,9 @@ fn filers_count_towards_the_memory_the_disk_and_the_bytes_sent() {
     assert!(more.memory < needs.memory + (16 << 20) && more.sent > 4 * needs.sent);
 }
 
-/// These were measured on an overloaded machine, and are above their estimates.
+/// These were measured on an overloaded machine. The two expected failures below would hide a worse estimate.
 #[test]
-fn whole_proofs_beside_filers_stay_within_what_approval_allows_for() {
+fn the_low_estimates_beside_filers_get_no_lower_than_two_thirds() {
     for (banks, filers, measured_mib) in [(4, 16, 836), (7, 112, 969)] {
         let estimate = night(banks, 200_000, filers).footprint().memory >> 20;
         assert!((2 * measured_mib / 3..=measured_mib).contains(&estimate), "{estimate} MiB");
