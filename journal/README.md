@@ -255,6 +255,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [core-whole-gross-refused-large-bounds](bugs/core-whole-gross-refused-large-bounds.md) | Programs with a very large gross no longer compiled |
 | [core-x2-4-filers-missed-the-cap-on-whole-proofs](bugs/core-x2-4-filers-missed-the-cap-on-whole-proofs.md) | A night with many filers among few banks needed three times the disk |
 | [core-x2-5-whole-gross-refused-programs](bugs/core-x2-5-whole-gross-refused-programs.md) | The whole proof of a gross took some programs past the compiler's limits |
+| [core-x7-4-admitted-plan-was-not-the-one-that-ran](bugs/core-x7-4-admitted-plan-was-not-the-one-that-ran.md) | Near the limit on positions, approval and the run compiled different plans |
 | [disks-1-fold-or-repair-waited-for-a-node-that-stood-aside](bugs/disks-1-fold-or-repair-waited-for-a-node-that-stood-aside.md) | A fold or a repair waited for a node that stood aside |
 | [disks-3-corrections-together-got-no-receipts](bugs/disks-3-corrections-together-got-no-receipts.md) | Corrections that came together got no receipts on small disks |
 | [dots-pass-the-limit-on-work](bugs/dots-pass-the-limit-on-work.md) | A loop of products of matrices passed the limit on work |
@@ -369,9 +370,11 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [old-report-keeps-a-wrong-cure](bugs/old-report-keeps-a-wrong-cure.md) | A report of 0.2.0 still called another series' breach cured |
 | [one-cut-off-a-day-goes-back-a-catalogue](bugs/one-cut-off-a-day-goes-back-a-catalogue.md) | When several cut-offs a day became one, the morning was last night |
 | [open-K16-lost-disk-loses-receipts](bugs/open-K16-lost-disk-loses-receipts.md) | A lost disk lost the bank's receipts, the proofs of its books and its positions in past reports |
+| [open-absent-node-lengthens-a-held-night](bugs/open-absent-node-lengthens-a-held-night.md) | A node that is down when a held night opens takes its downtime for time that the night was held |
 | [open-change-under-constant-restarts](bugs/open-change-under-constant-restarts.md) | A change of roster under constant restarts takes ten times as long as it did |
 | [open-change-waits-for-an-absent-member](bugs/open-change-waits-for-an-absent-member.md) | A change of roster can need an absent member, although n−t have approved it |
 | [open-clients-K21-file-token-finds-gross](bugs/open-clients-K21-file-token-finds-gross.md) | A token that may only `file` finds the size of last night's gross |
+| [open-correction-beside-a-dead-member](bugs/open-correction-beside-a-dead-member.md) | With a member down, a correction can find no room on a disk of just the estimate |
 | [open-correction-that-broke-off-takes-the-room](bugs/open-correction-that-broke-off-takes-the-room.md) | A correction that broke off can take a small disk's room for the others |
 | [open-fifth-loss-of-stock](bugs/open-fifth-loss-of-stock.md) | A fifth loss of stock or of filers' data in one night is not made good |
 | [open-file-token-cannot-repeat-its-book](bugs/open-file-token-cannot-repeat-its-book.md) | A `file` token's repeat of the book that counted was refused |
@@ -386,12 +389,15 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-late-nights-put-a-change-off](bugs/open-late-nights-put-a-change-off.md) | Nights that each lack their books until the next one's cut-off put a change of roster off |
 | [open-liars-lower-a-budget](bugs/open-liars-lower-a-budget.md) | Open: t liars beside one narrow peer can lower an honest node's uplink budget |
 | [open-liars-slow-a-night](bugs/open-liars-slow-a-night.md) | Liars can slow a night |
+| [open-memory-of-long-books-beside-filers](bugs/open-memory-of-long-books-beside-filers.md) | The estimate of memory is too low for long books beside filers |
 | [open-night-beside-acked-books](bugs/open-night-beside-acked-books.md) | A night can wait behind one whose receipts needed a small disk |
 | [open-nights-with-few-books-pile-up](bugs/open-nights-with-few-books-pile-up.md) | Nothing limits the nights that stay open with a few books |
 | [open-old-name-with-few-witnesses](bugs/open-old-name-with-few-witnesses.md) | A name from before 0.3.0 can be used again if t or fewer members know it |
 | [open-order-restored-before-the-upgrade](bugs/open-order-restored-before-the-upgrade.md) | An order that was restored before the upgrade passed for the bank's newest |
 | [open-pauses-in-every-layer](bugs/open-pauses-in-every-layer.md) | A pause in every layer adds 44% to the time after the cut-off |
 | [open-port-taken-from-a-browser](bugs/open-port-taken-from-a-browser.md) | A browser or Prometheus sends its token to whoever has a stopped node's port |
+| [open-readers-x8](bugs/open-readers-x8.md) | Three more files are misread or wrongly refused |
+| [open-rejoined-old-node-waits-for-a-retired-member](bugs/open-rejoined-old-node-waits-for-a-retired-member.md) | The old node of a bank that joined again catches up for ever once another old member has retired |
 | [open-restored-folder-revives-tokens](bugs/open-restored-folder-revives-tokens.md) | Restoring a whole folder brings back the tokens that were revoked since the backup |
 | [open-slip-of-units](bugs/open-slip-of-units.md) | A book in the wrong units is not always refused |
 | [open-slow-cold-night](bugs/open-slow-cold-night.md) | A long cold night on very slow links misses the simulator's limit |
@@ -419,6 +425,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [order-approves-dropped-nights-again](bugs/order-approves-dropped-nights-again.md) | With over 16 nights waiting, an order approved the dropped ones again and again |
 | [order-cleared-before-the-upgrade-revives](bugs/order-cleared-before-the-upgrade-revives.md) | A restore after the upgrade revived an order that the bank had cleared before it |
 | [order-log-first-version](bugs/order-log-first-version.md) | The log's list of orders stopped good orders, and let an outdated one act |
+| [orders-y1-1-manual-said-an-order-was-saved](bugs/orders-y1-1-manual-said-an-order-was-saved.md) | The manual said that an order is saved which a joining node refuses |
 | [outdated-table-fails-schedule-list](bugs/outdated-table-fails-schedule-list.md) | An order with an outdated table over `bank` made `schedule list` fail |
 | [own-retry-undoes-a-later-word](bugs/own-retry-undoes-a-later-word.md) | A command's own retry undid the `approve` or `cancel` that followed it |
 | [page-1-status-page-shows-false-green](bugs/page-1-status-page-shows-false-green.md) | The status page showed false green |
@@ -435,6 +442,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [programs-8-report-calls-a-hidden-breach-cured](bugs/programs-8-report-calls-a-hidden-breach-cured.md) | The report took a suppressed alert for no breach |
 | [python-order-set-before-its-warning](bugs/python-order-set-before-its-warning.md) | Python's `set_schedule` raised a warning after it had set the order |
 | [python-respells-values](bugs/python-respells-values.md) | Python changed identifiers, and spelled options otherwise than the frame |
+| [python-x8-4-overlapping-runs-lost-the-note](bugs/python-x8-4-overlapping-runs-lost-the-note.md) | Python refused one of two overlapping runs of a keyed job |
 | [receipts-x3-3-restarts-dropped-the-copies](bugs/receipts-x3-3-restarts-dropped-the-copies.md) | A rolling restart dropped every copy of a dead bank's receipt |
 | [record-1-restores-in-turn-split-the-order](bugs/record-1-restores-in-turn-split-the-order.md) | Restores in turn split the log's order, and a receipted book was lost |
 | [record-2-result-and-abandonment](bugs/record-2-result-and-abandonment.md) | Two unnoticed restores gave one night both a result and an abandonment |
@@ -482,6 +490,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [rosters-K30-overlapping-nights-starve-a-change](bugs/rosters-K30-overlapping-nights-starve-a-change.md) | Overlapping nights put a change of roster off until its approvals lapsed |
 | [rosters-absentee-loses-results-in-steps](bugs/rosters-absentee-loses-results-in-steps.md) | A bank that was away for several changes got an old result after a newer one, or never |
 | [rosters-backup-before-upgrade-ignores-history](bugs/rosters-backup-before-upgrade-ignores-history.md) | A backup from before the upgrade did not follow the folder's history |
+| [rosters-few-old-members-caught-up-early](bugs/rosters-few-old-members-caught-up-early.md) | With few old members left, a node said `caught-up` before its old receipts were back |
 | [rosters-filer-puts-a-change-off](bugs/rosters-filer-puts-a-change-off.md) | One filer put a change of roster off from night to night |
 | [rosters-held-night-is-not-seen-as-late](bugs/rosters-held-night-is-not-seen-as-late.md) | A held night lost its five minutes if its cut-off came while it got its time back |
 | [rosters-held-night-shuts-a-bank-out](bugs/rosters-held-night-shuts-a-bank-out.md) | A night that a change of roster had held back was sealed without a bank that submitted in time |
@@ -497,6 +506,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [rosters-restore-after-two-rotations-has-left](bugs/rosters-restore-after-two-rotations-has-left.md) | A member that restored a backup from before two rotations said that it had left |
 | [rosters-restore-takes-foreign-data](bugs/rosters-restore-takes-foreign-data.md) | After a change of roster, a node served another bank's `data/`, or erased a backup's receipts |
 | [rosters-two-charters](bugs/rosters-two-charters.md) | Restores in turn gave a pending roster two charters |
+| [rosters-upgraded-leaver-has-a-broken-history](bugs/rosters-upgraded-leaver-has-a-broken-history.md) | A bank that had left and upgraded kept an unproven term in its history |
 | [rosters-w1-2-leaver-was-always-catching-up](bugs/rosters-w1-2-leaver-was-always-catching-up.md) | A bank that had left was told for ever to try again |
 | [saving-replaces-the-log](bugs/saving-replaces-the-log.md) | Saving to `/dev/stdout` replaced the log that a job appended to |
 | [schedule-clear-waited-for-the-log](bugs/schedule-clear-waited-for-the-log.md) | In an outage, `schedule clear` waited 20 s for each `schedule set` before it |

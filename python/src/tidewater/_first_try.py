@@ -31,9 +31,12 @@ def first_try(node: str, path: str, key: str) -> Iterator[float]:
         note = state / "tidewater" / name
         now = time.time()
         boot = now - time.monotonic()
-        if not note.exists():
+        # Another run removes the note once it has its answer, so it is not read back.
+        try:
+            first, first_boot = map(float, note.read_text().split())
+        except FileNotFoundError:
+            first, first_boot = now, boot
             save(note, f"{now} {boot}".encode(), private=True)
-        first, first_boot = map(float, note.read_text().split())
     except (OSError, RuntimeError, ValueError) as cause:
         raise InvalidError(
             f"nothing was sent, as this try cannot be noted ({cause}), and a later run could undo "
