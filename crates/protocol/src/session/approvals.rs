@@ -17,6 +17,9 @@ impl Ledger {
     }
 
     /// Makes this the author's last word on a name, unless it has a later one.
+    ///
+    /// A new word ends the votes that were kept with the last, even on the same terms: the bank may have
+    /// withdrawn in between, in a word that was never ordered. An approval brings those that still stand.
     pub(super) fn take_word(
         &mut self,
         author: Party,
@@ -29,7 +32,7 @@ impl Ledger {
         let words = &mut self.words[author];
         if words.last.insert(name.to_owned(), word) != Some(word) {
             words.opposed.remove(name);
-            words.timings.retain(|other, own| other != name || Some(own.proposal) == word.proposal);
+            words.timings.remove(name);
         }
         Ok(())
     }

@@ -554,6 +554,31 @@ fn the_ledger_keeps_the_votes_that_come_with_an_approval_only_while_it_keeps_tha
     assert!(!bench.ledger.words[0].opposed.contains("99"));
 }
 
+/// The bank withdrew between its two approvals, but only its last word was ordered.
+#[test]
+fn a_lost_disk_learns_only_the_cutoff_that_came_with_the_last_approval() {
+    for stands in [true, false] {
+        let mut bench = Bench::open(0);
+        let terms = Terms { name: "carried".into(), ..bench.session().terms.clone() };
+        let cutoff = Some(Cutoff::Manual);
+        let timing = Some(LoggedTiming { proposal: terms.proposal, cutoff, extension: None });
+        let with =
+            |serial| Vote::ApproveWith(terms.clone(), serial, Votes { cancels: false, timing });
+        let last = if stands { with(3) } else { Vote::Approve(terms.clone(), 3) };
+        for vote in [with(1), last] {
+            assert_eq!(bench.commit([(0, vote.into())]), []);
+        }
+        let station = &mut Station::new(&bench, 0);
+        let mut clerk = Clerk::start(&bench, station);
+        let carried = station.turn(&bench, |cx, _| {
+            clerk.0.heed_log(cx.disk, cx.ledger, 0);
+            clerk.0.to_carry(cx.disk, |name| name == "carried")
+        });
+        let learnt = carried.iter().find_map(|words| words.timing?.votes());
+        assert_eq!(learnt, timing.filter(|_| stands));
+    }
+}
+
 /// Others' approvals keep two of its own at the head of the list, where the ledger drops first.
 #[test]
 fn an_approval_that_the_desk_has_dropped_makes_way_for_those_that_it_holds() {

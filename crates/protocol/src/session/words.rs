@@ -37,7 +37,7 @@ pub struct Words {
     /// The sessions that it voted to cancel and that a handover then dropped, this roster's or an earlier
     /// one's, until its next word on each.
     pub opposed: BTreeSet<String>,
-    /// Its votes on the cut-offs of the sessions that a handover dropped, until it withdraws from each.
+    /// Its votes on the cut-offs of the sessions that a handover dropped, until its next word on each.
     pub timings: BTreeMap<String, LoggedTiming>,
 }
 
