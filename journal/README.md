@@ -569,3 +569,4 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [words-x3-4-vote-lost-before-the-night-reopened](bugs/words-x3-4-vote-lost-before-the-night-reopened.md) | A carried vote was lost with a disk that went before its night had opened again |
 | [words-x3-vote-taken-back-was-cast-again](bugs/words-x3-vote-taken-back-was-cast-again.md) | A vote that was taken back just before a switch of roster was cast again after a lost disk |
 | [words-x4-1-command-was-dated-by-its-last-request](bugs/words-x4-1-command-was-dated-by-its-last-request.md) | After a pause, `schedule set` outlasted the `clear` that followed it |
+| [words-x7-6-withdrawn-cutoff-was-cast-again](bugs/words-x7-6-withdrawn-cutoff-was-cast-again.md) | A `cutoff` that the bank had withdrawn was cast again after a lost disk |
