@@ -366,6 +366,11 @@ recorder and node, and a canary file showed that unsynced writes were dropped. T
 | `wan-faulty` | 83, all exact | 174 s | 9.2 s | 72 GB |
 | `wan-crisis` | 85, all exact | 182 s | 9.9 s | 77 GB |
 
+### The scripts of the first finds
+
+On `34bc538`, 112 of the 132 held, and none showed its bug. The other 20 could not run, mostly as a step of theirs is now refused. A model that wrote none of the fixes refitted those, and on `2264152` each held with its
+control. The changed ones still show their bugs on 0.2.0. One further case of one script is a known issue, and one control, which looks for a record in an index, did not run.
+
 ### Fuzzing
 
 Ten minutes of each target on `54a443c` found nothing. The machine was very busy, so they made only 1,160 runs of `engine`, 6,108 of `job`, 18,867 of `log`, 47,140 of `ledger`, 353,426 of `upload`,
