@@ -202,14 +202,6 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [books-w2-8-restored-node-answered-from-its-backup](bugs/books-w2-8-restored-node-answered-from-its-backup.md) | A restored node called a corrected draft accepted, and said that it had no results |
 | [clear-is-never-logged](bugs/clear-is-never-logged.md) | A `schedule clear` was forgotten before the log had it |
 | [clients-1-book-filed-under-other-catalogue](bugs/clients-1-book-filed-under-other-catalogue.md) | A book was filed under another catalogue than it was read with |
-| [clients-2-stopped-draft-overtakes-correction](bugs/clients-2-stopped-draft-overtakes-correction.md) | A draft that was stopped with Ctrl-C overtook its correction |
-| [clients-3-old-key-confirms-unfiled-book](bugs/clients-3-old-key-confirms-unfiled-book.md) | A new book under an old key was reported accepted, and never filed |
-| [clients-4-own-retry-undoes-correction](bugs/clients-4-own-retry-undoes-correction.md) | The clients' own retry undid a correction |
-| [clients-5-keyed-job-cannot-refile](bugs/clients-5-keyed-job-cannot-refile.md) | After a fallback a job with a key could never file |
-| [clients-6-rightless-token-blocks-books](bugs/clients-6-rightless-token-blocks-books.md) | One request by a token without rights blocked every large book |
-| [clients-7-revoked-token-files-book](bugs/clients-7-revoked-token-files-book.md) | A revoked token still replaced the bank's book |
-| [clients-8-metrics-show-private-output](bugs/clients-8-metrics-show-private-output.md) | The metrics gave a private output to a token without rights |
-| [clients-9-roster-change-forgets-keys](bugs/clients-9-roster-change-forgets-keys.md) | A change of roster forgot the keys, so a retry undid a correction |
 | [clients-10-waiting-submit-gets-other-receipt](bugs/clients-10-waiting-submit-gets-other-receipt.md) | A waiting `submit` exited 0 with another book's receipt |
 | [clients-12-abandoned-night-looks-done](bugs/clients-12-abandoned-night-looks-done.md) | An abandoned night looked done |
 | [clients-13-report-compares-other-series](bugs/clients-13-report-compares-other-series.md) | The report compared two different series |
@@ -218,10 +210,18 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [clients-16-clean-restart-refuses-waiters](bugs/clients-16-clean-restart-refuses-waiters.md) | A clean restart or a change of roster ended waiting clients with "approve it first" |
 | [clients-17-file-token-gets-proof](bugs/clients-17-file-token-gets-proof.md) | A token that may only file could fetch the book's proof |
 | [clients-18-large-result-cannot-be-verified](bugs/clients-18-large-result-cannot-be-verified.md) | `verify` refused a genuine result of half the allowed size |
+| [clients-2-stopped-draft-overtakes-correction](bugs/clients-2-stopped-draft-overtakes-correction.md) | A draft that was stopped with Ctrl-C overtook its correction |
 | [clients-20-line-break-in-label-escapes-guard](bugs/clients-20-line-break-in-label-escapes-guard.md) | A line break in a label got a formula past the guard in CSV |
 | [clients-21-bad-tls-key-not-reported](bugs/clients-21-bad-tls-key-not-reported.md) | A TLS key that no longer fitted was not reported, and the next start failed |
 | [clients-22-result-wait-gives-up-midway](bugs/clients-22-result-wait-gives-up-midway.md) | `result --wait --out` gave up at a restart, and left two nights' files |
 | [clients-23-packed-files-exhaust-memory](bugs/clients-23-packed-files-exhaust-memory.md) | One preview of 8 MB made the node abort |
+| [clients-3-old-key-confirms-unfiled-book](bugs/clients-3-old-key-confirms-unfiled-book.md) | A new book under an old key was reported accepted, and never filed |
+| [clients-4-own-retry-undoes-correction](bugs/clients-4-own-retry-undoes-correction.md) | The clients' own retry undid a correction |
+| [clients-5-keyed-job-cannot-refile](bugs/clients-5-keyed-job-cannot-refile.md) | After a fallback a job with a key could never file |
+| [clients-6-rightless-token-blocks-books](bugs/clients-6-rightless-token-blocks-books.md) | One request by a token without rights blocked every large book |
+| [clients-7-revoked-token-files-book](bugs/clients-7-revoked-token-files-book.md) | A revoked token still replaced the bank's book |
+| [clients-8-metrics-show-private-output](bugs/clients-8-metrics-show-private-output.md) | The metrics gave a private output to a token without rights |
+| [clients-9-roster-change-forgets-keys](bugs/clients-9-roster-change-forgets-keys.md) | A change of roster forgot the keys, so a retry undid a correction |
 | [clients-K18-port-taken-while-down](bugs/clients-K18-port-taken-while-down.md) | Another local user took a stopped node's port, and got the token and a book |
 | [clients-deferred-accept-hangs](bugs/clients-deferred-accept-hangs.md) | Behind a loopback proxy that defers accepting, each request waited 30 s |
 | [clients-do-not-outlast-a-pause](bugs/clients-do-not-outlast-a-pause.md) | Clients gave up on a node that had been paused |
@@ -265,6 +265,8 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [figures-in-columns-that-are-not-read](bugs/figures-in-columns-that-are-not-read.md) | A misnamed input, and a second table beside the first, were left out in silence |
 | [file-token-tests-guesses](bugs/file-token-tests-guesses.md) | A token that may only `file` could find a sealed bid |
 | [filers-1-repeat-files-next-night](bugs/filers-1-repeat-files-next-night.md) | A repeated `filer submit` filed its book in the next night |
+| [filers-10-stuck-filers-hold-up-new-night](bugs/filers-10-stuck-filers-hold-up-new-night.md) | Filers that asked about a finished night held up the next night's receipts |
+| [filers-11-never-files-again](bugs/filers-11-never-files-again.md) | On a thin link, or with a rotten packet, `filer submit` failed however often it was run |
 | [filers-2-refusal-never-ends](bugs/filers-2-refusal-never-ends.md) | With one listener down, `filer submit` never learnt that its night was over |
 | [filers-3-report-says-cured](bugs/filers-3-report-says-cured.md) | The report called a breach cured when the filer that held it had only missed the night |
 | [filers-4-counted-book-refused](bugs/filers-4-counted-book-refused.md) | After a late correction, `filer submit` refused the book that counted |
@@ -273,8 +275,6 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [filers-7-cancelled-night-confirmed](bugs/filers-7-cancelled-night-confirmed.md) | `filer submit` said that a book counted after its night was cancelled |
 | [filers-8-verify-ignores-pinned-roster](bugs/filers-8-verify-ignores-pinned-roster.md) | `filer verify` passed a receipt that the pinned roster never signed |
 | [filers-9-waiting-roster-shuts-filers-out](bugs/filers-9-waiting-roster-shuts-filers-out.md) | While a change of roster waited for one night, another ran without its filers |
-| [filers-10-stuck-filers-hold-up-new-night](bugs/filers-10-stuck-filers-hold-up-new-night.md) | Filers that asked about a finished night held up the next night's receipts |
-| [filers-11-never-files-again](bugs/filers-11-never-files-again.md) | On a thin link, or with a rotten packet, `filer submit` failed however often it was run |
 | [filers-failed-read-taken-for-absence](bugs/filers-failed-read-taken-for-absence.md) | A filer took a file that it could not read for one that was not there |
 | [filers-held-night-blocks-agendas](bugs/filers-held-night-blocks-agendas.md) | A member that held another night signed no agenda |
 | [filers-late-night-needs-its-name](bugs/filers-late-night-needs-its-name.md) | A filer must name a late night if another could be meant |
@@ -288,14 +288,6 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [filers-timeout-not-kept-without-a-name](bugs/filers-timeout-not-kept-without-a-name.md) | `filer submit --timeout` was not kept without `--session` |
 | [filers-upgrade-voids-old-receipts](bugs/filers-upgrade-voids-old-receipts.md) | After the upgrade no filer could verify a receipt of the third release, or repeat its book |
 | [files-1-first-row-thousands](bugs/files-1-first-row-thousands.md) | An unquoted 1,234.50 in the first row was read as 1 |
-| [files-2-lost-line-ends-nil-return](bugs/files-2-lost-line-ends-nil-return.md) | A book without line ends counted as a nil return |
-| [files-3-where-drops-same-day](bugs/files-3-where-drops-same-day.md) | `--where` dropped rows of the wanted day |
-| [files-4-negate-flips-signed-shorts](bugs/files-4-negate-flips-signed-shorts.md) | `--negate` turned signed shorts into longs |
-| [files-5-one-word-turns-off-sides](bugs/files-5-one-word-turns-off-sides.md) | One other word turned the check for sides off |
-| [files-6-reversals-and-unknown-dates](bugs/files-6-reversals-and-unknown-dates.md) | One reversal in ten rows made shorts count as longs, and two dates were added up |
-| [files-7-merged-amount-counts-twice](bugs/files-7-merged-amount-counts-twice.md) | A merged amount counted once for each row |
-| [files-8-second-date-or-currency-column](bugs/files-8-second-date-or-currency-column.md) | A second column of dates or currencies defeated the comparisons |
-| [files-9-copy-counts-twice](bugs/files-9-copy-counts-twice.md) | A copy of a file counted twice unless its bytes were the same |
 | [files-10-sheets-exhaust-memory](bugs/files-10-sheets-exhaust-memory.md) | A workbook of 826 kB killed the node |
 | [files-11-formula-zeros-count](bugs/files-11-formula-zeros-count.md) | Formulas that were never calculated counted as zeros |
 | [files-12-rows-dropped-as-notices](bugs/files-12-rows-dropped-as-notices.md) | Rows with another separator were dropped as notices |
@@ -306,7 +298,15 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [files-17-ordinary-files-refused](bugs/files-17-ordinary-files-refused.md) | Eight ordinary files were refused |
 | [files-18-grouped-workbook-quadratic](bugs/files-18-grouped-workbook-quadratic.md) | A grouped workbook took quadratic time |
 | [files-19-name-value-row-is-zero](bugs/files-19-name-value-row-is-zero.md) | A single figure saved as `name,value` counted as zero |
+| [files-2-lost-line-ends-nil-return](bugs/files-2-lost-line-ends-nil-return.md) | A book without line ends counted as a nil return |
 | [files-20-refusal-quotes-amounts](bugs/files-20-refusal-quotes-amounts.md) | A refusal quoted amounts |
+| [files-3-where-drops-same-day](bugs/files-3-where-drops-same-day.md) | `--where` dropped rows of the wanted day |
+| [files-4-negate-flips-signed-shorts](bugs/files-4-negate-flips-signed-shorts.md) | `--negate` turned signed shorts into longs |
+| [files-5-one-word-turns-off-sides](bugs/files-5-one-word-turns-off-sides.md) | One other word turned the check for sides off |
+| [files-6-reversals-and-unknown-dates](bugs/files-6-reversals-and-unknown-dates.md) | One reversal in ten rows made shorts count as longs, and two dates were added up |
+| [files-7-merged-amount-counts-twice](bugs/files-7-merged-amount-counts-twice.md) | A merged amount counted once for each row |
+| [files-8-second-date-or-currency-column](bugs/files-8-second-date-or-currency-column.md) | A second column of dates or currencies defeated the comparisons |
+| [files-9-copy-counts-twice](bugs/files-9-copy-counts-twice.md) | A copy of a file counted twice unless its bytes were the same |
 | [files-adjoining-tables-left-out](bugs/files-adjoining-tables-left-out.md) | An adjoining table, a second table beside a catalogue and a misnamed input were left out |
 | [files-blank-beside-longs](bugs/files-blank-beside-longs.md) | A ledger that marks only its longs was added up as all long |
 | [files-catalogue-with-a-log-was-refused](bugs/files-catalogue-with-a-log-was-refused.md) | `check` refused a catalogue with a log of changes, and its advice did not work |
@@ -402,13 +402,6 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-slip-of-units](bugs/open-slip-of-units.md) | A book in the wrong units is not always refused |
 | [open-slow-cold-night](bugs/open-slow-cold-night.md) | A long cold night on very slow links misses the simulator's limit |
 | [operator-1-slow-fetch-gives-up-results](bugs/operator-1-slow-fetch-gives-up-results.md) | A restored node gave up every old result if one took over a minute to fetch |
-| [operator-2-late-upgrader-locked-out](bugs/operator-2-late-upgrader-locked-out.md) | A bank that upgraded after the others was locked out of tonight's session |
-| [operator-3-wrong-private-output-after-upgrade](bugs/operator-3-wrong-private-output-after-upgrade.md) | A private output of the second release could be unpadded wrongly, every time |
-| [operator-4-key-command-restore](bugs/operator-4-key-command-restore.md) | A node with `key_command` did not start from the documented backup |
-| [operator-5-audit-line-after-full-disk](bugs/operator-5-audit-line-after-full-disk.md) | After a full disk, the next change was missing from the audit log |
-| [operator-7-one-stat-error-loses-receipts](bugs/operator-7-one-stat-error-loses-receipts.md) | One I/O error during the upgrade lost the bank's receipts and open figures |
-| [operator-8-one-gap-hides-older-results](bugs/operator-8-one-gap-hides-older-results.md) | A member that lacked one result was taken to have discarded all before it |
-| [operator-9-private-table-silently-empty](bugs/operator-9-private-table-silently-empty.md) | A private table that could not be unpadded was served as a valid, empty one |
 | [operator-10-interrupted-receipt](bugs/operator-10-interrupted-receipt.md) | `receipt` no longer gave the receipt of a night that an upgrade interrupted |
 | [operator-11-doctor-misses-loose-permissions](bugs/operator-11-doctor-misses-loose-permissions.md) | `doctor` passed a folder that all users may write |
 | [operator-12-lost-result-blocks-later-reports](bugs/operator-12-lost-result-blocks-later-reports.md) | A damaged result that no peer kept blocked the next night's report |
@@ -417,10 +410,17 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [operator-15-one-stat-error-loses-tokens](bugs/operator-15-one-stat-error-loses-tokens.md) | One I/O error made `token new` erase all other named tokens |
 | [operator-16-drifting-clock-is-trusted](bugs/operator-16-drifting-clock-is-trusted.md) | A clock that drifted was never noticed while the links stayed up |
 | [operator-17-failed-sync-then-restart](bugs/operator-17-failed-sync-then-restart.md) | After a failed sync and a restart, a clean reboot left the archive damaged |
-| [operator-K5-result-not-inherited](bugs/operator-K5-result-not-inherited.md) | After an upgrade one bank had a night's certified result, and the others had none |
-| [operator-K6-two-rosters-after-upgrade](bugs/operator-K6-two-rosters-after-upgrade.md) | Two rosters served after an upgrade |
+| [operator-2-late-upgrader-locked-out](bugs/operator-2-late-upgrader-locked-out.md) | A bank that upgraded after the others was locked out of tonight's session |
+| [operator-3-wrong-private-output-after-upgrade](bugs/operator-3-wrong-private-output-after-upgrade.md) | A private output of the second release could be unpadded wrongly, every time |
+| [operator-4-key-command-restore](bugs/operator-4-key-command-restore.md) | A node with `key_command` did not start from the documented backup |
+| [operator-5-audit-line-after-full-disk](bugs/operator-5-audit-line-after-full-disk.md) | After a full disk, the next change was missing from the audit log |
+| [operator-7-one-stat-error-loses-receipts](bugs/operator-7-one-stat-error-loses-receipts.md) | One I/O error during the upgrade lost the bank's receipts and open figures |
+| [operator-8-one-gap-hides-older-results](bugs/operator-8-one-gap-hides-older-results.md) | A member that lacked one result was taken to have discarded all before it |
+| [operator-9-private-table-silently-empty](bugs/operator-9-private-table-silently-empty.md) | A private table that could not be unpadded was served as a valid, empty one |
 | [operator-K25-sessions-together-fill-the-disk](bugs/operator-K25-sessions-together-fill-the-disk.md) | Sessions that each fit a node's disk together stopped it at every start |
 | [operator-K38-one-twin-is-never-told](bugs/operator-K38-one-twin-is-never-told.md) | Of two nodes with one key, one was never told |
+| [operator-K5-result-not-inherited](bugs/operator-K5-result-not-inherited.md) | After an upgrade one bank had a night's certified result, and the others had none |
+| [operator-K6-two-rosters-after-upgrade](bugs/operator-K6-two-rosters-after-upgrade.md) | Two rosters served after an upgrade |
 | [operator-empty-archive-passes-for-new](bugs/operator-empty-archive-passes-for-new.md) | An empty `data/archive` passed for a new one |
 | [order-approves-dropped-nights-again](bugs/order-approves-dropped-nights-again.md) | With over 16 nights waiting, an order approved the dropped ones again and again |
 | [order-cleared-before-the-upgrade-revives](bugs/order-cleared-before-the-upgrade-revives.md) | A restore after the upgrade revived an order that the bank had cleared before it |
@@ -445,11 +445,6 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [python-x8-4-overlapping-runs-lost-the-note](bugs/python-x8-4-overlapping-runs-lost-the-note.md) | Python refused one of two overlapping runs of a keyed job |
 | [receipts-x3-3-restarts-dropped-the-copies](bugs/receipts-x3-3-restarts-dropped-the-copies.md) | A rolling restart dropped every copy of a dead bank's receipt |
 | [record-1-restores-in-turn-split-the-order](bugs/record-1-restores-in-turn-split-the-order.md) | Restores in turn split the log's order, and a receipted book was lost |
-| [record-2-result-and-abandonment](bugs/record-2-result-and-abandonment.md) | Two unnoticed restores gave one night both a result and an abandonment |
-| [record-5-forgotten-draft-wins](bugs/record-5-forgotten-draft-wins.md) | After a restore, a forgotten draft replaced the book that followed it |
-| [record-6-book-denied-for-a-moment](bugs/record-6-book-denied-for-a-moment.md) | A node that missed the end of a night denied for a moment that its book counted |
-| [record-7-roster-change-drops-votes](bugs/record-7-roster-change-drops-votes.md) | A change of roster dropped the votes to extend, cut off or cancel a night |
-| [record-9-retry-after-lost-disk](bugs/record-9-retry-after-lost-disk.md) | After a lost disk, a retried draft undid a receipted correction |
 | [record-10-roster-change-voids-receipts](bugs/record-10-roster-change-voids-receipts.md) | A key rotation voided the receipts of a night that was seconds late |
 | [record-11-flipped-bit-undoes-commit](bugs/record-11-flipped-bit-undoes-commit.md) | One flipped bit after a crash, and the node started without what it had acknowledged |
 | [record-12-old-result-after-a-newer-one](bugs/record-12-old-result-after-a-newer-one.md) | After a change of roster a bank got an old result after a newer one, or never |
@@ -457,6 +452,11 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [record-15-backup-revives-withdrawn-approval](bugs/record-15-backup-revives-withdrawn-approval.md) | A restored backup cast a withdrawn approval again, and the withdrawn book counted |
 | [record-16-lagging-listener-called-unsound](bugs/record-16-lagging-listener-called-unsound.md) | A filer exited 6 because one honest member had yet to follow a change of roster |
 | [record-17-false-twin-alarm](bugs/record-17-false-twin-alarm.md) | A node that restarted while a peer was paused was told that another node uses its key |
+| [record-2-result-and-abandonment](bugs/record-2-result-and-abandonment.md) | Two unnoticed restores gave one night both a result and an abandonment |
+| [record-5-forgotten-draft-wins](bugs/record-5-forgotten-draft-wins.md) | After a restore, a forgotten draft replaced the book that followed it |
+| [record-6-book-denied-for-a-moment](bugs/record-6-book-denied-for-a-moment.md) | A node that missed the end of a night denied for a moment that its book counted |
+| [record-7-roster-change-drops-votes](bugs/record-7-roster-change-drops-votes.md) | A change of roster dropped the votes to extend, cut off or cancel a night |
+| [record-9-retry-after-lost-disk](bugs/record-9-retry-after-lost-disk.md) | After a lost disk, a retried draft undid a receipted correction |
 | [rejoiner-takes-its-old-night-for-last](bugs/rejoiner-takes-its-old-night-for-last.md) | A bank that had rejoined took a night of its first membership for last night |
 | [reports-w2-7-alert-of-another-type](bugs/reports-w2-7-alert-of-another-type.md) | The summary said "0 raised" for an alert that was 1.00, or a count |
 | [rerun-files-a-backups-draft](bugs/rerun-files-a-backups-draft.md) | `approve --from` filed a corrected draft from a backup that never caught up |
@@ -474,6 +474,12 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [retry-vouches-for-an-old-file](bugs/retry-vouches-for-an-old-file.md) | A command's own retry made a follower's old file vouch |
 | [roster-change-drops-open-nights](bugs/roster-change-drops-open-nights.md) | A change of roster dropped open nights if more than 16 were open |
 | [rosters-1-bank-table-shifts](bugs/rosters-1-bank-table-shifts.md) | After a member was replaced, a table over `bank` gave each bank another bank's row |
+| [rosters-10-newcomer-splits-the-night](bugs/rosters-10-newcomer-splits-the-night.md) | A newcomer fell back on its own file, and the night never opened |
+| [rosters-11-late-renewal-overrides-newer-word](bugs/rosters-11-late-renewal-overrides-newer-word.md) | After a change of roster, a late renewal overrode what the bank had said since |
+| [rosters-12-cancelled-night-resets-the-baseline](bugs/rosters-12-cancelled-night-resets-the-baseline.md) | After a cancelled night, one member could take the followers back to an older grouping |
+| [rosters-12-five-smaller-ones](bugs/rosters-12-five-smaller-ones.md) | Five smaller faults of rosters and timetables |
+| [rosters-13-orders-run-a-night-twice](bugs/rosters-13-orders-run-a-night-twice.md) | Standing orders ran one night twice across a change of roster |
+| [rosters-14-chosen-roster-skips-nights](bugs/rosters-14-chosen-roster-skips-nights.md) | A night was skipped if a chosen roster was still waiting at its cut-off |
 | [rosters-2-name-with-a-result-runs-again](bugs/rosters-2-name-with-a-result-runs-again.md) | A name that had a result ran again, and the second result hid the first |
 | [rosters-4-one-dead-stayer-ends-the-consortium](bugs/rosters-4-one-dead-stayer-ends-the-consortium.md) | One dead member ended the consortium for good, if few members stayed |
 | [rosters-5-last-quarter-falls-back](bugs/rosters-5-last-quarter-falls-back.md) | An order took its own approval in flight for a split |
@@ -481,12 +487,6 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [rosters-7-newcomer-keeps-a-dropped-roster](bugs/rosters-7-newcomer-keeps-a-dropped-roster.md) | A newcomer was silently put back on a roster that had been dropped |
 | [rosters-8-cutoff-outlives-cancel](bugs/rosters-8-cutoff-outlives-cancel.md) | A `cutoff` for terms that never opened sealed the next session of that name |
 | [rosters-9-leaver-loses-its-last-result](bugs/rosters-9-leaver-loses-its-last-result.md) | A bank that left could not read the night that the change had waited for |
-| [rosters-10-newcomer-splits-the-night](bugs/rosters-10-newcomer-splits-the-night.md) | A newcomer fell back on its own file, and the night never opened |
-| [rosters-11-late-renewal-overrides-newer-word](bugs/rosters-11-late-renewal-overrides-newer-word.md) | After a change of roster, a late renewal overrode what the bank had said since |
-| [rosters-12-cancelled-night-resets-the-baseline](bugs/rosters-12-cancelled-night-resets-the-baseline.md) | After a cancelled night, one member could take the followers back to an older grouping |
-| [rosters-12-five-smaller-ones](bugs/rosters-12-five-smaller-ones.md) | Five smaller faults of rosters and timetables |
-| [rosters-13-orders-run-a-night-twice](bugs/rosters-13-orders-run-a-night-twice.md) | Standing orders ran one night twice across a change of roster |
-| [rosters-14-chosen-roster-skips-nights](bugs/rosters-14-chosen-roster-skips-nights.md) | A night was skipped if a chosen roster was still waiting at its cut-off |
 | [rosters-K30-overlapping-nights-starve-a-change](bugs/rosters-K30-overlapping-nights-starve-a-change.md) | Overlapping nights put a change of roster off until its approvals lapsed |
 | [rosters-absentee-loses-results-in-steps](bugs/rosters-absentee-loses-results-in-steps.md) | A bank that was away for several changes got an old result after a newer one, or never |
 | [rosters-backup-before-upgrade-ignores-history](bugs/rosters-backup-before-upgrade-ignores-history.md) | A backup from before the upgrade did not follow the folder's history |
@@ -526,6 +526,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [suffix-reads-as-a-time](bugs/suffix-reads-as-a-time.md) | A side run whose suffix read as a time became last night |
 | [summary-warnings-stop-no-approval](bugs/summary-warnings-stop-no-approval.md) | `unless_warned` approved a program whose summary had warnings |
 | [tests-expiry-waited-for-the-newest-only](bugs/tests-expiry-waited-for-the-newest-only.md) | The test of discarded results failed once in a hundred runs |
+| [tests-recorder-could-not-upgrade-a-stranded-bank](bugs/tests-recorder-could-not-upgrade-a-stranded-bank.md) | The history check could not upgrade a bank that the others had left behind |
 | [tests-recorder-named-a-past-cut-off](bugs/tests-recorder-named-a-past-cut-off.md) | The history check blamed the node for two mistakes of its own |
 | [tile-stays-green-after-downtime](bugs/tile-stays-green-after-downtime.md) | The page's tile stayed green if a night was cancelled while the node was down |
 | [token-lost-to-an-unwritable-file](bugs/token-lost-to-an-unwritable-file.md) | `token new --out` ended the old token, and then could not save the new one |

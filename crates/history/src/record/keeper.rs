@@ -62,13 +62,32 @@ impl<'a> Keeper<'a> {
         let is_old = self.bank.journal().runs_old_release;
         self.rig.run_with(self.run.old_release.clone().filter(|_| is_old));
         if !is_old {
-            self.listen_for_filers()?;
+            self.configure()?;
         }
         self.rig.start()?;
         self.bank.note(Event::Back)
     }
 
-    /// An old release would refuse this setting.
+    /// An old release would refuse these settings.
+    fn configure(&self) -> Result<()> {
+        self.follow_if_stranded()?;
+        self.listen_for_filers()
+    }
+
+    /// A bank that the others have left behind cannot finish a result under the old release, so its
+    /// operator lets the upgrade interrupt that, as the manual says.
+    fn follow_if_stranded(&self) -> Result<()> {
+        let folder = &self.bank.folder;
+        if self.bank.journal().stranded {
+            let mut config = folder.config()?;
+            if config.may_interrupt.is_empty() {
+                config.may_interrupt = [folder.roster()?.id().to_string()].into();
+                folder.set_config(&config)?;
+            }
+        }
+        Ok(())
+    }
+
     fn listen_for_filers(&self) -> Result<()> {
         let path = self.bank.folder.path().join("node.toml");
         let setting =
@@ -116,7 +135,7 @@ impl<'a> Keeper<'a> {
             self.bank.note(Event::Struck { fault: index })?;
             self.rig.strike(fault.kind)?;
             if let Kind::Upgraded { .. } = fault.kind {
-                self.listen_for_filers()?;
+                self.configure()?;
             }
             break;
         }
