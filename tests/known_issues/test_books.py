@@ -3,7 +3,6 @@
 from zipfile import ZipFile
 
 from consortium import CATALOGUE, Consortium, Done
-from expected import expect, known_issue
 
 SCHEMAS = "http://schemas.openxmlformats.org"
 RELATIONS = f"{SCHEMAS}/officeDocument/2006/relationships"
@@ -68,25 +67,22 @@ def test_a_file_that_cannot_be_looked_at_is_not_taken_for_absent(consortium: Con
     assert f"cannot read {alder.folder}:" in chain.stderr
 
 
-@known_issue("a whole number of any length passes for one of the next column's")
 def test_a_split_amount_before_longer_ids_is_refused(consortium: Consortium) -> None:
     rows = "acme/fx,5,880001,\nacme/fx,7,880002,late\n"
     book = f"cell,amount,trade_id,comment\n{rows}"
     assert check(consortium, book).returncode == 0
     done = check(consortium, book + "acme/fx,25,500,ADJ-1\n")
-    expect(done.returncode != 0, "25,500 is read as 25")
+    assert done.returncode != 0, "25,500 is read as 25"
 
 
-@known_issue("a row's only comment makes its short amount doubtful")
 def test_a_sound_row_with_the_only_comment_is_read(consortium: Consortium) -> None:
     book = "cell,amount,qty,comment\nacme/fx,5,7,\nacme/fx,6,9,\nacme/fx,900,120,late\n"
     assert check(consortium, book, *consortium.clearing, "--ignore", "qty").returncode == 0
-    expect(check(consortium, book).returncode == 0, "it is refused")
+    assert check(consortium, book).returncode == 0, "it is refused"
 
 
-@known_issue("an offset such as GMT-8 before the year is taken for the year")
 def test_where_drops_no_row_of_the_wanted_moment(consortium: Consortium) -> None:
     wanted, same = "Thu Jan 31 22:00:00 GMT-8 2030", "Fri Feb 1 03:00:00 GMT-3 2030"
     book = f"cell,amount,as_of\nacme/fx,900,{wanted}\nacme/fx,40,{same}\n"
     done = check(consortium, book, *consortium.clearing, "--where", f"as_of={wanted}")
-    expect(done.returncode != 0 or "940.00" in done.stdout, "the row is left out")
+    assert done.returncode != 0 or "940.00" in done.stdout, "the row is left out"

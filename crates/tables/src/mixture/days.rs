@@ -60,9 +60,15 @@ impl<'a> Moment<'a> {
         let mut date_in_time: Option<[usize; 2]> = None;
         let mut rest = text;
         while count < 3 {
+            // In `17:00 Jan-31 2030` the dash goes on with the date, and is no sign.
+            if !time.is_empty()
+                && (date_in_time.is_none() || rest.starts_with(' '))
+                && let Some(after) = after_offset(rest)
+            {
+                (rest, date_in_time) = (after, None);
+            }
             let token = rest.trim_start_matches([' ', '-', '/', '.', ',', '\u{a0}']);
             let is_attached = count > 0 && token.len() == rest.len();
-            let is_signed = text[..text.len() - token.len()].ends_with(" -");
             let start = date_in_time.take().map_or(token.len(), |[start, _]| start);
             let is_number = token.as_bytes().first()?.is_ascii_digit();
             let is_alike = |c: char| if is_number { c.is_ascii_digit() } else { c.is_alphabetic() };
@@ -83,8 +89,6 @@ impl<'a> Moment<'a> {
                     rest = &token[token.find(' ')?..];
                     continue;
                 }
-                // In `17:00 -03 2030` the offset is no year.
-                (true, 2) if is_signed && !time.is_empty() => continue,
                 (true, 1 | 2) => Part::Short(word.parse().ok()?),
                 (true, 4) => Part::Year(word.parse().ok()?),
                 (true, 8 | 12 | 14) if count == 0 => {
@@ -127,6 +131,13 @@ impl<'a> Moment<'a> {
 fn place_among(names: &[&str], word: &str) -> Option<u32> {
     let starts = |name: &&str| name.get(..word.len()).is_some_and(|s| s.eq_ignore_ascii_case(word));
     names.iter().position(starts).filter(|_| word.len() >= 3).map(|place| place as u32)
+}
+
+/// What follows an offset such as `-8`, `+0900` or `-03:30`, if the text starts with one and goes on.
+fn after_offset(text: &str) -> Option<&str> {
+    let offset = text.trim_start().strip_prefix(['+', '-'])?;
+    let rest = offset.trim_start_matches(|c: char| c.is_ascii_digit() || c == ':');
+    (rest.len() < offset.len() && rest.starts_with([' ', ','])).then_some(rest)
 }
 
 /// What follows a date, if it is a time of day or a zone.
@@ -339,6 +350,8 @@ mod tests {
             "31JAN30:17:00:00",
             "31-JAN-30 05.00.00.000000 PM",
             "Thu Jan 31 17:00:00 UTC 2030",
+            "17:00 Jan-31 2030",
+            "17:00 - 2030-01-31 UTC",
         ] {
             assert!(Moment::of(text).is_some_and(|m| m.day == Day::Known([2030, 1, 31])), "{text}");
         }

@@ -39,7 +39,7 @@ impl Shape {
 
 /// A bit for the length of a field up to its decimal mark.
 fn length(field: &str) -> u64 {
-    1 << field.find(['.', ',']).unwrap_or(field.len()).min(63)
+    1 << field.find(['.', ',']).unwrap_or(field.len()).min(62)
 }
 
 /// The lengths of each shape that a column has in rows that no comma can have split.
@@ -59,10 +59,14 @@ impl Shown {
         self.0[shape as usize] != 0
     }
 
-    /// Whether it has this field's shape at about its length, as `99.50` is to `101.25`.
+    /// Whether it has this field's shape with at most one more digit, as `101.25` has than `99.50`.
     fn has_like(self, field: &str) -> bool {
-        let own = length(field);
-        self.0[Shape::of(field) as usize] & (own >> 1 | own | own << 1) != 0
+        self.0[Shape::of(field) as usize].trailing_zeros() <= length(field).ilog2() + 1
+    }
+
+    /// Whether its values of this field's shape are all of one length, as ids are, and far longer.
+    fn has_longer_ids(self, field: &str) -> bool {
+        self.0[Shape::of(field) as usize].is_power_of_two() && !self.has_like(field)
     }
 
     /// Whether the column has values, and only of another kind: text for a number, or the reverse,
@@ -76,8 +80,11 @@ impl Shown {
 
 /// Whether a doubtful row is to be read as it stands: its values are like the others', or they fit
 /// their columns and would not if its leading numbers were pieces of the amount. A row added by hand
-/// may fit badly too, so those numbers must then be like their columns' own.
+/// may fit badly too, so those numbers must then be like their columns' own. A piece is never an id.
 fn stands(fields: &[&str], columns: &[Shown]) -> bool {
+    if columns[0].has_longer_ids(fields[0]) {
+        return false;
+    }
     let shapes = Vec::from_iter(fields.iter().map(|field| Shape::of(field)));
     let clashes =
         |pieces: usize| shapes[pieces..].iter().zip(columns).any(|(it, own)| own.clashes(*it));

@@ -74,6 +74,34 @@ fn an_odd_id_does_not_vouch_for_a_split_amount() {
 }
 
 #[test]
+fn a_piece_of_an_amount_does_not_pass_for_a_longer_id() {
+    let with = |ids: [&str; 2], row: &str| {
+        let rows = format!("acme/fx,5,{},|acme/fx,7,{},late|acme/fx,{row}", ids[0], ids[1]);
+        lines("cell,amount,id,comment", &rows)
+    };
+    for (ids, row) in [
+        (["880001", "880002"], "25,500,ADJ-1"),
+        (["10001", "10002"], "25,500,"),
+        (["000001", "000002"], "25,050,"),
+    ] {
+        refused(with(ids, row), "", &["line 4", "a comma may have split"]);
+    }
+    // Ids count up through 999, and other numbers have many lengths.
+    for ids in [["1000", "1001"], ["20000", "3000000"]] {
+        gives(with(ids, "888,999,"), "", "900.00");
+    }
+}
+
+#[test]
+fn a_row_with_the_only_comment_may_have_the_largest_quantity() {
+    let with = |row| lines("cell,amount,qty,comment", &format!("acme/fx,5,7,|acme/fx,6,9,|{row}"));
+    gives(with("acme/fx,889,120,late"), "", "900.00");
+    for row in ["acme/fx,1,120.50,late", "acme/fx,1,020,late"] {
+        refused(with(row), "", &["line 4", "a comma may have split"]);
+    }
+}
+
+#[test]
 fn a_filter_further_right_does_not_vouch_for_a_split_amount() {
     let text = lines("cell,amount,note,ccy", "acme/rates,400.00,,USD|acme/fx,1,900.50,USD");
     refused(text, "where ccy=USD", &["line 3", "a comma may have split"]);
@@ -117,6 +145,25 @@ fn an_offset_beside_a_year_or_a_name_drops_no_wanted_moment() {
     ] {
         let text = book("as_of", &format!("{wanted}:900|{other}:40"));
         refused(text, &format!("where as_of={wanted}"), &["line 3", "another zone"]);
+    }
+}
+
+#[test]
+fn no_offset_is_taken_for_a_part_of_the_date() {
+    for zone in ["GMT-8", "GMT-08", "GMT+8", "UTC -8", "-8", "+03", "-0800", "GMT+05:30"] {
+        let spellings: [&dyn Fn(&str, &str) -> String; 2] =
+            [&|day, time| format!("{day} {time} {zone} 2030"), &|day, time| {
+                format!("{time} {zone} {day} 2030")
+            }];
+        for at in spellings {
+            let wanted = at("Jan 31", "22:00:00");
+            let with = |other: &str| book("as_of", &format!("{wanted}:900|{other}:40"));
+            let option = format!("where as_of={wanted}");
+            refused(with("Fri Feb 1 03:00:00 GMT-3 2030"), &option, &["another zone"]);
+            refused(with(&at("Jan 31", "22:00:01")), &option, &["another time"]);
+            gives(with(&at("Jan 30", "22:00:01")), &option, "900.00");
+            gives(with("2030-01-31"), "where as_of=2030-01-31", "940.00");
+        }
     }
 }
 
