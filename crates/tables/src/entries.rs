@@ -1,6 +1,6 @@
 //! Adds up the rows of one input, from all the files that have it.
 
-mod subtotals;
+pub(crate) mod subtotals;
 mod unmarked;
 
 use crate::{

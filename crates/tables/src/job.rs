@@ -5,6 +5,7 @@ use crate::{
     breaches::by_group,
     cells,
     decimal::is_number,
+    footing::Footing,
     keys::{Keys, new_label},
     numbers::Numbers,
     register,
@@ -225,6 +226,7 @@ fn read_param(
             && find(texts, &[&[&*map.from], &columns(param)[..]].concat()).is_ok()
     };
     let repeats = labels.declared.maps.iter().any(is_finer);
+    let mut footing = Footing::default();
     let mut found = read_values(&sheet, &keys, name, repeats, |rows| {
         if repeats
             && (rows.field(column).is_empty() || rows.kind(column) == cells::FieldKind::Merged)
@@ -235,9 +237,16 @@ fn read_param(
             ..0 if purpose == Purpose::Catalogue => {
                 Err(rows.error(format!("the {name} is negative; give its size")))
             }
-            value => Ok(Some(value)),
+            value => {
+                footing.note(rows, column, value);
+                Ok(Some(value))
+            }
         }
     })?;
+    // A row of totals cannot be told among values that repeat.
+    if !repeats {
+        footing.check(&sheet, column)?;
+    }
     if purpose == Purpose::Catalogue && name == GROUP_LIMIT {
         check_defaults(&sheet, &keys, &found)?;
         found.iter_mut().for_each(|given| *given = given.or(Some(NO_LIMIT)));
@@ -269,7 +278,7 @@ fn read_values<T: Copy + PartialEq>(
     keys: &Keys,
     name: &str,
     repeats: bool,
-    value: impl Fn(&Rows) -> Result<Option<T>, Error>,
+    mut value: impl FnMut(&Rows) -> Result<Option<T>, Error>,
 ) -> Result<Vec<Option<T>>, Error> {
     let mut found = vec![None; keys.len()];
     let mut offsets = vec![0; keys.len()];

@@ -14,6 +14,7 @@ mod decimal;
 mod entries;
 mod filter;
 mod folder;
+mod footing;
 mod grid;
 mod job;
 mod keys;

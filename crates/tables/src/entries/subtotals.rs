@@ -156,7 +156,7 @@ pub(super) struct Subtotals<'a> {
     amounts: Vec<i128>,
 }
 
-fn is_total(text: &str) -> bool {
+pub(crate) fn is_total(text: &str) -> bool {
     let text = text.trim_matches([':', '*', '(', ')', '[', ']', '<', '>', '_', '=', '-', ' ']);
     text.starts_with(['t', 'T', 's', 'S', 'g', 'G'])
         && WORDS.iter().any(|word| word.eq_ignore_ascii_case(text))

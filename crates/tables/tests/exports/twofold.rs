@@ -1,7 +1,8 @@
 //! Files that can be read in two ways are refused, and their plain neighbours are read.
 
 use crate::{columns::book, support::*, workbooks::written};
-use tidewater_tables::format_decimal;
+use tidewater_program::library::Disclosure;
+use tidewater_tables::{format_decimal, read_catalogue, read_job};
 
 fn lines(header: &str, rows: &str) -> String {
     format!("{header}\n{}\n", rows.replace('|', "\n"))
@@ -151,11 +152,9 @@ fn an_offset_beside_a_year_or_a_name_drops_no_wanted_moment() {
 #[test]
 fn no_offset_is_taken_for_a_part_of_the_date() {
     for zone in ["GMT-8", "GMT-08", "GMT+8", "UTC -8", "-8", "+03", "-0800", "GMT+05:30"] {
-        let spellings: [&dyn Fn(&str, &str) -> String; 2] =
-            [&|day, time| format!("{day} {time} {zone} 2030"), &|day, time| {
-                format!("{time} {zone} {day} 2030")
-            }];
-        for at in spellings {
+        for layout in ["DAY TIME ZONE 2030", "TIME ZONE DAY 2030"] {
+            let at =
+                |day, time| layout.replace("DAY", day).replace("TIME", time).replace("ZONE", zone);
             let wanted = at("Jan 31", "22:00:00");
             let with = |other: &str| book("as_of", &format!("{wanted}:900|{other}:40"));
             let option = format!("where as_of={wanted}");
@@ -288,6 +287,29 @@ fn a_subtotal_without_a_mark_is_known_by_its_digits() {
     ] {
         gives(book(rows), "", net);
     }
+}
+
+#[test]
+fn a_public_tables_row_of_totals_is_no_entry() {
+    let source = "axis k\nparam w[k]: integer\ninput x[k]: integer in 0 .. 9\n\
+        output y: integer = sum(x) * sum(w)\n";
+    let read = |rows: &str, options| {
+        let table = [file("table.csv", lines("k,w", rows), options)];
+        read_job(source, &[], &table).map(|job| job.params["w"].len())
+    };
+    for (rows, line) in [("a,3|b,4|Total,7", 4), ("Grand total,7|a,3|b,4", 2)] {
+        let error = read(rows, "").unwrap_err();
+        assert!(error.line == Some(line) && error.cause.contains("--ignore 'w'"), "{error}");
+        assert_eq!(read(rows, "ignore w"), Ok(3));
+    }
+    for rows in ["a,3|b,4|Total,8", "a,3|b,4|c,7", "a,7|b,0|Total,7", "a,3|b,-3|Total,0"] {
+        assert_eq!(read(rows, ""), Ok(3), "{rows}");
+    }
+    let limits = lines("cell,group,limit", "a,g,3|b,g,4|Total,g,7");
+    assert!(catalogue(&limits).is_err_and(|error| error.cause.contains("row of totals")));
+    assert!(read_catalogue(&file("c", limits, "ignore limit"), Disclosure::Cells).is_ok());
+    let firm = lines("cell,group,limit,group_limit", "a,g,3,3|b,h,4,4|c,Total,7,7");
+    assert!(catalogue(&firm).is_ok());
 }
 
 /// Trades of 100, 200 and 300 make the very same file, and must be read.
