@@ -331,6 +331,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [files-spacers-indexes-and-flags-refused](bugs/files-spacers-indexes-and-flags-refused.md) | A spacer column, an index of two columns and a sound flag were refused |
 | [files-split-check-refused-sound-books](bugs/files-split-check-refused-sound-books.md) | The check for split numbers refused sound books on some nights |
 | [files-split-number-fills-an-omitted-column](bugs/files-split-number-fills-an-omitted-column.md) | An unquoted 1,234.50 was read as 1 if its row left out a last column |
+| [files-tables-total-became-a-label](bugs/files-tables-total-became-a-label.md) | A public table's row of totals became one more label |
 | [files-third-pass-of-sides-and-subtotals](bugs/files-third-pass-of-sides-and-subtotals.md) | More shorts counted as longs, and the last fixes misread or refused some files |
 | [files-tied-subtotal-in-remarks](bugs/files-tied-subtotal-in-remarks.md) | A subtotal with a blank remark was added if one trade had a blank remark too |
 | [files-two-reporting-currencies](bugs/files-two-reporting-currencies.md) | Amounts in two reporting currencies were added |
@@ -343,6 +344,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [files-where-took-codes-for-dates](bugs/files-where-took-codes-for-dates.md) | `--where` took codes for dates, and `2.0` for `2` |
 | [files-x6-3-odd-id-vouched-for-a-split-amount](bugs/files-x6-3-odd-id-vouched-for-a-split-amount.md) | An unquoted 1,900.50 was read as 1 again, if its row's id was a word or blank |
 | [files-x6-4-dates-passed-for-zones](bugs/files-x6-4-dates-passed-for-zones.md) | A date after the clock passed for a zone, and a hedge's cell for a second table |
+| [files-x8-ids-comments-and-offsets](bugs/files-x8-ids-comments-and-offsets.md) | A piece of an amount passed for an id, a comment refused its row, and `GMT-8` gave the year |
 | [files-zone-was-its-first-word](bugs/files-zone-was-its-first-word.md) | `--where` still dropped the wanted moment if two zones began alike |
 | [fine-bins-get-no-warning](bugs/fine-bins-get-no-warning.md) | Approval gave no warning for fine bins, or a `when` with one holder |
 | [first-try-without-a-sound-note](bugs/first-try-without-a-sound-note.md) | Without a writable home, or after the clock went back, a draft's retry undid its correction |
@@ -396,7 +398,6 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-order-restored-before-the-upgrade](bugs/open-order-restored-before-the-upgrade.md) | An order that was restored before the upgrade passed for the bank's newest |
 | [open-pauses-in-every-layer](bugs/open-pauses-in-every-layer.md) | A pause in every layer adds 44% to the time after the cut-off |
 | [open-port-taken-from-a-browser](bugs/open-port-taken-from-a-browser.md) | A browser or Prometheus sends its token to whoever has a stopped node's port |
-| [open-readers-x8](bugs/open-readers-x8.md) | Three more files are misread or wrongly refused |
 | [open-rejoined-old-node-waits-for-a-retired-member](bugs/open-rejoined-old-node-waits-for-a-retired-member.md) | The old node of a bank that joined again catches up for ever once another old member has retired |
 | [open-restored-folder-revives-tokens](bugs/open-restored-folder-revives-tokens.md) | Restoring a whole folder brings back the tokens that were revoked since the backup |
 | [open-slip-of-units](bugs/open-slip-of-units.md) | A book in the wrong units is not always refused |

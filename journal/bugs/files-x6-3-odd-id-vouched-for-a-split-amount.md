@@ -1,5 +1,7 @@
 # An unquoted 1,900.50 was read as 1 again, if its row's id was a word or blank
 
+[A later fix](files-x8-ids-comments-and-offsets.md) changed how lengths are compared.
+
 - **Found by** a model acting as a tester, with `check`.
 - **How it showed.** Under `cell,amount,trade_id,comment`, the row `acme/fx,1,900.50,MANUAL` counted as 1. So did `acme/fx,1,900.50,USD` under `cell,amount,note,ccy` with `--where ccy=USD`.
 - **Cause.** The fix for books that one comment refused let a row stand if its moved fields would not fit, and took any number to fit any column of numbers. Both readings were odd, and the wrong one won. A filter's value anywhere to the right also vouched for the row, though an inner field may be the one left out.
