@@ -351,7 +351,7 @@ mod tests {
             "31-JAN-30 05.00.00.000000 PM",
             "Thu Jan 31 17:00:00 UTC 2030",
             "17:00 Jan-31 2030",
-            "17:00 - 2030-01-31 UTC",
+            "17:00 - 2030-01-31 +0100",
         ] {
             assert!(Moment::of(text).is_some_and(|m| m.day == Day::Known([2030, 1, 31])), "{text}");
         }
