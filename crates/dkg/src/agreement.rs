@@ -36,7 +36,6 @@ pub struct Agreement {
     entropy: [u8; 32],
     log: Log,
     tally: Tally,
-    caught_up: bool,
     /// What this process has voted on. The log orders each vote unless the process stops first.
     dealt: bool,
     examined: PartySet,
@@ -60,7 +59,6 @@ impl Agreement {
             entropy,
             log,
             tally: Tally::new(purpose),
-            caught_up: false,
             dealt: false,
             examined: PartySet::default(),
             signed: false,
@@ -153,8 +151,7 @@ impl Agreement {
 
     fn read(&mut self, event: Event) -> Option<Input> {
         match event {
-            Event::Rations(_) => {}
-            Event::CaughtUp => self.caught_up = true,
+            Event::Rations(_) | Event::CaughtUp => {}
             Event::Restore { state, .. } => {
                 self.tally = codec::decode(&state).expect("an honest member made the snapshot");
             }
@@ -175,11 +172,14 @@ impl Agreement {
     }
 
     /// The votes that the tally calls for, and that this process has not cast.
+    ///
+    /// They need not wait until the log has caught up. None can contradict one that an earlier
+    /// process cast: a second dealing does not count, and acks and the signature follow from the order.
     fn votes(&mut self) -> Vec<Vote> {
         let identity = &self.identity;
         let committee = self.identity.committee();
         let mut votes = Vec::new();
-        if !self.caught_up || self.signed {
+        if self.signed {
             return votes;
         }
         if self.tally.has_chosen(committee) {

@@ -48,3 +48,4 @@ pub use impairment::{Conditions, Impairment, Traffic};
 pub use layout::most_held_for_a_peer;
 pub use meter::Permit;
 pub use network::{Network, Port};
+pub use tls::seed_tls;

@@ -20,13 +20,20 @@ use rustls::{
     sign::CertifiedKey,
     version::TLS13,
 };
-use std::sync::Arc;
+use std::{sync::Arc, thread};
 use tidewater_base::{Digest, Party, PartySet, Roster};
 use zeroize::Zeroizing;
 
 /// The DER that precedes an Ed25519 key in SubjectPublicKeyInfo and in PKCS #8 (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const PRIVATE_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// Seeds TLS's generator in the background. That takes a tenth of a second, once in a process, which
+/// the first handshake would otherwise spend.
+pub fn seed_tls() {
+    let draw = || aws_lc_rs::default_provider().secure_random.fill(&mut [0]);
+    drop(thread::Builder::new().name("seed".into()).spawn(draw));
+}
 
 pub(crate) struct Tls {
     roster: Arc<Roster>,

@@ -84,6 +84,7 @@ impl Node {
     }
 
     fn launch(folder: &Folder, hooks: Hooks, obey_signals: bool) -> Result<Self, Error> {
+        tidewater_net::seed_tls();
         let config = folder.config()?;
         folder.token()?;
         let release = hooks.release.map_or_else(this_release, Ok)?;

@@ -13,7 +13,7 @@ use crate::{
     ledger::Session,
     session,
 };
-use std::sync::LazyLock;
+use std::{panic::resume_unwind, sync::LazyLock, thread};
 use tidewater_algebra::{
     Pattern,
     ring::{Extent, Item, Kernels, Modulus},
@@ -48,9 +48,12 @@ pub fn this_release() -> Result<Release, FaultyProcessor> {
     *CHECKED
 }
 
-fn rehearse_twice(rehearse: impl Fn() -> Digest) -> Result<Release, FaultyProcessor> {
-    let rulebook = rehearse();
-    let portable = Kernels::Portable.run(rehearse);
+/// Both run at once, since a node that starts is away from its peers until they end.
+fn rehearse_twice(rehearse: impl Fn() -> Digest + Sync) -> Result<Release, FaultyProcessor> {
+    let (rulebook, portable) = thread::scope(|scope| {
+        let portable = scope.spawn(|| Kernels::Portable.run(&rehearse));
+        (rehearse(), portable.join().unwrap_or_else(|panic| resume_unwind(panic)))
+    });
     if portable != rulebook {
         return Err(FaultyProcessor);
     }

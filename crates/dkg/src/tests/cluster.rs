@@ -152,6 +152,11 @@ impl Cluster {
         true
     }
 
+    pub fn run_for(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end && self.step() {}
+    }
+
     pub fn settle(&mut self) {
         let limit = self.now + Duration::from_secs(120);
         while self.step() {

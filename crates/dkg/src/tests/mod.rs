@@ -12,6 +12,7 @@ use crate::{
 };
 use cluster::Cluster;
 use rand::Rng;
+use std::time::Duration;
 use tidewater_base::{Disk, Identity, MemoryDisk, Party, PartySet};
 use tidewater_log::Input;
 
@@ -59,6 +60,25 @@ fn crashes_and_a_wipe_at_any_step_lead_to_one_key() {
             cluster.start(down);
         }
         cluster.assert_founded(&[0, 1, 2, 3]);
+    }
+}
+
+#[test]
+fn a_bare_quorum_founds_though_no_member_runs_for_as_long_as_the_logs_wait() {
+    for seed in 0..5 {
+        let mut cluster = Cluster::new(4, seed);
+        cluster.start(0..3);
+        // Each process lives for about a dozen rounds.
+        for restarts in 0.. {
+            cluster.run_for(Duration::from_millis(150));
+            if (0..3).all(|party| cluster.log(party).status().founded) {
+                break;
+            }
+            assert!(restarts < 30, "seed {seed} is not founded");
+            cluster.crash(restarts % 3);
+            cluster.start([restarts % 3]);
+        }
+        cluster.assert_founded(&[0, 1, 2]);
     }
 }
 

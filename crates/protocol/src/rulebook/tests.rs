@@ -2,10 +2,10 @@ mod logic;
 
 use super::*;
 use std::{
-    cell::Cell,
     fs,
     io::Write,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicU32, Ordering},
 };
 
 const RELEASES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/golden/releases.txt");
@@ -76,8 +76,8 @@ fn every_number_that_a_rule_reads_is_in_the_rulebook() {
 
 #[test]
 fn a_processor_that_answers_in_two_ways_has_no_release() {
-    let calls = Cell::new(0);
-    let unsteady = || Digest::of("test", &calls.replace(1));
+    let calls = AtomicU32::new(0);
+    let unsteady = || Digest::of("test", &calls.swap(1, Ordering::Relaxed));
     assert_eq!(rehearse_twice(unsteady), Err(FaultyProcessor));
     assert_eq!(this_release().unwrap().rulebook, rulebook(&Limits::default()));
 }
