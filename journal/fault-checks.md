@@ -388,4 +388,4 @@ These ran on the product of `54a443c`.
 | `seeds restores --from 6500000 --count 1500` | We stopped it after 13 minutes | 6500437 and 6500691 |
 
 Both failures reached the simulator's limit of two hours for a whole run. Each restores eight of 13 parties in turn, on links with delays of up to 7.5 s. The log was still making rounds, and the plot
-had faults left to play. Every honest party had the result, but for one that was being restored. So a restore on such links takes about a quarter of an hour. We did not change the limit.
+had faults left to play. Every honest party had the result, but for one that was being restored. [Nothing had stalled](bugs/sim-restores-did-not-fit-the-limit.md): their 32 restores could not fit that limit.

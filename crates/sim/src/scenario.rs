@@ -89,6 +89,16 @@ impl fmt::Debug for Habits {
 }
 
 impl Scenario {
+    /// The longest that one plot's restores may take together. A plot holds each up for 65 s, and the
+    /// party then needs about 20 rounds, which get 30 of the network's longest usual delays.
+    pub(crate) fn time_for_restores(&self) -> Duration {
+        let restores = |plot: &Vec<Step>| {
+            plot.iter().filter(|step| matches!(step, Step::Recovery(_))).count() as u32
+        };
+        let each = ms(65_000) + 30 * (self.weather.delay + self.weather.jitter);
+        each * self.plots.iter().map(restores).max().unwrap_or(0)
+    }
+
     /// Honest parties on a calm network. They run these programs one after another, and every bank
     /// files once and in time.
     pub fn calm(n: usize, seed: u64, programs: &[Program]) -> Self {

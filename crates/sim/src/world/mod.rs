@@ -27,7 +27,7 @@ const POLL: Duration = ms(250);
 const DEADLINE: Duration = ms(1_800_000);
 /// A run has stalled if it goes on for this long with no fault and no progress in the ledger.
 const STALL: Duration = ms(1_200_000);
-/// A run that lasts this long has failed, however much its ledger moves.
+/// A run that lasts this long has failed, however much its ledger moves, unless its plots need longer.
 const LONGEST_RUN: Duration = ms(7_200_000);
 /// A run that takes this many turns for each party is spinning.
 const MAX_TURNS: u64 = 200_000;
@@ -258,7 +258,8 @@ impl World {
         self.advance_plots();
         let turns = MAX_TURNS * self.nodes.len() as u64;
         Promise::Completion.require(self.turns < turns, || "the parties spin".into())?;
-        Promise::Completion.require(now < LONGEST_RUN, || "the run never ends".into())?;
+        let is_in_time = now < LONGEST_RUN || now < self.scenario.time_for_restores();
+        Promise::Completion.require(is_in_time, || "the run never ends".into())?;
         let fault = self.last_fault;
         let change = self.last_fault.max(self.last_progress);
         Promise::Completion.require(now < fault + DEADLINE, || "the run is too slow".into())?;
