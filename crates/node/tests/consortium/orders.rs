@@ -251,10 +251,12 @@ fn one_member_cannot_open_a_night_from_before_the_orders_were_set() {
     let consortium = Consortium::found(4);
     let first = &consortium.banks[0];
     let cutoff = now() + 5;
-    let name = set(first, cutoff, &catalogue(), None);
+    set(first, cutoff, &catalogue(), None);
     eventually("the cut-off", || now() > cutoff + 1);
+    let offers = |bank: &Bank| bank.client().status().unwrap().proposals;
+    eventually("the offer", || consortium.banks[1..].iter().all(|bank| !offers(bank).is_empty()));
     let late = &consortium.banks[1];
-    eventually("the offer", || !late.client().status().unwrap().proposals.is_empty());
+    let name = offers(late).remove(0).name;
     set(late, cutoff, &catalogue(), LEADER);
     set(&consortium.banks[2], cutoff, &catalogue(), None);
     for bank in &consortium.banks[1..3] {
