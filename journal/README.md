@@ -200,6 +200,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [books-saved-figures-outdated-wrongly](bugs/books-saved-figures-outdated-wrongly.md) | A refused book erased an interrupted night's figures, and a restored node filed them over a later book |
 | [books-third-lost-disk-loses-receipts](bugs/books-third-lost-disk-loses-receipts.md) | Of three disks lost in turn, the third lost its receipts for good |
 | [books-w2-8-restored-node-answered-from-its-backup](bugs/books-w2-8-restored-node-answered-from-its-backup.md) | A restored node called a corrected draft accepted, and said that it had no results |
+| [change-under-constant-restarts](bugs/change-under-constant-restarts.md) | A change of roster under constant restarts took ten times as long as in 0.2.0 |
 | [clear-is-never-logged](bugs/clear-is-never-logged.md) | A `schedule clear` was forgotten before the log had it |
 | [clients-1-book-filed-under-other-catalogue](bugs/clients-1-book-filed-under-other-catalogue.md) | A book was filed under another catalogue than it was read with |
 | [clients-10-waiting-submit-gets-other-receipt](bugs/clients-10-waiting-submit-gets-other-receipt.md) | A waiting `submit` exited 0 with another book's receipt |
@@ -373,7 +374,6 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [one-cut-off-a-day-goes-back-a-catalogue](bugs/one-cut-off-a-day-goes-back-a-catalogue.md) | When several cut-offs a day became one, the morning was last night |
 | [open-K16-lost-disk-loses-receipts](bugs/open-K16-lost-disk-loses-receipts.md) | A lost disk lost the bank's receipts, the proofs of its books and its positions in past reports |
 | [open-absent-node-lengthens-a-held-night](bugs/open-absent-node-lengthens-a-held-night.md) | A node that is down when a held night opens takes its downtime for time that the night was held |
-| [open-change-under-constant-restarts](bugs/open-change-under-constant-restarts.md) | A change of roster under constant restarts takes ten times as long as it did |
 | [open-change-waits-for-an-absent-member](bugs/open-change-waits-for-an-absent-member.md) | A change of roster can need an absent member, although n−t have approved it |
 | [open-clients-K21-file-token-finds-gross](bugs/open-clients-K21-file-token-finds-gross.md) | A token that may only `file` finds the size of last night's gross |
 | [open-correction-beside-a-dead-member](bugs/open-correction-beside-a-dead-member.md) | With a member down, a correction can find no room on a disk of just the estimate |
@@ -394,6 +394,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-memory-of-long-books-beside-filers](bugs/open-memory-of-long-books-beside-filers.md) | The estimate of memory is too low for long books beside filers |
 | [open-night-beside-acked-books](bugs/open-night-beside-acked-books.md) | A night can wait behind one whose receipts needed a small disk |
 | [open-nights-with-few-books-pile-up](bugs/open-nights-with-few-books-pile-up.md) | Nothing limits the nights that stay open with a few books |
+| [open-no-change-between-stalls](bugs/open-no-change-between-stalls.md) | A node that never runs for a second between stalls takes no change |
 | [open-old-name-with-few-witnesses](bugs/open-old-name-with-few-witnesses.md) | A name from before 0.3.0 can be used again if t or fewer members know it |
 | [open-order-restored-before-the-upgrade](bugs/open-order-restored-before-the-upgrade.md) | An order that was restored before the upgrade passed for the bank's newest |
 | [open-pauses-in-every-layer](bugs/open-pauses-in-every-layer.md) | A pause in every layer adds 44% to the time after the cut-off |
@@ -516,6 +517,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [shorter-lead-hides-last-night](bugs/shorter-lead-hides-last-night.md) | A shorter lead hid last night, and one member undid a regrouping |
 | [show-calls-a-dead-order-effective](bugs/show-calls-a-dead-order-effective.md) | After a restore, `schedule show` said that a replaced order takes effect |
 | [side-session-sends-followers-to-their-first-file](bugs/side-session-sends-followers-to-their-first-file.md) | A session of another program sent the followers back to their first catalogue |
+| [sim-restores-did-not-fit-the-limit](bugs/sim-restores-did-not-fit-the-limit.md) | Two seeds of the simulator's restores could not end within its limit |
 | [slow-preview-blocks-schedule-set](bugs/slow-preview-blocks-schedule-set.md) | A reader's slow preview kept `schedule set` waiting |
 | [stale-approval-lets-one-member-undo](bugs/stale-approval-lets-one-member-undo.md) | A follower took its own approval for the terms of a cancelled night |
 | [status-quotes-limits](bugs/status-quotes-limits.md) | The status quoted a proposal's cells and limits to a token without rights |
@@ -526,6 +528,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [subtotal-row-added](bugs/subtotal-row-added.md) | A subtotal that repeated its cell was added |
 | [suffix-reads-as-a-time](bugs/suffix-reads-as-a-time.md) | A side run whose suffix read as a time became last night |
 | [summary-warnings-stop-no-approval](bugs/summary-warnings-stop-no-approval.md) | `unless_warned` approved a program whose summary had warnings |
+| [test-approved-before-the-offer-came](bugs/test-approved-before-the-offer-came.md) | A test approved a past night at a bank that had not heard of it |
 | [tests-expiry-waited-for-the-newest-only](bugs/tests-expiry-waited-for-the-newest-only.md) | The test of discarded results failed once in a hundred runs |
 | [tests-recorder-could-not-upgrade-a-stranded-bank](bugs/tests-recorder-could-not-upgrade-a-stranded-bank.md) | The history check could not upgrade a bank that the others had left behind |
 | [tests-recorder-named-a-past-cut-off](bugs/tests-recorder-named-a-past-cut-off.md) | The history check blamed the node for two mistakes of its own |
