@@ -133,7 +133,7 @@ impl Submit {
     /// Hands the book to the node, and waits for its receipt.
     pub fn run(self, context: &Context) -> Result<()> {
         let name = &self.session;
-        let submitted = self.send(context)?;
+        let (submitted, first) = self.send(context)?;
         self.book.save_rejects(&submitted.book)?;
         let submission = match self.no_wait {
             // A repeat names a submission whose fate may be known.
@@ -143,6 +143,9 @@ impl Submit {
                 Ok((submission.state != SubmissionState::Dealing).then_some(submission))
             })?,
         };
+        if let Some(first) = first.filter(|_| submission.state != SubmissionState::Dealing) {
+            first.forget();
+        }
         let mut text = conclude(name, &submission)?;
         let Submission { version, state, later, receipt, .. } = submission;
         if let Some((path, receipt)) = self.receipt.zip(receipt.as_ref()) {
@@ -163,14 +166,14 @@ impl Submit {
     }
 
     /// Hands the book over. Every try has the time of the key's first, so that none undoes a correction.
-    fn send(&self, context: &Context) -> Result<Submitted> {
+    fn send(&self, context: &Context) -> Result<(Submitted, Option<FirstTry>)> {
         let name = &self.session;
         let files = self.book.open()?;
         let book = (files.len() != 1).then(|| as_book(&files));
         let made_up = format!("{MADE_UP_KEY}{}", Digest(fresh_entropy()));
         let key = Some(self.key.as_deref().unwrap_or(&made_up));
         let first = self.key.as_ref().map(|key| FirstTry::note(&context.node_name(), name, key));
-        let first = first.transpose()?;
+        let mut first = first.transpose()?;
         let earlier = first.as_ref().map_or(Duration::ZERO, |first| first.age);
         let bytes = files.iter().map(|file| file.bytes.len()).sum();
         let start = Instant::now();
@@ -192,16 +195,16 @@ impl Submit {
             _ => cause,
         });
         let code = |cause: &anyhow::Error| cause.downcast_ref().and_then(ClientError::code);
-        let is_heard = sent.as_ref().err().is_none_or(|cause| {
+        let is_refused = sent.as_ref().err().is_some_and(|cause| {
             matches!(
                 code(cause),
                 Some(Code::Invalid | Code::Conflict | Code::Closed | Code::NotFound)
             )
         });
-        if let Some(first) = first.filter(|_| is_heard) {
+        if let Some(first) = first.take_if(|_| is_refused) {
             first.forget();
         }
-        sent
+        Ok((sent?, first))
     }
 }
 

@@ -1,11 +1,12 @@
 //! When a job first tried to send a keyed book.
 //!
-//! A node that is down cannot note that, and would take the job's next run for the newest request. So the
-//! time stays in the user's state folder until a node has answered. A book whose note cannot be kept or
-//! trusted is not sent.
+//! A node that is down cannot note that, and one that loses its disk forgets it. Either would take the job's
+//! next run for the newest request. So the time stays in the user's state folder until the book's fate is
+//! known. A book whose note cannot be kept or trusted is not sent.
 
 use crate::failure::Kind;
 use anyhow::{Context, Result};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use std::{env, fs, io::ErrorKind, path::PathBuf, time::Duration};
 use tidewater_base::Digest;
@@ -23,8 +24,7 @@ struct Moment {
 
 impl Moment {
     fn now() -> Result<Self> {
-        let uptime = fs::read_to_string("/proc/uptime").context("cannot read /proc/uptime")?;
-        let uptime = Duration::try_from_secs_f64(uptime.split(' ').next().unwrap_or("").parse()?)?;
+        let uptime = Duration::try_from(clock_gettime(ClockId::Boottime))?;
         let at = tidewater_clock::unix();
         Ok(Self { at, boot: at.saturating_sub(uptime) })
     }
@@ -77,7 +77,7 @@ impl FirstTry {
         Ok((path, age))
     }
 
-    /// The node knows the key now. A note that stays only repeats what it knows.
+    /// The book's fate is known. A note that stays only repeats what the node knows.
     pub fn forget(self) {
         drop(fs::remove_file(self.path));
     }

@@ -7,12 +7,15 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import closing
+from contextlib import AbstractContextManager, closing
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 from consortium import PATIENCE, UNAVAILABLE, Consortium, Node, each, start, utc
 from expected import expect, known_issue, racing
+
+from tidewater import Client, RefusedError
 
 THIRTEEN_HOURS_AHEAD = """
 #define _GNU_SOURCE
@@ -33,10 +36,16 @@ def submit(consortium: Consortium, key: str) -> list[object]:
     return ["submit", "night", book, "--key", key]
 
 
+def elsewhere(consortium: Consortium) -> AbstractContextManager[object]:
+    """Runs jobs as on another host, so that only the node can tell when their keys first came."""
+    return patch.dict(os.environ, XDG_STATE_HOME=os.fspath(consortium.root / "elsewhere"))
+
+
 def correct_a_draft_before_the_night_opens(consortium: Consortium, nodes: list[Node]) -> None:
     consortium.open("night", nodes[:1], [*consortium.clearing, "--disclose", "cells"])
-    for key in ["draft", "final"]:
-        nodes[0].ok(*submit(consortium, key), "--no-wait")
+    with elsewhere(consortium):
+        for key in ["draft", "final"]:
+            nodes[0].ok(*submit(consortium, key), "--no-wait")
     consortium.night("other", nodes)  # So that the log has both keys.
 
 
@@ -85,7 +94,8 @@ def test_keys_outlast_a_cancelled_approval_and_a_lost_disk(consortium: Consortiu
 def lose_a_draft_that_the_log_lacks(consortium: Consortium, nodes: list[Node]) -> None:
     alder, *others = nodes
     each(Node.kill, others)
-    alder.ok(*submit(consortium, "draft"), "--no-wait")
+    with elsewhere(consortium):
+        alder.ok(*submit(consortium, "draft"), "--no-wait")
     alder.lose_disk()
     start(nodes)
 
@@ -109,7 +119,8 @@ def test_a_lost_key_undoes_no_correction_under_the_next_roster(consortium: Conso
     consortium.night("other", nodes)
     each(Node.kill, nodes[1:])
     consortium.open("night", [alder], [*consortium.clearing, "--disclose", "cells"])
-    alder.ok(*submit(consortium, "draft"), "--no-wait")
+    with elsewhere(consortium):
+        alder.ok(*submit(consortium, "draft"), "--no-wait")
     alder.lose_disk()
     start(nodes[1:])
     roster = consortium.rotate(birch, nodes[1:])
@@ -138,8 +149,7 @@ def test_a_book_is_corrected_with_a_key_after_a_crash_and_without_after_a_loss(
     alder.ok(*submit(consortium, "final"))
 
 
-@known_issue("such a snapshot is the same as the disk of a node that crashed then")
-def test_a_snapshot_of_a_node_that_is_cut_off_undoes_no_correction(consortium: Consortium) -> None:
+def snapshot_a_node_that_is_cut_off(consortium: Consortium) -> list[Node]:
     alder, *others = nodes = consortium.found()
     consortium.open("night", nodes, [*consortium.clearing, "--disclose", "cells"])
     each(Node.kill, others)
@@ -147,8 +157,36 @@ def test_a_snapshot_of_a_node_that_is_cut_off_undoes_no_correction(consortium: C
     alder.process.send_signal(signal.SIGSTOP)
     shutil.copytree(alder.folder / "data", alder.folder.with_suffix(".backup"))
     alder.process.send_signal(signal.SIGCONT)
+    return nodes
+
+
+@known_issue("such a snapshot is the same as the disk of a node that crashed then")
+def test_a_snapshot_of_a_node_that_is_cut_off_undoes_no_correction(consortium: Consortium) -> None:
+    nodes = snapshot_a_node_that_is_cut_off(consortium)
     lose_a_draft_that_the_log_lacks(consortium, nodes)
     expect_the_correction_to_count(consortium, nodes)
+
+
+def test_a_job_that_runs_again_on_its_own_host_undoes_no_correction_after_that_snapshot(
+    consortium: Consortium,
+) -> None:
+    nodes = snapshot_a_node_that_is_cut_off(consortium)
+    lose_a_draft_that_the_log_lacks(consortium, nodes)
+    with elsewhere(consortium):
+        expect_the_correction_to_count(consortium, nodes)
+
+
+def test_nor_does_a_job_in_python(consortium: Consortium) -> None:
+    alder, *_ = nodes = snapshot_a_node_that_is_cut_off(consortium)
+    draft = consortium.book("111.00")
+    with elsewhere(consortium):
+        with pytest.raises(TimeoutError):
+            Client.from_folder(alder.folder).submit("night", draft, key="draft", timeout=2)
+        alder.lose_disk()
+        start(nodes)
+        alder.ok(*submit(consortium, "final"))
+        with pytest.raises(RefusedError, match="a later submission"):
+            Client.from_folder(alder.folder).submit("night", draft, key="draft")
 
 
 def test_keys_outlast_many_cancelled_approvals_and_a_lost_disk(consortium: Consortium) -> None:
@@ -386,3 +424,13 @@ def test_a_keyed_book_is_not_sent_if_its_try_cannot_be_noted(
     assert refusal.returncode == 2
     assert "XDG_STATE_HOME" in refusal.stderr
     assert "Version 1 " in alder.ok("submit", "night", consortium.book("222.00"))
+
+
+def test_a_keyed_book_is_sent_by_a_job_that_cannot_read_proc(consortium: Consortium) -> None:
+    hiding = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /proc && exec "$@"', "sh"]
+    if not shutil.which("unshare") or subprocess.run([*hiding, "true"]).returncode:
+        pytest.skip("a mount namespace needs root")
+    alder, *_ = nodes = consortium.found()
+    consortium.open("night", nodes)
+    command = [*hiding, *alder.command(*submit(consortium, "final"))]
+    assert subprocess.run(command, timeout=PATIENCE).returncode == 0

@@ -18,7 +18,7 @@ from urllib.parse import quote, urlencode
 
 from ._errors import CatalogueWarning, InvalidError, RefusedError
 from ._files import BookReading, Data, load
-from ._first_try import first_try
+from ._first_try import first_try, forget
 from ._http import Line, safe_address
 from ._jobs import Job, describe_job
 from ._saving import Part, StrPath, replace_result, save
@@ -238,6 +238,8 @@ class Client:
             return bool(answer["state"] != "dealing")
 
         answer = self._line.poll(f"{path}/{version}?", is_settled, timeout)
+        if key is not None:
+            forget(self._node_name(), path, key)
         if (state := answer["state"]) != "accepted":
             raise RefusedError(state, f"version {version} for {session!r} {_fate(answer)}")
         return Submission(
@@ -400,6 +402,10 @@ class Client:
     def _patiently(self, path: str, timeout: float | None) -> Json:
         return self._line.insist(lambda line, _: dict(line.ask("GET", path)), timeout)
 
+    def _node_name(self) -> str:
+        address = self._line.address
+        return str(address.resolve()) if isinstance(address, Path) else address.geturl()
+
     def _send_book(
         self,
         path: str,
@@ -415,8 +421,8 @@ class Client:
             raise InvalidError("rejects would overwrite a file of the book")
         line = self._line.within(timeout, sum(len(file.content) for file in files))
         key = headers.get("Idempotency-Key", _MADE_UP)
-        node = line.address.resolve() if isinstance(line.address, Path) else line.address.geturl()
-        with nullcontext(0) if key.startswith(_MADE_UP) else first_try(str(node), path, key) as age:
+        node = self._node_name()
+        with nullcontext(0) if key.startswith(_MADE_UP) else first_try(node, path, key) as age:
             line = replace(line, age_s=age)
             if len(files) > 1:
                 answer = line.ask("POST", path, {"files": [f.as_json() for f in files]}, headers)

@@ -1,8 +1,8 @@
 """When a job first tried to send a keyed book.
 
-A node that is down cannot note that, and would take the job's next run for the newest request. So
-the time stays in the user's state folder until a node has answered. A book whose note cannot be
-kept or trusted is not sent.
+A node that is down cannot note that, and one that loses its disk forgets it. Either would take the
+job's next run for the newest request. So the time stays in the user's state folder until the book's
+fate is known. A book whose note cannot be kept or trusted is not sent.
 """
 
 from __future__ import annotations
@@ -22,13 +22,22 @@ from ._saving import save
 _SLACK_S = 2
 
 
+def _note(node: str, path: str, key: str) -> Path:
+    state = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state")
+    return state / "tidewater" / hashlib.sha256(json.dumps([node, path, key]).encode()).hexdigest()
+
+
+def forget(node: str, path: str, key: str) -> None:
+    """The book's fate is known. A note that stays only repeats what the node knows."""
+    with suppress(OSError, RuntimeError):
+        _note(node, path, key).unlink()
+
+
 @contextmanager
 def first_try(node: str, path: str, key: str) -> Iterator[float]:
-    """Gives the seconds since an earlier run tried this key, or 0."""
+    """Gives the seconds since an earlier run tried this key, or 0. A refusal ends the note."""
     try:
-        state = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state")
-        name = hashlib.sha256(json.dumps([node, path, key]).encode()).hexdigest()
-        note = state / "tidewater" / name
+        note = _note(node, path, key)
         now = time.time()
         boot = now - time.monotonic()
         # Another run removes the note once it has its answer, so it is not read back.
@@ -49,14 +58,9 @@ def first_try(node: str, path: str, key: str) -> Iterator[float]:
             "nothing was sent, as the clock was set since this key's first try, so it could undo "
             "a correction; if this is the final book, submit it without a key",
         )
-    is_heard = False
     try:
         yield max(now - first, 0)
-        is_heard = True
     except (InvalidError, RefusedError) as refusal:
-        is_heard = getattr(refusal, "code", "") not in ("unauthorized", "forbidden")
+        if getattr(refusal, "code", "") not in ("unauthorized", "forbidden"):
+            forget(node, path, key)
         raise
-    finally:
-        if is_heard:
-            with suppress(OSError):
-                note.unlink()
