@@ -10,6 +10,11 @@ const DAY_S: u64 = 86_400;
 
 /// Alder's order has the limit 275.00. The others run a later night on this one before it upgrades.
 fn upgrade_after_a_night(limit: u32, options: &str) -> (Desk, u64) {
+    upgrade_after(limit, options, |_, _| {})
+}
+
+/// The same, with a step between that night, whose name it gets, and alder's upgrade.
+fn upgrade_after(limit: u32, options: &str, then: impl Fn(&mut Desk, &str)) -> (Desk, u64) {
     let mut desk = unpack("third-settled");
     // The clocks are half a day from the orders' cut-off, and leave room for some nights.
     let recorded_s = recorded(&desk, "/v1/schedule")["next"]["cutoff_unix_s"].as_u64().unwrap();
@@ -19,7 +24,8 @@ fn upgrade_after_a_night(limit: u32, options: &str) -> (Desk, u64) {
     for bank in &BANKS[1..] {
         desk.nodes.push(start_shifted(&desk, bank));
     }
-    run(&desk, recorded_s, limit, options);
+    let night = run(&desk, recorded_s, limit, options);
+    then(&mut desk, &night);
     desk.nodes.push(start_shifted(&desk, "alder"));
     desk.eventually("-C alder status", |_, status| status.contains("caught-up"));
     (desk, recorded_s)
@@ -69,5 +75,26 @@ fn an_order_from_before_the_upgrade_goes_on_for_good_if_last_night_ran_on_its_ta
 fn an_order_from_before_the_upgrade_waits_if_a_later_night_ran_at_another_level() {
     let (desk, _) = upgrade_after_a_night(275, " --disclose alerts");
     desk.eventually("-C alder status", |_, status| status.contains("set it again"));
+    assert!(desk.ok("-C alder schedule show").contains("It cannot approve"));
+}
+
+#[test]
+fn an_order_from_before_the_upgrade_waits_if_a_later_nights_result_is_discarded() {
+    let (desk, _) = upgrade_after(100, "", |desk, night| {
+        for mut node in desk.nodes.drain(..) {
+            node.kill().unwrap();
+            node.wait().unwrap();
+        }
+        for bank in &BANKS[1..] {
+            let path = format!("{bank}/node.toml");
+            desk.write(&path, &format!("keep_results = \"1s\"\n{}", desk.read(&path)));
+            desk.nodes.push(start_shifted(desk, bank));
+        }
+        for bank in &BANKS[1..] {
+            let line = format!("-C {bank} result {night} --table cells");
+            desk.eventually(&line, |code, _| code == Some(4));
+        }
+    });
+    desk.eventually("-C alder status", |_, status| status.contains("no longer kept"));
     assert!(desk.ok("-C alder schedule show").contains("It cannot approve"));
 }

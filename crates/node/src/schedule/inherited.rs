@@ -10,8 +10,9 @@ use super::{
     record,
 };
 use crate::{
-    api::{Code, Problem},
+    api::{Code, Problem, Scheduled},
     hub::{Hub, blocking, unix_ms},
+    results,
     standing::{Remark, Standing},
 };
 use std::{collections::BTreeMap, sync::Arc};
@@ -32,7 +33,20 @@ pub(crate) fn check(hub: &Hub, order: &Standing) -> Result<(), Problem> {
         let own = order.on_calendar(&last.name).filter(|it| it.cutoff_unix_s == last.cutoff_unix_s);
         order.set_unix_ms / 1000 < own.map_or(last.cutoff_unix_s, |night| night.approval_unix_s)
     };
-    let other_tables = baseline::before(hub, order, &next.name)?.filter(|last| {
+    let known = baseline::before(hub, order, &next.name)?;
+    // A disk that saw the last night has saved its tables, which outlast the result.
+    let unseen = order.results_before(&view, &next.name).filter(|it| {
+        let is_due = |night: Scheduled| order.set_unix_ms / 1000 < night.approval_unix_s;
+        !it.abandoned
+            && known.as_ref().is_none_or(|known| known.name < it.name)
+            && order.on_calendar(&it.name).is_some_and(is_due)
+    });
+    if let Some(last) = unseen.max_by_key(|it| &it.name)
+        && results::load(hub, last).is_err_and(|problem| problem.code == Code::NotFound)
+    {
+        return Err(doubted(&last.name, "since it was set, on terms that are no longer kept"));
+    }
+    let other_tables = known.filter(|last| {
         Job { source: order.job.source.clone(), ..Job::clone(&last.job) } != *order.job
     });
     let other_program = baseline::as_run(hub, order, &next.name)?
@@ -40,12 +54,15 @@ pub(crate) fn check(hub: &Hub, order: &Standing) -> Result<(), Problem> {
     let Some(last) = other_program.into_iter().chain(other_tables).find(is_later) else {
         return Ok(());
     };
+    Err(doubted(&last.name, "on other terms since it was set"))
+}
+
+fn doubted(night: &str, how: &str) -> Problem {
     let cause = format!(
-        "this order is from before the upgrade, and {} has run on other terms since it was set. It \
-         may be a backup's and approves nothing, so set it again with today's file",
-        last.name
+        "this order is from before the upgrade, and {night} has run {how}. It may be a backup's and \
+         approves nothing, so set it again with today's file"
     );
-    Err(Problem::new(Code::Conflict, cause))
+    Problem::new(Code::Conflict, cause)
 }
 
 /// The orders that [`check`] has refused, by prefix, with the number of results at the time.

@@ -181,7 +181,9 @@ pub(crate) async fn set<T>(
     let own = prefix.clone();
     let order = edit(hub, prefix.clone(), move |view, entry| {
         if !view.engine.active {
-            return Err(tidewater_protocol::Refusal::CatchingUp.into());
+            let cause = "this node has yet to catch up, or to join its roster, so the order was \
+                         not saved; try again once `tidewater status` says that it has caught up";
+            return Err(Problem::new(Code::Unavailable, cause));
         }
         let tag = OrderTag::of(&fresh_entropy()).word(false);
         let order = Arc::new(make(view, unix_ms())?.tagged(tag));

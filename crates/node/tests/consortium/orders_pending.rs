@@ -209,3 +209,24 @@ fn the_retry_of_a_change_that_waits_for_the_log_vouches_for_nothing() {
 fn the_retry_of_a_change_that_has_taken_effect_vouches_for_nothing() {
     assert!(!repeat_vouches(false), "the old file vouches");
 }
+
+#[test]
+fn a_node_that_is_joining_says_that_it_has_saved_no_order_and_a_confirmed_one_is_on_disk() {
+    let mut consortium = Consortium::found(4);
+    consortium.banks.iter_mut().for_each(Bank::stop);
+    consortium.banks[0].start();
+    let request = order(now() + 7200, OLD, None);
+    let client = consortium.banks[0].client();
+    eventually("its API", || client.status().is_ok());
+    let refused = refusal(client.set_schedule(&request));
+    assert_eq!(refused.code, Code::Unavailable);
+    assert!(refused.message.contains("the order was not saved"), "{refused:?}");
+    start_the_rest(&mut consortium);
+    assert!(client.schedules().unwrap().is_empty());
+
+    assert!(!client.set_schedule(&request).unwrap().pending);
+    consortium.banks.iter_mut().for_each(Bank::stop);
+    consortium.banks[0].start();
+    let listed = || consortium.banks[0].client().schedules();
+    eventually("the order", || listed().is_ok_and(|all| all.len() == 1 && !all[0].pending));
+}
