@@ -173,6 +173,10 @@ fn describe(overview: &Overview) -> String {
         let cause = "unknown, with any alerts, until the bank's key of that day is back in keys/";
         rows.push(vec!["Private tables".into(), cause.into()]);
     }
+    if overview.in_doubt {
+        let cause = "withheld, with any alerts, as they can be read in more than one way";
+        rows.push(vec!["Private tables".into(), cause.into()]);
+    }
     let defines = overview.alerts.iter().any(|alerts| alerts.output == "groups.concentrated");
     let definition =
         "\nIn the clearing job a group is concentrated if its Herfindahl index is above 1/4.";

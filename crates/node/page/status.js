@@ -157,7 +157,7 @@ function proposalCard({ name, proposal, approved_by }, { quorum }) {
     chips(approved_by, "good"));
 }
 
-function resultCard({ summary, counted, out_of_range, absent, alerts, needs_key }) {
+function resultCard({ summary, counted, out_of_range, absent, alerts, needs_key, in_doubt }) {
   const excluded = (label, names) => names.length > 0 && make("p.warn", `${label}: ${names.join(", ")}`);
   const alert = ({ output, raised, checked, unknown, first }) => [
     make("div.row", make("strong", output),
@@ -172,6 +172,7 @@ function resultCard({ summary, counted, out_of_range, absent, alerts, needs_key 
     excluded("Out of range", out_of_range),
     excluded("Absent", absent),
     needs_key && make("p.warn", "Its private tables, and their alerts, need the bank's key of that day."),
+    in_doubt && make("p.warn", "Its private tables, and their alerts, are withheld: they can be read in more than one way."),
     alerts.flatMap(alert));
 }
 

@@ -57,6 +57,9 @@ pub(crate) struct Brief {
     /// Whether its private tables are still padded. It is then not saved.
     #[serde(skip)]
     pub needs_key: bool,
+    /// Whether they are withheld. Nor is it saved then.
+    #[serde(skip)]
+    pub in_doubt: bool,
     pub is_clearing: bool,
 }
 
@@ -93,6 +96,7 @@ impl Brief {
             has_report: self.is_clearing,
             alerts: self.alerts,
             needs_key: self.needs_key,
+            in_doubt: self.in_doubt,
         }
     }
 }

@@ -63,6 +63,10 @@ pub struct Overview {
     /// Whether its private tables need the bank's key of that day. Their alerts are then left out.
     #[serde(default)]
     pub needs_key: bool,
+    /// Whether they are withheld, with their alerts, as an earlier release's pads can be read in more
+    /// than one way.
+    #[serde(default)]
+    pub in_doubt: bool,
     /// Whether it is a clearing job, and so has a report with rows.
     #[serde(default)]
     pub has_report: bool,

@@ -27,7 +27,8 @@ pub(crate) fn brief(hub: &Hub, summary: &ResultSummary) -> Result<Brief, Problem
     let loaded = load(hub, summary)?;
     let tables = loaded.tables();
     let outcome = &loaded.record.outcome;
-    let needs_key = loaded.record.needs_key;
+    let (needs_key, in_doubt) = (loaded.record.needs_key, loaded.record.is_in_doubt);
+    let is_blank = needs_key || in_doubt;
     let brief = Brief {
         tables: tables.iter().map(|table| (table.name.clone(), table.private)).collect(),
         banks: loaded.banks.iter().cloned().zip(outcome.statuses.iter().copied()).collect(),
@@ -36,12 +37,13 @@ pub(crate) fn brief(hub: &Hub, summary: &ResultSummary) -> Result<Brief, Problem
             Some(Status::OutOfRange) => Contribution::OutOfRange,
             _ => Contribution::Absent,
         },
-        alerts: tables.iter().filter(|it| !(it.private && needs_key)).flat_map(alerts).collect(),
+        alerts: tables.iter().filter(|it| !(it.private && is_blank)).flat_map(alerts).collect(),
         needs_key,
+        in_doubt,
         is_clearing: loaded.night().is_some(),
     };
-    // The key may yet be put back.
-    if !needs_key {
+    // A saved brief does not say that they are blank, and the key may yet be put back.
+    if !is_blank {
         hub.transact(|disk| BRIEFS.put(disk, &summary.index, &brief))?;
     }
     Ok(brief)

@@ -37,6 +37,11 @@ async fn render(
 
 /// Refuses to go on if the bank's private outputs are blank only because they are still padded.
 pub(super) fn require_own_rows(loaded: &Loaded) -> Result<(), Problem> {
+    if loaded.record.is_in_doubt {
+        let cause = "this result's private tables are withheld: an earlier release made it, and the \
+            bank's values can be read in more than one way. No key helps; run the job again";
+        return Err(Problem::new(Code::Conflict, cause));
+    }
     if !loaded.record.needs_key {
         return Ok(());
     }

@@ -96,6 +96,8 @@ pub struct Delivery {
     pub outcome: Outcome,
     /// Whether its own private outputs are blank too, for lack of its key of that day.
     pub needs_key: bool,
+    /// Whether they are blank because an earlier release's pads can be read in more than one way.
+    pub is_in_doubt: bool,
 }
 
 /// Whether a path, or every path with this prefix, belongs to a table that outlives rosters.
@@ -115,9 +117,11 @@ pub fn delivery(disk: &mut dyn Disk, place: Place) -> Option<Delivery> {
     let proposal = PROPOSALS.salvage(disk, &certificate.statement.proposal)?;
     let certified = OUTCOMES.salvage(disk, &place)?;
     let (me, rows) = OWN_ROWS.salvage(disk, &place)?;
-    let needs_key = rows.is_empty() && certified.outputs.iter().any(|output| output.private);
+    let is_blank = rows.is_empty() && certified.outputs.iter().any(|output| output.private);
+    let needs_key = is_blank && NEEDS_KEY.contains(disk, &place);
+    let is_in_doubt = is_blank && !needs_key;
     let outcome = certified.clone().with_own_rows(me, rows);
-    Some(Delivery { proposal, certificate, certified, outcome, needs_key })
+    Some(Delivery { proposal, certificate, certified, outcome, needs_key, is_in_doubt })
 }
 
 /// Whether only a delivered result's certificate can be read, as it is discarded or passed over.

@@ -17,8 +17,8 @@ pub fn pad_seed(secrets: &Secrets, roster: Digest, proposal: Digest) -> [u8; 32]
     secrets.derive("tidewater 1 output pads", &(roster, proposal))
 }
 
-/// Saves this bank's rows of a result, or else that they need its key of that day. Says whether it
-/// has them.
+/// Saves this bank's rows of a result, or else that they need its key of that day. Says whether that
+/// is settled. Rows that are in doubt are saved blank, and no key would help.
 pub(super) fn save_own_rows(
     cx: &mut Cx,
     term: &Term,
@@ -27,8 +27,8 @@ pub(super) fn save_own_rows(
     proposal: Digest,
 ) -> bool {
     let rows = own_rows(cx, term, proposals, place, proposal);
-    let has_rows = rows.is_some();
-    if has_rows {
+    let is_settled = rows.is_some();
+    if is_settled {
         NEEDS_KEY.remove(cx.disk, &place);
     } else {
         tracing::error!(
@@ -38,7 +38,7 @@ pub(super) fn save_own_rows(
         NEEDS_KEY.put(cx.disk, &place, &());
     }
     OWN_ROWS.put(cx.disk, &place, &(term.me, rows.unwrap_or_default()));
-    has_rows
+    is_settled
 }
 
 fn own_rows(
@@ -59,7 +59,11 @@ fn own_rows(
     let proposal = PROPOSALS.get(cx.disk, &digest)?;
     let seed = pad_seed(term.secrets.as_ref()?, place.roster, digest);
     if let Some(unpad) = term.unpad {
-        return unpad(&proposal.job, &outcome, term.me, seed);
+        let rows = unpad(&proposal.job, &outcome, term.me, seed);
+        if rows.is_none() {
+            tracing::error!(?place, "this bank's private outputs can be read in more than one way");
+        }
+        return Some(rows.unwrap_or_default());
     }
     let compile = || cx.limits.compile(&proposal, term.roster.committee().n).ok();
     plan.cloned().or_else(compile)?.unpad(&mut outcome, term.me, seed);

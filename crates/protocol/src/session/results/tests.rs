@@ -118,3 +118,32 @@ fn a_party_halts_on_a_quorums_certificate_that_follows_another_result() {
     assert_eq!(halt_on_offer(other, 1..5), None, "too few signed it");
     assert_eq!(halt_on_offer(None, 1..6), None, "it is the next");
 }
+
+#[test]
+fn a_private_output_that_is_in_doubt_is_not_said_to_need_a_key() {
+    use crate::archive::{NEEDS_KEY, OUTCOMES, OWN_ROWS, PROPOSALS};
+    let Absentee { bench, mut station, first, .. } = Absentee::new(7);
+    let (name, job) = ("night".into(), tidewater_program::Job::default().into());
+    let proposal = crate::Proposal { name, job, cutoff: crate::Cutoff::Manual, cold: false };
+    let (name, axes, values) = ("own".into(), Vec::new(), vec![Some(1)]);
+    let output = tidewater_evidence::Output { name, axes, scale: 0, private: true, values };
+    let outcome = tidewater_evidence::Outcome { statuses: Vec::new(), outputs: vec![output] };
+    PROPOSALS.put(&mut station.disk, &proposal.digest(), &proposal);
+    OUTCOMES.put(&mut station.disk, &first, &outcome);
+    let proposals = Proposals::open(&mut station.disk);
+    for has_key in [false, true] {
+        let term = Term {
+            roster: bench.members[0].roster.clone(),
+            me: 0,
+            secrets: has_key.then(|| bench.members[0].secrets.clone()),
+            last: None,
+            unpad: Some(|_, _, _, _| None),
+            trails: None,
+        };
+        station.turn(&bench, |cx, _| {
+            super::pads::save_own_rows(cx, &term, &proposals, first, proposal.digest())
+        });
+        assert_eq!(OWN_ROWS.get(&mut station.disk, &first), Some((0, Vec::new())));
+        assert_eq!(NEEDS_KEY.contains(&mut station.disk, &first), !has_key);
+    }
+}
