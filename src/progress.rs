@@ -63,6 +63,15 @@ fn describe_status(status: &Status) -> String {
         facts.extend(status.stall.iter().map(|stall| ("Log", describe_stall(stall))));
     }
     facts.extend(status.sessions.iter().map(|session| ("Session", describe_session(session))));
+    let is_left_out = |session: &&Session| {
+        let has_spoken = session.filed.contains(bank) || session.cancelling.contains(bank);
+        is_member && session.phase == Phase::Open && !session.approved && !has_spoken
+    };
+    facts.extend(status.sessions.iter().filter(is_left_out).map(|Session { name, .. }| {
+        let advice = "to take part, approve it and then submit a book, even if an earlier release \
+                      or a lost disk had both";
+        ("Not approved", format!("{name}: {advice}"))
+    }));
     facts.extend(status.interrupted.iter().map(|name| {
         (
             "Session",

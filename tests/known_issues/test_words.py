@@ -1,13 +1,16 @@
 """The order of a bank's commands across a pause or a restart of its node."""
 
+import json
 import os
 import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from functools import partial
+from http.client import HTTPConnection
 
-from consortium import CATALOGUE, PATIENCE, Consortium, Node, order, soon, start, utc
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
 
 from tidewater import Client
 
@@ -72,3 +75,63 @@ def test_a_command_that_reads_its_files_during_a_restart_is_no_retry(
             start([alder])
             catalogue.write(CATALOGUE)
         assert job.wait(PATIENCE) == 0
+
+
+def is_overruled(node: Node, method: str, path: str, body: object, later: list[object]) -> bool:
+    """Whether the retry of a request is refused, if a command has come since its first try."""
+    first_try = time.monotonic()
+    time.sleep(1)
+    node.ok(*later)
+    token = (node.folder / "token").read_text().strip()
+    with closing(HTTPConnection(*node.endpoint(), timeout=PATIENCE)) as line:
+        while True:
+            age_ms = round((time.monotonic() - first_try) * 1000)
+            headers = {"Authorization": f"Bearer {token}", "Tidewater-Age-Ms": str(age_ms)}
+            line.request(method, path, json.dumps(body) if body else None, headers)
+            answer = line.getresponse()
+            text = answer.read()
+            if answer.status != 503:
+                return b"overruled" in text
+
+
+def test_a_token_does_not_outlast_the_revocation_that_followed_it(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    new: list[object] = ["token", "new", "job", "--allow=file"]
+    alder.ok(*new)
+    grant = {"name": "job", "rights": ["file"]}
+    assert is_overruled(alder, "POST", "/v1/tokens", grant, ["token", "revoke", "job"])
+    assert is_overruled(alder, "DELETE", "/v1/tokens/job", None, new)
+    during_a_pause(alder, new, ["token", "revoke", "job"])
+    assert alder.json("token", "list") == []
+
+
+def test_nor_does_a_vote_to_abandon_outlast_its_withdrawal(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("night", nodes)
+    consortium.file("night", nodes)
+    for node in nodes:
+        node.kill()
+        node.configure(hold='["night"]')
+    start(nodes)
+    each(lambda node: node.answer("cutoff", "night"), nodes)
+    assert soon(lambda: alder.session("night")["phase"] == "evaluating", PATIENCE)
+    path = "/v1/sessions/night/abandon"
+    assert is_overruled(alder, "POST", path, None, ["abandon", "night", "--withdraw"])
+    assert is_overruled(alder, "DELETE", path, None, ["abandon", "night"])
+
+
+def test_nor_does_a_word_on_the_cut_off_outlast_a_cancel(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.open("night", nodes)
+    assert soon(lambda: alder.session("night")["phase"] == "open", PATIENCE)
+    assert is_overruled(alder, "POST", "/v1/sessions/night/cutoff", None, ["cancel", "night"])
+    alder.ok("cutoff", "night")
+
+
+def test_the_status_tells_a_bank_how_to_join_an_open_night(consortium: Consortium) -> None:
+    alder, *others = consortium.found()
+    consortium.open("night", others)
+    assert soon(lambda: alder.session("night"), PATIENCE)
+    assert "night: to take part, approve it and then submit a book" in alder.ok("status")
+    consortium.open("night", [alder])
+    assert "to take part" not in alder.ok("status")

@@ -12,6 +12,7 @@ pub(crate) const MAX_TERMS: usize = 4 << 10;
 /// The sessions that one bank may have approved and that have not opened.
 pub const MAX_APPROVALS: usize = 16;
 /// The words of one party that the ledger keeps on names that have not opened, besides its approvals.
+/// Once a successor is chosen, it keeps as many as the transfer holds if that is more.
 pub(crate) const MAX_IDLE_WORDS: usize = 32;
 /// The sessions that may have stock at once. Others are parked, or wait to open.
 pub const MAX_SESSIONS: usize = 8;

@@ -169,13 +169,15 @@ impl EngineSeat {
         let known = hub.view().opened;
         let opened = if names.len() == known.len() { known } else { names.clone().into() };
         let approved = status.sessions.iter().filter(|own| own.approved).map(|own| &own.name);
-        let declined =
-            hub.view().declined_earlier.updated(approved, engine.declined().iter()).into();
+        let earlier = hub.view().declined_earlier;
+        let declined = earlier.updated(approved, engine.declined().iter()).into();
+        let taking_back = engine.taking_back(|name| earlier.contains(name)).into();
         move || {
             logs::changes(&service.identity.roster, &hub.view().engine, &status);
             hub.update(|view| {
                 view.opened = opened;
                 view.declined = declined;
+                view.taking_back = taking_back;
                 view.engine = status.into();
                 view.plans = Arc::new(plans);
             });

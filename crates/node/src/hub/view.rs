@@ -30,6 +30,8 @@ pub(crate) struct View {
     pub declined: Arc<Declined>,
     /// Those of them that the transfers list.
     pub declined_earlier: Arc<Declined>,
+    /// The names that the bank has approved again since, until the log has that.
+    pub taking_back: Arc<BTreeSet<String>>,
     /// In the order in which they arrived here.
     pub results: Arc<Vec<ResultSummary>>,
     /// The fingerprints of the rosters that this node knows of, oldest first.

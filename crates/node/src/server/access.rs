@@ -1,6 +1,9 @@
 //! Admits requests by their tokens, audits them, and manages the tokens.
 
-use super::wire::parse;
+use super::{
+    turns::{Subject, Turn, word_of},
+    wire::parse,
+};
 use crate::{
     accept::Caller,
     api::*,
@@ -176,8 +179,10 @@ pub(super) async fn tokens(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Grant
     responses((status = OK, body = NewToken, description = "Its secret is shown only this once.")))]
 pub(super) async fn new_token(
     State(hub): State<Arc<Hub>>,
+    Extension(turn): Extension<Turn>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<NewToken>), Problem> {
+    let turn = turn.since_first_try(word_of(&&body[..]));
     let TokenRequest { name, rights, token } = blocking(move || parse(&body)).await?;
     let grant = Grant { name, rights };
     if token
@@ -199,16 +204,18 @@ pub(super) async fn new_token(
     let new = NewToken { grant, token: token.unwrap_or_else(secrets::new_token) };
     let own = new.clone();
     // This does not wait for the log, as the client has only a dead token until it has the answer.
-    end_token(&hub, &name, move |hub| Tokens::of(hub).grant(&own).map_err(unusable)).await?;
+    end_token(&hub, turn, &name, move |hub| Tokens::of(hub).grant(&own).map_err(unusable)).await?;
     Ok((note, Json(new)))
 }
 
 /// Makes a change after which no token that had this name has any effect.
 async fn end_token<T: Send + 'static>(
     hub: &Arc<Hub>,
+    turn: Turn,
     name: &str,
     change: impl FnOnce(&Hub) -> Result<T, Problem> + Send + 'static,
 ) -> Result<T, Problem> {
+    let turn = turn.take(Subject::Token(name.to_owned())).await?;
     mandate::exercise().await?;
     let own = hub.clone();
     let changed = blocking(move || {
@@ -216,6 +223,7 @@ async fn end_token<T: Send + 'static>(
         change(&own)
     });
     let changed = changed.await?;
+    drop(turn);
     hub.changes.ended(Some(name)).await;
     Ok(changed)
 }
@@ -225,15 +233,17 @@ async fn end_token<T: Send + 'static>(
     responses((status = NO_CONTENT, description = "It is refused from now on.")))]
 pub(super) async fn revoke_token(
     State(hub): State<Arc<Hub>>,
+    Extension(turn): Extension<Turn>,
     Path(name): Path<String>,
 ) -> Result<StatusCode, Problem> {
+    let turn = turn.since_first_try(word_of(&"revoke"));
     let missing = Problem::new(Code::NotFound, format_args!("no token is named {name:?}"));
     let revoked = name.clone();
     let revoke = move |hub: &Hub| match Tokens::of(hub).revoke(&revoked).map_err(unusable)? {
         true => Ok(StatusCode::NO_CONTENT),
         false => Err(missing),
     };
-    let status = end_token(&hub, &name, revoke).await?;
+    let status = end_token(&hub, turn, &name, revoke).await?;
     stamps::await_tokens(&hub).await;
     Ok(status)
 }

@@ -21,12 +21,14 @@ use axum::{
 };
 use bytes::Bytes;
 use serde::Deserialize;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tidewater_protocol::{Command, Cutoff, Proposal, Refusal};
 use utoipa::IntoParams;
 
 /// A later cut-off is almost surely in milliseconds by mistake.
 const FARTHEST_CUTOFF_S: u64 = 366 * 86_400;
+/// How long an approval that takes a vote to cancel back waits for the log.
+const TAKING_BACK: Duration = Duration::from_secs(10);
 
 /// Say what a session would reveal and cost, without approving it.
 #[utoipa::path(post, path = "/v1/preview", request_body = SessionRequest,
@@ -47,7 +49,7 @@ pub(super) struct Caution {
 
 /// Approve a session. This replaces the bank's approval of an unopened one of the same name.
 #[utoipa::path(post, path = "/v1/sessions", params(Caution), request_body = SessionRequest,
-    responses((status = OK, body = Preview, description = "The approval is on disk.")))]
+    responses((status = OK, body = Preview, description = "The approval is on disk, and in the log if it takes a `cancel` back.")))]
 pub(super) async fn approve(
     State(hub): State<Arc<Hub>>,
     Extension(turn): Extension<Turn>,
@@ -65,13 +67,30 @@ pub(super) async fn approve(
     if caution.unless_warned == Some(true) && !preview.warnings.is_empty() {
         return Ok((detail("nothing, as there were warnings"), Json(preview)));
     }
-    let _turn =
-        turn.since_first_try(preview.proposal).take(Subject::Session(preview.name.clone())).await?;
+    let name = &preview.name;
+    let turn = turn.since_first_try(preview.proposal).take(Subject::Session(name.clone())).await?;
+    let was_declined = hub.view().declined.contains(name);
     proposals::approve(&hub, proposal).await?;
     if let Some(old) = rerun_of {
-        interrupted::note_rerun(&hub, old, preview.name.clone()).await?;
+        interrupted::note_rerun(&hub, old, name.clone()).await?;
     }
-    Ok((detail(format_args!("{} on the terms {}", preview.name, preview.proposal)), Json(preview)))
+    drop(turn);
+    if was_declined || hub.view().taking_back.contains(name) {
+        await_taking_back(&hub, name).await?;
+    }
+    Ok((detail(format_args!("{name} on the terms {}", preview.proposal)), Json(preview)))
+}
+
+/// Waits until the log has an approval that takes a vote to cancel back. Until then the vote counts, and
+/// would outlast this disk.
+async fn await_taking_back(hub: &Hub, name: &str) -> Result<(), Problem> {
+    let is_logged = |view: &View| view.engine.active && !view.taking_back.contains(name);
+    if is_logged(&hub.view_when(TAKING_BACK, is_logged).await) {
+        return Ok(());
+    }
+    let cause = "the approval is saved, but the bank's vote to cancel stands until the members' log \
+                 has it. That needs a quorum, and may wait for a change of roster; try again shortly";
+    Err(Problem::new(Code::Unavailable, cause))
 }
 
 /// What a request proposes.
@@ -225,8 +244,11 @@ fn unfinished(view: &View, name: &str) -> Result<(), Problem> {
     responses((status = NO_CONTENT, description = "The word is on disk.")))]
 pub(super) async fn cut_off(
     State(hub): State<Arc<Hub>>,
+    Extension(turn): Extension<Turn>,
     Path(name): Path<String>,
 ) -> Result<StatusCode, Problem> {
+    let turn = turn.since_first_try(word_of(&"cutoff"));
+    let _turn = turn.heed_known(Subject::Cancellation(name.clone())).await?;
     let view = hub.view();
     // The others' word may have been enough, also for a handover that waited for the session.
     if unfinished(&view, &name).is_ok() {
@@ -241,10 +263,13 @@ pub(super) async fn cut_off(
     responses((status = NO_CONTENT, description = "The vote is on disk.")))]
 pub(super) async fn extend(
     State(hub): State<Arc<Hub>>,
+    Extension(turn): Extension<Turn>,
     Path(session): Path<String>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, StatusCode), Problem> {
     let ExtendRequest { cutoff_unix_s: until } = parsing(move || parse(&body)).await?;
+    let turn = turn.since_first_try(word_of(&"extend"));
+    let _turn = turn.heed_known(Subject::Cancellation(session.clone())).await?;
     let view = hub.view();
     // A session that has closed is refused for that, whatever the time.
     if view.session(&session).is_some_and(|open| open.phase <= tidewater_protocol::Phase::Open) {
@@ -266,8 +291,9 @@ pub(super) async fn cancel(
     Extension(turn): Extension<Turn>,
     Path(name): Path<String>,
 ) -> Result<StatusCode, Problem> {
-    let _turn =
-        turn.since_first_try(word_of(&"cancel")).take(Subject::Session(name.clone())).await?;
+    let turn = turn.since_first_try(word_of(&"cancel"));
+    let _turn = turn.take(Subject::Session(name.clone())).await?;
+    turn.join(Subject::Cancellation(name.clone())).await;
     let was_interrupted = interrupted::discard(&hub, name.clone()).await?;
     if was_interrupted {
         return Ok(StatusCode::NO_CONTENT);
@@ -287,12 +313,10 @@ pub(super) async fn cancel(
     responses((status = NO_CONTENT, description = "The vote is on disk.")))]
 pub(super) async fn abandon(
     State(hub): State<Arc<Hub>>,
+    Extension(turn): Extension<Turn>,
     Path(session): Path<String>,
 ) -> Result<StatusCode, Problem> {
-    let view = hub.view();
-    unfinished(&view, &session)?;
-    view.service()?.command(Command::Abandon { session, withdraw: false }).await?;
-    Ok(StatusCode::NO_CONTENT)
+    vote_on_abandoning(&hub, turn, session, false).await
 }
 
 /// Withdraw this bank's vote to abandon a session, unless a quorum has abandoned it.
@@ -300,10 +324,22 @@ pub(super) async fn abandon(
     responses((status = NO_CONTENT, description = "The withdrawal is on disk.")))]
 pub(super) async fn resume(
     State(hub): State<Arc<Hub>>,
+    Extension(turn): Extension<Turn>,
     Path(session): Path<String>,
 ) -> Result<StatusCode, Problem> {
+    vote_on_abandoning(&hub, turn, session, true).await
+}
+
+async fn vote_on_abandoning(
+    hub: &Hub,
+    turn: Turn,
+    session: String,
+    withdraw: bool,
+) -> Result<StatusCode, Problem> {
+    let turn = turn.since_first_try(word_of(&withdraw));
+    let _turn = turn.take(Subject::Abandonment(session.clone())).await?;
     let view = hub.view();
     unfinished(&view, &session)?;
-    view.service()?.command(Command::Abandon { session, withdraw: true }).await?;
+    view.service()?.command(Command::Abandon { session, withdraw }).await?;
     Ok(StatusCode::NO_CONTENT)
 }

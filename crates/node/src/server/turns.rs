@@ -27,6 +27,12 @@ const MAX_SUBJECTS: usize = 1024;
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Subject {
     Session(String),
+    /// The `cancel`s of a session. One may drop the votes on its cut-off, which must not come back.
+    Cancellation(String),
+    /// The bank's vote to abandon a session.
+    Abandonment(String),
+    /// The token of a name.
+    Token(String),
     /// The standing order of a prefix, or without one the bank's only order.
     Order(Option<String>),
     /// The holidays of a prefix's order. Changes of those merge, so none overrules another.
@@ -110,6 +116,11 @@ impl Turn {
                          have overruled it; if it still holds, send it as a new request";
             return Err(Problem::new(Code::Conflict, cause));
         }
+        self.heed_known(subject).await
+    }
+
+    /// The same, but only for what this node has heard since it started.
+    pub async fn heed_known(&self, subject: Subject) -> Result<OwnedMutexGuard<Last>, Problem> {
         let last = self.wait_for(subject).await;
         let is_same = last.word.is_some() && last.word == self.own.word;
         if last.at > self.own.at && !is_same {

@@ -255,24 +255,8 @@ fn what_a_bank_says_after_a_change_is_not_overridden_by_what_it_said_before() {
 #[test]
 fn an_approval_that_is_given_while_the_successor_is_chosen_stands_under_it() {
     let mut consortium = Consortium::found(4);
-    consortium.approve(&clearing("stuck", CATALOGUE));
-    consortium.running().for_each(|bank| drop(bank.file("stuck", "acme-fx,1\n")));
-    for bank in &mut consortium.banks {
-        bank.stop();
-        let config = Config { hold: ["stuck".into()].into(), ..bank.folder.config().unwrap() };
-        bank.folder.set_config(&config).unwrap();
-    }
-    consortium.banks.iter_mut().for_each(Bank::start);
-    let new = consortium.successor(consortium.rotated(&[0]));
-    (0..4).for_each(|bank| consortium.approve_at(bank, &new));
-    consortium.running().for_each(|bank| bank.client().cut_off("stuck").unwrap());
-    for bank in consortium.running() {
-        let stage = || bank.client().status().unwrap().handover.unwrap().stage;
-        eventually("the choice", || stage() == HandoverStage::Chosen);
-    }
-    consortium.approve(&clearing("next", CATALOGUE));
-    consortium.running().take(3).for_each(|bank| bank.client().abandon("stuck", false).unwrap());
-    consortium.await_switch(&new);
+    hold_a_night(&mut consortium);
+    change_slowly(&mut consortium, |consortium| consortium.approve(&clearing("next", CATALOGUE)));
     consortium.running().for_each(|bank| drop(bank.file("next", "acme-fx,1\n")));
 }
 
@@ -431,4 +415,136 @@ fn a_word_on_one_night_outdates_no_vote_on_another() {
     consortium.banks[..3].iter().for_each(|bank| drop(bank.file("cut", "acme-fx,1\n")));
     consortium.banks[..2].iter().for_each(|bank| bank.client().cut_off("cut").unwrap());
     consortium.banks[0].reach("cut", Milestone::Delivered);
+}
+
+/// The backup has the vote but no approval, and the bank has since approved the night and withdrawn.
+#[test]
+fn a_backup_does_not_cast_a_word_on_the_cut_off_that_the_bank_has_withdrawn() {
+    let mut consortium = Consortium::found(4);
+    let request = clearing("cut", CATALOGUE);
+    consortium.banks[..3].iter().for_each(|bank| drop(bank.client().approve(&request).unwrap()));
+    consortium.banks[3].reach("cut", Milestone::Open);
+    consortium.banks[3].client().cut_off("cut").unwrap();
+    consortium.banks[1..3].iter().for_each(|bank| drop(bank.reach("cut", Milestone::Open)));
+    let other = clearing("cut", "cell,group,limit\nacme-fx,acme,20\n");
+    // Only a change of roster closes a night so that it can open again.
+    consortium.banks[2].stop();
+    consortium.rotate(0);
+    let backup = consortium.banks[3].back_up();
+    let client = consortium.banks[3].client();
+    client.approve(&other).unwrap();
+    client.cancel("cut").unwrap();
+    flush(&consortium, "said");
+    consortium.banks[3].restore(&backup);
+    consortium.banks[2].start();
+    consortium.await_switch(&consortium.roster.clone());
+    for bank in &consortium.banks[..3] {
+        bank.reach("cut", Milestone::Open);
+        bank.file("cut", "acme-fx,1\n");
+    }
+    consortium.banks[..2].iter().for_each(|bank| bank.client().cut_off("cut").unwrap());
+    flush(&consortium, "after");
+    consortium.banks[3].client().approve(&request).unwrap();
+    consortium.banks[3].file("cut", "acme-fx,1\n");
+}
+
+/// Opens and fills a night that no node works on. Once it is sealed, a change of roster waits for it.
+fn hold_a_night(consortium: &mut Consortium) {
+    consortium.approve(&clearing("stuck", CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.file("stuck", "acme-fx,1\n")));
+    for bank in &mut consortium.banks {
+        bank.stop();
+        let config = Config { hold: ["stuck".into()].into(), ..bank.folder.config().unwrap() };
+        bank.folder.set_config(&config).unwrap();
+    }
+    consortium.banks.iter_mut().for_each(Bank::start);
+    consortium.running().for_each(Bank::ready);
+}
+
+/// Has a successor chosen, and runs `meanwhile` before the change completes.
+fn change_slowly(consortium: &mut Consortium, meanwhile: impl FnOnce(&mut Consortium)) {
+    let new = consortium.successor(consortium.rotated(&[0]));
+    (0..4).for_each(|bank| consortium.approve_at(bank, &new));
+    consortium.running().for_each(|bank| bank.client().cut_off("stuck").unwrap());
+    for bank in consortium.running() {
+        let stage = || bank.client().status().unwrap().handover.unwrap().stage;
+        eventually("the choice", || stage() == HandoverStage::Chosen);
+    }
+    meanwhile(consortium);
+    consortium.running().take(3).for_each(|bank| bank.client().abandon("stuck", false).unwrap());
+    consortium.await_switch(&new);
+}
+
+#[test]
+fn votes_outlast_a_restore_while_a_change_completes() {
+    let mut consortium = Consortium::found(4);
+    hold_a_night(&mut consortium);
+    let late = timed("extended", 3600);
+    let until = late.cutoff_unix_s.unwrap() + 60;
+    open(&consortium, &late);
+    open(&consortium, &clearing("doubted", CATALOGUE));
+    let backup = consortium.banks[3].back_up();
+    let client = consortium.banks[3].client();
+    client.extend("extended", until).unwrap();
+    client.cancel("doubted").unwrap();
+    eventually("both votes", || {
+        let all = sessions(&consortium.banks[0]);
+        all.iter().map(|it| it.extending.len() + it.cancelling.len()).sum::<usize>() == 2
+    });
+    change_slowly(&mut consortium, |consortium| {
+        consortium.banks[3].restore(&backup);
+        let readiness = || consortium.banks[3].client().status().map(|own| own.readiness);
+        eventually("the log", || {
+            readiness().is_ok_and(|own| matches!(own, Readiness::Active | Readiness::CaughtUp))
+        });
+    });
+    eventually("both votes again", || {
+        let all = sessions(&consortium.banks[0]);
+        all.iter().map(|it| it.extending.len() + it.cancelling.len()).sum::<usize>() == 2
+    });
+}
+
+/// Each node casts some of its approvals again before the switch, and the ledger then trims its words.
+#[test]
+fn votes_cross_a_change_that_drops_many_nights() {
+    let mut consortium = Consortium::found(4);
+    hold_a_night(&mut consortium);
+    let first = timed("first", 3000);
+    open(&consortium, &first);
+    (0..50).for_each(|day| open(&consortium, &timed(&format!("day-{day}"), 3600 + day)));
+    consortium.banks[3].client().extend("first", first.cutoff_unix_s.unwrap() + 60).unwrap();
+    let has_vote = |bank: &Bank| sessions(bank).iter().any(|it| !it.extending.is_empty());
+    eventually("the vote", || has_vote(&consortium.banks[0]));
+    change_slowly(&mut consortium, |consortium| {
+        let proposals = || consortium.banks[0].client().status().unwrap().proposals;
+        eventually("the approvals", || proposals().iter().any(|it| it.approved_by.len() == 4));
+    });
+    eventually("the vote again", || has_vote(&consortium.banks[0]));
+}
+
+/// Otherwise the bank would believe that it had taken back a vote which a lost disk leaves standing.
+#[test]
+fn a_vote_to_cancel_is_said_to_be_taken_back_only_once_the_log_has_that() {
+    let mut consortium = Consortium::found(4);
+    let request = clearing("monday", CATALOGUE);
+    open(&consortium, &request);
+    let client = consortium.banks[3].client();
+    client.cancel("monday").unwrap();
+    eventually("the vote", || sessions(&consortium.banks[0])[0].cancelling.len() == 1);
+    consortium.banks[..2].iter_mut().for_each(Bank::stop);
+    client.approve(&clearing("tuesday", CATALOGUE)).expect("a first word needs no quorum");
+    let refused = refusal(client.approve(&request));
+    assert!(refused.code == Code::Unavailable && refused.message.contains("vote to cancel"));
+
+    consortium.banks[..2].iter_mut().for_each(Bank::start);
+    eventually("its confirmation", || client.approve(&request).is_ok());
+    consortium.banks[3].stop();
+    std::fs::remove_dir_all(consortium.banks[3].folder.data_path()).unwrap();
+    consortium.banks[..2].iter().for_each(Bank::ready);
+    consortium.rotate(0);
+    consortium.banks[3].start();
+    consortium.await_switch(&consortium.roster.clone());
+    cast_two_votes(&consortium, "monday");
+    flush(&consortium, "after");
+    consortium.banks[2].file("monday", "acme-fx,1\n");
 }

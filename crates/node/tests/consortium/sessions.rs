@@ -140,3 +140,30 @@ fn a_vote_that_comes_after_the_result_gets_the_same_answer_under_the_next_roster
     assert_eq!(code(client.cancel("night")), Code::Closed);
     assert_eq!(code(client.abandon("night", false)), Code::Closed);
 }
+
+#[test]
+fn a_node_that_holds_a_session_has_not_caught_up_without_its_shares() {
+    let mut consortium = Consortium::found(4);
+    // So every receipt rests on the first bank.
+    consortium.banks[3].stop();
+    consortium.approve(&clearing("held", CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.file("held", "acme-fx,1\n")));
+    consortium.banks[3].start();
+    let bank = &mut consortium.banks[0];
+    let config = bank.folder.config().unwrap();
+    bank.stop();
+    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    bank.folder.set_config(&Config { hold: ["held".into()].into(), ..config.clone() }).unwrap();
+    bank.start();
+    let status = || bank.client().status().unwrap();
+    eventually("all else", || {
+        bank.client().status().is_ok_and(|own| own.lacks.iter().all(|it| it.session.is_some()))
+    });
+    assert_eq!(status().readiness, Readiness::Active);
+    assert_eq!(status().lacks[0].session.as_deref(), Some("held"));
+
+    bank.stop();
+    bank.folder.set_config(&config).unwrap();
+    bank.start();
+    bank.ready();
+}

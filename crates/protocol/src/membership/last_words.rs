@@ -3,10 +3,7 @@
 //! A node that was down at the handover never reads this roster's log again. Without these it could
 //! not tell its disk from a backup, whose words the bank may have taken back.
 
-use crate::{
-    Ledger, LoggedWord, LoggedWords, MAX_APPROVALS, NameTag,
-    limits::{MAX_IDLE_WORDS, MAX_LOGGED_WORDS},
-};
+use crate::{Ledger, LoggedWord, LoggedWords, NameTag, limits::MAX_LOGGED_WORDS};
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 use tidewater_base::Party;
 
@@ -14,6 +11,11 @@ use tidewater_base::Party;
 const TIMING_WORDS: usize = 3;
 
 impl Ledger {
+    /// How many of each bank's words a transfer holds.
+    pub(crate) fn words_in_transfer(&self) -> usize {
+        MAX_LOGGED_WORDS / self.words.len()
+    }
+
     /// Fixes them once a successor is chosen and the last session has ended.
     pub(super) fn fix_last_words(&mut self) {
         if self.successor.is_some() && self.sessions.is_empty() && self.last_words.is_none() {
@@ -40,10 +42,10 @@ impl Ledger {
         }
         let mut all = Vec::from_iter(all.into_iter().map(|(name, word)| (NameTag::of(name), word)));
         all.sort_by_key(|(_, word)| Reverse(word.serial));
-        let most = (MAX_APPROVALS + MAX_IDLE_WORDS).min(MAX_LOGGED_WORDS / self.words.len());
+        let most = self.words_in_transfer();
         let above_dropped = all.get(most).map_or(0, |(_, word)| word.serial.saturating_add(1));
         all.truncate(most);
-        let room = (MAX_LOGGED_WORDS / self.words.len() - all.len()) / TIMING_WORDS;
+        let room = (most - all.len()) / TIMING_WORDS;
         let timings = all.iter_mut().map(|(_, word)| &mut word.timing).filter(|it| it.is_some());
         timings.skip(room).for_each(|timing| *timing = None);
         LoggedWords { last: all.into_iter().collect(), floor: words.floor.max(above_dropped) }

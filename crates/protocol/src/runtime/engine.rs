@@ -150,6 +150,7 @@ impl Engine {
                 results,
                 membership: Membership::load(disk),
                 works: BTreeMap::new(),
+                idle: BTreeMap::new(),
                 carriers: BTreeMap::new(),
                 receipts: Default::default(),
                 proposals,
@@ -224,6 +225,12 @@ impl Engine {
     /// The names on which the bank's last word is `cancel`: a withdrawal, or a vote against an open session.
     pub fn declined(&self) -> BTreeSet<String> {
         self.tasks.desk.declined()
+    }
+
+    /// The names on which an approval has taken such a word back, until the log has that too.
+    /// `was_cancelled` says whether an earlier roster's transfer lists one.
+    pub fn taking_back(&self, was_cancelled: impl Fn(&str) -> bool) -> BTreeSet<String> {
+        self.tasks.desk.taking_back(self.ledger(), self.shared.identity.me, was_cancelled)
     }
 
     /// This bank's submissions to a session, oldest first, with their versions.
@@ -351,6 +358,7 @@ impl Engine {
             Event::CaughtUp => {
                 *active = true;
                 self.tasks.desk.heed_log(disk, ledger, identity.me);
+                self.tasks.desk.heed_dropped_sessions(disk, ledger, identity.me);
                 self.tasks.results.start(ledger, identity.me);
             }
         }

@@ -12,6 +12,9 @@ impl Engine {
         let tasks = &self.tasks;
         let open = self.ledger().sessions.values().filter(|session| tasks.may_work_on(session));
         let mut lacks: Vec<_> = open.flat_map(|session| self.lacks_in(session)).collect();
+        let idle = self.ledger().sessions.values().filter(|session| tasks.is_idle_in(session));
+        let idle = idle.filter(|session| self.shared.active && self.has_lost_while_idle(session));
+        lacks.extend(idle.map(|it| Lack::of(Missing::InputShares, it, PartySet::default())));
         if !tasks.results.is_current(self.ledger()) || self.lacks_receipts() {
             lacks.push(Lack::general(Missing::Results));
         }
@@ -28,6 +31,17 @@ impl Engine {
         self.shared.active
             && (tasks.desk.lost_receipts.lacks_versions(committee, self.ledger(), &tasks.results)
                 || tasks.desk.copies.is_fetching(self.listing(), &self.shared.identity.roster))
+    }
+
+    /// Whether it lacks what it acked in a session that it does no work for. Receipts may rest on that,
+    /// and nothing brings it back meanwhile. A part of a lot leaves only its header once it is used.
+    fn has_lost_while_idle(&self, session: &Session) -> bool {
+        let me = self.shared.identity.me;
+        self.tasks.idle.get(&session.id).is_none_or(|saved| {
+            let mut dealings = session.avss.dealings.values();
+            session.accepted().any(|input| saved.has_lost(me, input))
+                || dealings.any(|it| it.acks.contains(me) && !saved.headers.has(it.id))
+        })
     }
 
     fn lacks_in(&self, session: &Session) -> Vec<Lack> {

@@ -3,6 +3,7 @@
 use super::{context::Cx, night::NightWork, serving::Serve, storage, view::View};
 use crate::{
     Request, SessionId, Statement, Topic,
+    avss::holdings::Holdings,
     filers::{carrier::Carrier, receipts::Receipts},
     inheritance::Heir,
     ledger::Session,
@@ -18,6 +19,8 @@ pub(crate) struct Tasks {
     pub heir: Option<Heir>,
     pub membership: Membership,
     pub works: BTreeMap<SessionId, NightWork>,
+    /// What it has saved of the sessions that it does no work for.
+    pub(super) idle: BTreeMap<SessionId, Holdings>,
     /// The packets that filers gave this party. They outlast a session's work, which may be dropped.
     pub carriers: BTreeMap<SessionId, Carrier>,
     pub receipts: Receipts,
@@ -38,11 +41,17 @@ impl Tasks {
             // Work that misses a change of the ledger must neither answer nor go on, so it is dropped.
             if !self.may_work_on(session) {
                 self.works.remove(&session.id);
+                if self.is_idle_in(session) {
+                    let open = || Holdings::open(cx.disk, session.id);
+                    self.idle.entry(session.id).or_insert_with(open);
+                }
                 continue;
             }
             cx.changed |= !self.works.contains_key(&session.id);
             self.works.entry(session.id).or_insert_with(|| NightWork::new(cx, session));
         }
+        self.idle
+            .retain(|id, _| cx.ledger.sessions.contains_key(id) && !self.works.contains_key(id));
         let saved = self.works.iter().map(|(id, work)| (*id, work.saved())).collect();
         self.desk.share_room(cx, &self.proposals, &self.results, &saved);
         for session in cx.ledger.sessions.values() {
@@ -77,6 +86,13 @@ impl Tasks {
 
     pub(super) fn may_work_on(&self, session: &Session) -> bool {
         !self.results.has_delivered(session) && self.desk.why_idle(session).is_none()
+    }
+
+    /// Whether a session may yet need this party's shares, although the party does no work for it.
+    pub(super) fn is_idle_in(&self, session: &Session) -> bool {
+        !self.may_work_on(session)
+            && !self.results.has_delivered(session)
+            && !session.is_abandoned()
     }
 
     /// Seeks a session's plan, and has the desk weigh it. That may leave the session idle.

@@ -49,7 +49,9 @@ impl Ledger {
         let idle = words.last.iter().filter(|(name, _)| is_idle(name));
         let mut idle: Vec<_> = idle.map(|(name, word)| (word.serial, name.clone())).collect();
         idle.sort();
-        for (serial, name) in idle.iter().rev().skip(MAX_IDLE_WORDS) {
+        // The sessions that a handover has dropped are idle too, and their words must reach the transfer.
+        let for_transfer = self.successor.map_or(0, |_| self.words_in_transfer());
+        for (serial, name) in idle.iter().rev().skip(MAX_IDLE_WORDS.max(for_transfer)) {
             words.last.remove(name);
             words.opposed.remove(name);
             words.timings.remove(name);

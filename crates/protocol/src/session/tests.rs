@@ -683,3 +683,27 @@ fn nights_in_which_one_bank_files_do_not_pile_up() {
     }
     assert!(bench.ledger.sessions.len() < 100, "every night is still open");
 }
+
+/// Whether a transfer has the vote to cancel that is the bank's oldest word.
+fn transfer_has_a_vote_beside(later_words: u64) -> bool {
+    let mut bench = Bench::open(0);
+    bench.cast([0], Motion::Cancel(Stance(1)));
+    // As if that many nights were open.
+    let word = |serial| (format!("night-{serial}"), super::Word { serial, proposal: None });
+    bench.ledger.words[0].last.extend((1..=later_words).map(word));
+    vote_for_successor(&mut bench);
+    let logged = &bench.ledger.last_words.as_ref().unwrap()[0];
+    logged.last.get(&NameTag::of("night")).is_some_and(|word| word.cancels)
+}
+
+#[test]
+fn a_transfer_has_as_many_of_a_banks_words_as_its_part_holds() {
+    assert!(transfer_has_a_vote_beside(600));
+}
+
+/// A known issue: a message must hold the transfer.
+#[test]
+#[should_panic = "the vote is lost"]
+fn a_vote_crosses_a_change_that_drops_more_nights_than_the_banks_part_of_the_transfer_holds() {
+    assert!(transfer_has_a_vote_beside(700), "the vote is lost");
+}

@@ -2,12 +2,12 @@
 
 use super::{Desk, ORDERS};
 use crate::{
-    Cutoff, Ledger, MAX_APPROVALS, Terms,
+    Cutoff, Ledger, MAX_APPROVALS, NameTag, Terms,
     limits::MAX_IDLE_WORDS,
     runtime::context::Cx,
-    session::{Vote, Votes, Word, carried::Timing},
+    session::{Vote, Votes, Word, Words, carried::Timing},
 };
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 use tidewater_base::{Digest, Disk, Party};
 
 impl Desk {
@@ -26,8 +26,8 @@ impl Desk {
         self.orders.words.insert(name.to_owned(), Word { serial, proposal });
     }
 
-    /// Gives way to the words and votes that the log has and this disk has lost. An approval that they outdate
-    /// goes, with its figures: even if the bank has approved the same again, it withdrew those.
+    /// Gives way to the words and votes that the log has and this disk has lost. What they outdate goes: an approval
+    /// with its figures, and any vote on the cut-off. Even if the bank has approved the same again, it withdrew those.
     pub fn heed_log(&mut self, disk: &mut dyn Disk, ledger: &Ledger, me: Party) {
         let logged = &ledger.words[me];
         let is_outdated = |name: &&String| {
@@ -45,15 +45,10 @@ impl Desk {
                 self.forget(disk, name);
             }
             self.orders.words.remove(name);
+            self.orders.timings.remove(name);
             if let Some(word) = logged.last.get(name) {
                 self.orders.words.insert(name.clone(), *word);
-                let own = self.orders.cancels.get(name).copied().unwrap_or_default();
-                let stance = own.turned(word.proposal.is_none() || logged.opposed.contains(name));
-                self.orders.cancels.extend((stance != own).then(|| (name.clone(), stance)));
-                if let Some(votes) = logged.timings.get(name) {
-                    let own = self.orders.timings.get(name).copied();
-                    self.orders.timings.insert(name.clone(), Timing::joined(own, *votes));
-                }
+                self.take_up_votes(logged, name);
             }
         }
         let mut has_changed = !outdated.is_empty();
@@ -68,6 +63,60 @@ impl Desk {
         if has_changed {
             ORDERS.put(disk, &(), &self.orders);
         }
+    }
+
+    /// Takes up the votes on the sessions that a handover has dropped. They have no numbers of their own,
+    /// so a disk with the bank's last word may lack them. Call it once the ledger is current.
+    pub fn heed_dropped_sessions(&mut self, disk: &mut dyn Disk, ledger: &Ledger, me: Party) {
+        if ledger.successor.is_none() {
+            return;
+        }
+        let logged = &ledger.words[me];
+        for name in logged.opposed.iter().chain(logged.timings.keys()) {
+            let has_said_no_more = self.orders.words.get(name) == logged.last.get(name);
+            if has_said_no_more && !ledger.names.contains(name) {
+                self.take_up_votes(logged, name);
+            }
+        }
+        ORDERS.put(disk, &(), &self.orders);
+    }
+
+    /// Takes the votes that the ledger keeps with the bank's last word on a name.
+    fn take_up_votes(&mut self, logged: &Words, name: &str) {
+        let own = self.orders.cancels.get(name).copied().unwrap_or_default();
+        let stance = own.turned(logged.cancels(name));
+        self.orders.cancels.extend((stance != own).then(|| (name.to_owned(), stance)));
+        if let Some(votes) = logged.timings.get(name) {
+            let own = self.orders.timings.get(name).copied();
+            self.orders.timings.insert(name.to_owned(), Timing::joined(own, *votes));
+        }
+    }
+
+    /// The names on which an approval has taken a vote to cancel back, while the loss of this disk could
+    /// still undo that. `was_cancelled` says whether the bank had voted so under an earlier roster.
+    pub fn taking_back(
+        &self,
+        ledger: &Ledger,
+        me: Party,
+        was_cancelled: impl Fn(&str) -> bool,
+    ) -> BTreeSet<String> {
+        let is_logged = |name: &str, word: &Word| match &ledger.last_words {
+            Some(all) => (all[me].last.get(&NameTag::of(name)))
+                .is_some_and(|last| last.serial == word.serial && !last.cancels),
+            None => {
+                ledger.word_of(me, name) == Some(*word)
+                    && !ledger.words[me].cancels(name)
+                    && ledger.session_named(name).is_none_or(|it| !it.cancels.of(me).is_for())
+            }
+        };
+        let is_due = |(name, word): &(&String, &Word)| {
+            let has_voted = self.orders.cancels.contains_key(*name) || was_cancelled(name);
+            has_voted
+                && !self.cancels(name)
+                && ledger.takes_words_on(name)
+                && !is_logged(name, word)
+        };
+        self.orders.words.iter().filter(is_due).map(|(name, _)| name.clone()).collect()
     }
 
     fn approval(&self, terms: &Terms, serial: u64) -> Vote {
