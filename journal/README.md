@@ -351,11 +351,13 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [first-try-without-a-sound-note](bugs/first-try-without-a-sound-note.md) | Without a writable home, or after the clock went back, a draft's retry undid its correction |
 | [follower-takes-a-side-runs-job](bugs/follower-takes-a-side-runs-job.md) | A new follower took a side run's program |
 | [full-session-gives-unlimited-guesses](bugs/full-session-gives-unlimited-guesses.md) | A session with 64 submissions gave a `file` token unlimited guesses at the book |
+| [held-session-hides-lost-shares](bugs/held-session-hides-lost-shares.md) | A wiped node that held a session said that it had caught up |
 | [holiday-put-back-is-lost](bugs/holiday-put-back-is-lost.md) | A holiday that was put back in an outage was lost |
 | [holidays-at-once-are-said-to-fail](bugs/holidays-at-once-are-said-to-fail.md) | Of changes of holidays at once, all but the last were said to have failed |
 | [holidays-at-once](bugs/holidays-at-once.md) | Of two changes of holidays at once, one was lost |
 | [holidays-refused-after-the-followed-member-left](bugs/holidays-refused-after-the-followed-member-left.md) | An order's holidays could not be changed once the followed member had left |
 | [interrupted-night-lets-one-member-undo](bugs/interrupted-night-lets-one-member-undo.md) | After an upgrade in mid-night, one member took the followers back to an older grouping |
+| [keyed-submit-needs-proc](bugs/keyed-submit-needs-proc.md) | A keyed `submit` failed where `/proc/uptime` could not be read |
 | [keyless-correction-refused-after-a-restore](bugs/keyless-correction-refused-after-a-restore.md) | After a restore, a draft that had waited shut out its correction, though neither had a key |
 | [keys-read-only-keys-stop-the-node](bugs/keys-read-only-keys-stop-the-node.md) | With a read-only `keys/`, a rotation ended the node at every start |
 | [keys-renamed-key-is-never-erased](bugs/keys-renamed-key-is-never-erased.md) | A retired key was never erased if its file had another name |
@@ -372,6 +374,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [old-backup-resumes-a-withdrawn-night](bugs/old-backup-resumes-a-withdrawn-night.md) | A backup of the old release, restored after the upgrade, took part in a night that the bank had cancelled |
 | [old-report-keeps-a-wrong-cure](bugs/old-report-keeps-a-wrong-cure.md) | A report of 0.2.0 still called another series' breach cured |
 | [one-cut-off-a-day-goes-back-a-catalogue](bugs/one-cut-off-a-day-goes-back-a-catalogue.md) | When several cut-offs a day became one, the morning was last night |
+| [open-change-drops-very-many-nights](bugs/open-change-drops-very-many-nights.md) | A change of roster that dropped over 32 nights lost the oldest approvals and votes |
 | [open-K16-lost-disk-loses-receipts](bugs/open-K16-lost-disk-loses-receipts.md) | A lost disk lost the bank's receipts, the proofs of its books and its positions in past reports |
 | [open-absent-node-lengthens-a-held-night](bugs/open-absent-node-lengthens-a-held-night.md) | A node that is down when a held night opens takes its downtime for time that the night was held |
 | [open-change-waits-for-an-absent-member](bugs/open-change-waits-for-an-absent-member.md) | A change of roster can need an absent member, although n−t have approved it |
@@ -427,6 +430,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [order-approves-dropped-nights-again](bugs/order-approves-dropped-nights-again.md) | With over 16 nights waiting, an order approved the dropped ones again and again |
 | [order-cleared-before-the-upgrade-revives](bugs/order-cleared-before-the-upgrade-revives.md) | A restore after the upgrade revived an order that the bank had cleared before it |
 | [order-log-first-version](bugs/order-log-first-version.md) | The log's list of orders stopped good orders, and let an outdated one act |
+| [orders-refusal-does-not-say-unsaved](bugs/orders-refusal-does-not-say-unsaved.md) | `schedule set` at a joining node did not say that it had saved nothing |
 | [orders-y1-1-manual-said-an-order-was-saved](bugs/orders-y1-1-manual-said-an-order-was-saved.md) | The manual said that an order is saved which a joining node refuses |
 | [outdated-table-fails-schedule-list](bugs/outdated-table-fails-schedule-list.md) | An order with an outdated table over `bank` made `schedule list` fail |
 | [own-retry-undoes-a-later-word](bugs/own-retry-undoes-a-later-word.md) | A command's own retry undid the `approve` or `cancel` that followed it |
@@ -546,6 +550,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [upgrade-follow-skips-the-proof](bugs/upgrade-follow-skips-the-proof.md) | `roster follow` at a late upgrader skipped the upgrade's proof, and the bank never got a result again |
 | [upgrade-interrupted-name-gets-the-old-book](bugs/upgrade-interrupted-name-gets-the-old-book.md) | A later roster opened an interrupted session's name, and a founder's node filed its old book unasked |
 | [upgrade-interrupted-name-opens-again](bugs/upgrade-interrupted-name-opens-again.md) | An interrupted session's name could be used again |
+| [upgrade-late-status-gives-no-advice](bugs/upgrade-late-status-gives-no-advice.md) | A late upgrader's `status` did not say that tonight's session needs a new approval |
 | [upgrade-late-upgraders-book-is-erased](bugs/upgrade-late-upgraders-book-is-erased.md) | A late upgrader's saved book was erased when the others opened that night |
 | [upgrade-read-only-settings](bugs/upgrade-read-only-settings.md) | With a read-only `node.toml`, the upgrade from the first release ended the node at every start |
 | [upgrade-refused-rerun-erases-figures](bugs/upgrade-refused-rerun-erases-figures.md) | A refused `approve --from` erased the saved figures of the session that it named |
@@ -557,6 +562,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [upgrade-start-erases-other-folders](bugs/upgrade-start-erases-other-folders.md) | Every start deleted any other folder in `data/archive` |
 | [upgrade-takes-a-lost-engine-for-none](bugs/upgrade-takes-a-lost-engine-for-none.md) | A folder of the first release was upgraded although its engine's index was gone |
 | [upgrade-takes-another-members-data](bugs/upgrade-takes-another-members-data.md) | At the upgrade, a node took another member's `data/` for its own |
+| [upgrade-withheld-output-blames-the-key](bugs/upgrade-withheld-output-blames-the-key.md) | The message for a withheld private output blamed the bank's key |
 | [verify-believes-unsigned-succession](bugs/verify-believes-unsigned-succession.md) | `verify --history` believed an unsigned succession, and called a genuine result late |
 | [verify-passes-without-private-table](bugs/verify-passes-without-private-table.md) | `verify` passed a folder whose private table had been deleted |
 | [verify-private-result-fails-its-roster](bugs/verify-private-result-fails-its-roster.md) | A genuine result with a private table failed under its own roster, if it was saved after a change |
@@ -564,13 +570,17 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [what-if-hides-a-missing-night](bugs/what-if-hides-a-missing-night.md) | A what-if session hid that the order's night had no result |
 | [what-if-session-becomes-last-night](bugs/what-if-session-becomes-last-night.md) | A what-if run of the clearing job became every bank's catalogue |
 | [withdrawn-rerun-hides-the-saved-figures](bugs/withdrawn-rerun-hides-the-saved-figures.md) | After a withdrawn rerun, an interrupted night's figures stayed on disk and were not listed |
+| [words-backup-keeps-a-withdrawn-cutoff](bugs/words-backup-keeps-a-withdrawn-cutoff.md) | A backup without an approval cast a `cutoff` that the bank had withdrawn |
 | [words-backup-lacks-a-cancelled-night](bugs/words-backup-lacks-a-cancelled-night.md) | A bank's votes were lost if its node missed a change of roster and its backup lacked them |
 | [words-backup-revives-word-across-rosters](bugs/words-backup-revives-word-across-rosters.md) | After a change of roster, a backup cast a vote or an approval that its bank had taken back |
 | [words-lost-by-a-node-that-missed-the-change](bugs/words-lost-by-a-node-that-missed-the-change.md) | A node that was down at a change of roster carried no approval or cancellation over |
 | [words-order-promises-cancelled-night](bugs/words-order-promises-cancelled-night.md) | An order passed over a cancelled night while every tool said that it would approve it |
 | [words-order-takes-cancel-back](bugs/words-order-takes-cancel-back.md) | At a change of roster, a standing order took a cancellation back |
+| [words-restore-while-a-change-completes](bugs/words-restore-while-a-change-completes.md) | A restore while a change of roster completed lost the bank's votes |
 | [words-restored-node-drops-cancel-vote](bugs/words-restored-node-drops-cancel-vote.md) | A restored node did not learn its vote to cancel, and a change of roster dropped the vote |
 | [words-restored-node-drops-its-timing](bugs/words-restored-node-drops-its-timing.md) | A restored node dropped its vote to extend, or its word on a cut-off, at the next change of roster |
+| [words-taking-back-was-confirmed-too-soon](bugs/words-taking-back-was-confirmed-too-soon.md) | `approve` said that it had taken back a vote to cancel which the log still had |
+| [words-tokens-and-abandon-out-of-order](bugs/words-tokens-and-abandon-out-of-order.md) | After a pause, `token new` or `abandon` could outlast the command that took it back |
 | [words-x3-4-vote-lost-before-the-night-reopened](bugs/words-x3-4-vote-lost-before-the-night-reopened.md) | A carried vote was lost with a disk that went before its night had opened again |
 | [words-x3-vote-taken-back-was-cast-again](bugs/words-x3-vote-taken-back-was-cast-again.md) | A vote that was taken back just before a switch of roster was cast again after a lost disk |
 | [words-x4-1-command-was-dated-by-its-last-request](bugs/words-x4-1-command-was-dated-by-its-last-request.md) | After a pause, `schedule set` outlasted the `clear` that followed it |

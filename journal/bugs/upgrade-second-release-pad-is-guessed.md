@@ -6,4 +6,4 @@
   with that power is right modulo the true one, whichever is higher. If it equals the reading with the guessed power, both are right.
 - **Fix.** An output with fewer than three padded values is read both ways. If they differ, or the program no longer compiles, the bank's private outputs of that result are withheld.
 - **Test.** `an_output_of_two_banks_is_read_rightly_or_not_at_all`, which searches for such pads.
-- **Cost.** Such an output is also withheld if today's compiler picks a higher power than the second release did. The node then says that it lacks the key of that day, which is not the cause. With three values the guess stands, and errs once in 2^48 times.
+- **Cost.** Such an output is also withheld if today's compiler picks a higher power than the second release did. The node [says so](upgrade-withheld-output-blames-the-key.md). With three values the guess stands, and errs once in 2^48 times.
