@@ -192,6 +192,9 @@ pub struct Tuning {
     pub hearings_at_once: usize,
     /// No other blob is rebuilt while this many bytes are.
     pub rebuilt_bytes: u64,
+    /// The inputs that are exposed at once take at most this much in all parties' shares, unless one
+    /// alone takes more.
+    pub exposed_bytes: usize,
     /// The lost fragments that are sought at once.
     pub regained_at_once: usize,
     /// An outcome is fetched from one more peer at once for each this many entries.
@@ -211,6 +214,7 @@ impl Default for Tuning {
             checked_bytes: 64 << 20,
             hearings_at_once: 8,
             rebuilt_bytes: 32 << 20,
+            exposed_bytes: 512 << 20,
             regained_at_once: 16,
             stripe_entries: 1 << 15,
             receipts_at_once: 64,

@@ -1,13 +1,15 @@
 use super::{Input, Motion};
 use crate::{
     Cutoff, DealingId, Halt, Terms,
-    avss::{Slot, Topic, holdings::Holdings, judge::Judge, receiver::Receiver},
+    avss::{Slot, Topic, holdings::Holdings, judge::Judge, receiver::Receiver, recovery::Recovery},
     bench::{Bench, Station, set},
     dispersal::blobs::Blobs,
+    preprocessing::stock::Stockroom,
     session,
 };
 use std::time::Duration;
-use tidewater_base::Party;
+use tidewater_base::{Party, codec};
+use tidewater_sharing::dealing::Reveal;
 
 const SLOT: Slot = Slot::Input(1);
 const ME: Party = 6;
@@ -77,6 +79,47 @@ fn shares_that_come_ahead_of_the_log_are_acked_as_soon_as_it_names_them() {
     let id = input.post(&mut rig.bench, []);
     assert!(matches!(rig.run(0)[..], [Motion::Ack(acked)] if acked == id));
     assert_eq!(rig.station.awaits(Topic::Header(Slot::Input(2))), set([2]));
+}
+
+#[test]
+fn long_inputs_of_cheats_are_exposed_one_after_another() {
+    expose_two(1, [true, false]);
+    expose_two(1 << 20, [true, true]);
+}
+
+fn expose_two(exposed_bytes: usize, sought_at_first: [bool; 2]) {
+    let mut rig = Rig::new();
+    rig.bench.limits.tuning.exposed_bytes = exposed_bytes;
+    let inputs = [2, 3].map(|dealer| Input::honest(&rig.bench, dealer));
+    let ids = inputs.each_ref().map(|input| {
+        rig.station.hear(input.dealer, Topic::Header(SLOT), input.encoded());
+        input.post(&mut rig.bench, [])
+    });
+    rig.run(0);
+    let session = rig.bench.ledger.sessions.values_mut().next().unwrap();
+    for id in ids {
+        let dealing = session.avss.dealings.get_mut(&id).unwrap();
+        (dealing.complete, dealing.upheld) = (true, true);
+    }
+    let stock = Stockroom::open(&mut rig.station.disk, session.id);
+    let mut recovery = Recovery::default();
+    let mut sought = |rig: &mut Rig| {
+        for _ in 0..2 {
+            rig.station.turn(&rig.bench, |cx, session| {
+                rig.receiver.advance(cx, session, &mut rig.holdings, &mut rig.blobs);
+                recovery.advance(cx, session, &rig.receiver, &mut rig.holdings, &stock);
+            });
+        }
+        ids.map(|id| !rig.station.awaits(Topic::Exposure(id)).is_empty())
+    };
+    assert_eq!(sought(&mut rig), sought_at_first);
+    let shape = rig.bench.session().shape(2, inputs[0].purpose);
+    for holder in 2..5 {
+        let reveal = Reveal::new(&rig.bench.members[holder], &shape, &inputs[0].header);
+        let answer = [&codec::encode(&reveal)[..], &inputs[0].deltas[&holder]].concat();
+        rig.station.hear(holder, Topic::Exposure(ids[0]), answer);
+    }
+    assert!(sought(&mut rig)[1] && rig.holdings.holds(ids[0]));
 }
 
 #[test]
