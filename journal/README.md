@@ -233,6 +233,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [core-4-jitter-sinks-the-budget](bugs/core-4-jitter-sinks-the-budget.md) | Jitter drove every node's budget to 256 kbit/s |
 | [core-5-last-book-is-not-dealt-again](bugs/core-5-last-book-is-not-dealt-again.md) | A bank's 64th book was not dealt again after a restart |
 | [core-6-reordered-copies-count-as-loss](bugs/core-6-reordered-copies-count-as-loss.md) | A millisecond of reordering counted as heavy loss |
+| [core-K15-gross-of-a-long-input](bugs/core-K15-gross-of-a-long-input.md) | The gross of a long input among many banks was only partly proven |
 | [core-K15-gross-was-partly-proven](bugs/core-K15-gross-was-partly-proven.md) | A liar could file a book whose gross was above the bound |
 | [core-K22-faulty-processor-convicts-its-bank](bugs/core-K22-faulty-processor-convicts-its-bank.md) | A faulty processor could have its own bank convicted |
 | [core-K28-fifth-lost-disk](bugs/core-K28-fifth-lost-disk.md) | A node that lost its disk a fifth time in one night did not catch up in it |
@@ -387,7 +388,6 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-filers-K36-cheats-delay-filers](bugs/open-filers-K36-cheats-delay-filers.md) | Registered filers that cheat together delay an honest one at a listener |
 | [open-files-that-look-sound](bugs/open-files-that-look-sound.md) | Some faulty files are the same as sound ones |
 | [open-founding-needs-a-timely-network](bugs/open-founding-needs-a-timely-network.md) | A network that works against a founding can hold it up |
-| [open-gross-of-a-long-input](bugs/open-gross-of-a-long-input.md) | The gross of a long input among many banks is only partly proven |
 | [open-job-that-met-no-node](bugs/open-job-that-met-no-node.md) | A keyed job that met a stopped node undid a correction when it ran again |
 | [open-keys-that-leave-no-trace](bugs/open-keys-that-leave-no-trace.md) | A draft's retry replaced its correction if a lost disk left no trace of its key |
 | [open-last-holder-holds-results-back](bugs/open-last-holder-holds-results-back.md) | A bank gets no newer result while the only holder of an older one is down |

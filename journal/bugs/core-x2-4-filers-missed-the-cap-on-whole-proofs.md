@@ -1,6 +1,8 @@
 # A night with many filers among few banks needed three times the disk
 
-- **Found by** a model acting as a tester of [the wider proof of a gross](open-gross-of-a-long-input.md), which caused it.
+> **Since then.** The cap is gone, and [every book has the whole proof](core-K15-gross-of-a-long-input.md).
+
+- **Found by** a model acting as a tester of [the wider proof of a gross](core-K15-gross-of-a-long-input.md), which caused it.
 - **How it showed.** With 200,000 cells, 2,000 filers and four banks, the estimate of a node's disk went from 4.4 to 13.4 GB. A node with 8 GiB refused the night, which version 0.2.0 approves.
 - **Cause.** The cap on the entries with the whole proof multiplied every input by the banks. A filer's input is dealt once for each seat.
 - **Fix.** Each input counts once for each book that can have it, and one total covers both kinds. An input past the cap does not use it up, so the banks of that night keep their whole proof.

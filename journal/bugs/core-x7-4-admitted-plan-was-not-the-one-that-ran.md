@@ -1,5 +1,7 @@
 # Near the limit on positions, approval and the run compiled different plans
 
+> **Since then.** The proofs take none of the positions, and [approval never does without them](core-K15-gross-of-a-long-input.md).
+
 - **Found by** a model acting as a tester of [the fallback to a partial proof](core-x2-5-whole-gross-refused-programs.md), which caused it.
 - **How it showed.** Four banks approved a program with a gross, a few thousand positions within the limit of 2^27. The night opened and took no book, and `status` blamed the banks.
 - **Cause.** The compiler did without the whole proofs after any refusal. Only approval limits the positions, and the proofs take some. So approval fell back to the partial plan and put it in the terms, while the run compiled the whole one.

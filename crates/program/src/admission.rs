@@ -2,12 +2,13 @@
 //!
 //! [`compile`](crate::compile) asks less, since it also serves results that are certified already.
 
-use crate::limits::{MAX_EFFORT, MAX_LABEL_BYTES};
-use crate::plan::build;
+use crate::build::Grosses;
+use crate::limits::{MAX_BOOK_BYTES, MAX_EFFORT, MAX_LABEL_BYTES};
+use crate::plan::{build, has_gross};
 use crate::{Allowance, Declarations, Error, Filer, Job, Plan, declarations};
 use std::collections::HashSet;
 use std::sync::Arc;
-use tidewater_algebra::ring::Modulus;
+use tidewater_algebra::ring::{self, Modulus};
 
 /// The built-in axes, which have a position for each member.
 pub const MEMBER_AXES: [&str; 2] = ["bank", "peer"];
@@ -32,11 +33,38 @@ pub fn admit(job: Arc<Job>, members: &[String], allowance: Allowance) -> Result<
         let labels = job.axes.get(&axis.name).map_or(&[][..], Vec::as_slice);
         check_labels(&axis.name, labels, &declared).map_err(refuse)?;
     }
-    let plan = build(job, members.len(), allowance, Modulus::ring(1), MAX_EFFORT)?;
+    let plan = build_wholly_proven(&job, members.len(), allowance)?;
     if plan.sections().iter().any(Vec::is_empty) {
         return Err(refuse("a session needs a quorum of banks' books: give them an input".into()));
     }
+    for side in [Some(plan.clone()), plan.for_filers()].into_iter().flatten() {
+        let bytes = ring::bytes(&side.sections().concat());
+        if bytes > MAX_BOOK_BYTES {
+            return Err(refuse(format!(
+                "a member's shares of one book and its proof would take {} MiB, and the limit is \
+                 {}; use shorter inputs, or tighter bounds",
+                bytes.div_ceil(1 << 20),
+                MAX_BOOK_BYTES >> 20
+            )));
+        }
+    }
     Ok(plan)
+}
+
+/// Compiles a job with the whole proof of each gross, and says so if only those have no room.
+fn build_wholly_proven(job: &Arc<Job>, banks: usize, allowance: Allowance) -> Result<Plan, Error> {
+    let attempt =
+        |grosses| build(job.clone(), banks, allowance, Modulus::ring(1), MAX_EFFORT, grosses);
+    attempt(Grosses::Whole).map_err(|mut error| {
+        if has_gross(job) && attempt(Grosses::Partial).is_ok() {
+            error.cause.insert_str(
+                0,
+                "the proof of a gross has no room: lower it, shorten its input, or bound the \
+                 entries with `in`. With that proof, ",
+            );
+        }
+        error
+    })
 }
 
 /// The members that a job's tables were made for, if it has such tables and names them.
@@ -192,8 +220,8 @@ mod tests {
         let nights = Disclosure::ALL.map(|level| filled(clearing_source(level, true), 100, night));
         let examples = EXAMPLES.map(|(_, source)| filled(source.into(), 100, |_| 3));
         for job in nights.into_iter().chain(examples) {
-            build(job.into(), 100, Allowance::default(), Modulus::ring(1), MAX_EFFORT / 10)
-                .unwrap();
+            let (base, effort) = (Modulus::ring(1), MAX_EFFORT / 10);
+            build(job.into(), 100, Allowance::default(), base, effort, Grosses::Whole).unwrap();
         }
     }
 }

@@ -274,8 +274,8 @@ pub(crate) struct Circuit {
     pub claims: Vec<(NodeId, Claim)>,
     pub inputs: Vec<NodeId>,
     pub filer_inputs: Vec<NodeId>,
-    /// The entries of the inputs whose gross is proven.
-    pub in_grosses: usize,
+    /// The nodes that the whole proofs of the grosses added.
+    pub in_grosses: std::collections::BTreeSet<NodeId>,
     /// It is empty unless filers have an input.
     pub register: Vec<crate::Filer>,
     pub outputs: Vec<Reveal>,

@@ -15,18 +15,11 @@ pub struct Error {
     /// What is wrong there. For a fault in the text, the column and an excerpt follow.
     pub cause: String,
     span: Option<Span>,
-    /// Whether compiling ran out of effort, which only admission limits.
-    pub(crate) is_of_effort: bool,
 }
 
 impl Error {
     pub(crate) fn new(line: u32, cause: impl Into<String>) -> Self {
-        Self { line, cause: cause.into(), span: None, is_of_effort: false }
-    }
-
-    /// Marks it as a lack of effort.
-    pub(crate) fn of_effort(self) -> Self {
-        Self { is_of_effort: true, ..self }
+        Self { line, cause: cause.into(), span: None }
     }
 
     /// Puts the fault in this part of the source, unless a smaller part has it already.

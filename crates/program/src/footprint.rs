@@ -61,6 +61,8 @@ impl Footprint {
     pub const MOST_RESIDENT: u64 = 240 << 20;
     /// The filers' books that one bank deals at once.
     pub const CARRIED_AT_ONCE: u64 = 4;
+    /// The most bytes in their packets, unless one alone has more.
+    pub const CARRIED_BYTES: u64 = 768 << 20;
     /// The filers' books that wait for no more before they are folded.
     pub const FULL_TRANCHE: u64 = 256;
 
@@ -89,6 +91,12 @@ impl Plan {
     /// The part of the [footprint](Plan::footprint)'s disk that is for the filers' packets that a node carries.
     pub fn spooled_bytes(&self) -> u64 {
         self.for_filers().map_or(0, |theirs| theirs.filers_needs().spooled)
+    }
+
+    /// The shares in a filer's packet, if there are filers. The t banks that get a seed have none.
+    pub fn packet_bytes(&self) -> u64 {
+        let unseeded = self.banks() - Committee { n: self.banks() }.t();
+        self.for_filers().map_or(0, |it| ring::bytes(&it.sections().concat()) * unseeded) as u64
     }
 
     /// The least disk that a run takes besides the books and the terms, if its `estimate` is so much. Its
@@ -195,20 +203,19 @@ impl Plan {
     /// What filers take of each node. This plan must be their side.
     fn filers_needs(&self) -> ForFilers {
         let n = self.banks() as u64;
-        let t = Committee { n: self.banks() }.t() as u64;
         let seats = self.register().len() as u64;
-        let [dealt, total, queries] = [self.sections().concat(), self.totals(), self.queries()]
-            .map(|extents| ring::bytes(&extents) as u64);
-        // A packet has shares for all but the t banks that get a seed.
-        let packet = dealt * (n - t);
+        let [total, queries] =
+            [self.totals(), self.queries()].map(|extents| ring::bytes(&extents) as u64);
+        let packet = self.packet_bytes();
         let carried = seats.div_ceil(n);
+        let at_once = (Footprint::CARRIED_BYTES / packet).clamp(1, Footprint::CARRIED_AT_ONCE);
         // Every carrier may complete its books after a tranche is full.
-        let tranche = seats.min(Footprint::FULL_TRANCHE + n * Footprint::CARRIED_AT_ONCE);
+        let tranche = seats.min(Footprint::FULL_TRANCHE + n * at_once);
         // A fold makes a mask for the total, and opens the total through a relay.
         let folding = seats.div_ceil(Footprint::FULL_TRANCHE) * 4 * total;
         ForFilers {
             // While a carrier's packets leave, as much comes in from the others.
-            memory: 2 * packet * carried.min(Footprint::CARRIED_AT_ONCE) + 4 * tranche * queries,
+            memory: 2 * packet * carried.min(at_once) + 4 * tranche * queries,
             // Packets come faster than they are dealt.
             spooled: MOST_SPOOLED.min(carried * packet),
             // A book's shares are kept until its fold, except by the seeded, and one tranche fills

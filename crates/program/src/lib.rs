@@ -68,9 +68,9 @@ pub use footprint::Footprint;
 pub use job::{Cost, by_kind};
 pub use machine::{Machine, Outline, Pace, Sketch, Step, Take};
 pub use netting::nets_plain_amounts;
-#[cfg(feature = "hooks")]
-pub use plan::compile_over;
 pub use plan::{Plan, compile, compile_within};
+#[cfg(feature = "hooks")]
+pub use plan::{compile_over, compile_partly_proven};
 pub use proof::Prover;
 pub use register::{FILER_AXIS, Filer};
 pub use tidewater_algebra::ring::{Demand, Item, Stock};

@@ -69,7 +69,27 @@ pub fn compile_over(
     base: Modulus,
 ) -> Result<Plan, Error> {
     assert!(crate::gates::truncate::room(base) > 3, "the prime is too near a power of two");
-    build(job, banks, allowance, base, usize::MAX)
+    let attempt = |grosses| build(job.clone(), banks, allowance, base, usize::MAX, grosses);
+    // A stored result opens only if its program compiles, and earlier releases had no whole proofs.
+    // No program that lacks room for them is admitted, so none runs without.
+    attempt(Grosses::Whole).or_else(|error| match has_gross(&job) {
+        true => attempt(Grosses::Partial),
+        false => Err(error),
+    })
+}
+
+/// Like [`compile`], with no whole proof of a gross. Version 0.2.0 ran such plans, and tests hold the
+/// footprint against its measured runs.
+#[cfg(feature = "hooks")]
+pub fn compile_partly_proven(job: Arc<Job>, banks: usize) -> Result<Plan, Error> {
+    build(job, banks, Allowance::default(), Modulus::ring(1), usize::MAX, Grosses::Partial)
+}
+
+/// Whether any input of the job's program has a gross.
+pub(crate) fn has_gross(job: &Job) -> bool {
+    crate::declarations(&job.source).is_ok_and(|declared| {
+        declared.inputs.iter().chain(&declared.filer_inputs).any(|input| input.gross.is_some())
+    })
 }
 
 /// Compiles a job, unless that takes more `effort`.
@@ -79,6 +99,7 @@ pub(crate) fn build(
     allowance: Allowance,
     base: Modulus,
     effort: usize,
+    grosses: Grosses,
 ) -> Result<Plan, Error> {
     if !(1..=MAX_PARTIES).contains(&banks) {
         return Err(Error::new(1, format!("a program runs for 1 to {MAX_PARTIES} banks")));
@@ -87,20 +108,8 @@ pub(crate) fn build(
     let statements = parse(&job.source).map_err(quote)?;
     let declared = Declarations::of(&statements);
     let base = if declared.wrapping { Modulus::F61 } else { base };
-    let has_gross =
-        declared.inputs.iter().chain(&declared.filer_inputs).any(|input| input.gross.is_some());
-    let attempt = |grosses| {
-        let builder = Builder::new(base, allowance.least_window, effort, grosses);
-        assemble(job.clone(), &statements, banks, allowance, builder)
-    };
-    // The whole proofs take digits, values and operations, each of which has a limit. A program that
-    // has no room for them does without, since a stored result opens only if its program compiles.
-    // A lack of effort must not choose the plan: the run has no such limit, and would choose the other.
-    match attempt(Grosses::Whole) {
-        Err(error) if has_gross && !error.is_of_effort => attempt(Grosses::Partial),
-        whole => whole,
-    }
-    .map_err(quote)
+    let builder = Builder::new(base, allowance.least_window, effort, grosses);
+    assemble(job.clone(), &statements, banks, allowance, builder).map_err(quote)
 }
 
 fn assemble(
@@ -147,8 +156,10 @@ fn assemble(
 impl Side {
     fn of(circuit: &mut Circuit, author: Author, base: Modulus) -> Result<Self, Error> {
         let layout = Layout::of(circuit, author)?;
-        let factors = layout.claims.iter().flat_map(|claim| &claim.products).map(|[a, _]| a);
-        check_dealt(circuit, layout.dealt.iter().flatten())?;
+        let counts = |id: &NodeId| !circuit.in_grosses.contains(id);
+        let products = layout.claims.iter().flat_map(|claim| &claim.products);
+        let factors = products.filter(|factors| factors.iter().all(counts)).map(|[a, _]| a);
+        check_dealt(circuit, layout.dealt.iter().flatten().filter(|id| counts(id)))?;
         check_dealt(circuit, factors)?;
         let grid = Grid::new(&circuit.nodes, &layout.claims, base);
         Ok(Self { layout, grid })
@@ -172,12 +183,10 @@ fn filers_side(circuit: &mut Circuit, base: Modulus) -> Result<Option<Side>, Err
 }
 
 fn check_dealt<'a>(circuit: &Circuit, ids: impl Iterator<Item = &'a NodeId>) -> Result<(), Error> {
-    // The proof of a gross takes a little over five values for each entry, which are not counted.
-    let most = MAX_DEALT_LEN + 6 * circuit.in_grosses;
     let mut total = 0;
     for node in ids.map(|&id| &circuit.nodes[id]) {
         total += node.len;
-        if total > most {
+        if total > MAX_DEALT_LEN {
             let cause = format!("each bank would deal or prove more than {MAX_DEALT_LEN} values");
             return Err(Error::new(node.line, cause));
         }

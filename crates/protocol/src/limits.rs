@@ -168,6 +168,9 @@ pub struct FilerLimits {
     pub books_per_seat: u8,
     /// The incomplete books of one carrier.
     pub carried_at_once: usize,
+    /// The most bytes in their packets, unless one alone has more. The carrier may hold them all in
+    /// memory, and as much again if it must disperse.
+    pub carried_bytes: usize,
     /// With this many books complete, a fold waits for no more, and carriers slow down.
     pub full_tranche: usize,
 }
@@ -250,7 +253,12 @@ impl Default for Limits {
             recalls_at_once: 16,
             repairs_at_once: 2,
             repaired_one_in: 8,
-            filers: FilerLimits { books_per_seat: 4, carried_at_once: 4, full_tranche: 256 },
+            filers: FilerLimits {
+                books_per_seat: 4,
+                carried_at_once: 4,
+                carried_bytes: 768 << 20,
+                full_tranche: 256,
+            },
             tuning: Tuning::default(),
         }
     }
@@ -313,7 +321,12 @@ impl Limits {
             complaints_at_once: 2,
             recalls_at_once: 2,
             repairs_at_once: 1,
-            filers: FilerLimits { books_per_seat: 4, carried_at_once: 2, full_tranche: 4 },
+            filers: FilerLimits {
+                books_per_seat: 4,
+                carried_at_once: 2,
+                carried_bytes: 768 << 20,
+                full_tranche: 4,
+            },
             tuning: Tuning {
                 waiting_requests: 256,
                 prompt_requests: 48,

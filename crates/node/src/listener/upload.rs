@@ -57,6 +57,11 @@ pub(super) async fn take(
     if body.size_hint().exact() != Some(len) {
         return Err(Problem::invalid(format_args!("this upload must state a length of {len}")));
     }
+    if len > guest.desk.spool_bytes {
+        let mib = len.div_ceil(1 << 20);
+        let message = format!("this upload has {mib} MiB, which is over this member's `spool_mib`");
+        return Err(Problem::new(Code::Unavailable, message));
+    }
 
     let (desk, own) = (guest.desk.clone(), service.clone());
     let room = blocking(move || Ok(Space::measure(&desk, &own).room())).await?;

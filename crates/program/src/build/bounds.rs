@@ -18,14 +18,6 @@ use tidewater_algebra::ring::Modulus;
 /// vector's Euclidean length, but for a chance of 2·104·exp(−13² / 2), which is below 2^-114.
 const DEVIATIONS: i128 = 13;
 
-/// The whole proof of a gross deals six times as much as that of its entries and their sums. An input of
-/// up to so many entries has it among any number of books.
-const ALWAYS_WHOLLY_PROVEN: usize = 1 << 14;
-/// A longer one has it while at most so many entries have it, in all the banks' and filers' books. Their
-/// shares then take about as much as those of the default night among 100 banks, which does without. See
-/// `journal/bugs/open-gross-of-a-long-input.md`.
-const MOST_WHOLLY_PROVEN: usize = 1 << 22;
-
 /// The sizes of a gross are added up in stages. A stage takes at least so many together, where the
 /// shares can have room for that, so the proofs of its sums cost little beside those of the sizes.
 const LEAST_TERMS: u128 = 1024;
@@ -33,9 +25,10 @@ const LEAST_TERMS: u128 = 1024;
 /// How much of the inputs' grosses is proven.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Grosses {
-    /// The sum of the sizes too, unless an input is long and the books are many.
+    /// Each entry, and the sum of their sizes.
     Whole,
-    /// Only each entry, and each sum that the program takes. That rules out overflow.
+    /// Only each entry, and each sum that the program takes. That rules out overflow. Earlier
+    /// releases ran such plans. This one only reads their results.
     Partial,
 }
 
@@ -84,13 +77,12 @@ struct Squares {
 
 impl Builder {
     /// Proves an input's bounds, by a single claim on its entries. Two claims would each hold of some
-    /// number with an entry's residue, but perhaps not of the same one. So many `books` may have the input.
+    /// number with an entry's residue, but perhaps not of the same one.
     pub fn prove_input(
         &mut self,
         node: NodeId,
         each: Option<Interval>,
         gross: Option<i128>,
-        books: usize,
     ) -> Result<(), Error> {
         if let Some(Interval { low, high }) = each {
             // No entry is larger than the gross.
@@ -99,26 +91,20 @@ impl Builder {
         }
         let Some(gross) = gross else { return Ok(()) };
         self.prove_gross(node, gross)?;
-        let len = self.len(node);
-        // Otherwise the proof may take a value for each bit of each entry.
-        let is_by_squares = self.has_digits() && gross < 1 << 100;
-        let fits =
-            self.wholly_proven.saturating_add(len.saturating_mul(books)) <= MOST_WHOLLY_PROVEN;
-        let is_affordable = len <= ALWAYS_WHOLLY_PROVEN || is_by_squares && fits;
-        if self.grosses == Grosses::Whole && is_affordable {
-            self.prove_total(node, gross, books)?;
+        if self.grosses == Grosses::Whole {
+            self.is_in_gross = true;
+            self.prove_total(node, gross)?;
+            self.is_in_gross = false;
         }
         Ok(())
     }
 
     /// Proves that the sizes of entries which are each within the gross add up to no more.
-    fn prove_total(&mut self, node: NodeId, gross: i128, books: usize) -> Result<(), Error> {
+    fn prove_total(&mut self, node: NodeId, gross: i128) -> Result<(), Error> {
         let mut largest = self.range(node)?.magnitude() as u128;
         if largest.saturating_mul(self.len(node) as u128) <= gross as u128 {
             return Ok(());
         }
-        self.circuit.in_grosses += self.len(node);
-        self.wholly_proven += self.len(node) * books;
         let mut source = self.abs(node)?;
         while let from @ 2.. = self.len(source) {
             // No sum may wrap round, and each digit more is one more for every entry.
@@ -130,7 +116,8 @@ impl Builder {
             let sums = Op::Scatter { source, map: None, from, to, inner: 1 };
             source = self.node(sums, to.get(), None)?;
             let known = Known::within(digits_for(self.base, terms * largest + 1));
-            self.prove_within(node, source, Interval { low: 0, high: gross }, known)?;
+            // Squares would need twice the digits, of these few sums and so of all their terms.
+            self.prove_by_digits(node, source, Interval { low: 0, high: gross }, known)?;
             largest = gross as u128;
         }
         Ok(())

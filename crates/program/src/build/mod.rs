@@ -75,8 +75,8 @@ pub(crate) struct Builder {
     /// The positions that may still be listed or searched.
     effort: Cell<usize>,
     grosses: Grosses,
-    /// The entries with the whole proof of a gross, in all the banks' and filers' books.
-    wholly_proven: usize,
+    /// Whether new nodes belong to the whole proof of a gross.
+    is_in_gross: bool,
     facts: Vec<Facts>,
     known: HashMap<(Op, usize), NodeId>,
 }
@@ -90,7 +90,7 @@ impl Builder {
             least_window,
             effort: effort.into(),
             grosses,
-            wholly_proven: 0,
+            is_in_gross: false,
             facts: Vec::new(),
             known: HashMap::new(),
         }
@@ -153,7 +153,6 @@ impl Builder {
                 "compiling the program would list or search more than {MAX_EFFORT} positions; \
                  use shorter axes here, or fewer turns"
             ))
-            .of_effort()
         })
     }
 
@@ -167,6 +166,11 @@ impl Builder {
         self.effort.set(self.effort.get().saturating_sub(positions));
     }
 
+    /// So many nodes, less those of the whole proofs of grosses. Those have an allowance of their own.
+    pub fn counted_nodes(&self, nodes: usize) -> usize {
+        nodes.saturating_sub(self.circuit.in_grosses.len().min(MAX_OPERATIONS))
+    }
+
     /// Adds a node, or finds the same one.
     pub fn node(&mut self, op: Op, len: usize, range: Option<Interval>) -> Built {
         self.exert(op.listed())?;
@@ -176,7 +180,8 @@ impl Builder {
         }
         let node = self.facts.len();
         let op = key.0.clone();
-        if node == MAX_OPERATIONS {
+        self.circuit.in_grosses.extend(self.is_in_gross.then_some(node));
+        if self.counted_nodes(node) >= MAX_OPERATIONS {
             return Err(self.too_long());
         }
         let class = self.class_of(&op)?;

@@ -100,7 +100,8 @@ impl Lowering<'_> {
     fn compute(&self, steps: &BTreeSet<NodeId>) -> Vec<i128> {
         let last = *steps.last().expect("there is a node");
         // An empty wire takes far less time than an entry.
-        self.build.tire(last / 16 + steps.iter().map(|&id| self.build.len(id)).sum::<usize>());
+        let empty = self.build.counted_nodes(last) / 16;
+        self.build.tire(empty + steps.iter().map(|&id| self.build.len(id)).sum::<usize>());
         let mut wires = vec![Wire::Empty; last + 1];
         for &id in steps {
             wires[id] = compute(&self.build.circuit.nodes[id], self.job, &wires);

@@ -315,11 +315,7 @@ impl<'a> Lowering<'a> {
             }
         };
         let each = input.each_bounded.then_some(Interval { low: bounds.min, high: bounds.max });
-        let books = match input.author {
-            Author::Bank => self.axes[BANK].len,
-            Author::Filer => self.build.circuit.register.len(),
-        };
-        self.build.prove_input(node, each, bounds.gross, books)?;
+        self.build.prove_input(node, each, bounds.gross)?;
         let value = Value::array(node, axes, array.scale, origin);
         self.define_value(&array.name, Value { row_of: Some(input.author), ..value })
     }

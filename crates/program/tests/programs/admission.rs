@@ -9,13 +9,13 @@ fn names(list: &str) -> Vec<String> {
     list.split(',').map(Into::into).collect()
 }
 
-fn admitted(job: &Job) -> Result<Plan, String> {
+pub fn admitted(job: &Job) -> Result<Plan, String> {
     admit(job.clone().into(), &names("a,b,c,d"), Allowance::default()).map_err(|error| error.cause)
 }
 
 /// It is refused, though it still compiles, as its results must still open.
 #[track_caller]
-fn assert_refused(job: &Job, cause: &str) {
+pub fn assert_refused(job: &Job, cause: &str) {
     let refusal = admitted(job).unwrap_err();
     assert!(refusal.contains(cause), "{refusal}");
     compile(job.clone().into(), 4).unwrap();
@@ -131,8 +131,8 @@ fn the_work_of_a_product_of_matrices_counts_its_terms() {
     assert!(admitted(&dots).unwrap().footprint().work > 500 * 500 * 500);
 }
 
-/// The whole proof of the gross takes a few thousand of the positions, so the longer loop is within
-/// the limit only without it.
+/// The whole proof of the gross would take a few thousand of the positions, if they counted. The first
+/// loop is within the limit only without those.
 #[test]
 fn near_the_limit_on_positions_no_plan_is_admitted_but_the_one_that_runs() {
     let looping = |turns: usize| {
@@ -144,14 +144,26 @@ fn near_the_limit_on_positions_no_plan_is_admitted_but_the_one_that_runs() {
              output o[k]: integer = a"
         ))
     };
-    let within = looping(6920);
+    let within = looping(7020);
     let runs = compile(within.clone().into(), 4).unwrap();
     assert_eq!(admitted(&within).unwrap().fingerprint(), runs.fingerprint());
+    assert_refused(&looping(7500), "more than 134217728 positions");
+}
 
-    let past = looping(7020);
-    let runs = compile(past.clone().into(), 4).unwrap();
-    match admitted(&past) {
-        Ok(plan) => assert_eq!(plan.fingerprint(), runs.fingerprint(), "another plan runs"),
-        Err(refusal) => assert!(refusal.contains("more than 134217728 positions"), "{refusal}"),
+#[test]
+fn shares_that_no_link_could_queue_are_not_admitted() {
+    let long = |len: usize, author: &str| {
+        let source = format!(
+            "axis filer  axis k = {len}  input own: integer in 0 .. 1
+             input x[k] {author}: integer gross 9_000_000_000_000_000
+             output o[k]: integer = sum(x, {})",
+            if author.is_empty() { "bank" } else { "filer" }
+        );
+        let register = crate::filers::register(1).iter().map(ToString::to_string).collect();
+        Job { axes: [("filer".into(), register)].into(), ..job(&source) }
+    };
+    for author in ["", "from filer"] {
+        admitted(&long(9_000_000, author)).unwrap();
+        assert_refused(&long(10_000_000, author), "and the limit is 448");
     }
 }

@@ -1,9 +1,11 @@
 //! Banks that deal something other than what the prover gave them.
 
+use crate::admission::{admitted, assert_refused};
 use crate::clearing::Night;
 use crate::harness::{Books, Setup, job, plan, run, shown, values};
 use tidewater_algebra::ring;
 use tidewater_program::library::{Disclosure, GROSS_BOUND};
+use tidewater_program::limits::MAX_DEALT_LEN;
 use tidewater_program::{Status, compile};
 
 #[test]
@@ -114,7 +116,7 @@ fn the_whole_proof_of_a_gross_refuses_no_bound() {
     }
 }
 
-/// Version 0.2.0 takes both. Their whole proofs would pass the limit on dealt values.
+/// Version 0.2.0 takes both. Their whole proofs would pass the limit on dealt values, if they counted.
 #[test]
 fn nor_does_it_refuse_many_wide_inputs() {
     for (count, gross) in [(12, 1i128 << 112), (6, 1 << 125)] {
@@ -124,7 +126,8 @@ fn nor_does_it_refuse_many_wide_inputs() {
             )
         };
         let source = format!("axis k = 16_384\n{}", String::from_iter((0..count).map(input)));
-        assert_eq!(compile(job(&source).into(), 4).err(), None, "{count} inputs");
+        let plan = admitted(&job(&source)).unwrap();
+        assert!(plan.cost().proved > MAX_DEALT_LEN as u64, "{count} inputs lack their proofs");
     }
 }
 
@@ -133,39 +136,54 @@ fn nor_does_it_refuse_many_wide_inputs() {
 fn nor_a_program_just_within_the_limit_on_operations() {
     let source = "axis k = 200  input x[k]: integer gross 1000  let a = sum(x, bank)
                   repeat 16_380 { a = a + 1 + 1 + 1 + 1 }  output o[k]: integer = a";
-    assert_eq!(compile(job(source).into(), 4).err(), None);
+    let book = |ones| Some([vec![1; 100], vec![ones; 100]].concat());
+    let books: Books = vec![book(9), book(10), None, None];
+    let outcome = run(&admitted(&job(source)).unwrap(), &books, &Setup::default()).outcome;
+    assert_eq!(outcome.statuses[..2], [Status::Counted, Status::OutOfRange]);
 }
 
-/// A known issue: the program has no room for the whole proof, as G and −1 − G have one residue.
+/// Whatever is admitted has the whole proof. The last has no room for it, as G and −1 − G have one residue.
 #[test]
-#[should_panic(expected = "a gross above the bound counts")]
 fn entries_that_cancel_cannot_pass_the_greatest_gross_of_the_field() {
-    let gross = (1i128 << 60) - 1;
-    let source = format!(
-        "axis k = 2  input x[k]: integer gross {gross}  input f: field
-         output o[bank, k]: integer = x"
-    );
-    let books: Books = vec![Some(vec![-gross, 0, 0]), Some(vec![gross, -gross, 0])];
-    let outcome = run(&plan(job(&source), 2), &books, &Setup::default()).outcome;
-    assert_eq!(outcome.statuses[0], Status::Counted);
+    let field = |gross: i128| {
+        job(&format!(
+            "axis k = 2  input x[k]: integer gross {gross}  input f: field
+             output o[bank, k]: integer = x"
+        ))
+    };
+    let gross = (1i128 << 60) - 2;
+    let books: Books = vec![Some(vec![-gross, 0, 0]), Some(vec![gross, -gross, 0]), None, None];
+    let outcome = run(&admitted(&field(gross)).unwrap(), &books, &Setup::default()).outcome;
+    assert_eq!(outcome.statuses[..2], [Status::Counted, Status::OutOfRange]);
     assert_eq!(values(&outcome, "o")[..2], shown([-gross, 0]));
-    assert!(outcome.statuses[1] == Status::OutOfRange, "a gross above the bound counts");
+    assert_refused(&field(gross + 1), "the proof of a gross has no room");
+}
+
+/// The proof takes a value for each bit of each entry, and no array is so long.
+#[test]
+fn a_long_input_that_has_no_room_for_its_proof_is_not_admitted() {
+    let source =
+        "axis k = 2_000_000  input x[k]: integer gross 9_000_000_000_000_000  input f: field
+                  output total[k]: integer = sum(x, bank)";
+    assert_refused(&job(source), "the proof of a gross has no room");
 }
 
 #[test]
 fn nor_can_those_of_a_long_input() {
-    let source =
-        "axis k = 16385  input x[k]: integer gross 1000  output total[k]: integer = sum(x, bank)";
-    let book = [vec![1; 1500], vec![0; 16385 - 1500]].concat();
-    let books: Books = vec![Some(vec![0; 16385]), Some(book)];
-    let outcome = run(&plan(job(source), 2), &books, &Setup::default()).outcome;
-    assert_eq!(outcome.statuses[0], Status::Counted);
-    assert!(outcome.statuses[1] == Status::OutOfRange, "a gross above the bound counts");
+    for other in ["", "input f: field"] {
+        let source = format!(
+            "axis k = 16385  input x[k]: integer gross 1000  {other}
+             output total[k]: integer = sum(x, bank)"
+        );
+        let plan = plan(job(&source), 2);
+        let book = |ones| Some([vec![1; ones], vec![0; plan.input_len() - ones]].concat());
+        let outcome = run(&plan, &vec![book(0), book(1500)], &Setup::default()).outcome;
+        assert_eq!(outcome.statuses[0], Status::Counted);
+        assert!(outcome.statuses[1] == Status::OutOfRange, "a gross above the bound counts");
+    }
 }
 
-/// A known issue: the proof of so many entries among so many banks bounds only each entry and each sum.
 #[test]
-#[should_panic(expected = "a gross above the bound counts")]
 fn nor_can_those_of_the_default_night() {
     let source =
         "axis k = 200_000  input x[k]: integer gross 1000  output total[k]: integer = sum(x, bank)";
@@ -229,7 +247,7 @@ fn a_proof_of_all_zeros_opens_only_uniform_values() {
 fn a_gross_on_many_entries_takes_six_values_of_four_digits_for_each() {
     let source = "axis k = 200_000  input x[k]: decimal(2) gross 90_000_000_000_000.00
                   output total[k]: decimal(2) = sum(x, bank)";
-    let dealt = ring::bytes(&plan(job(source), 20).sections().concat());
+    let dealt = ring::bytes(&plan(job(source), 100).sections().concat());
     assert!(dealt < 200_000 * 51, "{dealt}");
 }
 

@@ -253,12 +253,12 @@ fn one_cent_over_the_gross_bound_is_refused_without_quoting_the_book() {
 }
 
 #[test]
-fn level_cells_needs_no_preprocessing_and_deals_little_beyond_its_squares() {
+fn level_cells_needs_no_preprocessing_and_deals_little_beyond_its_squares_and_its_gross() {
     let group_of = (0..200_000).map(|cell| cell / 100).collect();
     let night = Night { group_of, limits: vec![0; 200_000], books: vec![None; 256] };
     let plan = night.plan(Disclosure::Cells);
     assert!(plan.cost().demand.is_empty());
-    assert!(ring::bytes(&plan.sections().concat()) < 470_000 * 16);
+    assert!(ring::bytes(&plan.sections().concat()) < 470_000 * 16 + 200_000 * 42);
 }
 
 #[test]

@@ -155,7 +155,7 @@ impl Carrier {
     /// Fills this member's places: first with the seats that have uploaded least, each with its
     /// newest packet.
     fn post(&self, cx: &mut Cx, session: &Session) {
-        let places = session.places_of(cx.limits, cx.me);
+        let places = session.places_of(cx.limits, cx.committee, cx.me);
         if self.loads.is_empty() || places == 0 {
             return;
         }

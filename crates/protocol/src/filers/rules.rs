@@ -9,7 +9,7 @@ use crate::{
     ledger::{Dealing, Env, Record, Session},
 };
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Digest, Party};
+use tidewater_base::{Committee, Digest, Party};
 use tidewater_evidence::Status;
 use tidewater_sharing::blob::Root;
 
@@ -99,13 +99,14 @@ impl Session {
     /// How many more books the ledger would now take from a carrier. Once a full tranche waits, its
     /// books among those count too, which bounds the live ones. Books that are being folded never
     /// count, so the links carry the next tranche meanwhile.
-    pub(crate) fn places_of(&self, limits: &Limits, carrier: Party) -> usize {
+    pub(crate) fn places_of(&self, limits: &Limits, committee: Committee, carrier: Party) -> usize {
+        let Some(terms) = &self.terms.filers else { return 0 };
         let filers = &self.filers;
         let is_full = filers.waiting() >= limits.filers.full_tranche;
         let takes_a_place =
             |id: &DealingId| !filers.is_complete(*id) || (is_full && !filers.is_in_tranche(*id));
         let taken = filers.carried_by(carrier).filter(takes_a_place).count();
-        limits.filers.carried_at_once.saturating_sub(taken)
+        terms.carried_at_once(limits, committee).saturating_sub(taken)
     }
 
     /// Whether a seat has no complete book, and none that this carrier carries.
@@ -140,7 +141,7 @@ impl Session {
         undo: Option<&Posted>,
     ) -> Result<(), Rejected> {
         Rejected::Discredited.unless(!env.record.convicts.contains_key(&carrier))?;
-        Rejected::Rationed.unless(self.places_of(env.limits, carrier) > 0)?;
+        Rejected::Rationed.unless(self.places_of(env.limits, env.committee, carrier) > 0)?;
         Rejected::WrongPhase
             .unless(self.admits_with(env.record, env.limits, book, undo).is_ok())?;
         Rejected::Repeated.unless(self.is_seat_free(carrier, book.entry.seat))?;

@@ -1,11 +1,11 @@
 //! Filers' books as the ledger has them.
 
 use super::docket::Entry;
-use crate::{AttemptId, BlobId, DealingId, IdMark, LotId};
+use crate::{AttemptId, BlobId, DealingId, IdMark, Limits, LotId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use tidewater_algebra::ring::Extent;
-use tidewater_base::{Digest, Party, PartySet};
+use tidewater_algebra::ring::{self, Extent};
+use tidewater_base::{Committee, Digest, Party, PartySet};
 use tidewater_evidence::{Seat, Span};
 use tidewater_sharing::dealing::Shape;
 
@@ -23,6 +23,12 @@ pub struct FilerTerms {
 }
 
 impl FilerTerms {
+    /// How many incomplete books one carrier may have.
+    pub(crate) fn carried_at_once(&self, limits: &Limits, committee: Committee) -> usize {
+        let packet = ring::bytes(&self.sections.concat()) * (committee.n - committee.t());
+        (limits.filers.carried_bytes / packet.max(1)).clamp(1, limits.filers.carried_at_once)
+    }
+
     /// The shape of a book in the session that has this context. It suits every carrier.
     pub fn shape(&self, session: Digest, entry: &Entry) -> Shape {
         Shape {

@@ -121,6 +121,20 @@ fn a_carrier_has_few_incomplete_books_and_few_live_ones_once_a_tranche_is_full()
 }
 
 #[test]
+fn a_carrier_has_only_as_many_as_fit_its_bytes_but_always_one() {
+    let packet = Rig::new().plan.packet_bytes() as usize;
+    for (bytes, places) in [(0, 1), (2 * packet - 1, 1), (2 * packet, 2), (9 * packet, 2)] {
+        let mut rig = Rig::new();
+        rig.bench.limits.filers.carried_bytes = bytes;
+        let mut post = |seat| rig.post(0, rig.book(seat, 1).docket.posted(), None);
+        let posted = Vec::from_iter((0..places).map(|seat| post(seat).unwrap()));
+        assert_eq!(post(9), Err(Rejected::Rationed), "{bytes} bytes");
+        rig.ack(posted[0], 0..7);
+        assert!(rig.post(0, rig.book(9, 1).docket.posted(), None).is_ok());
+    }
+}
+
+#[test]
 fn a_cheat_is_struck_and_a_carrier_convicted_each_for_its_own_fault() {
     let mut rig = Rig::new();
     let cheat = rig.cheat(0, 6);

@@ -1,0 +1,76 @@
+//! The manual's largest nights, which no one machine can run, against the limits that they must meet.
+
+use tidewater_base::{Committee, Digest, PublicKey};
+use tidewater_node::FilersConfig;
+use tidewater_program::{
+    Filer, Plan,
+    library::{Disclosure, clearing, with_filers},
+};
+use tidewater_protocol::{Cutoff, Limits, Means, Proposal};
+
+const GIB: u64 = 1 << 30;
+
+/// The plan that approval admits, which bounds a book's shares. A group has a hundred cells.
+fn night(level: Disclosure, banks: usize, cells: usize, filers: usize) -> Plan {
+    let groups = cells / 100;
+    let labels = |count: usize| Vec::from_iter((0..count).map(|label| format!("c{label:06}")));
+    let group_of = (0..cells).map(|cell| (cell % groups) as u32).collect();
+    let limits = (0..cells).map(|cell| 1_000_000_000 + cell as i128).collect();
+    let mut job = clearing(level, labels(cells), labels(groups), group_of, limits);
+    if filers > 0 {
+        let filer = |name| Filer { key: PublicKey(Digest::of("test filer", &name).0), name };
+        job = with_filers(job, level, &Vec::from_iter(labels(filers).into_iter().map(filer)));
+    }
+    let name = "night".into();
+    let proposal = Proposal { name, job: job.into(), cutoff: Cutoff::Manual, cold: false };
+    let plan = Limits::default().admit(&proposal, &labels(banks)).unwrap();
+    assert!(plan.terms_bytes() < tidewater_protocol::MAX_DOCUMENT as u64);
+    assert!(plan.cost().proved >= 5 * cells as u64, "the gross has its whole proof");
+    plan
+}
+
+/// A node with so many GiB approves the night.
+#[track_caller]
+fn assert_approved(plan: &Plan, memory: u64, disk: u64) {
+    let n = plan.banks();
+    let for_liars = Committee { n }.t() as u64 * tidewater_net::most_held_for_a_peer(n);
+    let means =
+        Means { memory: Some(memory * GIB), disk: Some(disk * GIB), for_liars, ..Means::default() };
+    let needs = plan.footprint();
+    println!(
+        "{n} banks, {} cells, {} filers: {} MiB of memory, {} asked, {} of disk, {} sent, {} a packet",
+        plan.input_len(),
+        plan.register().len(),
+        needs.memory >> 20,
+        (2 * needs.memory + for_liars) >> 20,
+        needs.disk >> 20,
+        needs.sent >> 20,
+        plan.packet_bytes() >> 20,
+    );
+    assert_eq!(means.shortfall(&needs), None);
+}
+
+/// The figures of `docs/performance.md`. Run it with `--nocapture` for the estimates.
+#[test]
+fn the_default_night_is_approved_on_the_machines_of_the_manual() {
+    for (banks, filers, memory, disk) in [
+        (4, 0, 3, 1),
+        (4, 2000, 4, 14),
+        (100, 0, 8, 6),
+        (100, 2000, 12, 20),
+        (256, 0, 18, 13),
+        (256, 2000, 26, 28),
+    ] {
+        let plan = night(Disclosure::Groups, banks, 200_000, filers);
+        assert_approved(&plan, memory, disk);
+        // A correction brings the old packet too. The dockets are far smaller than what is left.
+        let spool = FilersConfig::at(([127, 0, 0, 1], 0).into()).spool_mib << 20;
+        assert!(2 * plan.packet_bytes() < spool / 2);
+    }
+}
+
+/// The level `cells` has the longest books and the largest result.
+#[test]
+fn so_is_the_largest_catalogue() {
+    assert_approved(&night(Disclosure::Cells, 256, tidewater_tables::MAX_ENTRIES, 0), 280, 360);
+}
