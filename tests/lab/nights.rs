@@ -182,3 +182,12 @@ fn a_bad_book_is_refused_with_its_file_and_line_before_any_node_starts() {
         assert!(!scratch.path("out").exists());
     }
 }
+
+/// Its nodes would need terabytes.
+#[test]
+fn a_night_that_does_not_fit_the_machine_is_refused_before_any_node_starts() {
+    let scratch = Scratch::new();
+    let error = scratch.fail("lab night --generate 1000000 --banks 256 --disclose cells --out out");
+    assert!(error.contains("does not fit this machine: its 256 nodes need"), "{error}");
+    assert!(!scratch.path("out/logs").exists());
+}

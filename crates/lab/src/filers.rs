@@ -71,6 +71,11 @@ pub(crate) fn work(run: &Run, places: &[Place]) {
     }
 }
 
+/// How many of this host's filers are under way at once.
+pub(crate) fn at_once(run: &Run, places: &[Place]) -> usize {
+    AT_ONCE.min(FOR_EACH_LISTENER * places.len()).min(run.seats().div_ceil(run.hosts.names.len()))
+}
+
 struct Filings<'a> {
     run: &'a Run<'a>,
     roster: Roster,
@@ -116,7 +121,7 @@ fn night(run: &Run, places: &[Place], index: usize) -> Result<()> {
             }
         }
     };
-    let workers = AT_ONCE.min(FOR_EACH_LISTENER * places.len()).min(run.seats());
+    let workers = at_once(run, places);
     thread::scope(|scope| (0..workers).for_each(|_| drop(scope.spawn(work))));
     Ok(())
 }

@@ -18,6 +18,7 @@ mod demo;
 pub mod driver;
 pub mod fault;
 mod filers;
+mod fit;
 mod generate;
 mod listeners;
 mod rendezvous;

@@ -7,7 +7,7 @@ use crate::{
     child::Wire,
     conductor::{Conductor, Report},
     driver::night_name,
-    filers,
+    filers, fit,
     rendezvous::{Caller, Server},
     scenario::{Extent, Scenario},
     site::{Hosts, Site, raise_file_limit},
@@ -169,6 +169,7 @@ fn work(run: &Run, args: &RunArgs, server: Option<&Server>) -> Result<Option<Rep
     }
     filers::check(run)?;
     let site = Site::new(args, hosts, n)?;
+    fit::check(run, args, &site).inspect_err(|_| site.remove_logs())?;
     let report = thread::scope(|scope| {
         for place in &site.places {
             scope.spawn(move || bank::work(run, place));

@@ -93,6 +93,8 @@ pub(crate) struct Place {
 /// This host's banks, and the temporary folder that lasts as long as they do.
 pub(crate) struct Site {
     pub places: Vec<Place>,
+    /// Where their folders are.
+    pub data: PathBuf,
     _temporary: Option<TempDir>,
 }
 
@@ -144,10 +146,8 @@ impl Site {
                 _filers_claim,
             })
         };
-        Ok(Self {
-            places: hosts.banks(n).map(place).collect::<Result<_>>()?,
-            _temporary: temporary,
-        })
+        let places = hosts.banks(n).map(place).collect::<Result<_>>()?;
+        Ok(Self { places, data, _temporary: temporary })
     }
 
     pub fn remove_logs(&self) {

@@ -90,6 +90,7 @@ pub use folder::Folder;
 #[cfg(feature = "hooks")]
 pub use hooks::{ConductFactory, Hooks, LogFilter, LogFilterFactory};
 pub use logs::{flush_logs, init_logs};
+pub use means::shared_memory;
 pub use node::{Node, run};
 pub use tidewater_protocol::RELEASE;
 pub use upgrade::{UpgradeCheck, check_upgrade};

@@ -25,7 +25,12 @@ pub(crate) fn measure(folder: &Folder, config: &Config, roster: &Roster) -> Mean
 
 fn host_memory() -> Option<u64> {
     let own = [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current);
-    own.into_iter().flatten().chain(system_memory(Path::new("/"))).min()
+    own.into_iter().flatten().chain(shared_memory()).min()
+}
+
+/// The bytes of memory that this process and its children may use together, if that is known.
+pub fn shared_memory() -> Option<u64> {
+    system_memory(Path::new("/"))
 }
 
 /// The least of the machine's memory and the limits of this process's control groups, on Linux.
