@@ -6,7 +6,6 @@ from consortium import Consortium, each, soon, switch, utc
 from expected import expect, known_issue
 
 
-@known_issue("it asks each member of its last roster, and one of those never answers")
 def test_the_old_node_of_a_bank_that_rejoined_waits_for_no_retired_member(
     consortium: Consortium,
 ) -> None:

@@ -1,6 +1,6 @@
 //! The results of ended rosters, as they are served to a bank that has left.
 
-use super::chain::Chain;
+use super::{chain::Chain, expiry::Horizon};
 use crate::{
     runtime::serving::Serve,
     session::{Request, archive::PROPOSALS},
@@ -35,7 +35,8 @@ impl Bygone {
             Request::Results(from) => chain(from.roster).map(|it| it.batch(disk, from.sequence)),
             Request::Horizon(place) => {
                 let horizon = chain(place.roster).map(|it| it.horizon(place.sequence));
-                Some(Some(codec::encode(&horizon.unwrap_or_default()).into()))
+                let nothing = Horizon { is_refusal: rosters.is_empty(), ..Horizon::default() };
+                Some(Some(codec::encode(&horizon.unwrap_or(nothing)).into()))
             }
             _ => None,
         };

@@ -26,6 +26,8 @@ pub(super) struct Horizon {
     pub kept_from: u64,
     /// It has no certificate from this place on.
     pub count: u64,
+    /// The asker's bank has joined again, so no member serves its old key any result.
+    pub is_refusal: bool,
 }
 
 /// What peers keep of one roster's results, which are sought in rising order.
@@ -35,6 +37,8 @@ pub(super) struct Horizons {
     said: BTreeMap<Party, u64>,
     /// The peers that have said that they lack the present result's certificate too.
     pub lacking: PartySet,
+    /// Those of them that have said that no member serves this party.
+    refusing: PartySet,
     /// The peers that may have had a result, and sent none of it in time.
     pub silent: PartySet,
     /// The peers that have answered since all were last asked.
@@ -49,11 +53,20 @@ impl Horizons {
         let request = Request::Horizon(place).into();
         for (peer, bytes) in cx.io.asking.take(&request) {
             self.heard.insert(peer);
-            let Some(Horizon { kept_from, count }) = codec::decode(&bytes) else { continue };
+            let Some(Horizon { kept_from, count, is_refusal }) = codec::decode(&bytes) else {
+                continue;
+            };
             self.said.insert(peer, kept_from);
             if count <= place.sequence {
                 self.lacking.insert(peer);
             }
+            if is_refusal {
+                self.refusing.insert(peer);
+            }
+        }
+        // One of them is honest, so the others would say the same.
+        if self.refusing.len() > cx.committee.t() {
+            self.lacking = cx.others();
         }
         if !self.heard.is_empty() && cx.after(&mut self.pause, cx.wait(Wait::Source)) {
             (self.heard, self.pause) = Default::default();

@@ -1,10 +1,11 @@
 //! A party that lacks an earlier roster's results, among seven: t is 2.
 
-use super::{Results, expiry::Horizon};
+use super::{Bygone, Results, expiry::Horizon};
 use crate::{
     Term,
     archive::Place,
     bench::{Bench, Station},
+    runtime::serving::Serve,
     session::{Request, proposals::Proposals},
 };
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -70,6 +71,19 @@ fn a_roster_is_given_up_at_once_when_every_member_lacks_its_results() {
     let mut absentee = Absentee::new(7);
     assert!(absentee.holds_back_at(0));
     absentee.hear_that_they_lack_it(1..7);
+    assert!(!absentee.holds_back_at(0) && absentee.results.awaited().is_empty());
+}
+
+#[test]
+fn a_party_gives_a_roster_up_once_an_honest_member_serves_its_key_no_more() {
+    let mut absentee = Absentee::new(7);
+    let request = Request::Horizon(absentee.first);
+    for peer in 1..=3 {
+        assert!(absentee.holds_back_at(0), "t liars can refuse it");
+        let answer = Bygone::default().serve(&mut absentee.station.disk, &[], &request);
+        let Serve::Now(refusal) = answer else { panic!("it has no answer") };
+        absentee.station.hear_on(peer, request.clone(), refusal);
+    }
     assert!(!absentee.holds_back_at(0) && absentee.results.awaited().is_empty());
 }
 
