@@ -380,8 +380,6 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-absent-node-lengthens-a-held-night](bugs/open-absent-node-lengthens-a-held-night.md) | A node that is down when a held night opens takes its downtime for time that the night was held |
 | [open-change-waits-for-an-absent-member](bugs/open-change-waits-for-an-absent-member.md) | A change of roster can need an absent member, although n−t have approved it |
 | [open-clients-K21-file-token-finds-gross](bugs/open-clients-K21-file-token-finds-gross.md) | A token that may only `file` finds the size of last night's gross |
-| [open-correction-beside-a-dead-member](bugs/open-correction-beside-a-dead-member.md) | With a member down, a correction can find no room on a disk of just the estimate |
-| [open-correction-that-broke-off-takes-the-room](bugs/open-correction-that-broke-off-takes-the-room.md) | A correction that broke off can take a small disk's room for the others |
 | [open-fifth-loss-of-stock](bugs/open-fifth-loss-of-stock.md) | A fifth loss of stock or of filers' data in one night is not made good |
 | [open-file-token-cannot-repeat-its-book](bugs/open-file-token-cannot-repeat-its-book.md) | A `file` token's repeat of the book that counted was refused |
 | [open-filers-6-too-few-members-remain](bugs/open-filers-6-too-few-members-remain.md) | A filer gets no receipt from a member that has joined since, or once at most t of its night's members remain |
@@ -394,7 +392,9 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-late-nights-put-a-change-off](bugs/open-late-nights-put-a-change-off.md) | Nights that each lack their books until the next one's cut-off put a change of roster off |
 | [open-liars-lower-a-budget](bugs/open-liars-lower-a-budget.md) | Open: t liars beside one narrow peer can lower an honest node's uplink budget |
 | [open-liars-slow-a-night](bugs/open-liars-slow-a-night.md) | Liars can slow a night |
-| [open-memory-of-long-books-beside-filers](bugs/open-memory-of-long-books-beside-filers.md) | The estimate of memory is too low for long books beside filers |
+| [disks-correction-beside-a-dead-member](bugs/disks-correction-beside-a-dead-member.md) | With a member down, a correction found no room on a disk of just the estimate |
+| [disks-correction-that-broke-off-took-the-room](bugs/disks-correction-that-broke-off-took-the-room.md) | A correction that broke off took a small disk's room for the others |
+| [disks-memory-of-long-books-beside-filers](bugs/disks-memory-of-long-books-beside-filers.md) | The estimate of memory was too low for long books beside filers |
 | [open-night-beside-acked-books](bugs/open-night-beside-acked-books.md) | A night can wait behind one whose receipts needed a small disk |
 | [open-nights-with-few-books-pile-up](bugs/open-nights-with-few-books-pile-up.md) | Nothing limits the nights that stay open with a few books |
 | [open-no-change-between-stalls](bugs/open-no-change-between-stalls.md) | A node that never runs for a second between stalls takes no change |
@@ -402,7 +402,6 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-order-restored-before-the-upgrade](bugs/open-order-restored-before-the-upgrade.md) | An order that was restored before the upgrade passed for the bank's newest |
 | [open-pauses-in-every-layer](bugs/open-pauses-in-every-layer.md) | A pause in every layer adds 44% to the time after the cut-off |
 | [open-port-taken-from-a-browser](bugs/open-port-taken-from-a-browser.md) | A browser or Prometheus sends its token to whoever has a stopped node's port |
-| [open-rejoined-old-node-waits-for-a-retired-member](bugs/open-rejoined-old-node-waits-for-a-retired-member.md) | The old node of a bank that joined again catches up for ever once another old member has retired |
 | [open-restored-folder-revives-tokens](bugs/open-restored-folder-revives-tokens.md) | Restoring a whole folder brings back the tokens that were revoked since the backup |
 | [open-slip-of-units](bugs/open-slip-of-units.md) | A book in the wrong units is not always refused |
 | [open-slow-cold-night](bugs/open-slow-cold-night.md) | A long cold night on very slow links misses the simulator's limit |
@@ -507,6 +506,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [rosters-lost-disk-loses-old-receipts](bugs/rosters-lost-disk-loses-old-receipts.md) | A lost disk lost the bank's receipts of earlier rosters |
 | [rosters-moved-members-pass-for-stayers](bugs/rosters-moved-members-pass-for-stayers.md) | Members that moved to new folders passed for stayers, and one dead member ended the consortium |
 | [rosters-recalled-name-opens](bugs/rosters-recalled-name-opens.md) | The ledger let a recalled name open |
+| [rosters-rejoined-old-node-waited-for-a-retired-member](bugs/rosters-rejoined-old-node-waited-for-a-retired-member.md) | The old node of a bank that joined again caught up for ever once another old member had retired |
 | [rosters-removed-while-away](bugs/rosters-removed-while-away.md) | A bank that was removed while it was away could not fetch its last results |
 | [rosters-restart-lengthens-a-held-night](bugs/rosters-restart-lengthens-a-held-night.md) | A restart began a held night's wait again, and counted the downtime as time that the night was held |
 | [rosters-restore-after-two-rotations-has-left](bugs/rosters-restore-after-two-rotations-has-left.md) | A member that restored a backup from before two rotations said that it had left |

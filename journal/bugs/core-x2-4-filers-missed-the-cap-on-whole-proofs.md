@@ -9,5 +9,5 @@
 - **Not taken.** Counting only the two tranches that a node keeps at once. The spool and the bytes sent grow with every seat.
 - **Test.** `filers_books_count_towards_the_cap_on_whole_proofs`, at the cap, one filer past it, and with 2,000.
 - **Measured.** Nights of 200,000 cells on real processes were exact, on 32 cores under a load of 200. Seven banks with 112 filers peaked at 960 and 969 MiB of memory, against an estimate of 689, and four with 16 at 836.
-  The peak of 969 is 41% above its estimate, so it is not within a third of it, as this entry first claimed. Both nights fail the usual check of the estimate, which is a [known issue](open-memory-of-long-books-beside-filers.md). We did not refit it to so busy a machine. The earlier pin of the first night, 874 MiB, fitted the plan with the filers' whole proof.
+  The peak of 969 is 41% above its estimate, so it is not within a third of it, as this entry first claimed. Both nights failed the usual check of the estimate, which was [fixed later](disks-memory-of-long-books-beside-filers.md). We did not refit it to so busy a machine. The earlier pin of the first night, 874 MiB, fitted the plan with the filers' whole proof.
 - **Cost.** A filer's book of 200,000 cells is only partly proven once the banks and filers are over 20, as in 0.2.0. A book of up to 16,384 cells still has the whole proof among any number of filers, and is about five times as large as in 0.2.0.

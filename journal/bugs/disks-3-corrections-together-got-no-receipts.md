@@ -6,4 +6,4 @@
 - **Fix.** A node refuses single books now. Out of its reserve it takes corrections in the log's order, as many as fit, so all nodes favour the same one. One whose dealer is gone comes last. The estimate has room for one correction, in the space that the wires take after the seal.
 - **Tests.** `corrections_that_come_together_take_turns_within_the_disk`, which watches the bytes on the disks, and `the_correction_of_a_bank_that_has_died_holds_up_no_other`.
 - **Cost.** A job that is mostly books asks for up to one book more, which is a fifth among 4 banks. Tests and scripts that size a disk by the estimate get that much more too.
-- **Left.** [A correction that never completes](open-correction-that-broke-off-takes-the-room.md).
+- **Since.** The estimate has room for all corrections, because of [one that never completes](disks-correction-that-broke-off-took-the-room.md).

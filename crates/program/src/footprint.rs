@@ -22,8 +22,9 @@ const SENT_FOR_EACH_DOCKET: u64 = 512;
 /// The default size of a carrier's spool.
 const MOST_SPOOLED: u64 = 8 << 30;
 
-/// One node's needs for one session, in bytes, if no bank is at fault and they correct one at a time.
-/// Every filer files once, and each bank carries an equal share of their books.
+/// One node's needs for one session, in bytes. Its disk covers the banks' books whatever fails, and
+/// the rest is for a session with no faults. Every filer files once, and each bank carries an equal
+/// share of their books.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Footprint {
     /// Its peak memory. Most measured peaks have been from two thirds to four thirds of this.
@@ -103,22 +104,26 @@ impl Plan {
     /// wires are saved only at a checkpoint, and are there twice only for a moment.
     pub fn least_disk(&self, estimate: u64, checkpoint_bytes: u64) -> u64 {
         let wires = self.most_in_wires();
-        let rest = estimate.saturating_sub(self.kept_bytes() + self.wires_or_correction(wires));
+        let rest = estimate.saturating_sub(self.kept_bytes() + self.wires_or_corrections(wires));
         if rest < checkpoint_bytes { rest } else { rest + wires }
     }
 
     /// The disk for a node's shares of every bank's book. No dealer need have seeded it.
     pub fn books_bytes(&self) -> u64 {
-        self.banks() as u64 * self.book_bytes()
+        self.banks() as u64 * Footprint::stored(ring::bytes(&self.sections().concat()) as u64)
     }
 
-    fn book_bytes(&self) -> u64 {
-        Footprint::stored(ring::bytes(&self.sections().concat()) as u64)
+    /// The same, if t parties ack none of them. The node then also holds a fragment of the shares of
+    /// each of those, and t+1 fragments make a whole.
+    fn dispersed_books_bytes(&self) -> u64 {
+        let t = Committee { n: self.banks() }.t() as u64;
+        (self.books_bytes() * (2 * t + 1)).div_ceil(t + 1)
     }
 
-    /// One correction lies beside its draft before the seal, and the `wires` are there twice after it.
-    fn wires_or_correction(&self, wires: u64) -> u64 {
-        self.book_bytes().max(2 * wires)
+    /// Before the seal each bank's correction may lie beside its draft, and one that broke off stays
+    /// there. After it the `wires` are there twice.
+    fn wires_or_corrections(&self, wires: u64) -> u64 {
+        self.dispersed_books_bytes().max(2 * wires)
     }
 
     /// The disk for the bank's own figures, if each has 62 bits.
@@ -133,7 +138,7 @@ impl Plan {
 
     /// What a node keeps from before the cut-off, and cannot give back.
     fn kept_bytes(&self) -> u64 {
-        self.books_bytes() + self.figures_bytes() + self.terms_bytes()
+        self.dispersed_books_bytes() + self.figures_bytes() + self.terms_bytes()
     }
 
     /// A bank sends shares to all but itself and the t that get a seed, and on average gets as many.
@@ -177,7 +182,7 @@ impl Plan {
         let overhead = n * n * BYTES_FOR_EACH_PAIR;
         // The job is held decoded, encoded, and indexed by its labels or beside the result.
         let tables = 3 * self.job_bytes();
-        let own = self.kept_bytes() + self.wires_or_correction(wires);
+        let own = self.kept_bytes() + self.wires_or_corrections(wires);
         let lasting = overhead + own + 2 * result + filers.disk + filers.spooled;
         let passing = making + opened;
         // Kinds share lots, and a lot's dealings and products stay until its last kind is used up.
@@ -187,9 +192,12 @@ impl Plan {
         let further_steps = 2 * in_flight.saturating_sub(Footprint::STEP);
         let throughout = LEAST_MEMORY + overhead + tables;
         let evaluating = 2 * wires + finishing + resident + step;
+        // Filers' books come all night, so on a busy host they are in the making together with the lots.
+        let together = |lots| if filers.memory > 0 { books + lots } else { 0 };
+        let most = |lots, evaluating| peak([books, lots, evaluating]).max(together(lots));
         Footprint {
-            memory: throughout + peak([books, lots, evaluating + further_steps]),
-            cold_memory: throughout + peak([books, cold_lots, evaluating]),
+            memory: throughout + most(lots, evaluating + further_steps),
+            cold_memory: throughout + most(cold_lots, evaluating),
             disk: lasting + passing,
             cold_disk: lasting + passing.min(Footprint::MOST_KEPT_WHEN_COLD + shared_lots),
             // An opened value goes through a relay, and the transport adds a tenth.

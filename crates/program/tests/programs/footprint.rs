@@ -152,29 +152,23 @@ fn books_and_lots_do_not_peak_together() {
 
 #[test]
 fn filers_count_towards_the_memory_the_disk_and_the_bytes_sent() {
-    let needs = earlier_night(100, 200_000, 2000).footprint();
-    assert_near(needs.memory, 1494);
-    assert_near(needs.disk, 4129);
-    assert_near(needs.cold_disk, 4129);
+    let plan = earlier_night(100, 200_000, 2000);
+    let needs = plan.footprint();
+    // It peaked at 1,494 MiB on idle hosts. The estimate is for busy ones, and so is 40% above that.
+    assert!((1494..=2100).contains(&(needs.memory >> 20)), "{} MiB", needs.memory >> 20);
+    // That run did not use the room for corrections and for members that fail.
+    let unused = 3 * plan.books_bytes();
+    assert_near(needs.disk - unused, 4129);
+    assert_near(needs.cold_disk - unused, 4129);
     assert_near(needs.sent, 3832);
     // A carrier deals only a few books at once, however many wait in its spool.
     let more = earlier_night(100, 200_000, 10_000).footprint();
     assert!(more.memory < needs.memory + (16 << 20) && more.sent > 4 * needs.sent);
 }
 
-/// These were measured on an overloaded machine. The two expected failures below would hide a worse estimate.
+/// This peak is from an overloaded machine, where the books and the lots were held together.
 #[test]
-fn the_low_estimates_beside_filers_get_no_lower_than_two_thirds() {
-    for (banks, filers, measured_mib) in [(4, 16, 836), (7, 112, 969)] {
-        let estimate = night(banks, 200_000, filers).footprint().memory >> 20;
-        assert!((2 * measured_mib / 3..=measured_mib).contains(&estimate), "{estimate} MiB");
-    }
-}
-
-/// A known issue: the estimate is too low for long books beside filers.
-#[test]
-#[should_panic(expected = "MiB against 836")]
-fn the_memory_of_long_books_beside_a_few_filers_is_near_its_estimate() {
+fn the_memory_of_long_books_beside_filers_is_near_its_estimate() {
     assert_near(night(4, 200_000, 16).footprint().memory, 836);
 }
 

@@ -216,9 +216,9 @@ fn the_books_of_waiting_nights_take_only_the_disk_that_one_night_leaves() -> Out
     let each = tidewater_algebra::ring::bytes(&books[0].0.sections.concat());
     let taken = books.iter().filter(|(_, book)| book.acks.contains(0)).count();
     assert!((books.len() * each) as u64 > means.disk.unwrap(), "all the books would fit");
-    // Half of the disk is one night's, and the store needs some beside the shares. That leaves five books.
+    // Half of the disk is one night's, and the store needs some beside the shares. That leaves twelve books.
     let stored = tidewater_program::Footprint::stored((taken * each) as u64);
-    assert!((1..=5).contains(&taken) && stored <= means.disk.unwrap() / 2, "it took {taken}");
+    assert!((1..=12).contains(&taken) && stored <= means.disk.unwrap() / 2, "it took {taken}");
     world.finish()?;
     (0..NIGHTS).for_each(|night| assert_eq!(tags(&mut world, night), [1; 4], "every book counts"));
     Ok(())

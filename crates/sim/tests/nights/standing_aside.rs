@@ -126,9 +126,33 @@ fn the_correction_of_a_bank_that_has_died_holds_up_no_other() -> Outcome {
     Ok(())
 }
 
-/// A known issue: the party cannot drop shares that it has acked, and they take the room for a correction.
 #[test]
-#[should_panic(expected = "a correction has no receipt")]
+fn a_correction_has_room_for_the_fragment_of_a_member_that_dies_meanwhile() -> Outcome {
+    for seed in 0..4 {
+        let mut scenario = correcting(nights(&[(600, 10)]), seed);
+        let banks = &mut scenario.nights[0].banks;
+        banks[1..].iter_mut().for_each(|bank| bank.books.truncate(1));
+        (banks[3].books[0].0, banks[0].books[1].0) = (seconds(60), seconds(120));
+        let disk = estimate(&scenario);
+        let mut world = on_disks(scenario, set([0]), 100);
+        fill_party_0(&mut world);
+        world.run_for(seconds(30))?;
+        world.play([Step::Deafen(set([1, 2, 3]), Traffic::Dealings)])?;
+        world.run_until(|world| world.session(0).unwrap().inputs_of(0)[1].is_some())?;
+        let seeded = world.session(0).unwrap().inputs_of(0)[1].unwrap().seeded;
+        let dead = if seeded.contains(3) { 2 } else { 3 };
+        world.play([Step::Crash(set([dead])), Step::Feed(set([1, 2, 3]))])?;
+        world.run_for(seconds(120))?;
+        assert_eq!(world.receipted(0, 0), Some(2), "with seed {seed}");
+        let correction = world.session(0).unwrap().inputs_of(0)[0].unwrap();
+        assert!(correction.dispersed.contains_key(&dead));
+        assert!(world.disk(0).size() as u64 <= disk, "the disk is overfilled");
+    }
+    Ok(())
+}
+
+/// The party cannot drop shares that it has acked.
+#[test]
 fn a_correction_that_broke_off_after_a_small_disk_saved_it_holds_up_no_other() {
     for seed in 0..8 {
         let mut scenario = correcting(nights(&[(600, 10)]), seed);

@@ -83,22 +83,28 @@ fn a_banks_own_figures_for_waiting_nights_stay_within_its_disk() -> Outcome {
     Ok(())
 }
 
-/// Bank 0 alone files for 48 nights, on a disk of this percentage, and with so much added to each amount.
-/// It says how many were refused.
+/// Bank 0 files for 48 nights, on a disk of this percentage, and with so much added to each amount.
+/// Seven books of bank 1's take most of the estimate's room for faults. It says how many were refused.
 fn file_for_waiting_nights(percent: u64, added: i128) -> Result<usize, Breach> {
     let mut scenario = nights(&[(3600, 120); 48]);
     let mut figures = scenario.nights[0].banks[0].books[0].1.clone();
     figures[1..].iter_mut().for_each(|amount| *amount += added);
     for (night, nth) in scenario.nights.iter_mut().zip(0..) {
         night.banks.iter_mut().for_each(|bank| bank.approves = Some(seconds(2 * nth)));
-        night.banks.iter_mut().for_each(|bank| bank.books.clear());
+        let idle = night.banks.iter_mut().enumerate().filter(|(bank, _)| *bank != 1 || nth >= 7);
+        idle.for_each(|(_, bank)| bank.books.clear());
     }
     let disk = estimate(&scenario) * percent / 100;
     let mut world = World::new(scenario);
-    world.run_for(seconds(110))?;
+    world.run_for(seconds(100))?;
+    let before = world.disk(0).size() as u64;
+    // Bank 1 then seeds party 3, and not party 0.
+    world.play([Step::Crash(set([3]))])?;
+    world.run_for(seconds(40))?;
+    let books = world.ledger().sessions.values().flat_map(|night| night.accepted());
+    assert_eq!(books.filter(|book| !book.seeded.contains(0)).count(), 7);
     world.tell(0, Input::Means(Means { disk: Some(disk), ..Means::default() }));
     world.run_for(seconds(1))?;
-    let before = world.disk(0).size() as u64;
     let mut refusals = Vec::new();
     for night in 0..48 {
         refusals.extend(world.submit(0, night, None, figures.clone()).err());
@@ -149,6 +155,24 @@ fn nights_that_are_filed_together_take_turns_on_disks_for_one() -> Outcome {
     Ok(())
 }
 
+/// Unlike those above, these books do not fit into the estimate's room for faults.
+#[test]
+fn nights_with_twice_the_books_that_a_disk_holds_run_within_it() -> Outcome {
+    let scenario = nights(&[(100, 10); 7]);
+    let disk = estimate(&scenario) * 110 / 100;
+    let mut world = on_disks(scenario, everyone(4), 110);
+    (0..7).try_for_each(|night| run_within(&mut world, everyone(4), disk, night))?;
+
+    let mut scenario = nights(&[vec![(60, 10); 13], vec![(300, 200)]].concat());
+    for night in &mut scenario.nights[..13] {
+        night.banks[..2].iter_mut().for_each(|bank| bank.books.clear());
+    }
+    let mut world = on_disks(scenario, set([0, 1]), 110);
+    run_within(&mut world, set([0, 1]), disk, 13)?;
+    assert_eq!(tags(&mut world, 13), [1; 4], "every book counts");
+    Ok(())
+}
+
 /// Runs for 80 s, with party 3 away at first and party 2 later. If bank 3 files last, no book seeds
 /// party 0, and all need it.
 pub fn fill_party_0(world: &mut World) {
@@ -162,22 +186,32 @@ pub fn fill_party_0(world: &mut World) {
     assert_eq!(world.session(0).unwrap().accepted().filter(is_held).count(), 4);
 }
 
+/// The receipts of so many nights need party 0, which has a disk for one. Then another night overtakes them.
+fn overtake_nights_that_needed_party_0(earlier: usize) {
+    let mut scenario = nights(&[vec![(3600, 10); earlier], vec![(200, 60)]].concat());
+    let later = &mut scenario.nights[earlier].banks;
+    later.iter_mut().for_each(|bank| bank.approves = Some(seconds(90)));
+    later[0].approves = None;
+    later[0].books.clear();
+    scenario.nights[..earlier].iter_mut().for_each(|night| night.banks[3].books[0].0 = seconds(60));
+    let mut world = on_disks(scenario, set([0]), 101);
+    fill_party_0(&mut world);
+    world.run_for(seconds(100)).unwrap();
+    assert_eq!(world.session(earlier).unwrap().accepted().count(), 3);
+    world.play([Step::Crash(set([3]))]).unwrap();
+    world.run_for(seconds(300)).unwrap();
+    assert!(has_result(&mut world, earlier), "it has no result");
+}
+
+#[test]
+fn a_night_runs_that_overtakes_one_whose_receipts_needed_the_disks_for_one() {
+    overtake_nights_that_needed_party_0(1);
+}
+
 /// A known issue: a quorum's receipts stand on shares that these parties cannot give back, and nothing
 /// told them that another night would come first.
 #[test]
 #[should_panic(expected = "it has no result")]
-fn a_night_runs_that_overtakes_one_whose_receipts_needed_the_disks_for_one() {
-    let mut scenario = nights(&[(3600, 10), (200, 60)]);
-    let later = &mut scenario.nights[1].banks;
-    later.iter_mut().for_each(|bank| bank.approves = Some(seconds(90)));
-    later[0].approves = None;
-    later[0].books.clear();
-    scenario.nights[0].banks[3].books[0].0 = seconds(60);
-    let mut world = on_disks(scenario, set([0]), 101);
-    fill_party_0(&mut world);
-    world.run_for(seconds(100)).unwrap();
-    assert_eq!(world.session(1).unwrap().accepted().count(), 3);
-    world.play([Step::Crash(set([3]))]).unwrap();
-    world.run_for(seconds(300)).unwrap();
-    assert!(has_result(&mut world, 1), "it has no result");
+fn a_night_runs_that_overtakes_three_whose_receipts_needed_the_disks_for_one() {
+    overtake_nights_that_needed_party_0(3);
 }

@@ -6,7 +6,8 @@
 //! only if every session that may seal before it could still run. Otherwise it stands aside: the
 //! dealers disperse its shares, and it fetches them when their session's turn has come.
 //!
-//! A correction lies beside its draft until it is accepted. So on the reserve they take turns.
+//! A correction lies beside its draft until it is accepted. The estimate has room for them all, but
+//! where other sessions have taken some of that, they take turns.
 
 use super::{
     Room,
@@ -52,9 +53,10 @@ impl Room {
             lacks.retain(|id, _| corrections.contains(id));
             for (place, id) in corrections.iter().enumerate() {
                 let Some(&bytes) = lacks.get(id) else { continue };
-                // The estimate has room for one. The others leave the run its disk, and the first its own.
+                // Beyond the estimate, the others leave the run its disk, and the first its own.
                 let spare = if place == 0 { 0 } else { self.needs_of(&session.terms).rest + bytes };
-                if !self.take(means, session, bytes, |room| kept(room).max(spare)) {
+                let kept = |room: &Self| kept(room).max(spare.min(room.to_run(session)));
+                if !self.take(means, session, bytes, kept) {
                     break;
                 }
                 lacks.remove(id);
