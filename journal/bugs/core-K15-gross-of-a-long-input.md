@@ -61,6 +61,11 @@ These nights of 200,000 cells ran on real processes, once each, on 32 cores unde
 
 One liar of the 24 had a book of alternating signs whose gross was one cent over the bound, and it was `out-of-range`. The lab's own lie deals one huge figure, so it was changed for that run alone.
 
+Four banks and nine filers with 2,000,000 cells, at the level `cells`, were exact too. Their packets are large enough to meet the carriers' cap.
+
+Four nodes of 0.2.0 ran two nights with private outputs: one of 1,100,000 entries, and one with a gross of 2^60 − 1 beside a `field` input. After the upgrade the bank that we compared read both as before. `upgrade --check` named a standing order
+with the second program. The nodes refused that order's night with the reason, and ran another.
+
 ## Cost
 
 [The manual](../../docs/performance.md#what-a-long-book-needs) has the estimates. For the default night among 100 banks, a node's memory goes from 0.7 GiB measured to an estimated 2, and a filer uploads almost 700 MB in place of 130. Its 100 nodes no

@@ -59,7 +59,7 @@ pub(super) async fn take(
     }
     if len > guest.desk.spool_bytes {
         let mib = len.div_ceil(1 << 20);
-        let message = format!("this upload has {mib} MiB, which is over this member's `spool_mib`");
+        let message = format!("this member's `spool_mib` leaves no room for {mib} MiB");
         return Err(Problem::new(Code::Unavailable, message));
     }
 
