@@ -429,6 +429,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [order-approves-dropped-nights-again](bugs/order-approves-dropped-nights-again.md) | With over 16 nights waiting, an order approved the dropped ones again and again |
 | [order-cleared-before-the-upgrade-revives](bugs/order-cleared-before-the-upgrade-revives.md) | A restore after the upgrade revived an order that the bank had cleared before it |
 | [order-log-first-version](bugs/order-log-first-version.md) | The log's list of orders stopped good orders, and let an outdated one act |
+| [orders-dated-retry-undoes-a-later-change](bugs/orders-dated-retry-undoes-a-later-change.md) | The retry of a `schedule clear` without a prefix, or of a change of holidays, undid a later change |
 | [orders-refusal-does-not-say-unsaved](bugs/orders-refusal-does-not-say-unsaved.md) | `schedule set` at a joining node did not say that it had saved nothing |
 | [orders-y1-1-manual-said-an-order-was-saved](bugs/orders-y1-1-manual-said-an-order-was-saved.md) | The manual said that an order is saved which a joining node refuses |
 | [outdated-table-fails-schedule-list](bugs/outdated-table-fails-schedule-list.md) | An order with an outdated table over `bank` made `schedule list` fail |
@@ -538,6 +539,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [tests-recorder-named-a-past-cut-off](bugs/tests-recorder-named-a-past-cut-off.md) | The history check blamed the node for two mistakes of its own |
 | [tile-stays-green-after-downtime](bugs/tile-stays-green-after-downtime.md) | The page's tile stayed green if a night was cancelled while the node was down |
 | [token-lost-to-an-unwritable-file](bugs/token-lost-to-an-unwritable-file.md) | `token new --out` ended the old token, and then could not save the new one |
+| [tokens-only-token-revived-after-the-upgrade](bugs/tokens-only-token-revived-after-the-upgrade.md) | A bank's only token, revoked before the upgrade, came back with a restore after it |
 | [tokens-x4-3-new-list-passed-for-a-backup](bugs/tokens-x4-3-new-list-passed-for-a-backup.md) | Tokens that were made before a node caught up ended after a restart |
 | [tokens-x4-5-file-held-a-dead-token](bugs/tokens-x4-5-file-held-a-dead-token.md) | `token new --out` left a dead token in the file while the node waited for the log |
 | [tokens-x4-8-restored-leaver-never-settled](bugs/tokens-x4-8-restored-leaver-never-settled.md) | At a restored bank that had left, a backup's tokens were told for ever to try again |
@@ -581,6 +583,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [words-restored-node-drops-its-timing](bugs/words-restored-node-drops-its-timing.md) | A restored node dropped its vote to extend, or its word on a cut-off, at the next change of roster |
 | [words-taking-back-was-confirmed-too-soon](bugs/words-taking-back-was-confirmed-too-soon.md) | `approve` said that it had taken back a vote to cancel which the log still had |
 | [words-tokens-and-abandon-out-of-order](bugs/words-tokens-and-abandon-out-of-order.md) | After a pause, `token new` or `abandon` could outlast the command that took it back |
+| [words-vote-taken-back-in-an-outage-counts](bugs/words-vote-taken-back-in-an-outage-counts.md) | A vote that was taken back during an outage still ended the night |
 | [words-x3-4-vote-lost-before-the-night-reopened](bugs/words-x3-4-vote-lost-before-the-night-reopened.md) | A carried vote was lost with a disk that went before its night had opened again |
 | [words-x3-vote-taken-back-was-cast-again](bugs/words-x3-vote-taken-back-was-cast-again.md) | A vote that was taken back just before a switch of roster was cast again after a lost disk |
 | [words-x4-1-command-was-dated-by-its-last-request](bugs/words-x4-1-command-was-dated-by-its-last-request.md) | After a pause, `schedule set` outlasted the `clear` that followed it |

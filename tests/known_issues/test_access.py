@@ -74,6 +74,21 @@ def restore_folder(node: Node) -> None:
     node.folder.with_suffix(".whole").rename(node.folder)
 
 
+@pytest.mark.usefixtures("old_release")
+def test_a_restore_revives_no_only_token_that_was_revoked_before_the_upgrade(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = nodes = consortium.found()
+    token = alder.token("read")
+    back_up_folder(alder)
+    alder.ok("token", "revoke", "weak")
+    consortium.upgrade()
+    consortium.night("night", nodes)  # So that the log has the stamp.
+    restore_folder(alder)
+    start([alder])
+    assert "Bearer" in alder.answer("--token-file", token, "results").stderr
+
+
 @pytest.mark.parametrize("changes_roster", [False, True])
 def test_a_restored_folder_revives_no_revoked_token(
     consortium: Consortium, changes_roster: bool

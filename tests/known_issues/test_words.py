@@ -10,7 +10,18 @@ from contextlib import closing
 from functools import partial
 from http.client import HTTPConnection
 
-from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, utc
+from consortium import (
+    CATALOGUE,
+    PATIENCE,
+    UNAVAILABLE,
+    Consortium,
+    Node,
+    each,
+    order,
+    soon,
+    start,
+    utc,
+)
 
 from tidewater import Client
 
@@ -105,7 +116,7 @@ def test_a_token_does_not_outlast_the_revocation_that_followed_it(consortium: Co
     assert alder.json("token", "list") == []
 
 
-def test_nor_does_a_vote_to_abandon_outlast_its_withdrawal(consortium: Consortium) -> None:
+def seal_a_night_that_is_held(consortium: Consortium) -> list[Node]:
     alder, *_ = nodes = consortium.found()
     consortium.open("night", nodes)
     consortium.file("night", nodes)
@@ -115,6 +126,11 @@ def test_nor_does_a_vote_to_abandon_outlast_its_withdrawal(consortium: Consortiu
     start(nodes)
     each(lambda node: node.answer("cutoff", "night"), nodes)
     assert soon(lambda: alder.session("night")["phase"] == "evaluating", PATIENCE)
+    return nodes
+
+
+def test_nor_does_a_vote_to_abandon_outlast_its_withdrawal(consortium: Consortium) -> None:
+    alder, *_ = seal_a_night_that_is_held(consortium)
     path = "/v1/sessions/night/abandon"
     assert is_overruled(alder, "POST", path, None, ["abandon", "night", "--withdraw"])
     assert is_overruled(alder, "DELETE", path, None, ["abandon", "night"])
@@ -135,3 +151,37 @@ def test_the_status_tells_a_bank_how_to_join_an_open_night(consortium: Consortiu
     assert "night: to take part, approve it and then submit a book" in alder.ok("status")
     consortium.open("night", [alder])
     assert "to take part" not in alder.ok("status")
+
+
+def test_a_dated_clear_or_change_of_holidays_undoes_no_later_word(consortium: Consortium) -> None:
+    alder, *_ = consortium.found()
+    set_order = [*order("nightly", time.time() + 7200), *consortium.clearing]
+    alder.ok(*set_order)
+    assert is_overruled(alder, "DELETE", "/v1/schedule", None, set_order)
+
+    add: list[object] = ["schedule", "holidays", "--add", "2099-12-25"]
+    alder.ok(*add)
+    timetable = alder.json("schedule", "show")["timetable"]
+    removal = {
+        "timetable": {**timetable, "holidays": []},
+        "program": {"order": "nightly"},
+        "holidays_before": ["2099-12-25"],
+    }
+    assert is_overruled(alder, "PUT", "/v1/schedule", removal, add)
+    assert alder.json("schedule", "show")["timetable"] == timetable
+
+
+def test_a_vote_to_abandon_is_said_to_be_withdrawn_only_once_the_log_has_that(
+    consortium: Consortium,
+) -> None:
+    alder, birch, *others = seal_a_night_that_is_held(consortium)
+    each(Node.kill, others)
+    alder.ok("abandon", "night")
+    done = alder.run("abandon", "night", "--withdraw")
+    assert done.returncode == UNAVAILABLE
+    assert "vote to abandon may count" in done.stderr
+    start(others)
+    alder.ok("abandon", "night", "--withdraw")
+    alder.kill()
+    each(lambda node: node.ok("abandon", "night"), others)
+    assert soon(lambda: birch.session("night")["abandoning"] == ["cedar", "dogwood"], PATIENCE)

@@ -144,7 +144,9 @@ impl<'a> Tokens<'a> {
     pub fn settle(&self) -> Result<(), Error> {
         let stored = self.stored()?;
         let named = self.named()?;
-        let is_unsaved = !named.tokens.is_empty() && (named.stamps.is_empty() || stored.is_untried);
+        // An earlier release's file needs a stamp even if it is empty, as its backups may not be.
+        let is_unsaved =
+            if stored.is_untried { !named.tokens.is_empty() } else { named.stamps.is_empty() };
         if named.stamps == stored.stamps && !is_unsaved {
             self.post(named.stamps.last().copied());
             return Ok(());

@@ -30,7 +30,7 @@ pub(crate) struct View {
     pub declined: Arc<Declined>,
     /// Those of them that the transfers list.
     pub declined_earlier: Arc<Declined>,
-    /// The names that the bank has approved again since, until the log has that.
+    /// The names on which the bank has taken back a vote to cancel or to abandon, until the log has that.
     pub taking_back: Arc<BTreeSet<String>>,
     /// In the order in which they arrived here.
     pub results: Arc<Vec<ResultSummary>>,

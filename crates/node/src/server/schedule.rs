@@ -96,13 +96,15 @@ pub(super) async fn set_schedule(
         JobSource::Request | JobSource::Kept => None,
     };
     let is_holidays = holidays.is_some();
+    // Each date that it changes, and whether it adds that.
+    let changed = Vec::from_iter(holidays.iter().flat_map(|(before, after)| {
+        let dates =
+            before.iter().chain(after).filter(|it| before.contains(it) != after.contains(it));
+        dates.map(|date| (date.clone(), after.contains(date)))
+    }));
     let keeps = |later: &Standing| {
-        holidays.as_ref().is_some_and(|(before, after)| {
-            let own = &later.timetable.holidays;
-            let mut changed =
-                before.iter().chain(after).filter(|it| before.contains(it) != after.contains(it));
-            changed.all(|date| own.contains(date) == after.contains(date))
-        })
+        let own = &later.timetable.holidays;
+        is_holidays && changed.iter().all(|(date, is_added)| own.contains(date) == *is_added)
     };
     let turns = async {
         let any = turn.heed(Subject::Order(None)).await?;
@@ -110,6 +112,14 @@ pub(super) async fn set_schedule(
         let holidays = Subject::Holidays(prefix.clone());
         if is_holidays {
             let own = turn.heed(whole).await?;
+            let subject =
+                |date: &String, is_added| Subject::Holiday(prefix.clone(), date.clone(), is_added);
+            for (date, is_added) in &changed {
+                turn.heed(subject(date, !is_added)).await?;
+            }
+            for (date, is_added) in &changed {
+                turn.join(subject(date, *is_added)).await;
+            }
             turn.join(holidays).await;
             return Ok((any, own));
         }
@@ -250,8 +260,9 @@ pub(super) async fn clear_schedule(
     Extension(turn): Extension<Turn>,
     Query(which): Query<WhichOrder>,
 ) -> Result<(Extension<Detail>, StatusCode), Problem> {
-    let _turn =
-        turn.since_first_try(word_of(&"clear")).take(Subject::Order(which.prefix.clone())).await?;
+    let turn = turn.since_first_try(word_of(&"clear"));
+    let _turn = turn.take(Subject::Order(which.prefix.clone())).await?;
+    let is_unnamed = which.prefix.is_none();
     let view = hub.view();
     let is_empty = view.given_orders().is_empty();
     let prefix = match (which.find(&view)?, which.prefix) {
@@ -276,6 +287,10 @@ pub(super) async fn clear_schedule(
             ));
         }
         (None, _) => return Ok((detail("there was no order"), StatusCode::NO_CONTENT)),
+    };
+    let _own = match is_unnamed {
+        true => Some(turn.take(Subject::Order(Some(prefix.clone()))).await?),
+        false => None,
     };
     schedule::clear(&hub, prefix.clone()).await?;
     Ok((detail(format_args!("the order for {prefix}")), StatusCode::NO_CONTENT))

@@ -27,7 +27,7 @@ use utoipa::IntoParams;
 
 /// A later cut-off is almost surely in milliseconds by mistake.
 const FARTHEST_CUTOFF_S: u64 = 366 * 86_400;
-/// How long an approval that takes a vote to cancel back waits for the log.
+/// How long a request that takes a vote back waits for the log.
 const TAKING_BACK: Duration = Duration::from_secs(10);
 
 /// Say what a session would reveal and cost, without approving it.
@@ -76,20 +76,26 @@ pub(super) async fn approve(
     }
     drop(turn);
     if was_declined || hub.view().taking_back.contains(name) {
-        await_taking_back(&hub, name).await?;
+        let view = await_taking_back(&hub, name, "cancel").await?;
+        if let Some(ending) = view.ending(name) {
+            return Err(Refusal::Ended(name.clone(), ending).into());
+        }
     }
     Ok((detail(format_args!("{name} on the terms {}", preview.proposal)), Json(preview)))
 }
 
-/// Waits until the log has an approval that takes a vote to cancel back. Until then the vote counts, and
-/// would outlast this disk.
-async fn await_taking_back(hub: &Hub, name: &str) -> Result<(), Problem> {
+/// Waits until the log has it that the bank takes its vote back, or the session is over. Until then the
+/// vote may count, even if no peer has it yet, and would outlast this disk.
+async fn await_taking_back(hub: &Hub, name: &str, vote: &str) -> Result<View, Problem> {
     let is_logged = |view: &View| view.engine.active && !view.taking_back.contains(name);
-    if is_logged(&hub.view_when(TAKING_BACK, is_logged).await) {
-        return Ok(());
+    let view = hub.view_when(TAKING_BACK, is_logged).await;
+    if is_logged(&view) {
+        return Ok(view);
     }
-    let cause = "the approval is saved, but the bank's vote to cancel stands until the members' log \
-                 has it. That needs a quorum, and may wait for a change of roster; try again shortly";
+    let cause = format!(
+        "this is saved, but the bank's vote to {vote} may count until the members' log has it. That \
+         needs a quorum, and may wait for a change of roster; try again shortly"
+    );
     Err(Problem::new(Code::Unavailable, cause))
 }
 
@@ -321,7 +327,7 @@ pub(super) async fn abandon(
 
 /// Withdraw this bank's vote to abandon a session, unless a quorum has abandoned it.
 #[utoipa::path(delete, path = "/v1/sessions/{name}/abandon", params(("name" = String, Path)),
-    responses((status = NO_CONTENT, description = "The withdrawal is on disk.")))]
+    responses((status = NO_CONTENT, description = "The withdrawal is in the log.")))]
 pub(super) async fn resume(
     State(hub): State<Arc<Hub>>,
     Extension(turn): Extension<Turn>,
@@ -337,9 +343,22 @@ async fn vote_on_abandoning(
     withdraw: bool,
 ) -> Result<StatusCode, Problem> {
     let turn = turn.since_first_try(word_of(&withdraw));
-    let _turn = turn.take(Subject::Abandonment(session.clone())).await?;
+    let turn = turn.take(Subject::Abandonment(session.clone())).await?;
     let view = hub.view();
     unfinished(&view, &session)?;
-    view.service()?.command(Command::Abandon { session, withdraw }).await?;
+    view.service()?.command(Command::Abandon { session: session.clone(), withdraw }).await?;
+    drop(turn);
+    if withdraw {
+        let view = await_taking_back(hub, &session, "abandon").await?;
+        match view.result(&session) {
+            Some(result) if result.abandoned => {
+                let cause = format!("session {session:?} has been abandoned by a quorum already");
+                return Err(Problem::new(Code::Conflict, cause));
+            }
+            // It has a verdict that this node has yet to fetch.
+            None if view.session(&session).is_none() => return Err(Refusal::CatchingUp.into()),
+            Some(_) | None => {}
+        }
+    }
     Ok(StatusCode::NO_CONTENT)
 }

@@ -35,8 +35,10 @@ pub(super) enum Subject {
     Token(String),
     /// The standing order of a prefix, or without one the bank's only order.
     Order(Option<String>),
-    /// The holidays of a prefix's order. Changes of those merge, so none overrules another.
+    /// The holidays of a prefix's order. Changes of those merge, unless they differ on a date.
     Holidays(String),
+    /// That a date is, or is not, among the holidays of a prefix's order.
+    Holiday(String, String, bool),
     Roster,
 }
 

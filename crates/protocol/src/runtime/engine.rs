@@ -227,7 +227,7 @@ impl Engine {
         self.tasks.desk.declined()
     }
 
-    /// The names on which an approval has taken such a word back, until the log has that too.
+    /// The names on which the bank has taken back such a word or a vote to abandon, until the log has that too.
     /// `was_cancelled` says whether an earlier roster's transfer lists one.
     pub fn taking_back(&self, was_cancelled: impl Fn(&str) -> bool) -> BTreeSet<String> {
         self.tasks.desk.taking_back(self.ledger(), self.shared.identity.me, was_cancelled)

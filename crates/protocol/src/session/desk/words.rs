@@ -92,8 +92,8 @@ impl Desk {
         }
     }
 
-    /// The names on which an approval has taken a vote to cancel back, while the loss of this disk could
-    /// still undo that. `was_cancelled` says whether the bank had voted so under an earlier roster.
+    /// The names on which the bank has taken back a vote to cancel or to abandon, while that vote may still
+    /// count. `was_cancelled` says whether the bank had voted to cancel under an earlier roster.
     pub fn taking_back(
         &self,
         ledger: &Ledger,
@@ -106,7 +106,10 @@ impl Desk {
             None => {
                 ledger.word_of(me, name) == Some(*word)
                     && !ledger.words[me].cancels(name)
-                    && ledger.session_named(name).is_none_or(|it| !it.cancels.of(me).is_for())
+                    && ledger.session_named(name).is_none_or(|it| {
+                        it.cancels.of(me)
+                            == self.orders.cancels.get(name).copied().unwrap_or_default()
+                    })
             }
         };
         let is_due = |(name, word): &(&String, &Word)| {
@@ -116,7 +119,12 @@ impl Desk {
                 && ledger.takes_words_on(name)
                 && !is_logged(name, word)
         };
-        self.orders.words.iter().filter(is_due).map(|(name, _)| name.clone()).collect()
+        let withdrawn = self.orders.abandons.iter().filter(|(name, own)| {
+            let session = ledger.session_named(name).filter(|it| it.outcome.is_none());
+            !own.is_for() && session.is_some_and(|it| **own > it.abandons.of(me))
+        });
+        let approved = self.orders.words.iter().filter(is_due).map(|(name, _)| name);
+        approved.chain(withdrawn.map(|(name, _)| name)).cloned().collect()
     }
 
     fn approval(&self, terms: &Terms, serial: u64) -> Vote {
