@@ -34,3 +34,14 @@ Inherited sockets also failed three tests of the commands, but only when the who
 meanwhile got over a thousand of them, and under a limit of 1,024 files could accept nothing.
 
 The tests of the commands and of Python still let the system choose a port, and release it before the node binds it. We have not seen that fail.
+
+## Repeated under a load of 70 to 300
+
+| Test | Runs | Failures |
+| --- | --- | --- |
+| `a_bank_that_upgrades_late_joins…` | 20 | None |
+| `a_crowd_that_asks…` | 3 | None |
+| `each_forged_delay…` | 12 | None |
+| `one_member_cannot_open_a_night…` | 30, and 60 after [its fix](bugs/test-approved-before-the-offer-came.md) | 2, and then none |
+| The transport's tests of narrow links | 110 | 1. After the sounding 8.5% were lost, where 8% may be. We did not trace it |
+| `the_guide_founds…`, on two cores with a saturated disk | 8 | 5, of which we read two. The guide's timed night has 15 s, and was late. A late night gives an absent bank five minutes, which is the test's whole limit |

@@ -15,5 +15,6 @@
 - **Wrong guesses.** We had blamed the wait alone. No timeout and no back-off played a part: links come up within a handshake, and rounds go on at once.
 - **Left as it is.** The wait in the serving log, which a restore needs. Its rounds keep their pace of 2 ms for each member, as a liar that could lift that could keep every node busy.
 - **Test.** `a_bare_quorum_founds_though_no_member_runs_for_as_long_as_the_logs_wait` fails without the first fix. The other two have only the test above.
-- **What is left.** A start syncs the disk about 20 times. While other work saturated the disk, a start took a second, so the six were hardly ever up together, and the script did not end in 170 s.
+- **What is left.** A start syncs the disk about 20 times. While other work saturated the disk, a start took a second, so the six were hardly ever up together, and the test still ran out of time.
+  On two cores and the real disk, under a load of about 80, it passed twice within 56 s.
 - **Cost.** Two more threads at a start. A latecomer may make a sharing that is no longer needed.
