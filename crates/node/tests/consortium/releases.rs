@@ -78,6 +78,22 @@ fn upgrade_settled(case: &str, release: u32) {
     assert!(!files(&alder.folder.data_path()).iter().any(is_old), "the old stores are erased");
 }
 
+/// Only alder and birch had filed for it.
+#[test]
+fn a_night_that_was_cancelled_under_the_first_two_releases_keeps_its_name() {
+    for case in ["settled", "second-settled"] {
+        let mut consortium = unpack(case);
+        start(&mut consortium, &[0, 1, 2, 3]);
+        for bank in consortium.running() {
+            eventually("it knows the ending", || {
+                refusal(bank.client().table_csv("cancelled", "cells")).code == Code::Closed
+            });
+            let refused = refusal(bank.client().approve(&clearing("cancelled", CATALOGUE)));
+            assert!(refused.message.contains("a quorum cancelled it"), "{refused:?}");
+        }
+    }
+}
+
 #[test]
 fn nights_that_the_second_release_left_open_are_interrupted_and_run_again_when_told() {
     run_again("second-midnight");

@@ -4,10 +4,15 @@
 //! its first command or vote, and approves none of them.
 //!
 //! An upgrade reads no ledger, so its transfer lists none, and neither do those of earlier releases.
-//! Members *recall* such names in the log, from their results, the endings that they have archived and the
+//! Members *recall* such names in the log, from their results and receipts, the endings that they have archived and the
 //! sessions that the upgrade interrupted. The ledger takes a name on the word of t+1, and the next transfer lists it.
 
-use super::{Ending, Vote, archive::ENDED, filing::name_digest, results::Results};
+use super::{
+    Ending, Vote,
+    archive::{ENDED, REGAINED},
+    filing::name_digest,
+    results::Results,
+};
 use crate::{Ledger, Limits, MAX_NAMES, NameTag, Rejected, Usage, UsedNames, runtime::context::Cx};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -127,11 +132,34 @@ impl Endings {
             self.inherit(ledger.recalled.clone());
         }
         if self.unrecalled.is_none() && results.awaited().is_empty() && results.is_current(ledger) {
-            self.unrecalled = Some(self.to_recall(cx, results));
+            let mut lists = self.to_recall(cx, results);
+            // They come last, as few members may have filed, and would keep the others' room.
+            for name in self.silently_cancelled(cx, results).into_iter().rev() {
+                lists[0].push((NameTag::of(&name), Usage::Cancelled));
+                self.known.insert(name, Ending::Cancelled);
+            }
+            self.unrecalled = Some(lists);
         }
         if ledger.takes_recalls() {
             self.recall(cx);
         }
+    }
+
+    /// The first two releases archived no endings. But a receipt shows that its session opened, so a
+    /// quorum cancelled one that has no result, and was not interrupted.
+    fn silently_cancelled(&self, cx: &mut Cx, results: &Results) -> BTreeSet<String> {
+        let inputs = REGAINED.keys(cx.disk);
+        let receipts = inputs.iter().filter_map(|input| REGAINED.salvage(cx.disk, input));
+        let mut names: BTreeSet<_> = receipts.map(|receipt| receipt.statement.session).collect();
+        for listed in results.listing() {
+            names.remove(&listed.name);
+        }
+        names.retain(|name| {
+            self.usage(cx.ledger, name).is_none()
+                && !self.interrupted.contains(name)
+                && !cx.ledger.names.contains(name)
+        });
+        names
     }
 
     /// All members go in one order, so that their votes meet although each has room for few. The
