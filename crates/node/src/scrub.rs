@@ -12,12 +12,12 @@ const REST: u32 = 10;
 
 pub(crate) async fn keep(hub: Arc<Hub>) {
     let roster = |view: &View| view.service.as_ref().map(|service| service.identity.roster.id());
+    let can_mend = |view: &View| view.engine.active || view.has_left();
     let is_quiet = |view: &View| {
-        view.engine.active
-            && view.engine.sessions.iter().all(|session| session.phase <= Phase::Open)
+        can_mend(view) && view.engine.sessions.iter().all(|session| session.phase <= Phase::Open)
     };
     loop {
-        let view = hub.view_when(Duration::MAX, |view| view.engine.active).await;
+        let view = hub.view_when(Duration::MAX, can_mend).await;
         for index in 0..view.results.len() as u64 {
             hub.view_when(Duration::from_secs(60), is_quiet).await;
             let began = Instant::now();

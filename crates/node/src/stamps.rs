@@ -50,9 +50,9 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
     let mut seen = None;
     loop {
         let has_news =
-            |view: &View| (view.engine.active || has_left(view)) && seen != Some(sessions(view));
+            |view: &View| (view.engine.active || view.has_left()) && seen != Some(sessions(view));
         let view = hub.view_when(Duration::MAX, has_news).await;
-        let (hub, has_left) = (hub.clone(), has_left(&view));
+        let (hub, has_left) = (hub.clone(), view.has_left());
         let stamped = blocking(move || {
             if !has_left {
                 stamp_disk(&hub, None)?;
@@ -68,10 +68,6 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
             Err(_) => tokio::time::sleep(RETRY).await,
         }
     }
-}
-
-fn has_left(view: &View) -> bool {
-    view.service.as_ref().is_some_and(|service| service.has_left)
 }
 
 /// The names that the bank has approved, or that others have proposed or opened.

@@ -3,14 +3,16 @@
 use super::{disk::EngineDisk, gauge::read_queues, outbox::send, pace::batch, thread::spawn};
 use crate::{Error, hub::Hub};
 use std::{
-    collections::BTreeMap,
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
-use tidewater_base::{Committee, Digest, Disk, DiskError, MemoryDisk, Party};
+use tidewater_base::{Committee, Disk, DiskError, MemoryDisk};
 use tidewater_net::{Event, Network};
-use tidewater_protocol::{Limits, Link, Links, membership::Library};
+use tidewater_protocol::{
+    Limits, Link, Links,
+    membership::{Library, Readers},
+};
 
 /// How often requests that wait are looked at again, since this member may yet fetch what they want.
 const POLL: Duration = Duration::from_secs(1);
@@ -25,7 +27,7 @@ pub(crate) fn start_library(
     hub: &Arc<Hub>,
     network: Network,
     committee: Committee,
-    readers: BTreeMap<Party, Vec<Digest>>,
+    readers: Readers,
     calls: mpsc::Receiver<Call>,
 ) -> Result<JoinHandle<Option<()>>, Error> {
     let archive = hub.archive.clone();

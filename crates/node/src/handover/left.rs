@@ -1,12 +1,15 @@
 //! A node whose bank has left the roster. It stays up, since the night that the change waited for
 //! ends only a moment before, and the bank must still be able to read its result. If it was away, it
-//! first fetches that from the members that stay.
+//! first fetches that from the members that stay. It keeps its links to them, as its disk may lose a result later.
 
-use super::{lineage::Lineage, retired::Retired, state::NodeState};
+use super::{
+    lineage::{self, Lineage},
+    retired::Retired,
+    state::NodeState,
+};
 use crate::{
     Error, Exit,
     driver::{Part, RunningRoster},
-    hub::View,
     notice::RosterNews,
 };
 use tidewater_base::{Digest, Identity};
@@ -28,9 +31,10 @@ impl LeftRoster {
             true => ended.readers.into_keys().collect(),
             false => last.committee().all(),
         };
-        // It has learnt of this while it upgraded, and has no part in that upgrade to wait for.
-        if lineage.inherits() && node.host.trial.has_earlier_store(own)? {
+        // It has no part in an upgrade to wait for. Only then may it write its roster and its history.
+        if lineage.inherits() {
             node.host.trial.erase_earlier()?;
+            lineage::settle(&node.hub, &node.host.trial)?;
         }
         let (part, ear) = (Part::Left(unhelpful), node.ear(own));
         let running = RunningRoster::start(&node.hub, &mut node.host, last, part, ear)?;
@@ -44,17 +48,10 @@ impl LeftRoster {
         node: &NodeState,
         news: &mut mpsc::UnboundedReceiver<(Digest, RosterNews)>,
     ) -> Result<Exit, Error> {
-        let mut views = node.hub.watch();
-        let mut is_fetching = true;
-        let is_done = |view: &View| view.engine.caught_up && !view.engine.needs_old_keys;
         node.runtime.block_on(async {
             loop {
                 tokio::select! {
                     () = node.hub.ended() => break,
-                    _ = views.wait_for(is_done), if is_fetching => {
-                        is_fetching = false;
-                        self.0.service.network.retire();
-                    }
                     Some((roster, news)) = news.recv() => node.hear(roster, &news),
                 }
             }

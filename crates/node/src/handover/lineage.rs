@@ -15,6 +15,7 @@ use crate::{
 };
 use std::{collections::BTreeMap, fs, sync::Arc};
 use tidewater_base::{Card, Digest, DiskError, Identity, Party, Roster, Upgrade};
+use tidewater_protocol::membership::Readers;
 
 /// Every roster that this node knows of, ending with the one in service.
 pub(super) struct Lineage {
@@ -124,13 +125,14 @@ impl Lineage {
 
     /// The parties of a roster that the next one dropped, each with the rosters whose results it may read.
     /// A key that its bank has replaced may have been stolen. So one that has joined again gets none.
-    pub fn leavers(&self, at: usize) -> BTreeMap<Party, Vec<Digest>> {
+    pub fn leavers(&self, at: usize) -> Readers {
         let (so_far, later) = self.rosters.split_at(at + 1);
         let leaver = |(party, card): (Party, &Card)| {
-            let has_it =
-                |roster: &&Arc<Roster>| roster.cards().iter().any(|it| it.name == card.name);
+            let seat = |roster: &Roster| roster.cards().iter().position(|it| it.name == card.name);
+            let has_it = |roster: &&Arc<Roster>| seat(roster).is_some();
             let is_back = later.iter().find(has_it).is_some();
-            let own = so_far.iter().filter(|it| has_it(it) && !is_back).map(|roster| roster.id());
+            let own =
+                so_far.iter().filter(|_| !is_back).filter_map(|it| Some((it.id(), seat(it)?)));
             later.first().filter(has_it).is_none().then(|| (party, own.collect()))
         };
         self.rosters[at].cards().iter().enumerate().filter_map(leaver).collect()
@@ -156,7 +158,7 @@ pub(super) struct Retirement {
     pub like: Digest,
     pub news: Vec<Term>,
     /// Those that may also fetch results, and of which rosters.
-    pub readers: BTreeMap<Party, Vec<Digest>>,
+    pub readers: Readers,
 }
 
 /// Makes the folder agree with the archive, and returns this bank's place in the roster in service.

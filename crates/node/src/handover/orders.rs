@@ -146,7 +146,7 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
         sessions: Vec::new(),
     };
     if service.has_left {
-        let successor = *view.rosters.last()?;
+        let successor = *view.rosters.iter().skip_while(|id| **id != current.id()).nth(1)?;
         return Some(HandoverStatus { successor, stage: HandoverStage::Left, ..status });
     }
     if view.awaits_transfer {

@@ -14,13 +14,14 @@ use std::{
     sync::{Arc, mpsc},
     thread::JoinHandle,
 };
-use tidewater_base::{Digest, Identity, Party};
+use tidewater_base::{Identity, Party};
 use tidewater_net::{Event, Lane, Network};
+use tidewater_protocol::membership::Readers;
 
 pub(super) struct Retired {
     network: Network,
     news: Vec<Term>,
-    readers: BTreeMap<Party, Vec<Digest>>,
+    readers: Readers,
     _library: Option<RunningLibrary>,
 }
 

@@ -26,7 +26,7 @@ use tokio::{sync::mpsc, task::JoinHandle};
 const CHECK_FACTOR: usize = 64;
 
 /// How long those that stay go on serving the old roster for a member that leaves, is linked and lacks
-/// its last results. It could fetch those later, but no receipt.
+/// its last results. It could fetch those later, but no receipt that it has yet to gather.
 const LEAVERS_PATIENCE: Duration = Duration::from_secs(30);
 
 /// What ends a term.

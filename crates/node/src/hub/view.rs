@@ -110,6 +110,11 @@ impl View {
         self.engine.ended.get(name).copied().or_else(earlier).filter(|_| !is_here)
     }
 
+    /// Whether the bank has left the roster, so that its node only serves its results.
+    pub fn has_left(&self) -> bool {
+        self.service.as_ref().is_some_and(|service| service.has_left)
+    }
+
     /// Whether a session of this name has its verdict under an earlier roster, which this node may lack.
     pub fn ran_earlier(&self, name: &str) -> bool {
         self.engine.earlier_names.get(&NameTag::of(name)) == Some(&Usage::Sealed)

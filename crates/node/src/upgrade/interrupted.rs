@@ -92,11 +92,10 @@ pub(crate) async fn discard(hub: &Arc<Hub>, name: String) -> Result<bool, Proble
 /// left. A session of its name that a quorum has opened since is its rerun.
 pub(crate) async fn tend(hub: Arc<Hub>) {
     let next_step = |view: &View| {
-        let has_left = view.service.as_ref().is_some_and(|service| service.has_left);
         view.fates.iter().find_map(|(name, fate)| {
             let next = match fate {
                 Fate::Settled => None,
-                _ if has_left => Some(Fate::Settled),
+                _ if view.has_left() => Some(Fate::Settled),
                 Fate::Waiting => {
                     (view.has_run(name) && view.engine.caught_up).then(|| Fate::Rerun(name.clone()))
                 }

@@ -88,12 +88,6 @@ impl Trial {
         Ok(())
     }
 
-    /// Whether an earlier release wrote this roster's store.
-    pub fn has_earlier_store(&self, roster: Digest) -> Result<bool, Error> {
-        let (path, stores) = (self.folder.store_path(roster), self.roster_stores()?);
-        Ok(stores.iter().any(|(store, found)| *store == path && found.number < self.release.number))
-    }
-
     /// The converted copy of the archive. One from an earlier start is kept, with what the bank has
     /// saved in it since, unless the earlier release has run again.
     fn copy(&self, borrowed: &Borrowed, from: u32) -> Result<ScratchDisk, Error> {

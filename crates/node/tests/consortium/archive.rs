@@ -96,14 +96,14 @@ fn a_bank_that_missed_a_cancellation_and_a_handover_does_not_bring_the_session_b
 }
 
 /// The files of large values in a bank's archive.
-fn packs(bank: &Bank) -> Vec<PathBuf> {
+pub fn packs(bank: &Bank) -> Vec<PathBuf> {
     let files = fs::read_dir(bank.folder.data_path().join("archive/release-4")).unwrap();
     let files = files.map(|entry| entry.unwrap().path());
     files.filter(|path| path.extension() == Some("pack".as_ref())).collect()
 }
 
 /// Flips a bit in, or else deletes, a stopped bank's proposal and outcome. Returns a sample of each.
-fn damage(bank: &Bank, delete: bool) -> Vec<Vec<u8>> {
+pub fn damage(bank: &Bank, delete: bool) -> Vec<Vec<u8>> {
     let large = packs(bank).into_iter().filter(|pack| pack.metadata().unwrap().len() > 32 << 10);
     let harm = |pack: PathBuf| {
         let mut bytes = fs::read(&pack).unwrap();

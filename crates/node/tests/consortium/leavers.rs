@@ -1,6 +1,11 @@
 //! Banks that are removed while they are away.
 
-use crate::{harness::*, releases::next_release};
+use crate::{
+    archive::{damage, packs},
+    harness::*,
+    receipts_kept::receipt,
+    releases::next_release,
+};
 use std::time::Duration;
 use tidewater_node::{Config, Folder, api::*};
 
@@ -137,4 +142,79 @@ fn a_bank_that_was_removed_while_away_gets_its_results_after_the_others_have_upg
         assert_eq!(verify_lineage(&history).map(|rosters| rosters.len()), Ok(2));
         leaver.node.take().unwrap().stop().unwrap();
     }
+}
+
+#[test]
+fn a_leaver_that_missed_two_rosters_and_an_upgrade_erases_its_old_store_and_writes_its_history() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("monday", CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.file("monday", "acme-fx,1\n")));
+    consortium.banks[3].stop();
+    let old_store = consortium.banks[3].folder.data_path().join(consortium.roster.id().to_string());
+    consortium.finish("monday");
+    consortium.rotate(0);
+    let mut leaver = remove_the_last(&mut consortium);
+    consortium.banks.iter_mut().for_each(Bank::stop);
+    consortium.banks.iter_mut().for_each(|bank| bank.start_with(next_release()));
+    for bank in consortium.running() {
+        let is_caught_up = |own: Status| own.readiness == Readiness::CaughtUp;
+        eventually("the upgrade", || bank.client().status().is_ok_and(is_caught_up));
+    }
+    assert!(old_store.exists());
+
+    leaver.start_with(next_release());
+    eventually("it has left", || leaver.client().status().is_ok_and(|own| own.has_left()));
+    assert!(!old_store.exists(), "its book and its shares are still there");
+    assert_eq!(verify_lineage(&leaver.folder.history().unwrap()).map(|all| all.len()), Ok(3));
+    assert_eq!(leaver.folder.roster().unwrap().id(), consortium.roster.id());
+    let handover = leaver.client().status().unwrap().handover.unwrap();
+    assert_eq!(handover.successor, consortium.roster.id(), "it names a roster of its own making");
+    eventually("its results", || results(&leaver) == ["monday"]);
+}
+
+#[test]
+fn a_leaver_finds_a_damaged_result_and_fetches_it_again() {
+    let mut consortium = Consortium::found(4);
+    let rows: String = (0..6000).map(|cell| format!("cell-{cell},all,10\n")).collect();
+    consortium.night(&clearing("large", &format!("cell,group,limit\n{rows}")), "cell-7,1\n");
+    // A node reads its newest result when it starts, so the large one must not be that.
+    consortium.night(&clearing("later", CATALOGUE), "acme-fx,1\n");
+    consortium.banks[3].stop();
+    let mut leaver = remove_the_last(&mut consortium);
+    leaver.start();
+    eventually("it has left", || leaver.client().status().is_ok_and(|own| own.has_left()));
+    leaver.node.take().unwrap().stop().unwrap();
+    let samples = damage(&leaver, false);
+    assert_eq!(samples.len(), 2);
+
+    // Nobody asks for the result meanwhile, so only the scrub can find the damage.
+    leaver.start();
+    eventually("the mending", || {
+        let held: Vec<_> = packs(&leaver).into_iter().flat_map(std::fs::read).flatten().collect();
+        samples.iter().all(|sample| held.windows(200).any(|at| at == sample))
+            && leaver.client().status().unwrap().damaged.is_empty()
+    });
+    assert_eq!(leaver.table("large", "cells"), consortium.banks[0].table("large", "cells"));
+}
+
+#[test]
+fn a_leaver_gets_the_receipts_of_all_its_rosters_back_after_a_lost_disk() {
+    let mut consortium = Consortium::found(4);
+    consortium.night(&clearing("monday", CATALOGUE), "acme-fx,1\n");
+    // It moves up a place.
+    consortium.replace(0, "fir");
+    consortium.banks.iter().for_each(Bank::ready);
+    consortium.night(&clearing("tuesday", CATALOGUE), "acme-fx,2\n");
+    // A night takes many round trips, and a copy only one.
+    consortium.night(&clearing("meanwhile", CATALOGUE), "acme-fx,3\n");
+    let receipts = |bank: &Bank| ["monday", "tuesday"].map(|night| receipt(bank, night));
+    let before = receipts(&consortium.banks[2]);
+    assert!(before.iter().all(Option::is_some));
+    consortium.banks[2].stop();
+    let mut leaver = Bank { folder: consortium.banks[2].folder.clone(), node: None };
+    consortium.replace(2, "elm");
+
+    std::fs::remove_dir_all(leaver.folder.data_path()).unwrap();
+    leaver.start();
+    eventually("its receipts", || receipts(&leaver) == before);
 }

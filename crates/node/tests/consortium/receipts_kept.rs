@@ -13,7 +13,7 @@ use tidewater_protocol::{
     session::Request::{self as Asked, OwnReceipt, ReceiptCopy, Versions},
 };
 
-fn receipt(bank: &Bank, night: &str) -> Option<Receipt> {
+pub fn receipt(bank: &Bank, night: &str) -> Option<Receipt> {
     bank.client().own_book(night).ok()?.counted?.receipt
 }
 

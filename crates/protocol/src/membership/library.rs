@@ -1,4 +1,4 @@
-//! What a member still does for the banks that have left: it gives them the results of their own time.
+//! What a member still does for the banks that have left: it gives them the results of their own time, and its copies of their receipts.
 
 use crate::{
     Effects, Limits, Links, Message, Request,
@@ -12,11 +12,13 @@ use tidewater_base::{Committee, Digest, Disk, Party};
 /// The archive is read again after this long, as the member may have fetched or discarded results.
 const STALE: Duration = Duration::from_secs(10);
 
+/// By leaver, the rosters that it was a member of, with its party in each.
+pub type Readers = BTreeMap<Party, BTreeMap<Digest, Party>>;
+
 /// Answers under one ended roster. It signs nothing, and rations its answers as an engine does.
 pub struct Library {
     limits: Limits,
-    /// The rosters that each leaver was a member of.
-    readers: BTreeMap<Party, Vec<Digest>>,
+    readers: Readers,
     serving: Serving,
     results: Bygone,
     read_at: Duration,
@@ -24,11 +26,7 @@ pub struct Library {
 
 impl Library {
     /// Serves each of these parties the results of these rosters, and the others nothing.
-    pub fn new(
-        committee: Committee,
-        limits: Limits,
-        readers: BTreeMap<Party, Vec<Digest>>,
-    ) -> Self {
+    pub fn new(committee: Committee, limits: Limits, readers: Readers) -> Self {
         let serving = Serving::new(committee.n);
         Self { limits, readers, serving, results: Bygone::default(), read_at: Duration::ZERO }
     }

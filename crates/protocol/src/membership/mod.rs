@@ -22,7 +22,7 @@ mod task;
 mod tests;
 
 pub use crate::limits::LAPSE;
-pub use library::Library;
+pub use library::{Library, Readers};
 pub use rules::Vote;
 pub use state::{Approval, Approvals};
 pub(crate) use task::Membership;

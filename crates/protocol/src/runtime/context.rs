@@ -70,6 +70,11 @@ pub(crate) struct Cx<'a> {
 pub(crate) struct Timer(Option<Duration>);
 
 impl Io {
+    /// Whether this party has left the roster, and only fetches what is its own.
+    pub fn has_left(&self) -> bool {
+        !self.leavers.is_empty()
+    }
+
     pub fn new(
         identity: &Identity,
         limits: &Limits,

@@ -97,7 +97,7 @@ pub(crate) struct EngineState {
 
 impl EngineState {
     pub fn has_left(&self) -> bool {
-        !self.io.leavers.is_empty()
+        self.io.has_left()
     }
 
     fn cx<'a>(&'a mut self, clock: Clock, disk: &'a mut dyn Disk, links: &'a Links) -> Cx<'a> {
@@ -378,8 +378,10 @@ impl Engine {
 
     /// The whole turn of a party that has left.
     fn fetch_last_results(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
-        let Tasks { results, proposals, .. } = &mut self.tasks;
-        results.follow_past(&mut self.shared.cx(clock, disk, links), proposals);
+        let Tasks { results, proposals, desk, .. } = &mut self.tasks;
+        let cx = &mut self.shared.cx(clock, disk, links);
+        results.follow_past(cx, proposals);
+        desk.copies.regain(cx, results);
         let EngineState { io, limits, .. } = &mut self.shared;
         let sends = io.asking.flush(io.reachable, limits.list_len);
         Effects { sends, wake: io.wake.take(), halt: io.halt, ..Effects::default() }

@@ -127,6 +127,19 @@ impl Copies {
 
     pub fn advance(&mut self, cx: &mut Cx, results: &Results, endings: &Endings) {
         self.follow_ledger(cx, results, endings);
+        self.follow_listing(cx, results);
+        self.fetch_theirs(cx);
+        self.fetch_own(cx, results);
+        self.expects_more = self.awaits_live_peer(cx, results);
+    }
+
+    /// The turn of a bank that has left, which seeks only its own receipts.
+    pub fn regain(&mut self, cx: &mut Cx, results: &Results) {
+        self.follow_listing(cx, results);
+        self.fetch_own(cx, results);
+    }
+
+    fn follow_listing(&mut self, cx: &mut Cx, results: &Results) {
         let listing = results.listing();
         for (index, listed) in listing.iter().enumerate().skip(self.next).take(PER_TURN) {
             let early = self.take_early(cx.disk, &listed.name);
@@ -146,9 +159,6 @@ impl Copies {
         if self.next < listing.len() {
             cx.again();
         }
-        self.fetch_theirs(cx);
-        self.fetch_own(cx, results);
-        self.expects_more = self.awaits_live_peer(cx, results);
     }
 
     /// Whether a peer with a link owes an answer on an earlier roster's receipt. It may be that roster's
@@ -232,7 +242,8 @@ impl Copies {
             let lack = || Lack { place, session: verdict.session.clone(), bank, input };
             if bank == term.me {
                 // The roster in service signs its own again.
-                if place.roster != present.id() && !has_receipt(cx.disk, &lack()) {
+                let has_ended = place.roster != present.id() || cx.io.has_left();
+                if has_ended && !has_receipt(cx.disk, &lack()) {
                     for peer in (term.members_of(present) & cx.others()).iter() {
                         self.own.entry(peer).or_default().insert(index, lack());
                     }

@@ -3,25 +3,33 @@
 use super::{chain::Chain, expiry::Horizon};
 use crate::{
     runtime::serving::Serve,
-    session::{Request, archive::PROPOSALS},
+    session::{
+        Request,
+        archive::{PROPOSALS, RECEIPT_COPIES},
+    },
 };
 use std::collections::BTreeMap;
-use tidewater_base::{Digest, Disk, codec};
+use tidewater_base::{Digest, Disk, Party, codec};
 
 /// The chains that have been read from the archive so far, by roster. They do not follow it.
 #[derive(Default)]
 pub(crate) struct Bygone(BTreeMap<Digest, Chain>);
 
 impl Bygone {
-    /// Answers a request for the results of these rosters, and no other.
-    pub fn serve(&mut self, disk: &mut dyn Disk, rosters: &[Digest], request: &Request) -> Serve {
-        for roster in rosters {
+    /// Answers a request for the results of these rosters, and no other. With each is the asker's party in it.
+    pub fn serve(
+        &mut self,
+        disk: &mut dyn Disk,
+        rosters: &BTreeMap<Digest, Party>,
+        request: &Request,
+    ) -> Serve {
+        for roster in rosters.keys() {
             self.0.entry(*roster).or_insert_with(|| Chain::load(disk, *roster));
         }
-        let chain = |roster: Digest| self.0.get(&roster).filter(|_| rosters.contains(&roster));
+        let chain = |roster: Digest| self.0.get(&roster).filter(|_| rosters.contains_key(&roster));
         let answer = match *request {
             Request::Proposal(digest) => {
-                let mut named = rosters.iter().flat_map(|roster| self.0[roster].proposals());
+                let mut named = rosters.keys().flat_map(|roster| self.0[roster].proposals());
                 Some(
                     named
                         .any(|it| it == digest)
@@ -38,6 +46,10 @@ impl Bygone {
                 let nothing = Horizon { is_refusal: rosters.is_empty(), ..Horizon::default() };
                 Some(Some(codec::encode(&horizon.unwrap_or(nothing)).into()))
             }
+            Request::ReceiptCopy(place) => rosters.get(&place.roster).map(|bank| {
+                let copy = RECEIPT_COPIES.salvage(disk, &(place, *bank as u64));
+                Some(copy.unwrap_or_default().into())
+            }),
             _ => None,
         };
         match answer {

@@ -80,7 +80,7 @@ fn a_party_gives_a_roster_up_once_an_honest_member_serves_its_key_no_more() {
     let request = Request::Horizon(absentee.first);
     for peer in 1..=3 {
         assert!(absentee.holds_back_at(0), "t liars can refuse it");
-        let answer = Bygone::default().serve(&mut absentee.station.disk, &[], &request);
+        let answer = Bygone::default().serve(&mut absentee.station.disk, &[].into(), &request);
         let Serve::Now(refusal) = answer else { panic!("it has no answer") };
         absentee.station.hear_on(peer, request.clone(), refusal);
     }
