@@ -365,6 +365,11 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [keys-retired-key-serves-again](bugs/keys-retired-key-serves-again.md) | With `key_command`, `rotate-key` put a retired key back into service |
 | [keys-store-outage-ends-the-node](bugs/keys-store-outage-ends-the-node.md) | An outage of the secret store ended a running node that held the key it needed |
 | [lab-founding-taken-for-a-stall](bugs/lab-founding-taken-for-a-stall.md) | The lab took a slow founding for a stall |
+| [leavers-upgrade-never-ended](bugs/leavers-upgrade-never-ended.md) | A removed bank that had missed two rosters kept its book and its shares after an upgrade |
+| [leavers-cancelled-name-forgotten](bugs/leavers-cancelled-name-forgotten.md) | A night that was cancelled under 0.1.0 could run after the upgrade |
+| [leavers-damage-never-mended](bugs/leavers-damage-never-mended.md) | A bank that had left never fetched a damaged result again |
+| [leavers-no-receipt-back](bugs/leavers-no-receipt-back.md) | A bank that had left got no receipt back after a lost disk |
+| [leavers-damage-went-unsaid](bugs/leavers-damage-went-unsaid.md) | A damaged report, damaged results and unreadable tokens went unsaid |
 | [liars-1-filers-starved-by-stock](bugs/liars-1-filers-starved-by-stock.md) | After a large stock no filer got a receipt, and its book was left out |
 | [net-K39-narrow-uplink-overshot](bugs/net-K39-narrow-uplink-overshot.md) | A narrow uplink's budget sometimes stayed too high, or leapt far past it |
 | [net-K42-thin-night-lost-a-fifth](bugs/net-K42-thin-night-lost-a-fifth.md) | A night on 10 Mbit/s uplinks lost 22% of its packets |

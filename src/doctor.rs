@@ -52,6 +52,7 @@ pub fn run(context: &Context) -> Result<()> {
             Ok(status) if status.has_left() => {
                 let advice = "has left the roster; save its results, and stop it";
                 found.add(Severity::Warning, "node", advice);
+                found.results(&status);
                 found.certificate(&status);
             }
             Ok(status) => {
@@ -90,6 +91,9 @@ impl Findings {
         let bank = &identity.roster.cards()[identity.me].name;
         let roster = identity.roster.id();
         self.add(Severity::Ok, "folder", format!("holds the key of {bank} in roster {roster}"));
+        if let Err(error) = folder.check_tokens() {
+            self.add(Severity::Problem, "tokens", format!("no named token works: {error}"));
+        }
         let data = folder.data_path();
         if fs::metadata(&data).is_ok_and(|data| data.permissions().mode() & 0o077 != 0) {
             let advice = format!("other users have access to shares; chmod 700 {}", data.display());
@@ -167,10 +171,7 @@ impl Findings {
             let advice = "has been replaced; get the new one and run `tidewater roster approve`";
             self.add(Severity::Problem, "roster", advice);
         }
-        for name in &status.needs_key {
-            let advice = format!("the private tables of {name} need that day's key back in keys/");
-            self.add(Severity::Warning, "results", advice);
-        }
+        self.results(status);
         for liar in &status.liars {
             let proof = format!("has lied: {} ({})", word(liar.offence), liar.evidence);
             self.add(Severity::Warning, &liar.bank, proof);
@@ -185,6 +186,17 @@ impl Findings {
         }
         for bank in &status.rationed {
             self.add(Severity::Warning, bank, "has nearly used up its ration of bytes in the log");
+        }
+    }
+
+    fn results(&mut self, status: &Status) {
+        for name in &status.damaged {
+            let advice = format!("{name} is damaged, and is being fetched again; check the disk");
+            self.add(Severity::Warning, "results", advice);
+        }
+        for name in &status.needs_key {
+            let advice = format!("the private tables of {name} need that day's key back in keys/");
+            self.add(Severity::Warning, "results", advice);
         }
     }
 

@@ -76,6 +76,13 @@ fn founding_refuses_what_would_go_wrong_later() {
 }
 
 #[test]
+fn doctor_finds_tokens_that_cannot_be_read() {
+    let desk = Desk::running();
+    desk.write("a/tokens.json", "{\"format\": 1, \"tok");
+    desk.fails("-C a doctor", 6, "tokens");
+}
+
+#[test]
 fn doctor_names_the_peer_that_is_wrong_and_why() {
     let mut desk = Desk::with_cards();
     desk.ok(

@@ -4,7 +4,7 @@
 //! [stamp](crate::stamps), and a file that lacks the log's has no token from before the node started.
 
 use crate::{
-    Error,
+    Error, Folder,
     api::{FORMAT, Grant, NewToken},
     files::{self, Versioned},
     hub::Hub,
@@ -47,7 +47,27 @@ fn digest(token: &str) -> Digest {
     Digest::of("tidewater 1 api token", token)
 }
 
+fn path_in(folder: &Folder) -> PathBuf {
+    folder.path().join("tokens.json")
+}
+
+impl Folder {
+    /// Fails if the node could not read the named tokens, and so would take none of them.
+    pub fn check_tokens(&self) -> Result<(), Error> {
+        NamedTokens::read(self).map(drop)
+    }
+}
+
 impl NamedTokens {
+    fn read(folder: &Folder) -> Result<Self, Error> {
+        let path = path_in(folder);
+        if !files::exists(&path)? {
+            return Ok(Self { is_untried: true, ..Self::default() });
+        }
+        crate::secrets::check_not_public(&path)?;
+        Ok(files::read_json::<Versioned<Self>>(&path)?.body)
+    }
+
     fn stamp(&mut self) {
         let stamp = OrderTag::of(&fresh_entropy());
         self.stamps.push(self.stamps.first().map_or(stamp, |first| stamp.in_line_of(*first)));
@@ -70,7 +90,7 @@ pub(crate) struct Tokens<'a> {
 impl<'a> Tokens<'a> {
     pub fn of(hub: &'a Hub) -> Self {
         let view = hub.view();
-        let is_current = view.engine.active || view.service.as_ref().is_some_and(|it| it.has_left);
+        let is_current = view.engine.active || view.has_left();
         let is_confirmed = is_current || view.orders.stamps.contains_key(&Stamped::Tokens);
         Self {
             hub,
@@ -183,11 +203,7 @@ impl<'a> Tokens<'a> {
     }
 
     fn stored(&self) -> Result<NamedTokens, Error> {
-        if !files::exists(&self.path())? {
-            return Ok(NamedTokens { is_untried: true, ..NamedTokens::default() });
-        }
-        crate::secrets::check_not_public(&self.path())?;
-        Ok(files::read_json::<Versioned<NamedTokens>>(&self.path())?.body)
+        NamedTokens::read(&self.hub.folder)
     }
 
     fn save(&self, mut body: NamedTokens) -> Result<(), Error> {
@@ -209,6 +225,6 @@ impl<'a> Tokens<'a> {
     }
 
     fn path(&self) -> PathBuf {
-        self.hub.folder.path().join("tokens.json")
+        path_in(&self.hub.folder)
     }
 }

@@ -22,7 +22,7 @@ use tidewater_tables::{Line, sort_lines};
 
 /// This bank's figures, by the digest of the session's name and a number for each submission.
 const BOOKS: Table<(Digest, u64), Vec<i128>> = Table::secret("report-book", 1);
-/// By the result's index. A damaged one is made again, without the bank's positions.
+/// By the result's index. A damaged one is made again, without the bank's positions, and says so.
 pub(super) const REPORTS: Table<u64, Kept> = Table::secret("report", 1);
 /// By the result's index, whether its program changes the amounts before it nets them.
 pub(super) const CONVERTED: Table<u64, bool> = Table::public("report-converted", 1);
@@ -47,6 +47,8 @@ pub(crate) struct Gaps {
     pub joined: Vec<String>,
     pub suppressed_groups: u64,
     pub suppressed_cells: u64,
+    /// Whether the report takes the place of one that the disk has damaged.
+    pub is_remade: bool,
 }
 
 /// A report, before a part of it is chosen.
@@ -108,6 +110,8 @@ pub(crate) fn report(hub: &Arc<Hub>, summary: ResultSummary) -> Result<WholeRepo
     let bank = hub.view().service()?.bank().to_owned();
     let _alone = hub.recent.reporting.lock().expect("the lock is not poisoned");
     let index = &summary.index;
+    let was_made =
+        hub.transact(|disk| REPORTS.contains(disk, index) || GAPS.contains(disk, index))?;
     let saved = hub.transact(|disk| (REPORTS.salvage(disk, index), GAPS.salvage(disk, index)))?;
     let save = |(kept, gaps): (Kept, Gaps)| {
         hub.transact(|disk| {
@@ -123,7 +127,10 @@ pub(crate) fn report(hub: &Arc<Hub>, summary: ResultSummary) -> Result<WholeRepo
             // It stands as it was made while either night cannot be read.
             Err(_) => (old, Gaps::default()),
         },
-        (None, _) if brief.is_clearing => save(work_out(hub, &summary)?)?,
+        (None, _) if brief.is_clearing => {
+            let (kept, gaps) = work_out(hub, &summary)?;
+            save((kept, Gaps { is_remade: was_made, ..gaps }))?
+        }
         (None, _) => Default::default(),
     };
     let joined = joined_since(hub, &brief, kept.previous.as_deref())?;
@@ -222,6 +229,7 @@ fn compare(
         joined: before.map(|before| before.filers_missing_since(&tonight)).unwrap_or_default(),
         suppressed_groups: tonight.suppressed(Level::Group).count() as u64,
         suppressed_cells: tonight.suppressed(Level::Cell).count() as u64,
+        is_remade: false,
     };
     Ok((kept, gaps))
 }

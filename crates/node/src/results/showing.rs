@@ -139,6 +139,13 @@ impl WholeReport {
                 ));
             }
         }
+        if gaps.is_remade {
+            notes.push(
+                "This node's disk damaged the saved report, so this one was made again from the \
+                 result. Only a backup has the first, with the bank's positions."
+                    .into(),
+            );
+        }
         if self.is_converted {
             notes.push(
                 "Own positions are unknown: this program does not net the amounts as they are \

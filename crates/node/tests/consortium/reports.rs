@@ -103,3 +103,32 @@ fn other_programs_get_no_false_figures() {
     assert!(converted.notes[0].contains("does not net the amounts as they are filed"));
     assert_eq!(report("renamed", source.replace("cells.alert", "cells.over")).tally, None);
 }
+
+#[test]
+fn a_report_that_the_disk_has_damaged_says_that_it_was_made_again() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("monday", CATALOGUE));
+    let rows = |bank| if bank == 0 { "bolt-fx,7654321.23\n" } else { "bolt-fx,1\n" };
+    (0..4).for_each(|bank| drop(consortium.banks[bank].file("monday", rows(bank))));
+    consortium.finish("monday");
+    let bank = &mut consortium.banks[0];
+    let is_remade = |bank: &Bank| {
+        let report = bank.client().report("monday", &Selection::default()).unwrap();
+        report.notes.iter().any(|note| note.contains("damaged the saved report"))
+    };
+    assert!(!is_remade(bank));
+    bank.stop();
+    let position = tidewater_base::codec::encode(&Some(765_432_123_i128));
+    for pack in crate::archive::packs(bank) {
+        let mut bytes = std::fs::read(&pack).unwrap();
+        if let Some(at) = bytes.windows(position.len()).position(|it| it == position) {
+            bytes[at + 1] ^= 1;
+            std::fs::write(pack, bytes).unwrap();
+        }
+    }
+    for _ in 0..2 {
+        bank.start();
+        assert!(is_remade(bank));
+        bank.stop();
+    }
+}
