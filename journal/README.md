@@ -185,6 +185,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [absent-follower-lets-one-member-undo](bugs/absent-follower-lets-one-member-undo.md) | A follower that missed a cancelled night let one member undo its regrouping |
 | [access-unreadable-token-was-called-wrong](bugs/access-unreadable-token-was-called-wrong.md) | A failed read of the token file was answered as a wrong token |
 | [audit-readers-take-any-memory](bugs/audit-readers-take-any-memory.md) | Readers of the audit log took any amount of memory |
+| [books-answers-disagreed-with-the-counted-input](bugs/books-answers-disagreed-with-the-counted-input.md) | A node vouched for a draft that did not count, or called the counted book late |
 | [books-answers-of-two-moments](bugs/books-answers-of-two-moments.md) | `submit --no-wait` made up its state, and `receipt` could save two versions' files |
 | [books-bare-figures-retried-in-another-order](bugs/books-bare-figures-retried-in-another-order.md) | A keyed retry filed bare figures under other members, or other terms |
 | [books-broken-off-draft-outlives-a-restore](bugs/books-broken-off-draft-outlives-a-restore.md) | The retry of a draft that broke off replaced its correction, after a restore or a restart |
@@ -194,6 +195,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [books-keyed-repeat-fails-after-a-change](bugs/books-keyed-repeat-fails-after-a-change.md) | The keyed repeat of a corrected draft failed once the roster had changed |
 | [books-keyless-book-told-to-drop-its-key](bugs/books-keyless-book-told-to-drop-its-key.md) | `submit` without a key was refused with "submit it without a key" |
 | [books-keys-lost-with-disk-and-roster](bugs/books-keys-lost-with-disk-and-roster.md) | A lost disk and a change of roster let a draft's retry undo its correction |
+| [books-refused-draft-undid-correction](bugs/books-refused-draft-undid-correction.md) | The keyed retry of a refused draft replaced its correction |
 | [books-repeat-refused-as-unlike](bugs/books-repeat-refused-as-unlike.md) | The repeat of an accepted book was refused as unlike the last |
 | [books-repeat-undone-after-a-restart-and-restore](bugs/books-repeat-undone-after-a-restart-and-restore.md) | An older draft undid a repeated last word, if the backup was followed by a restart |
 | [books-result-out-races-the-result](bugs/books-result-out-races-the-result.md) | `result --out` without `--wait` could save a good night with no tables |

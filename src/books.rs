@@ -237,10 +237,14 @@ fn conclude(session: &str, submission: &Submission) -> Result<String> {
         (Replaced, None) if submission.withdrawn => {
             "was withdrawn, as the bank left the terms that it was read with; submit it again"
         }
-        (Replaced, _) | (Interrupted, Some(_)) => "was replaced by a later one",
+        (Replaced, None) => {
+            "has no receipt, as a disk that the node has lost filed it or a later one; `tidewater \
+             receipt` shows which counts"
+        }
+        (Replaced | Interrupted, Some(_)) => "was replaced by a later one",
         (Interrupted, None) => {
-            "has no receipt, as its roster ended first; submit it again, or if the session has a \
-             result, that says whether it counted"
+            "has no receipt, as its roster or its session ended first; submit it again, or if the \
+             session has a result, `tidewater receipt` says whether it counted"
         }
         (Late, _) => "missed the cut-off; `tidewater receipt` shows if an earlier one counts",
     };

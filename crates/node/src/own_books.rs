@@ -32,6 +32,7 @@ pub(crate) fn origin_of(
         is_bare: false,
         leeway: Default::default(),
         follows_loss: false,
+        keyed_bytes: None,
     }
 }
 
@@ -121,6 +122,8 @@ pub(crate) struct OwnBooks {
     /// Oldest first.
     pub submissions: Vec<Submission>,
     counted: Option<Counted>,
+    /// The version of the submission that counts, if this disk has it.
+    version: Option<u32>,
     /// Whether this node is current enough to know what counts.
     is_sure: bool,
 }
@@ -132,7 +135,7 @@ impl OwnBooks {
         let service = view.service()?.clone();
         let me = service.identity.me;
         let session = name.to_owned();
-        let (present, live) = service
+        let (present, inputs, live) = service
             .query(move |engine, disk| {
                 let ids = engine.submission_ids(disk, &session);
                 let shown = |own: (u32, _)| Submission { id: id_of(&ids, own.0), ..own.into() };
@@ -143,7 +146,7 @@ impl OwnBooks {
                     Some(live) => Some(live.accepted_of(me).map(|input| input.digest)),
                     None => (!ledger.names.contains(&session)).then_some(None),
                 };
-                (present.collect::<Vec<_>>(), live)
+                (present.collect::<Vec<_>>(), engine.submission_inputs(disk, &session), live)
             })
             .await?;
         let live = live.filter(|_| view.engine.active && view.session(name).is_some());
@@ -164,19 +167,43 @@ impl OwnBooks {
             let old = hub.archive.submissions(&name, earlier).map_err(|e| hub.disk_failed(e))?;
             let submissions = if old.is_empty() { present } else { old };
             let is_sure = result.is_some() || live.is_some();
-            let mut books = Self { submissions, counted, is_sure };
-            books.void_replaced_receipts();
-            books.name_later_versions();
+            let mut books = Self { submissions, counted, version: None, is_sure };
+            books.version = books.find_counted(&inputs);
+            books.settle(result.is_some());
             Ok(books)
         })
         .await
     }
 
-    fn name_later_versions(&mut self) {
+    /// Finds the submission that counts by its receipt, or else by the input that it dealt.
+    fn find_counted(&self, inputs: &[(u32, Digest)]) -> Option<u32> {
+        let counted = self.counted.as_ref()?;
+        let is_dealt = |own: &&Submission| inputs.contains(&(own.version, counted.input));
+        let receipted = self.submissions.iter().find(|own| counted.is_named_by(own));
+        Some(receipted.or(self.submissions.iter().find(is_dealt))?.version)
+    }
+
+    /// Makes each submission agree with the input that counts. Every answer follows from this, as a
+    /// disk's own states may date from before a crash, a restore or a change of roster.
+    fn settle(&mut self, has_result: bool) {
+        use SubmissionState::{Accepted, Dealing, Interrupted, Replaced};
+        let is_lost = self.has_lost_the_book();
+        let regained = self.counted.as_ref().and_then(|counted| counted.regained.as_ref());
         let mut later = None;
         for own in self.submissions.iter_mut().rev() {
+            let counts = Some(own.version) == self.version;
+            if counts && own.receipt.is_none() {
+                if regained.is_some() {
+                    (own.state, own.withdrawn, own.receipt) = (Accepted, false, regained.cloned());
+                } else if has_result && own.state != Dealing && later.is_none() {
+                    (own.state, own.withdrawn) = (Interrupted, false);
+                }
+            } else if is_lost && own.receipt.is_some() {
+                // It must not pass for the receipt of the book that counts.
+                (own.state, own.receipt) = (Replaced, None);
+            }
             own.later = later;
-            let stands = matches!(own.state, SubmissionState::Dealing | SubmissionState::Accepted);
+            let stands = counts || matches!(own.state, Dealing | Accepted);
             later = later.or(stands.then_some(own.version));
         }
     }
@@ -192,28 +219,16 @@ impl OwnBooks {
 
     /// Whether the book that counts was filed from a disk that this node no longer has.
     fn has_lost_the_book(&self) -> bool {
-        let is_lost = |counted: &Counted| counted.opening.is_none() && self.receipted().is_none();
-        self.counted.as_ref().is_some_and(is_lost)
+        self.counted.is_some() && self.version.is_none()
     }
 
-    /// A receipt on a restored disk must not pass for that of the book that counts.
-    fn void_replaced_receipts(&mut self) {
-        if self.has_lost_the_book() {
-            for submission in self.submissions.iter_mut().filter(|own| own.receipt.is_some()) {
-                submission.state = SubmissionState::Replaced;
-                submission.receipt = None;
-            }
-        }
+    /// The submission that counts.
+    fn counting(&self) -> Option<&Submission> {
+        self.submissions.iter().find(|own| Some(own.version) == self.version)
     }
 
-    /// The submission whose receipt names the input that counts.
-    fn receipted(&self) -> Option<&Submission> {
-        let counted = self.counted.as_ref()?;
-        self.submissions.iter().find(|submission| counted.is_named_by(submission))
-    }
-
-    /// The book that counts, by a receipt that the others have given back. It is in no list, as a
-    /// client may still wait for another book of that version.
+    /// The book that counts, by a receipt that the others have given back. If it is lost it is in no
+    /// list, as a client may still wait for another book of that version.
     fn regained(&self) -> Option<Submission> {
         let receipt = self.counted.as_ref()?.regained.clone()?;
         Some(
@@ -226,7 +241,7 @@ impl OwnBooks {
     fn counted_with(&self, figures: &[i128]) -> Option<(u32, Option<String>)> {
         let counted = self.counted.as_ref().filter(|counted| counted.has(figures))?;
         let posted = counted.opening.as_ref()?.posting.version;
-        let own = self.receipted().or(self.submissions.iter().find(|own| own.version == posted));
+        let own = self.counting().or(self.submissions.iter().find(|own| own.version == posted));
         Some(own.map_or((posted, None), |own| (own.version, own.id.clone())))
     }
 
@@ -263,21 +278,23 @@ impl OwnBooks {
         if !self.is_sure {
             return Err(doubt(view, name));
         }
-        let counted = self.receipted().cloned().or_else(|| self.regained());
+        let receipted = self.counting().filter(|own| own.receipt.is_some());
+        let counted = receipted.cloned().or_else(|| self.regained());
         let is_later =
             |last: &&Submission| last.receipt.is_none() && last.state != SubmissionState::Replaced;
         let later = self.submissions.last().filter(is_later).cloned();
         let mut note = match (&counted, &self.counted) {
             (Some(own), _) => format!("Version {} of the book for {name} counts", own.version),
-            (None, Some(_)) if self.has_lost_the_book() => format!(
-                "A book of this bank's counts in {name}, but its receipt is lost: this node's disk \
-                 is older than that book"
-            ),
-            (None, Some(_)) => {
-                format!(
-                    "A book of this bank's counts in {name}, and this node has no receipt for it"
-                )
-            }
+            (None, Some(_)) => match self.version {
+                Some(version) => format!(
+                    "Version {version} of the book for {name} counts, and this node has no receipt \
+                     for it"
+                ),
+                None => format!(
+                    "A book of this bank's counts in {name}, but its receipt is lost: this node's \
+                     disk is older than that book"
+                ),
+            },
             (None, None) => format!("This bank has no accepted book for {name}"),
         };
         match later.as_ref().map(|own| (own.version, own.state)) {

@@ -178,6 +178,7 @@ impl Halt {
 }
 
 /// A request from the bank's own client. Each is safe to repeat.
+#[expect(clippy::large_enum_variant, reason = "each is made for one request, and none is kept")]
 pub enum Command {
     /// Approve a session. Replaces this bank's approval of another proposal of the same name, if
     /// that has not opened, and takes back its vote to cancel.
@@ -242,6 +243,9 @@ pub struct Origin {
     pub members: Option<Digest>,
     /// Whether a lost disk may have had requests for the session that the log never heard of.
     pub follows_loss: bool,
+    /// What stands for their key together with the bytes that they were read from. If those were
+    /// refused once, a later book overtakes this and not the key, which may bring a mended file.
+    pub keyed_bytes: Option<Digest>,
 }
 
 impl Origin {

@@ -62,7 +62,7 @@ pub struct Submission {
     /// Whether it is `replaced` because the bank left its terms, and not by another book.
     #[serde(default)]
     pub withdrawn: bool,
-    /// The newest later version that is accepted or being dealt, and so takes its place.
+    /// The newest later version that counts or is being dealt, and so takes its place.
     #[serde(default)]
     pub later: Option<u32>,
     /// A quorum's signatures on its acceptance.
@@ -99,7 +99,7 @@ pub enum SubmissionState {
     Replaced,
     /// The session closed first.
     Late,
-    /// Its roster ended before this node had its receipt. The result, if the session has one, says
+    /// Its roster or session ended before this node had its receipt. The result, if any, says
     /// whether the bank was counted.
     Interrupted,
 }

@@ -13,7 +13,8 @@ use tidewater_protocol::{
 
 /// The input of this bank's that counts.
 pub(crate) struct Counted {
-    input: Digest,
+    /// Its digest.
+    pub input: Digest,
     /// What opens its commitment, unless this disk has lost that.
     pub opening: Option<Opening>,
     /// Its receipt, if the others have given that back.

@@ -6,7 +6,7 @@
 use super::pauses::{Pauses, Waited};
 use crate::{
     api::{AGE_HEADER, Problem},
-    hub::Hub,
+    hub::{Hub, blocking},
     own_books::origin_of,
 };
 use axum::{
@@ -16,20 +16,22 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
 use tidewater_base::{Digest, Disk, Table};
-use tidewater_protocol::{Arrival, Origin, Refusal, key_digest, name_digest};
+use tidewater_protocol::{Arrival, MADE_UP_KEY, Origin, Refusal, key_digest, name_digest};
 
 const MAX_KEY: usize = 128;
 /// Past this many keys of requests that were never filed, the oldest is forgotten.
 const MAX_UNFILED: usize = 4096;
 /// How much longer one try may take to arrive than another.
 const TRANSIT: Duration = Duration::from_millis(500);
-/// By the digests of the session's name and of the key, until a book with that key is filed.
+/// By the digests of the session's name and of the key, until a book with that key is filed. A try
+/// that was refused as no book moves to its [key and bytes](Origin::keyed_bytes).
 const UNFILED: Table<(Digest, Digest), FirstTry> = Table::public("unfiled-keys", 1);
 
 /// What a node's requests with books share.
@@ -74,6 +76,7 @@ pub(super) struct Arrived {
     session: String,
     pub key: Option<String>,
     first: FirstTry,
+    keyed_bytes: Option<Digest>,
     /// The roster in service then, and the proposal that the bank had approved, if it had.
     terms: Option<(Digest, Digest)>,
 }
@@ -110,7 +113,7 @@ impl Arrivals {
             first = self.hub.with_archive(move |hub| hub.archive.transact(save)).await?;
         }
         let terms = present.map(|origin| (origin.roster, origin.proposal));
-        Ok(Arrived { arrivals: self, session, key, first, terms })
+        Ok(Arrived { arrivals: self, session, key, first, keyed_bytes: None, terms })
     }
 }
 
@@ -131,13 +134,30 @@ fn first_try(disk: &mut dyn Disk, key: (Digest, Digest), new: FirstTry) -> First
 }
 
 impl Arrived {
+    /// Takes in its body. If the key brought the same bytes before, it is as old as that try.
+    pub async fn with_body(self, body: Bytes) -> Result<Self, Problem> {
+        // No later run has a made-up key, and a run says how old its own retries are.
+        let Some(key) = self.key.clone().filter(|key| !key.starts_with(MADE_UP_KEY)) else {
+            return Ok(self);
+        };
+        blocking(move || {
+            let bytes = Digest::of_bytes("tidewater 1 book as sent", &body);
+            let keyed_bytes = Digest::of("tidewater 1 key and bytes", &(key, bytes));
+            let place = (name_digest(&self.session), keyed_bytes);
+            let refused = self.arrivals.hub.transact(|disk| UNFILED.get(disk, &place))?;
+            let first = refused.map_or(self.first, |refused| refused.and(self.first));
+            Ok(Self { first, keyed_bytes: Some(keyed_bytes), ..self })
+        })
+        .await
+    }
+
     /// Dates the origin of its figures, unless the terms have changed since it came.
     pub fn date(&self, origin: Origin) -> Result<Origin, Problem> {
         if self.terms.is_some_and(|terms| terms != (origin.roster, origin.proposal)) {
             return Err(Refusal::OtherTerms(self.session.clone()).into());
         }
         let arrival = Arrival { started: self.arrivals.started.0, at: self.first.at };
-        Ok(Origin { arrival, leeway: self.first.leeway, ..origin })
+        Ok(Origin { arrival, leeway: self.first.leeway, keyed_bytes: self.keyed_bytes, ..origin })
     }
 
     /// Bare figures were put in order before their first try, so that order must still hold.
@@ -159,12 +179,30 @@ impl Arrived {
         self.arrivals.hub.with_archive(move |hub| hub.archive.transact(list)).await
     }
 
-    /// Forgets when its key came: the engine has the key, or what came with it was no book.
+    /// Forgets when its key came, as the engine has the key.
     pub async fn forget(&self) -> Result<(), Problem> {
+        self.release_key(None).await
+    }
+
+    /// What came was no book. The key may bring a mended file, which is a new request. These bytes
+    /// keep their place in time, as they may pass later: under other terms, or beside another book.
+    pub async fn refuse(&self) -> Result<(), Problem> {
+        self.release_key(Some(self.first)).await
+    }
+
+    async fn release_key(&self, refused: Option<FirstTry>) -> Result<(), Problem> {
         let Some(key) = &self.key else { return Ok(()) };
         let key = digest_of(&self.session, key);
-        let remove = move |disk: &mut dyn Disk| UNFILED.remove(disk, &key);
-        self.arrivals.hub.with_archive(move |hub| hub.archive.transact(remove)).await
+        let place = self.keyed_bytes.map(|keyed_bytes| (key.0, keyed_bytes));
+        let release = move |disk: &mut dyn Disk| {
+            UNFILED.remove(disk, &key);
+            match (place, refused) {
+                (Some(place), Some(first)) => UNFILED.put(disk, &place, &first),
+                (Some(place), None) => UNFILED.remove(disk, &place),
+                (None, _) => {}
+            }
+        };
+        self.arrivals.hub.with_archive(move |hub| hub.archive.transact(release)).await
     }
 }
 

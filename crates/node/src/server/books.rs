@@ -116,12 +116,13 @@ pub(super) async fn submit(
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<Submitted>), Problem> {
     let terms = reading_terms(&hub, &session).await?;
+    let arrived = arrived.with_body(body.clone()).await?;
     let ReadingTerms { roster, proposal, plan, banks } = &terms;
     let origin =
         arrived.date(own_books::origin_of(*roster, *proposal, plan.declarations(), banks))?;
     let read = read(&hub, &session, terms, options, &headers, body).await;
     if read.as_ref().is_err_and(|problem| problem.code == Code::Invalid) {
-        arrived.forget().await?;
+        arrived.refuse().await?;
     }
     let Read { book, sketch, is_bare } = read?;
     let follows_loss = stamps::before_book(&hub, &session).await?;

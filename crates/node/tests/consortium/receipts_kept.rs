@@ -167,6 +167,10 @@ fn a_node_waits_for_its_only_old_peer_unless_that_is_dead() {
 fn lose_disk_and_be_slow(bank: &mut Bank, kinds: fn(&Asked) -> bool) -> Arc<AtomicBool> {
     bank.stop();
     std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    start_slow(bank, kinds)
+}
+
+pub fn start_slow(bank: &mut Bank, kinds: fn(&Asked) -> bool) -> Arc<AtomicBool> {
     let is_slow = Arc::new(AtomicBool::new(true));
     let own = is_slow.clone();
     let slow = move |engine, _: &_| -> Box<dyn Conduct + Send> {

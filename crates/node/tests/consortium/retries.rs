@@ -264,3 +264,33 @@ fn the_retry_of_an_approval_or_a_cancel_undoes_no_later_word() {
     client.cancel("night").unwrap();
     assert_eq!(code(earlier.approve(&new)), Code::Conflict);
 }
+
+#[test]
+fn a_refused_draft_keeps_its_place_and_its_key_can_bring_a_mended_file() {
+    let mut consortium = Consortium::found(4);
+    let night = clearing("night", &format!("{CATALOGUE}new,bolt,1\n"));
+    let job = |bank: &Bank, key: &str, amount: u32| {
+        bank.client().submit_csv("night", &book(&format!("acme-fx,{amount}\nnew,1\n")), Some(key))
+    };
+    let bank = &consortium.banks[0];
+    bank.client().approve(&clearing("night", CATALOGUE)).unwrap();
+    for key in ["early", "job", "other"] {
+        assert_eq!(code(job(bank, key, 100)), Code::Invalid);
+    }
+    consortium.approve(&night);
+    // Nothing has followed it yet.
+    assert_eq!(job(bank, "early", 100).unwrap().version, 1);
+    fate(bank, &submit(bank, "final", 200).unwrap());
+    assert_refused(job(bank, "job", 100), "a later submission");
+    assert_eq!(fate(bank, &job(bank, "job", 300).unwrap()).version, 3);
+    assert_refused(job(bank, "job", 100), "other figures");
+
+    let bank = &mut consortium.banks[0];
+    bank.stop();
+    std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
+    bank.start();
+    bank.ready();
+    bank.client().approve(&night).unwrap();
+    assert_refused(job(bank, "other", 100), "a later submission");
+    assert_counted(&consortium, 300);
+}

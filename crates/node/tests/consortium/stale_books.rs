@@ -1,7 +1,8 @@
 //! What a node says of its books while it cannot know which one counts.
 
-use crate::harness::*;
-use tidewater_node::{Config, api::*};
+use crate::{harness::*, receipts_kept::start_slow};
+use tidewater_node::{ClientError, Config, api::*};
+use tidewater_protocol::session::Request;
 
 /// Its peers' links are thin, so that it takes commands long before the result is there.
 #[test]
@@ -56,4 +57,95 @@ fn a_bank_that_has_left_knows_that_a_night_was_cancelled() {
         let unknown = leaver.client().own_book("tuesday").err().and_then(|it| it.code());
         is_closed(&leaver) && unknown == Some(Code::Conflict)
     });
+}
+
+fn submit(bank: &Bank, amount: u32, key: Option<&str>) -> Result<u32, ClientError> {
+    Ok(bank.client().submit_csv("night", &book(&format!("acme-fx,{amount}\n")), key)?.version)
+}
+
+fn states(bank: &Bank) -> Vec<(SubmissionState, Option<u32>)> {
+    bank.client().submissions("night").unwrap().iter().map(|own| (own.state, own.later)).collect()
+}
+
+/// The first bank is stopped after its correction is accepted, and before it has the receipt.
+fn stop_in_a_correction() -> Consortium {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("night", CATALOGUE));
+    consortium.running().for_each(|bank| drop(bank.file("night", "acme-fx,100\n")));
+    let bank = &mut consortium.banks[0];
+    bank.stop();
+    start_slow(bank, |it| matches!(it, Request::Receipt { .. }));
+    bank.ready();
+    assert_eq!(submit(bank, 900, Some("final")).unwrap(), 2);
+    eventually("its acceptance", || bank.client().own_book("night").unwrap().counted.is_none());
+    assert_eq!(states(bank)[1], (SubmissionState::Dealing, None));
+    bank.stop();
+    consortium
+}
+
+#[track_caller]
+fn assert_the_correction_counts(bank: &Bank) {
+    assert_eq!(states(bank)[0], (SubmissionState::Accepted, Some(2)));
+    assert_eq!(code(submit(bank, 100, None)), Code::Closed);
+    assert_eq!([None, Some("final")].map(|key| submit(bank, 900, key).unwrap()), [2, 2]);
+    let note = bank.client().own_book("night").unwrap().note;
+    assert!(note.starts_with("Version 2 of the book for night counts"), "{note}");
+}
+
+#[test]
+fn a_correction_that_counts_without_a_receipt_is_named_after_a_change_of_roster() {
+    let mut consortium = stop_in_a_correction();
+    consortium.finish("night");
+    consortium.rotate(1);
+    let bank = &mut consortium.banks[0];
+    start_slow(bank, |it| matches!(it, Request::Receipt { .. } | Request::LostReceipt(_)));
+    let (bank, roster) = (&*bank, consortium.roster.id());
+    eventually("the new roster", || bank.client().status().is_ok_and(|it| it.roster == roster));
+    bank.ready();
+    assert_the_correction_counts(bank);
+    assert_eq!(states(bank)[1], (SubmissionState::Interrupted, None));
+}
+
+#[test]
+fn a_correction_that_a_restore_withdrew_is_accepted_if_it_counted() {
+    let mut consortium = stop_in_a_correction();
+    let bank = &mut consortium.banks[0];
+    let backup = tempfile::TempDir::new().unwrap();
+    copy_folder(&bank.folder.data_path(), &backup.path().join("data"));
+    bank.start();
+    bank.ready();
+    bank.client().cancel("night").unwrap();
+    bank.client().approve(&clearing("night", CATALOGUE)).unwrap();
+    // So the log has both words.
+    consortium.night(&clearing("meanwhile", CATALOGUE), "acme-fx,100\n");
+    let bank = &mut consortium.banks[0];
+    bank.restore(&backup);
+    bank.client().approve(&clearing("night", CATALOGUE)).unwrap();
+    assert_eq!(
+        states(bank),
+        [(SubmissionState::Accepted, Some(2)), (SubmissionState::Replaced, None)]
+    );
+    consortium.finish("night");
+    let bank = &consortium.banks[0];
+    assert_the_correction_counts(bank);
+    eventually("its receipt", || states(bank)[1] == (SubmissionState::Accepted, None));
+}
+
+#[test]
+fn a_backup_from_before_a_book_was_dealt_does_not_call_it_late() {
+    let mut consortium = Consortium::found(4);
+    let night = clearing("night", CATALOGUE);
+    consortium.banks[0].client().approve(&night).unwrap();
+    submit(&consortium.banks[0], 900, Some("job")).unwrap();
+    let backup = consortium.banks[0].back_up();
+    consortium.night(&night, "acme-fx,900\n");
+    let bank = &mut consortium.banks[0];
+    bank.restore(&backup);
+    bank.reach("night", Milestone::Delivered);
+    eventually("its fate", || states(bank)[0].0 != SubmissionState::Dealing);
+    assert_eq!(states(bank), [(SubmissionState::Replaced, None)]);
+    let message = refusal(submit(bank, 900, Some("job"))).message;
+    assert!(message.contains("cannot tell whether it is this one"), "{message}");
+    let own = bank.client().own_book("night").unwrap();
+    assert!(own.counts && own.later.is_none(), "{own:?}");
 }

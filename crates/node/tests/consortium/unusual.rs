@@ -130,3 +130,16 @@ fn a_repeat_is_not_refused_for_a_night_that_has_ended_since() {
     let other = dated("2030-01-01", "USD", "1001");
     assert_eq!(code(client.submit_csv("stress", &other, None)), Code::Invalid);
 }
+
+#[test]
+fn the_retry_of_a_draft_that_was_unlike_undoes_no_correction() {
+    let consortium = Consortium::found(4);
+    consortium.night(&clearing("night-1", CATALOGUE), "bolt-fx,10\n");
+    consortium.approve(&clearing("night-2", CATALOGUE));
+    let bank = &consortium.banks[0];
+    let job = || bank.client().submit_csv("night-2", &book("bolt-fx,900\n"), Some("job"));
+    assert_eq!(code(job()), Code::Invalid);
+    let correction = bank.file("night-2", "bolt-fx,-900\n");
+    assert_eq!(code(job()), Code::Conflict);
+    assert_eq!(bank.client().submissions("night-2").unwrap(), [correction]);
+}

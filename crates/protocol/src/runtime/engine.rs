@@ -243,6 +243,11 @@ impl Engine {
         Filings::load(disk, session).ids()
     }
 
+    /// The digest of the input of each of those versions that was dealt.
+    pub fn submission_inputs(&self, disk: &mut dyn Disk, session: &str) -> Vec<(u32, Digest)> {
+        Filings::load(disk, session).inputs()
+    }
+
     /// The origin of figures that are read with this proposal, for a driver that files books in the
     /// order in which they come.
     pub fn origin(&self, proposal: Digest) -> crate::Origin {
@@ -255,6 +260,7 @@ impl Engine {
             is_bare: false,
             leeway: Default::default(),
             follows_loss: false,
+            keyed_bytes: None,
         }
     }
 

@@ -240,6 +240,7 @@ fn origin(world: &World) -> Origin {
         is_bare: false,
         leeway: Default::default(),
         follows_loss: false,
+        keyed_bytes: None,
     }
 }
 

@@ -236,6 +236,11 @@ impl Filings {
         self.saved.entries.iter().map(|entry| (entry.number, entry.id())).collect()
     }
 
+    /// The input of each version that was dealt.
+    pub fn inputs(&self) -> Vec<(u32, Digest)> {
+        self.saved.entries.iter().filter_map(|it| Some((it.number, it.digest()?))).collect()
+    }
+
     pub fn report_all(disk: &mut dyn Disk) -> Vec<(Digest, Vec<(u32, Submission)>)> {
         let keys = ENTRIES.keys(disk);
         let report = |key| {
@@ -390,11 +395,12 @@ impl Filings {
             if let Some(receipt) = receipt {
                 self.conclude(cx.disk, SubmissionState::Accepted(receipt));
             }
+        } else if !self.fresh && self.is_superseded(accepted) {
+            // It is not late even after the seal: a lost disk may have dealt this very book.
+            self.conclude(cx.disk, SubmissionState::Replaced);
         } else if let Some(session) = session {
             if session.is_sealed() || session.terms.proposal != entry.proposal {
                 self.conclude_late(cx, accepted);
-            } else if !self.fresh && self.is_superseded(accepted) {
-                self.conclude(cx.disk, SubmissionState::Replaced);
             } else if !session.takes_header(cx.me, entry.purpose()) {
                 self.overtaken(cx, session);
             }

@@ -113,6 +113,13 @@ impl Filings {
         closure: Refusal,
     ) -> Result<u32, Refusal> {
         use SubmissionState::{Accepted, Interrupted, Withdrawn};
+        let counts = |entry: &&SavedSubmission| counted.is_some() && entry.digest() == counted;
+        // A lost disk may have dealt the last word, and so made it the input that counts.
+        let has_fate = |entry: &&SavedSubmission| match entry.state {
+            Withdrawn | Interrupted => false,
+            Accepted(_) | SubmissionState::Late => true,
+            _ => !(self.is_superseded(counted) && self.saved.trail.is_last(entry.id())),
+        };
         // A key that was overtaken before it filed anything can only repeat the book that counts.
         let entry = match self.marked(offer).filter(|mark| mark.filed.is_some()) {
             _ if matches!(closure, Refusal::Ended(..)) => None,
@@ -122,18 +129,21 @@ impl Filings {
                 if entry.is_some_and(|entry| !entry.has(&offer.figures)) {
                     return Err(other_figures());
                 }
-                entry.filter(|entry| !matches!(entry.state, Withdrawn | Interrupted))
+                entry.filter(|entry| counts(entry) || has_fate(entry))
             }
             // After a late correction, the book that counts is an earlier one.
             None => (self.newest())
-                .or_else(|| self.saved.entries.iter().rfind(|it| matches!(it.state, Accepted(_))))
+                .or_else(|| self.saved.entries.iter().find(counts))
                 .filter(|entry| !self.is_superseded(counted) && entry.is_book_of(offer)),
         };
         entry.map(|entry| entry.number).ok_or(closure)
     }
 
     fn marked(&self, offer: &Offer) -> Option<Mark<()>> {
-        self.saved.trail.find(key_digest(offer.key.as_ref()?))
+        let trail = &self.saved.trail;
+        trail
+            .find(key_digest(offer.key.as_ref()?))
+            .or_else(|| trail.find(offer.origin.keyed_bytes?))
     }
 
     fn entry(&self, id: u64) -> Option<&SavedSubmission> {
