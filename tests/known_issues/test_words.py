@@ -144,6 +144,17 @@ def test_nor_does_a_word_on_the_cut_off_outlast_a_cancel(consortium: Consortium)
     alder.ok("cutoff", "night")
 
 
+def test_a_word_on_the_cut_off_lands_on_no_terms_that_were_approved_later(
+    consortium: Consortium,
+) -> None:
+    alder, *_ = consortium.found()
+    approve: list[object] = ["approve", "night", *consortium.clearing, "--yes"]
+    alder.ok(*approve)
+    path = "/v1/sessions/night/cutoff"
+    assert not is_overruled(alder, "POST", path, None, approve)
+    assert is_overruled(alder, "POST", path, None, [*approve, "--disclose", "alerts"])
+
+
 def test_the_status_tells_a_bank_how_to_join_an_open_night(consortium: Consortium) -> None:
     alder, *others = consortium.found()
     consortium.open("night", others)

@@ -68,13 +68,18 @@ pub(super) async fn approve(
         return Ok((detail("nothing, as there were warnings"), Json(preview)));
     }
     let name = &preview.name;
-    let turn = turn.since_first_try(preview.proposal).take(Subject::Session(name.clone())).await?;
-    let was_declined = hub.view().declined.contains(name);
+    let turn = turn.since_first_try(preview.proposal);
+    let guard = turn.take(Subject::Session(name.clone())).await?;
+    let view = hub.view();
+    let was_declined = view.declined.contains(name);
+    if view.engine.active && view.session(name).is_none_or(|it| it.proposal != preview.proposal) {
+        turn.join(Subject::Terms(name.clone())).await;
+    }
     proposals::approve(&hub, proposal).await?;
     if let Some(old) = rerun_of {
         interrupted::note_rerun(&hub, old, name.clone()).await?;
     }
-    drop(turn);
+    drop(guard);
     if was_declined || hub.view().taking_back.contains(name) {
         let view = await_taking_back(&hub, name, "cancel").await?;
         if let Some(ending) = view.ending(name) {
@@ -254,7 +259,7 @@ pub(super) async fn cut_off(
     Path(name): Path<String>,
 ) -> Result<StatusCode, Problem> {
     let turn = turn.since_first_try(word_of(&"cutoff"));
-    let _turn = turn.heed_known(Subject::Cancellation(name.clone())).await?;
+    let _turn = turn.heed_known(Subject::Terms(name.clone())).await?;
     let view = hub.view();
     // The others' word may have been enough, also for a handover that waited for the session.
     if unfinished(&view, &name).is_ok() {
@@ -275,7 +280,7 @@ pub(super) async fn extend(
 ) -> Result<(Extension<Detail>, StatusCode), Problem> {
     let ExtendRequest { cutoff_unix_s: until } = parsing(move || parse(&body)).await?;
     let turn = turn.since_first_try(word_of(&"extend"));
-    let _turn = turn.heed_known(Subject::Cancellation(session.clone())).await?;
+    let _turn = turn.heed_known(Subject::Terms(session.clone())).await?;
     let view = hub.view();
     // A session that has closed is refused for that, whatever the time.
     if view.session(&session).is_some_and(|open| open.phase <= tidewater_protocol::Phase::Open) {
@@ -299,7 +304,7 @@ pub(super) async fn cancel(
 ) -> Result<StatusCode, Problem> {
     let turn = turn.since_first_try(word_of(&"cancel"));
     let _turn = turn.take(Subject::Session(name.clone())).await?;
-    turn.join(Subject::Cancellation(name.clone())).await;
+    turn.join(Subject::Terms(name.clone())).await;
     let was_interrupted = interrupted::discard(&hub, name.clone()).await?;
     if was_interrupted {
         return Ok(StatusCode::NO_CONTENT);

@@ -27,8 +27,8 @@ const MAX_SUBJECTS: usize = 1024;
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Subject {
     Session(String),
-    /// The `cancel`s of a session. One may drop the votes on its cut-off, which must not come back.
-    Cancellation(String),
+    /// A session's `cancel`, or its approval on new terms. An earlier vote on its cut-off must not come after.
+    Terms(String),
     /// The bank's vote to abandon a session.
     Abandonment(String),
     /// The token of a name.
