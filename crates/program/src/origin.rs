@@ -160,6 +160,15 @@ impl Origin {
         mapped
     }
 
+    /// With one axis under another's name.
+    pub fn renamed(self, from: usize, to: usize) -> Self {
+        let moved = |axes: u64| match axes & Self::bit(from) {
+            0 => axes,
+            old => axes & !old | Self::bit(to),
+        };
+        Self { spread: moved(self.spread), bins: moved(self.bins), ..self }
+    }
+
     /// The entries at one position on an axis.
     pub fn at(mut self, axis: usize, position: usize) -> Self {
         if let Some(strand) = self.along.get_mut(axis) {

@@ -3,7 +3,7 @@
 //! That tells whether a `when` asks for several holders. It follows only counting and logic, and leaves
 //! all else its usual range, so it errs towards a warning.
 
-use super::{BANK, Lowering, PEER, Value};
+use super::{BANK, Lowering, PEER, Value, scope::Binding};
 use crate::build::Interval;
 use crate::syntax::{ExpressionKind, Operator};
 
@@ -25,14 +25,21 @@ impl Lowering<'_> {
         }
         match (kind, operands) {
             (ExpressionKind::Name(_), _) => value.origin.alone,
-            (ExpressionKind::Call(name, _), _) if self.names.get(name).is_some() => {
+            (ExpressionKind::Call(name, _), _)
+                if matches!(self.names.get(name), Some(Binding::Function { .. })) =>
+            {
                 value.origin.alone
             }
-            (ExpressionKind::Call(name, _), [operand]) if is_zero(operand) => match &**name {
+            (ExpressionKind::Call(name, arguments), [operand]) if is_zero(operand) => match &**name
+            {
                 "abs" => Some(ZERO),
                 "sum" if has_rows(value) || !has_rows(operand) => Some(ZERO),
                 // The one bank's entry is all that is left, unless its entries were added up too.
-                "sum" if self.all_axes(operand).len() == self.all_axes(value).len() + 1 => {
+                // A map would do that and leave as many axes, so no more than one may be named.
+                "sum"
+                    if arguments.len() <= 2
+                        && self.all_axes(operand).len() == self.all_axes(value).len() + 1 =>
+                {
                     Some(self.build.range(operand.node).ok()?.with_zero())
                 }
                 _ => None,

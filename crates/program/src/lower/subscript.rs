@@ -101,6 +101,7 @@ impl Lowering<'_> {
         }
         let (at, _) = self.locate(&value, from)?;
         value.axes[at] = to;
+        value.origin = value.origin.renamed(from, to);
         self.check_distinct(&value.axes)?;
         Ok(value)
     }

@@ -117,6 +117,29 @@ fn a_condition_that_one_holder_can_meet_is_flagged() {
 }
 
 #[test]
+fn no_spelling_hides_one_holder_or_a_histogram() {
+    let explain = |lines: &str| {
+        let mut job = job(&format!(
+            "axis cell = 8  axis group = 2  axis k = 4  axis j = k  map group_of: cell -> group
+             input y[cell]: integer in 0 .. 9  input x: integer in 0 .. 3\n{lines}"
+        ));
+        job.maps.insert("group_of".into(), vec![0, 0, 0, 0, 0, 0, 1, 1]);
+        plan(job, 7).explain()
+    };
+    let net = "output g.net[group]: integer = sum(y, group_of, bank) when";
+    for lines in [
+        &format!("{net} sum(y != 0, group_of, bank) >= 5"),
+        &format!("{net} sum(y != 0, bank, group_of) >= 5"),
+        "let sum = sum(x, bank)  output o: integer = sum when sum(x != 0, bank) >= 1",
+    ] {
+        assert!(explain(lines).contains("may hold where only one bank"), "{lines}");
+    }
+    assert!(!explain(&format!("{net} sum(sum(y, group_of) != 0, bank) >= 5")).contains("WARNING"));
+    let bins = "output o[j]: integer = sum(rename(x - index(k), k, j) > 0, bank)";
+    assert!(explain(bins).contains("as a histogram does"));
+}
+
+#[test]
 fn a_condition_that_no_figure_can_change_gets_no_credit() {
     for condition in [
         "n > 0",
