@@ -2,7 +2,9 @@
 
 export const byId = (id) => document.getElementById(id);
 export const count = (number) => number.toLocaleString("en");
-export const utc = (ms) => `${new Date(ms).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+// A member can propose any time, and `Date` throws at the farthest.
+export const utc = (ms) => ms >= Date.UTC(10000, 0) ? "after the year 9999"
+  : `${new Date(ms).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 export const capital = (word) => word[0].toUpperCase() + word.slice(1).replaceAll("-", " ");
 
 // `name` is a tag followed by classes, such as "p.notice.bad". Falsy children are left out.

@@ -142,10 +142,10 @@ async fn propose(hub: &Arc<Hub>, body: Bytes) -> Result<Previewed, Problem> {
             || view.ending(&name).is_some()
             || view.ran_earlier(&name)
             || view.engine.approvals.iter().any(|other| other.name == name);
-        if let Some(cutoff) = cutoff_unix_s.filter(|_| !known) {
+        let has_passed = |cutoff: u64| cutoff <= unix_ms() / 1000;
+        if let Some(cutoff) = cutoff_unix_s.filter(|cutoff| !(known && has_passed(*cutoff))) {
             // A node that is catching up may yet learn of a session whose cut-off has passed.
-            let may_learn = !view.engine.caught_up && cutoff <= unix_ms() / 1000;
-            if may_learn {
+            if !view.engine.caught_up && has_passed(cutoff) {
                 let message = "that cut-off has passed, and this node is still catching up, so it \
                                cannot tell whether the session exists; try again shortly";
                 return Err(Problem::new(Code::Unavailable, message));

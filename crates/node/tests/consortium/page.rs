@@ -524,3 +524,23 @@ fn an_idle_session_is_stalled_only_since_its_quorum_went() {
     let (seconds, _) = notices.split_once(NOTICE).unwrap().1.split_once(" s").unwrap();
     assert!(seconds.parse::<u64>().unwrap() <= lost.elapsed().as_secs(), "{notices}");
 }
+
+/// A lying member can propose any time.
+#[test]
+#[ignore = "needs Chromium and chromedriver on PATH"]
+fn a_cut_off_beyond_the_calendar_does_not_stop_the_page() {
+    let consortium = Consortium::found(4);
+    let cutoff_unix_s = Some(tidewater_clock::unix().as_secs() + 3600);
+    let request = SessionRequest { cutoff_unix_s, ..clearing("night", CATALOGUE) };
+    consortium.banks[1].client().approve(&request).unwrap();
+    let browser = Browser::open();
+    let bank = &consortium.banks[0];
+    browser.visit(bank, &bank.folder.token().unwrap());
+    browser.shows("#sessions", "night");
+    browser.script(
+        r#"const real = window.fetch;
+        window.fetch = async (...request) => new Response((await (await real(...request)).text())
+          .replace(/"cutoff_unix_s":\d+/g, '"cutoff_unix_s":1e18'));"#,
+    );
+    browser.shows("#tonight", "after the year 9999");
+}

@@ -167,3 +167,14 @@ fn a_node_that_holds_a_session_has_not_caught_up_without_its_shares() {
     bank.start();
     bank.ready();
 }
+
+#[test]
+fn a_cut_off_in_the_wrong_unit_is_refused_for_a_known_name_too() {
+    let consortium = Consortium::found(4);
+    let agreed = tidewater_clock::unix().as_secs() + 3600;
+    let at =
+        |unix_s| SessionRequest { cutoff_unix_s: Some(unix_s), ..clearing("night", CATALOGUE) };
+    let client = consortium.banks[0].client();
+    client.approve(&at(agreed)).unwrap();
+    assert_eq!(code(client.approve(&at(agreed * 1000))), Code::Invalid);
+}
