@@ -2,10 +2,15 @@
 
 import http.client
 import http.server
+import shutil
+import socket
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pandas
@@ -116,3 +121,25 @@ def test_a_timeout_is_kept_when_the_node_hangs(folders: list[Path]) -> None:
                 Client(url, "token").result("night", timeout=1)
             assert job.wait() == 5
         assert time.monotonic() - began < 60
+
+
+def test_a_timeout_is_kept_when_a_hung_nodes_backlog_is_full(
+    folders: list[Path], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for name in ["node.toml", "token", "endpoint"]:
+        shutil.copy(folders[0] / name, tmp_path)
+    monkeypatch.chdir(tmp_path)
+    with socket.socket(socket.AF_UNIX) as hung, socket.socket(socket.AF_UNIX) as earlier:
+        hung.bind("api.sock")
+        hung.listen(0)
+        earlier.connect("api.sock")
+        wait = "import tidewater; tidewater.Client.from_folder('.').result('night', timeout=1)"
+        commands = [
+            ["tidewater", "result", "night", "--wait", "--timeout", "1"],
+            [sys.executable, "-c", wait],
+        ]
+        with ThreadPoolExecutor() as pool:
+            run = partial(subprocess.run, capture_output=True, timeout=60)
+            command, client = pool.map(run, commands)
+    assert command.returncode == 5
+    assert b"TimeoutError" in client.stderr

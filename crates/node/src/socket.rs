@@ -3,11 +3,11 @@
 //! Any local user can listen on a free TCP port, while the node is down. Only
 //! the folder's owner can make this socket, so whoever answers on it is the node.
 
-use socket2::Socket;
+use socket2::{Domain, SockAddr, Socket, Type};
 use std::{
     fs::File,
     io::{self, Read, Write},
-    os::{fd::AsRawFd, unix::net::UnixStream},
+    os::fd::AsRawFd,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -41,8 +41,15 @@ impl Connector for Dialler {
         to: &ConnectionDetails,
         _: Option<()>,
     ) -> Result<Option<SocketTransport>, ureq::Error> {
-        let stream = reach(&self.0, |path| UnixStream::connect(path))?;
-        Ok(Some(SocketTransport::new(stream.into(), to)))
+        let transport = SocketTransport::new(Socket::new(Domain::UNIX, Type::STREAM, None)?, to);
+        let stream = &transport.stream;
+        let connected = reach(&self.0, |path| {
+            // This also limits the wait for room in the backlog of a node that hangs.
+            stream.set_write_timeout(Until(stream, transport.deadline(to.timeout)).left()?)?;
+            stream.connect(&SockAddr::unix(path)?)
+        });
+        connected.map_err(|cause| or_timeout(cause, to.timeout))?;
+        Ok(Some(transport))
     }
 }
 
@@ -138,6 +145,7 @@ fn or_timeout(cause: io::Error, timeout: NextTimeout) -> ureq::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::os::unix::net::UnixStream;
 
     #[test]
     fn a_write_to_a_node_that_hangs_waits_for_its_timeout_once() {

@@ -8,6 +8,7 @@ import math
 import os
 import socket
 import ssl
+import struct
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -42,9 +43,12 @@ class _UnixConnection(http.client.HTTPConnection):
     def __init__(self, path: Path, timeout: float) -> None:
         super().__init__("localhost", timeout=timeout)
         self._path = path
+        self._timeval = struct.pack("ll", max(1, math.ceil(timeout)), 0)
 
     def connect(self) -> None:
         self.sock = socket.socket(socket.AF_UNIX)
+        # Under Python's own timeout, a call would not wait for room in the backlog at all.
+        self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, self._timeval)
         folder = os.open(self._path.parent, os.O_RDONLY)
         try:
             indirect = f"/proc/self/fd/{folder}/{self._path.name}"
