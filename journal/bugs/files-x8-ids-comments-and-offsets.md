@@ -3,8 +3,13 @@
 - **Found by** a model acting as a tester of the fixes, with `check`.
 - **How it showed.** `25,500,ADJ-1` under `amount,trade_id,comment` was read as 25, although the other ids had six digits. A quantity of 120 beside 7 and 9 was refused if its row had the only comment. `--where` left out the wanted moment beside `GMT-8 2030`.
 - **Cause.** A row of usual shapes was not compared by length at all, and one with a new shape was compared in both directions. Only an offset of two digits after a space was known as one.
-- **Fix.** Length counts against a number only if it is two digits shorter than its column's. For a row of usual shapes, those must also be all of one length. After a clock that comes before the year, any signed number that does not go on with the date is passed over as an offset. So `+03`, `GMT+8` and `-0800` there are now understood as well, and `--where` no longer drops such a row of the wanted day at another time.
-- **Tests.** `a_piece_of_an_amount_does_not_pass_for_a_longer_id`, `a_row_with_the_only_comment_may_have_the_largest_quantity`, `no_offset_is_taken_for_a_part_of_the_date`, and the last three in `tests/known_issues/test_books.py`.
+- **Fix.** A row of usual shapes is refused if its number is two digits shorter than a column of one length. After a clock that comes before the year, any signed number that does not go on with the date is passed over as an offset. So `+03`, `GMT+8` and `-0800` there are now understood as well, and `--where` no longer drops such a row of the wanted day at another time.
+- **Tests.** `a_piece_of_an_amount_does_not_pass_for_a_longer_id`, `a_row_with_the_only_comment_and_a_far_longer_number_may_be_split`, `no_offset_is_taken_for_a_part_of_the_date`, and the last three in `tests/known_issues/test_books.py`.
+
+## What we undid
+
+The first fix also read the row with the only comment. But `25,500,ADJ-1` beside ids of one digit has its very shape, and was then read as 25 where it had been refused.
+A file that can be read in two ways must be refused, so that row is refused again, with the option that settles it. Its tests now assert that for both. The trial ran before this.
 
 ## The trial
 
@@ -34,5 +39,4 @@ Those that are still refused have a zone after both the clock and the year, as i
 ## Cost
 
 - A quantity of 200 beside an amount of 182 needs `--ignore`, if the column's other numbers all have five digits.
-- `25,500,ADJ-1` beside ids of one digit and no comment is now read as 25. It has the very shape of the sound row above, and was read already beside ids of two digits.
 - 17 of the 500 are newly refused, all like `06:00 Jan 31 -8 2030`. They passed only because the year was misread.

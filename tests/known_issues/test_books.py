@@ -75,10 +75,11 @@ def test_a_split_amount_before_longer_ids_is_refused(consortium: Consortium) -> 
     assert done.returncode != 0, "25,500 is read as 25"
 
 
-def test_a_sound_row_with_the_only_comment_is_read(consortium: Consortium) -> None:
+def test_a_row_that_may_be_sound_or_split_is_refused(consortium: Consortium) -> None:
     book = "cell,amount,qty,comment\nacme/fx,5,7,\nacme/fx,6,9,\nacme/fx,900,120,late\n"
     assert check(consortium, book, *consortium.clearing, "--ignore", "qty").returncode == 0
-    assert check(consortium, book).returncode == 0, "it is refused"
+    for either in (book, book.replace("900,120,late", "25,500,ADJ-1")):
+        assert "a comma may have split" in check(consortium, either).stderr
 
 
 def test_where_drops_no_row_of_the_wanted_moment(consortium: Consortium) -> None:

@@ -59,14 +59,16 @@ impl Shown {
         self.0[shape as usize] != 0
     }
 
-    /// Whether it has this field's shape with at most one more digit, as `101.25` has than `99.50`.
+    /// Whether it has this field's shape at about its length, as `99.50` is to `101.25`.
     fn has_like(self, field: &str) -> bool {
-        self.0[Shape::of(field) as usize].trailing_zeros() <= length(field).ilog2() + 1
+        let own = length(field);
+        self.0[Shape::of(field) as usize] & (own >> 1 | own | own << 1) != 0
     }
 
     /// Whether its values of this field's shape are all of one length, as ids are, and far longer.
     fn has_longer_ids(self, field: &str) -> bool {
-        self.0[Shape::of(field) as usize].is_power_of_two() && !self.has_like(field)
+        let lengths = self.0[Shape::of(field) as usize];
+        lengths.is_power_of_two() && lengths > length(field) << 1
     }
 
     /// Whether the column has values, and only of another kind: text for a number, or the reverse,

@@ -94,10 +94,10 @@ fn a_piece_of_an_amount_does_not_pass_for_a_longer_id() {
 }
 
 #[test]
-fn a_row_with_the_only_comment_may_have_the_largest_quantity() {
+fn a_row_with_the_only_comment_and_a_far_longer_number_may_be_split() {
     let with = |row| lines("cell,amount,qty,comment", &format!("acme/fx,5,7,|acme/fx,6,9,|{row}"));
-    gives(with("acme/fx,889,120,late"), "", "900.00");
-    for row in ["acme/fx,1,120.50,late", "acme/fx,1,020,late"] {
+    gives(with("acme/fx,889,120,late"), "ignore qty", "900.00");
+    for row in ["acme/fx,25,500,ADJ-1", "acme/fx,1,120.50,late", "acme/fx,1,020,late"] {
         refused(with(row), "", &["line 4", "a comma may have split"]);
     }
 }
