@@ -1,11 +1,11 @@
 //! Reads a file of holidays.
 
-use tidewater_tables::{Error, Source};
+use tidewater_tables::{Error, Source, plain_lines};
 
 /// The date at the start of each line, without the holiday's name. Comments and a header have none.
 pub fn read_holidays(file: &Source) -> Result<Vec<String>, Error> {
     let mut dates = Vec::new();
-    for (number, line) in (1..).zip(file.text()?.lines()) {
+    for (number, line) in (1..).zip(plain_lines(&file.text()?).lines()) {
         let line = line.split('#').next().unwrap_or_default();
         let words = line.split([',', ';', '\t', ' ', '"']).filter(|word| !word.is_empty());
         let words: Vec<_> = words.collect();
@@ -47,6 +47,7 @@ mod tests {
     fn a_holidays_file_has_one_date_on_a_line() {
         let text = "# 2027\ndate,name\n\"2027-01-01\",New Year 2027\n2027-07-05 - 4th of July # or 2027-07-04\n";
         assert_eq!(read(text).unwrap(), ["2027-01-01", "2027-07-05"]);
+        assert_eq!(read(&text.replace('\n', "\r")), read(text));
         for rest in [",2027-01-08", " - 2027-01-08", " to 08", ";Feast;2027-01-08", " ..2027-01-08"]
         {
             let cause = read(&format!("2027-01-01\n2027-01-07{rest}\n")).unwrap_err();

@@ -86,9 +86,9 @@ pub fn plan_program(program: &Source, banks: &[String], tables: &[Source]) -> Re
     admit(read_job(&source, banks, tables)?.into(), banks, Allowance::default()).map_err(locate)
 }
 
-/// A program's text with plain line endings, so that it is one proposal however it was saved.
-pub fn plain_lines(program: &str) -> String {
-    program.replace("\r\n", "\n").replace('\r', "\n")
+/// A text with plain line endings. A program is then one proposal however it was saved.
+pub fn plain_lines(text: &str) -> String {
+    text.replace("\r\n", "\n").replace('\r', "\n")
 }
 
 #[derive(Clone, Copy, PartialEq)]
