@@ -132,6 +132,13 @@ def test_a_narrow_float_is_rounded_as_it_is_shown(node: Client, dtype: str) -> N
     assert node.check("files", frame, round="ceiling")[0].net == Decimal("0.10")
 
 
+@pytest.mark.parametrize("dtype", ["category", "Sparse[float32]", ">f4"])
+def test_so_is_one_that_is_stored_in_another_way(node: Client, dtype: Any) -> None:
+    amounts = pandas.Series([0.1], dtype="float32").astype(dtype)
+    frame = pandas.DataFrame({"cell": ["a"], "amount": amounts})
+    assert node.check("files", frame, round="ceiling")[0].net == Decimal("0.10")
+
+
 @pytest.mark.parametrize("amount", ["1234567.25", "123456792"])
 def test_a_narrow_float_that_is_exact_is_not_changed(node: Client, amount: str) -> None:
     amounts = pandas.Series([float(amount)], dtype="float32")
@@ -150,6 +157,24 @@ def test_a_moment_finds_its_own_rows(node: Client) -> None:
     with pytest.raises(InvalidError, match="another time"):
         node.check("files", frame, where={"as_of": times[0]})
     assert node.check("files", frame, where={"as_of": times[0]}, ignore=["as_of"])[0].net == 900
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_moment_that_is_midnight_at_one_desk_keeps_its_zone(node: Client, order: int) -> None:
+    moment = pandas.Timestamp("2030-01-31 16:00", tz="Europe/London")
+    desks = [
+        pandas.DataFrame({"cell": "a", "as_of": [moment.tz_convert(zone)], "amount": [amount]})
+        for zone, amount in [("Europe/London", 600), ("Asia/Singapore", 700)]
+    ]
+    frame = pandas.concat(desks[::order])
+    assert node.check("files", frame, where={"as_of": moment})[0].net == 1300
+    assert node.check("files", desks[1], where={"as_of": moment})[0].net == 700
+
+
+def test_a_json_book_takes_no_option_from_the_query(node: Client) -> None:
+    book = {"files": [{"name": "book.csv", "text": 'cell,amount\na,"1,250"\n'}]}
+    with pytest.raises(InvalidError, match="each file has its own options"):
+        node._line.ask("POST", "/v1/sessions/files/check?decimal=comma", book)
 
 
 def test_a_whole_number_finds_its_float(node: Client) -> None:

@@ -136,11 +136,13 @@ def _to_csv(frame: pandas.DataFrame, *, floats: bool) -> bytes:
         frame = frame.reset_index()
     columns = []
     for name, column in frame.items():
-        if floats and (narrow := _NARROW_FLOATS.get(str(column.dtype))):
+        if floats and (narrow := _narrow_float(column.dtype)):
             numbers = column.to_numpy(dtype=narrow, na_value=math.nan)
             columns.append([_spell_narrow(v, _COARSE_FROM[narrow]) for v in numbers])
             continue
         values = column.astype(object).where(column.notna(), "").tolist()
+        if _are_days(values):
+            values = [v.date() if isinstance(v, datetime) else v for v in values]
         columns.append([v if type(v) is str else _spell(v, str(name), floats) for v in values])
     text = io.StringIO()
     csv.writer(text).writerow(frame.columns)
@@ -148,6 +150,12 @@ def _to_csv(frame: pandas.DataFrame, *, floats: bool) -> bytes:
     writer = csv.writer(text, quoting=csv.QUOTE_ALL)
     writer.writerows(zip(*columns, strict=True))
     return text.getvalue().encode()
+
+
+def _narrow_float(dtype: Any) -> str | None:
+    """Categories and sparse columns have their values' type within their own."""
+    held = dtype.categories.dtype if dtype.name == "category" else getattr(dtype, "subtype", dtype)
+    return _NARROW_FLOATS.get(held.name)
 
 
 def _spell_narrow(number: SupportsFloat, coarse_from: int) -> str:
@@ -170,32 +178,36 @@ def _spell_option(value: object, data: Data, column: str) -> str:
         if value.tzinfo and (zone := next(zones, None)):
             value = value.astimezone(zone)
         # Beside other times, midnight is one snapshot of its day.
-        if held and all(map(_is_day, held)):
-            return _spell(value, column, floats=False)
+        if _are_days(held) and value.time() == time():
+            return str(value.date())
     elif isinstance(value, Real):
         value = next((own for own in held if isinstance(own, Real) and own == value), value)
     return str(value)
 
 
 def _values(data: Data, column: str) -> list[object]:
-    """The distinct values of a frame's column, in any letter case, or of its index."""
+    """The values of a frame's column, in any letter case, or of its index."""
     if isinstance(data, str | os.PathLike) or not hasattr(data, "columns"):
         return []
     levels = ((name, data.index.get_level_values(at)) for at, name in enumerate(data.index.names))
     found: Iterable[tuple[object, Any]] = chain(data.items(), levels)
     own = next((own for name, own in found if str(name).lower() == column.lower()), None)
-    return [] if own is None else list(own.dropna().unique())
+    return [] if own is None else list(own.dropna())
 
 
-def _is_day(value: object) -> bool:
-    return value.time() == time() if isinstance(value, datetime) else isinstance(value, date)
+def _are_days(values: Sequence[object]) -> bool:
+    """Whether their times are all midnight, in one zone. Otherwise a zone tells moments apart."""
+    moments = [value for value in values if isinstance(value, datetime)]
+    are_midnights = all(moment.time() == time() for moment in moments)
+    has_dates = any(isinstance(value, date) for value in values)
+    return has_dates and are_midnights and len({str(moment.tzinfo) for moment in moments}) <= 1
 
 
 def _spell(value: object, column: str, floats: bool) -> str:
     if isinstance(value, Decimal):
         # Its zeros stay, since `1.10` and `1.1` are two identifiers.
         return f"{value:f}" if abs(value.adjusted()) < 100 else str(value)
-    if isinstance(value, datetime) and value.time() == time():
+    if isinstance(value, datetime) and not value.tzinfo and value.time() == time():
         return str(value.date())
     if isinstance(value, str | Integral | date) or (floats and isinstance(value, float)):
         return str(value)

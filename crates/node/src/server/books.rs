@@ -283,7 +283,7 @@ enum Given {
 }
 
 fn parse_json(plan: &Plan, options: &Pairs, body: Bytes) -> Result<Given, Problem> {
-    if options.iter().any(|(option, _)| !matches!(&**option, "file" | "decimal" | "unusual")) {
+    if options.iter().any(|(option, _)| !matches!(&**option, "file" | "unusual")) {
         return Err(Problem::invalid("with a JSON body, each file has its own options"));
     }
     // There is a value for each figure, or else a few for each file.
