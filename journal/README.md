@@ -184,6 +184,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | --- | --- |
 | [absent-follower-lets-one-member-undo](bugs/absent-follower-lets-one-member-undo.md) | A follower that missed a cancelled night let one member undo its regrouping |
 | [access-unreadable-token-was-called-wrong](bugs/access-unreadable-token-was-called-wrong.md) | A failed read of the token file was answered as a wrong token |
+| [api-z2-6-json-book-ignored-decimal](bugs/api-z2-6-json-book-ignored-decimal.md) | `?decimal=comma` was ignored beside a JSON book |
 | [audit-readers-take-any-memory](bugs/audit-readers-take-any-memory.md) | Readers of the audit log took any amount of memory |
 | [books-answers-disagreed-with-the-counted-input](bugs/books-answers-disagreed-with-the-counted-input.md) | A node vouched for a draft that did not count, or called the counted book late |
 | [books-answers-of-two-moments](bugs/books-answers-of-two-moments.md) | `submit --no-wait` made up its state, and `receipt` could save two versions' files |
@@ -229,6 +230,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [clients-deferred-accept-hangs](bugs/clients-deferred-accept-hangs.md) | Behind a loopback proxy that defers accepting, each request waited 30 s |
 | [clients-do-not-outlast-a-pause](bugs/clients-do-not-outlast-a-pause.md) | Clients gave up on a node that had been paused |
 | [clients-timeout-is-not-kept](bugs/clients-timeout-is-not-kept.md) | A timeout of seconds took minutes when the node hung |
+| [clients-z2-8-timeout-and-a-full-backlog](bugs/clients-z2-8-timeout-and-a-full-backlog.md) | A timeout did not fire once a hung node's backlog was full |
 | [core-1-wiped-dealer-never-catches-up](bugs/core-1-wiped-dealer-never-catches-up.md) | A node that lost its disk in mid-dealing never caught up |
 | [core-2-wait-grows-with-the-outage](bugs/core-2-wait-grows-with-the-outage.md) | After an outage, a night waited for a dead bank for an eighth of the outage's length |
 | [core-3-more-than-eight-sessions-with-stock](bugs/core-3-more-than-eight-sessions-with-stock.md) | Any number of sessions could have stock at once |
@@ -262,6 +264,9 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [core-x7-4-admitted-plan-was-not-the-one-that-ran](bugs/core-x7-4-admitted-plan-was-not-the-one-that-ran.md) | Near the limit on positions, approval and the run compiled different plans |
 | [disks-1-fold-or-repair-waited-for-a-node-that-stood-aside](bugs/disks-1-fold-or-repair-waited-for-a-node-that-stood-aside.md) | A fold or a repair waited for a node that stood aside |
 | [disks-3-corrections-together-got-no-receipts](bugs/disks-3-corrections-together-got-no-receipts.md) | Corrections that came together got no receipts on small disks |
+| [disks-correction-beside-a-dead-member](bugs/disks-correction-beside-a-dead-member.md) | With a member down, a correction found no room on a disk of just the estimate |
+| [disks-correction-that-broke-off-took-the-room](bugs/disks-correction-that-broke-off-took-the-room.md) | A correction that broke off took a small disk's room for the others |
+| [disks-memory-of-long-books-beside-filers](bugs/disks-memory-of-long-books-beside-filers.md) | The estimate of memory was too low for long books beside filers |
 | [dots-pass-the-limit-on-work](bugs/dots-pass-the-limit-on-work.md) | A loop of products of matrices passed the limit on work |
 | [doubt-outlasts-a-wrong-clock](bugs/doubt-outlasts-a-wrong-clock.md) | A node that was restored with its clock a month ahead refused keyed corrections for a month |
 | [early-key-cannot-repeat](bugs/early-key-cannot-repeat.md) | A job that once ran too early could not repeat the book that counted |
@@ -359,6 +364,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [holidays-at-once-are-said-to-fail](bugs/holidays-at-once-are-said-to-fail.md) | Of changes of holidays at once, all but the last were said to have failed |
 | [holidays-at-once](bugs/holidays-at-once.md) | Of two changes of holidays at once, one was lost |
 | [holidays-refused-after-the-followed-member-left](bugs/holidays-refused-after-the-followed-member-left.md) | An order's holidays could not be changed once the followed member had left |
+| [holidays-z2-5-cr-line-ends](bugs/holidays-z2-5-cr-line-ends.md) | A file of holidays with CR line ends kept only its first date |
 | [interrupted-night-lets-one-member-undo](bugs/interrupted-night-lets-one-member-undo.md) | After an upgrade in mid-night, one member took the followers back to an older grouping |
 | [keyed-submit-needs-proc](bugs/keyed-submit-needs-proc.md) | A keyed `submit` failed where `/proc/uptime` could not be read |
 | [keyless-correction-refused-after-a-restore](bugs/keyless-correction-refused-after-a-restore.md) | After a restore, a draft that had waited shut out its correction, though neither had a key |
@@ -367,11 +373,11 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [keys-retired-key-serves-again](bugs/keys-retired-key-serves-again.md) | With `key_command`, `rotate-key` put a retired key back into service |
 | [keys-store-outage-ends-the-node](bugs/keys-store-outage-ends-the-node.md) | An outage of the secret store ended a running node that held the key it needed |
 | [lab-founding-taken-for-a-stall](bugs/lab-founding-taken-for-a-stall.md) | The lab took a slow founding for a stall |
-| [leavers-upgrade-never-ended](bugs/leavers-upgrade-never-ended.md) | A removed bank that had missed two rosters kept its book and its shares after an upgrade |
 | [leavers-cancelled-name-forgotten](bugs/leavers-cancelled-name-forgotten.md) | A night that was cancelled under 0.1.0 could run after the upgrade |
 | [leavers-damage-never-mended](bugs/leavers-damage-never-mended.md) | A bank that had left never fetched a damaged result again |
-| [leavers-no-receipt-back](bugs/leavers-no-receipt-back.md) | A bank that had left got no receipt back after a lost disk |
 | [leavers-damage-went-unsaid](bugs/leavers-damage-went-unsaid.md) | A damaged report, damaged results and unreadable tokens went unsaid |
+| [leavers-no-receipt-back](bugs/leavers-no-receipt-back.md) | A bank that had left got no receipt back after a lost disk |
+| [leavers-upgrade-never-ended](bugs/leavers-upgrade-never-ended.md) | A removed bank that had missed two rosters kept its book and its shares after an upgrade |
 | [liars-1-filers-starved-by-stock](bugs/liars-1-filers-starved-by-stock.md) | After a large stock no filer got a receipt, and its book was left out |
 | [net-K39-narrow-uplink-overshot](bugs/net-K39-narrow-uplink-overshot.md) | A narrow uplink's budget sometimes stayed too high, or leapt far past it |
 | [net-K42-thin-night-lost-a-fifth](bugs/net-K42-thin-night-lost-a-fifth.md) | A night on 10 Mbit/s uplinks lost 22% of its packets |
@@ -382,9 +388,9 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [old-backup-resumes-a-withdrawn-night](bugs/old-backup-resumes-a-withdrawn-night.md) | A backup of the old release, restored after the upgrade, took part in a night that the bank had cancelled |
 | [old-report-keeps-a-wrong-cure](bugs/old-report-keeps-a-wrong-cure.md) | A report of 0.2.0 still called another series' breach cured |
 | [one-cut-off-a-day-goes-back-a-catalogue](bugs/one-cut-off-a-day-goes-back-a-catalogue.md) | When several cut-offs a day became one, the morning was last night |
-| [open-change-drops-very-many-nights](bugs/open-change-drops-very-many-nights.md) | A change of roster that dropped over 32 nights lost the oldest approvals and votes |
 | [open-K16-lost-disk-loses-receipts](bugs/open-K16-lost-disk-loses-receipts.md) | A lost disk lost the bank's receipts, the proofs of its books and its positions in past reports |
 | [open-absent-node-lengthens-a-held-night](bugs/open-absent-node-lengthens-a-held-night.md) | A node that is down when a held night opens takes its downtime for time that the night was held |
+| [open-change-drops-very-many-nights](bugs/open-change-drops-very-many-nights.md) | A change of roster that dropped over 32 nights lost the oldest approvals and votes |
 | [open-change-waits-for-an-absent-member](bugs/open-change-waits-for-an-absent-member.md) | A change of roster can need an absent member, although n−t have approved it |
 | [open-clients-K21-file-token-finds-gross](bugs/open-clients-K21-file-token-finds-gross.md) | A token that may only `file` finds the size of last night's gross |
 | [open-fifth-loss-of-stock](bugs/open-fifth-loss-of-stock.md) | A fifth loss of stock or of filers' data in one night is not made good |
@@ -399,9 +405,6 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [open-late-nights-put-a-change-off](bugs/open-late-nights-put-a-change-off.md) | Nights that each lack their books until the next one's cut-off put a change of roster off |
 | [open-liars-lower-a-budget](bugs/open-liars-lower-a-budget.md) | Open: t liars beside one narrow peer can lower an honest node's uplink budget |
 | [open-liars-slow-a-night](bugs/open-liars-slow-a-night.md) | Liars can slow a night |
-| [disks-correction-beside-a-dead-member](bugs/disks-correction-beside-a-dead-member.md) | With a member down, a correction found no room on a disk of just the estimate |
-| [disks-correction-that-broke-off-took-the-room](bugs/disks-correction-that-broke-off-took-the-room.md) | A correction that broke off took a small disk's room for the others |
-| [disks-memory-of-long-books-beside-filers](bugs/disks-memory-of-long-books-beside-filers.md) | The estimate of memory was too low for long books beside filers |
 | [open-night-beside-acked-books](bugs/open-night-beside-acked-books.md) | A night can wait behind one whose receipts needed a small disk |
 | [open-nights-with-few-books-pile-up](bugs/open-nights-with-few-books-pile-up.md) | Nothing limits the nights that stay open with a few books |
 | [open-no-change-between-stalls](bugs/open-no-change-between-stalls.md) | A node that never runs for a second between stalls takes no change |
@@ -442,6 +445,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [outdated-table-fails-schedule-list](bugs/outdated-table-fails-schedule-list.md) | An order with an outdated table over `bank` made `schedule list` fail |
 | [own-retry-undoes-a-later-word](bugs/own-retry-undoes-a-later-word.md) | A command's own retry undid the `approve` or `cancel` that followed it |
 | [page-1-status-page-shows-false-green](bugs/page-1-status-page-shows-false-green.md) | The status page showed false green |
+| [page-z2-3-far-cut-off-froze-the-page](bugs/page-z2-3-far-cut-off-froze-the-page.md) | One bank's cut-off in the wrong unit froze the others' status pages |
 | [pause-uses-up-a-tokens-guesses](bugs/pause-uses-up-a-tokens-guesses.md) | A `file` token was told of refusals that never were |
 | [paused-node-lets-the-draft-win](bugs/paused-node-lets-the-draft-win.md) | After a pause of the node, a draft beat the correction that was sent seconds later |
 | [posted-job-takes-negative-limits](bugs/posted-job-takes-negative-limits.md) | A posted clearing job could have a negative limit |
@@ -453,9 +457,11 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [programs-6-proposer-relabels-the-banks](bugs/programs-6-proposer-relabels-the-banks.md) | A proposer could relabel the banks |
 | [programs-7-twice-listed-cell-hides-a-breach](bugs/programs-7-twice-listed-cell-hides-a-breach.md) | A cell that was listed twice passed for the same terms, and hid a breach |
 | [programs-8-report-calls-a-hidden-breach-cured](bugs/programs-8-report-calls-a-hidden-breach-cured.md) | The report took a suppressed alert for no breach |
+| [programs-z2-1-map-hid-one-holder](bugs/programs-z2-1-map-hid-one-holder.md) | A condition that one bank could meet got no warning if it counted through a map |
 | [python-order-set-before-its-warning](bugs/python-order-set-before-its-warning.md) | Python's `set_schedule` raised a warning after it had set the order |
 | [python-respells-values](bugs/python-respells-values.md) | Python changed identifiers, and spelled options otherwise than the frame |
 | [python-x8-4-overlapping-runs-lost-the-note](bugs/python-x8-4-overlapping-runs-lost-the-note.md) | Python refused one of two overlapping runs of a keyed job |
+| [python-z2-4-midnight-lost-its-zone](bugs/python-z2-4-midnight-lost-its-zone.md) | Python dropped the zone of a moment that is local midnight |
 | [receipts-x3-3-restarts-dropped-the-copies](bugs/receipts-x3-3-restarts-dropped-the-copies.md) | A rolling restart dropped every copy of a dead bank's receipt |
 | [record-1-restores-in-turn-split-the-order](bugs/record-1-restores-in-turn-split-the-order.md) | Restores in turn split the log's order, and a receipted book was lost |
 | [record-10-roster-change-voids-receipts](bugs/record-10-roster-change-voids-receipts.md) | A key rotation voided the receipts of a night that was seconds late |
@@ -471,6 +477,7 @@ Models that wrote none of the code tested version 0.2.0, and then the fixes, on 
 | [record-7-roster-change-drops-votes](bugs/record-7-roster-change-drops-votes.md) | A change of roster dropped the votes to extend, cut off or cancel a night |
 | [record-9-retry-after-lost-disk](bugs/record-9-retry-after-lost-disk.md) | After a lost disk, a retried draft undid a receipted correction |
 | [rejoiner-takes-its-old-night-for-last](bugs/rejoiner-takes-its-old-night-for-last.md) | A bank that had rejoined took a night of its first membership for last night |
+| [report-z2-7-side-job-saved-an-empty-report](bugs/report-z2-7-side-job-saved-an-empty-report.md) | After another program's session, `report --out` saved an empty report |
 | [reports-w2-7-alert-of-another-type](bugs/reports-w2-7-alert-of-another-type.md) | The summary said "0 raised" for an alert that was 1.00, or a count |
 | [rerun-files-a-backups-draft](bugs/rerun-files-a-backups-draft.md) | `approve --from` filed a corrected draft from a backup that never caught up |
 | [rerun-is-compared-with-its-own-night](bugs/rerun-is-compared-with-its-own-night.md) | A rerun's report compared it with its own night |

@@ -72,6 +72,11 @@ fn split(output: &Output) -> (&str, &str) {
 }
 
 impl Table<'_> {
+    /// How many of the header's first columns are axes.
+    pub fn label_columns(&self) -> usize {
+        self.axes.len()
+    }
+
     /// The position of each row, in the order of the axes.
     pub fn positions(&self) -> impl Iterator<Item = usize> {
         let is_anothers = |column: &ResultColumn, at: usize| match column {

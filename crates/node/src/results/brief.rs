@@ -50,7 +50,7 @@ pub(crate) fn brief(hub: &Hub, summary: &ResultSummary) -> Result<Brief, Problem
 }
 
 fn alerts<'a>(table: &'a Table) -> impl Iterator<Item = Alerts> + 'a {
-    let columns = table.header().into_iter().enumerate();
+    let columns = table.header().into_iter().enumerate().skip(table.label_columns());
     columns.filter(|(_, name)| ALERTS.contains(name)).map(move |(column, name)| {
         let is_raised = |at: &_| matches!(table.field(*at, column), Field::Number(n, _) if n != 0);
         let raised = || table.positions().filter(is_raised);

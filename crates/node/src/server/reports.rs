@@ -36,7 +36,15 @@ pub(super) async fn report_csv(
     Query(wanted): Query<Selection>,
 ) -> Result<Response, Problem> {
     results::with(&hub, &name, move |hub, summary| {
-        let csv = to_csv(&results::report(hub, summary)?.select(&wanted).1);
+        let report = results::report(hub, summary)?;
+        // A bare header would pass for a night without breaches.
+        if !report.brief.is_clearing {
+            let name = report.summary.name;
+            return Err(Problem::invalid(format_args!(
+                "{name} is not the clearing job, so it has no report; name a night, or save its tables"
+            )));
+        }
+        let csv = to_csv(&report.select(&wanted).1);
         Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response())
     })
     .await

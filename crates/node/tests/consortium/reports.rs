@@ -132,3 +132,22 @@ fn a_report_that_the_disk_has_damaged_says_that_it_was_made_again() {
         bank.stop();
     }
 }
+
+#[test]
+fn another_program_has_no_rows_to_save_and_its_axis_is_no_alert() {
+    let consortium = Consortium::found(4);
+    let source = "axis alert = 2  input x: integer in 0 .. 9
+        output u.alert[alert]: integer = sum(x) > 10 * index(alert)";
+    let program = Program::Custom { source: TextFile::new("side.tw", source), tables: vec![] };
+    consortium.approve(&SessionRequest { program, ..clearing("side", CATALOGUE) });
+    for client in consortium.running().map(Bank::client) {
+        let version = client.submit("side", &Book::Figures(vec![1]), None).unwrap().version;
+        client.wait_submission("side", version, WAIT).unwrap().receipt.unwrap();
+    }
+    consortium.finish("side");
+    let client = consortium.banks[0].client();
+    let alerts = client.overview("side").unwrap().alerts;
+    assert_eq!(Vec::from_iter(alerts.iter().map(|it| it.raised)), [1]);
+    let problem = refusal(client.report_csv("latest", &Selection::default()));
+    assert!(problem.message.contains("side is not the clearing job"), "{problem}");
+}
