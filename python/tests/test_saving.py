@@ -139,7 +139,7 @@ def test_a_timeout_is_kept_when_a_hung_nodes_backlog_is_full(
             [sys.executable, "-c", wait],
         ]
         with ThreadPoolExecutor() as pool:
-            run = partial(subprocess.run, capture_output=True, timeout=60)
+            run = partial(subprocess.run, capture_output=True, text=True, timeout=60)
             command, client = pool.map(run, commands)
     assert command.returncode == 5
-    assert b"TimeoutError" in client.stderr
+    assert "TimeoutError" in client.stderr
