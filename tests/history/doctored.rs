@@ -278,6 +278,16 @@ const EVENTFUL: &[(&str, Forgery)] = &[
             history.push(json!({"ms": 0, "event": "reused", "night": 1, "answer": null}));
         }),
     ),
+    (
+        "never got its receipts",
+        ("Identity", false, |history| {
+            let counted = |line: &&Value| line["event"] == "vouched" && line["counts"] == true;
+            let mut again = history.iter().find(counted).unwrap().clone();
+            assert_ne!(again["night"], 4, "it is of the last roster");
+            again["input"] = Value::Null;
+            history.push(again);
+        }),
+    ),
     ("never ended", ("Cancellation", true, |history| drop_all(history, "cancelled"))),
     (
         "and has a result",

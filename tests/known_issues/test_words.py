@@ -50,9 +50,12 @@ def test_adopted_terms_do_not_outlast_the_cancel_that_followed(consortium: Conso
     alder, birch, *_ = consortium.found()
     consortium.open("night", [birch])
     adopt: list[object] = ["approve", "night", "--proposed-by", "birch", "--yes"]
-    assert soon(lambda: alder.run(*adopt).returncode == 0, 60)
+    assert soon(lambda: alder.json("status")["proposals"], 60)
+    alder.ok(*adopt)
+    check = ["check", consortium.book("1.00"), "--session", "night"]
+    alder.ok(*check)
     during_a_pause(alder, adopt, ["cancel", "night"])
-    assert alder.answer("check", consortium.book("1.00"), "--session", "night").returncode != 0
+    assert alder.answer(*check).returncode != 0
 
 
 def test_nor_does_an_order_that_python_sets(consortium: Consortium) -> None:

@@ -13,7 +13,9 @@ use std::collections::BTreeSet;
 pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
     let mut receipted = BTreeSet::new();
     let mut delivered = BTreeSet::new();
-    // The nights of the last roster whose receipts the bank's last disk still lacks.
+    // The nights whose receipts one disk held until the result, so that the other members have copies.
+    let mut copied = BTreeSet::new();
+    // The nights, of those and of the last roster, whose receipts the bank's last disk still lacks.
     let mut lacking = BTreeSet::new();
     let last_disk = records.events(bank).filter(|event| records.loses_disk(event)).count();
     let calendar = &records.plan.calendar;
@@ -35,7 +37,10 @@ pub(super) fn check(records: &Records, bank: usize, report: &mut Report) {
                 report.expect(Identity, is_right && *counts == certified.is_some(), || {
                     format!("{name}: bank {bank}'s node does not vouch for the book that counts")
                 });
-                if *disk == last_disk && calendar.is_last_era(*night) {
+                if is_held && !calendar.is_old(*night) {
+                    copied.insert(night);
+                }
+                if *disk == last_disk && (calendar.is_last_era(*night) || copied.contains(night)) {
                     lacking.remove(&name);
                     lacking.extend((certified.is_some() && input.is_none()).then_some(name));
                 }

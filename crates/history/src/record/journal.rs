@@ -39,7 +39,7 @@ pub(super) struct Journal<'a> {
     pub fault_ends_ms: u64,
     pub lie: Option<How>,
     pub accused: BTreeSet<(String, String)>,
-    /// The finished nights of the last roster whose receipts the present disk has yet to get back.
+    /// The finished nights whose receipts the present disk has yet to get back.
     pub lost_receipts: BTreeSet<usize>,
     pub nights: Vec<Known>,
 }
@@ -51,6 +51,8 @@ pub(super) struct Known {
     pub diary: Diary,
     /// The last disk that gave a receipt.
     pub receipt_disk: Option<usize>,
+    /// That disk still had it after the result, so the other members have copies.
+    is_copied: bool,
     /// It has a verdict, or will never have one at this bank.
     pub over: bool,
     pub cutoff_unix_s: Option<u64>,
@@ -213,7 +215,11 @@ impl<'a> Journal<'a> {
                 self.nights[night].votes.insert((vote, disk));
             }
             Event::Vouched { night, disk, counts, input } if disk == self.disk => {
-                let is_lost = counts && input.is_none() && self.plan.calendar.is_last_era(night);
+                let (calendar, known) = (&self.plan.calendar, &mut self.nights[night]);
+                known.is_copied |=
+                    input.is_some() && known.receipt_disk == Some(disk) && !calendar.is_old(night);
+                let is_lost =
+                    counts && input.is_none() && (calendar.is_last_era(night) || known.is_copied);
                 self.lost_receipts.remove(&night);
                 self.lost_receipts.extend(is_lost.then_some(night));
             }

@@ -99,6 +99,8 @@ pub struct Diary {
     saved: BTreeSet<String>,
     unheard: BTreeSet<String>,
     doubted: BTreeSet<String>,
+    /// The keys that were sent to a later disk than the first.
+    after_loss: BTreeSet<String>,
     /// The book and the version of each key that is saved and not settled.
     pub(crate) dealing: BTreeMap<String, (usize, u32)>,
     receipted: Option<usize>,
@@ -150,9 +152,11 @@ impl Diary {
     }
 
     /// Whether the manual lets a node doubt this key: it is the user's own, and new to a later disk.
+    /// The first such key of a night must be taken.
     pub(super) fn may_be_doubted(&self, key: &str, disk: usize) -> bool {
         let is_known = self.saved.contains(key) || self.unheard.contains(key);
-        disk > 0 && !is_known && !key.starts_with(MADE_UP_KEY)
+        let is_first = self.after_loss.iter().all(|other| other == key);
+        disk > 0 && !is_known && !is_first && !key.starts_with(MADE_UP_KEY)
     }
 
     /// The book that its habits call for now, if any.
@@ -178,6 +182,7 @@ impl Diary {
             Note::Sent { book, key, .. } => {
                 *self.sent.entry(key.clone()).or_default() += 1;
                 self.book = self.book.max(*book);
+                self.after_loss.extend((self.disk > 0).then(|| key.clone()));
             }
             Note::Saved { book, key, version, .. } => {
                 if *key == self.key(*book, self.disk) && !self.saved.contains(key) {
@@ -216,6 +221,16 @@ mod tests {
     fn a_key_is_made_up_only_after_the_node_has_doubted_the_users_own() {
         let mut diary = Diary::new(Habits { books: 2, ..Habits::default() });
         let [draft, last] = [0, 1].map(|book| diary.key(book, 1));
+        let sent = |key: &str| Note::<()>::Sent {
+            night: 0,
+            book: 0,
+            key: key.into(),
+            hash: String::new(),
+        };
+        diary.learn(&sent(&diary.key(0, 0)));
+        diary.move_to(1);
+        diary.learn(&sent(&draft));
+        assert!(!diary.may_be_doubted(&draft, 1), "a node takes one new key");
         assert!(diary.may_be_doubted(&last, 1) && !diary.may_be_doubted(&diary.key(1, 0), 0));
         diary.learn(&Note::<()>::Unheard { night: 0, key: draft.clone(), version: 1 });
         diary.learn(&Note::<()>::Doubted { night: 0, key: last.clone() });

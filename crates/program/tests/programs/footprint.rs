@@ -170,6 +170,8 @@ fn filers_count_towards_the_memory_the_disk_and_the_bytes_sent() {
 #[test]
 fn the_memory_of_long_books_beside_filers_is_near_its_estimate() {
     assert_near(night(4, 200_000, 16).footprint().memory, 836);
+    // The filers' books have grown since this peak, so it is only a floor.
+    assert!(night(7, 200_000, 112).footprint().memory >> 20 >= 1000);
 }
 
 #[test]
@@ -180,6 +182,8 @@ fn every_book_has_the_whole_proof_among_any_number_of_banks_and_filers() {
         let theirs = bytes_a_cell(&plan.for_filers().unwrap());
         assert!((40..52).contains(&theirs), "{banks} banks, {filers} filers: {theirs}");
         assert!(bytes_a_cell(&plan) >= 48, "{banks} banks, {filers} filers");
+        let disk = plan.footprint().disk;
+        assert!(banks > 4 || disk < 14_000_000_000, "{filers} filers: {disk}");
     }
 }
 

@@ -100,9 +100,13 @@ fn corrections_that_come_together_take_turns_within_the_disk() -> Outcome {
         for (scenario, seed) in (0..2).flat_map(|_| alone_and_in_company()).zip(0..) {
             let scenario = correcting(scenario, seed);
             let disk = estimate(&scenario) * percent / 100;
-            let mut world = on_disks(scenario, small, percent);
+            let mut world = on_disks(scenario.clone(), small, percent);
             run_within(&mut world, small, disk, 0)?;
             assert_eq!(tags(&mut world, 0), [2; 4], "at {percent}%, with seed {seed}");
+            // Only here is there no room for them all.
+            let (mut world, most) = on_cramped_disks(scenario, small, percent);
+            run_within_each(&mut world, most, 0)?;
+            assert_eq!(tags(&mut world, 0), [2; 4], "cramped at {percent}%, with seed {seed}");
         }
     }
     Ok(())
@@ -113,15 +117,18 @@ fn the_correction_of_a_bank_that_has_died_holds_up_no_other() -> Outcome {
     for seed in 0..4 {
         let mut scenario = correcting(nights(&[(600, 10)]), seed);
         scenario.nights[0].banks[3].books[1].0 = seconds(58);
-        let mut world = on_disks(scenario, set([0, 1]), 101);
-        world.run_for(seconds(50))?;
-        world.play([Step::Gag(set([3]), Traffic::Dealings)])?;
-        world.run_until(|world| world.session(0).unwrap().inputs_of(3)[1].is_some())?;
-        world.play([Step::Crash(set([3]))])?;
-        world.run_for(seconds(120))?;
-        assert!(world.session(0).unwrap().inputs_of(3)[1].is_some(), "it completed");
-        let receipted = Vec::from_iter((0..3).map(|bank| world.receipted(bank, 0)));
-        assert_eq!(receipted, [Some(2); 3], "with seed {seed}");
+        // The extra fifth is for two fragments of the dead member's shares.
+        let cramped = on_cramped_disks(scenario.clone(), set([0, 1]), 120).0;
+        for mut world in [on_disks(scenario, set([0, 1]), 101), cramped] {
+            world.run_for(seconds(50) - world.now())?;
+            world.play([Step::Gag(set([3]), Traffic::Dealings)])?;
+            world.run_until(|world| world.session(0).unwrap().inputs_of(3)[1].is_some())?;
+            world.play([Step::Crash(set([3]))])?;
+            world.run_for(seconds(120))?;
+            assert!(world.session(0).unwrap().inputs_of(3)[1].is_some(), "it completed");
+            let receipted = Vec::from_iter((0..3).map(|bank| world.receipted(bank, 0)));
+            assert_eq!(receipted, [Some(2); 3], "with seed {seed}");
+        }
     }
     Ok(())
 }

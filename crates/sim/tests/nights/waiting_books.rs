@@ -18,7 +18,15 @@ pub fn nights(times: &[(u64, u64)]) -> Scenario {
 }
 
 pub fn estimate(scenario: &Scenario) -> u64 {
-    Limits::tiny().compile(&scenario.proposal(0), 4).unwrap().footprint().disk
+    plan(scenario).footprint().disk
+}
+
+fn plan(scenario: &Scenario) -> tidewater_program::Plan {
+    Limits::tiny().compile(&scenario.proposal(0), 4).unwrap()
+}
+
+fn book_bytes(scenario: &Scenario) -> u64 {
+    plan(scenario).books_bytes() / 4
 }
 
 /// The `small` parties have this percentage of one night's estimate.
@@ -27,6 +35,43 @@ pub fn on_disks(scenario: Scenario, small: PartySet, percent: u64) -> World {
     let mut world = World::new(scenario);
     small.iter().for_each(|party| world.tell(party, Input::Means(means.clone())));
     world
+}
+
+/// The same, but nights that wait for good have taken the estimate's room for faults. So the percentage
+/// is of a disk for a run, its books and one correction. It also gives the most that each disk may hold.
+pub fn on_cramped_disks(
+    mut scenario: Scenario,
+    small: PartySet,
+    percent: u64,
+) -> (World, [u64; 4]) {
+    let plan = plan(&scenario);
+    let book = book_bytes(&scenario);
+    let free = (estimate(&scenario) - 7 * book) * percent / 100;
+    let waiting = scenario.nights.len()..scenario.nights.len() + 4;
+    scenario.nights.extend(nights(&[(7200, 0); 4]).nights);
+    let figures =
+        tidewater_base::codec::encode(&scenario.nights[waiting.start].banks[0].books[0].1);
+    let mut world = World::new(scenario);
+    // With memory for one night, the waiting ones do not all take room for their runs.
+    let for_one = Means { memory: Some(2 * plan.footprint().memory), ..Means::default() };
+    small.iter().for_each(|party| world.tell(party, Input::Means(for_one.clone())));
+    world.run_for(seconds(9)).unwrap();
+    let mut most = [u64::MAX; 4];
+    for party in small.iter() {
+        let books = waiting.clone().flat_map(|night| world.session(night).unwrap().accepted());
+        let books = Vec::from_iter(books.map(|it| !it.seeded.contains(party)));
+        let held = books.iter().filter(|is_held| **is_held).count() as u64;
+        assert!(books.len() == 16 && held >= 7, "it holds {held} of {} books", books.len());
+        let taken = held * book + 4 * (figures.len() as u64 + plan.terms_bytes());
+        world.tell(party, Input::Means(Means { disk: Some(taken + free), ..Means::default() }));
+        most[party] = world.disk(party).size() as u64 + free;
+    }
+    (world, most)
+}
+
+/// A world on each kind of disk.
+pub fn on_both_disks(scenario: Scenario, small: PartySet, percent: u64) -> [World; 2] {
+    [on_disks(scenario.clone(), small, percent), on_cramped_disks(scenario, small, percent).0]
 }
 
 fn has_result(world: &mut World, night: usize) -> bool {
@@ -38,12 +83,13 @@ fn the_books_of_a_late_night_do_not_keep_out_those_of_the_next() -> Outcome {
     for (small, filed) in [(set([0, 1]), 2), (everyone(4), 1)] {
         let mut scenario = nights(&[(60, 10), (200, 100)]);
         scenario.nights[0].banks[..4 - filed].iter_mut().for_each(|bank| bank.books.clear());
-        let mut world = on_disks(scenario, small, 190);
-        world.run_for(seconds(90))?;
-        assert_eq!(world.session(0).unwrap().accepted().count(), filed);
-        world.run_for(seconds(170))?;
-        assert!(has_result(&mut world, 1), "it has no result");
-        assert_eq!(tags(&mut world, 1), [1; 4], "every book counts");
+        for mut world in on_both_disks(scenario, small, 190) {
+            world.run_for(seconds(90) - world.now())?;
+            assert_eq!(world.session(0).unwrap().accepted().count(), filed);
+            world.run_for(seconds(170))?;
+            assert!(has_result(&mut world, 1), "it has no result");
+            assert_eq!(tags(&mut world, 1), [1; 4], "every book counts");
+        }
     }
     Ok(())
 }
@@ -51,12 +97,13 @@ fn the_books_of_a_late_night_do_not_keep_out_those_of_the_next() -> Outcome {
 #[test]
 fn early_books_for_a_later_night_leave_the_disk_that_an_earlier_one_needs() -> Outcome {
     for percent in [105, 120, 150, 190] {
-        let mut world = on_disks(nights(&[(120, 60), (600, 10)]), set([0]), percent);
-        world.run_for(seconds(100))?;
-        assert_eq!(world.session(1).unwrap().accepted().count(), 4);
-        world.play([Step::Crash(set([3]))])?;
-        world.run_for(seconds(120))?;
-        assert!(has_result(&mut world, 0), "it has no result at {percent}%");
+        for mut world in on_both_disks(nights(&[(120, 60), (600, 10)]), set([0]), percent) {
+            world.run_for(seconds(100) - world.now())?;
+            assert_eq!(world.session(1).unwrap().accepted().count(), 4);
+            world.play([Step::Crash(set([3]))])?;
+            world.run_for(seconds(120))?;
+            assert!(has_result(&mut world, 0), "it has no result at {percent}%");
+        }
     }
     Ok(())
 }
@@ -67,12 +114,14 @@ fn a_night_that_overtakes_another_runs_on_a_disk_for_one() {
     scenario.nights[1].banks.iter_mut().for_each(|bank| bank.approves = Some(seconds(40)));
     scenario.nights[1].banks[0].approves = None;
     scenario.nights[1].banks[0].books.clear();
-    let mut world = on_disks(scenario, set([0]), 101);
-    world.run_for(seconds(100)).unwrap();
-    world.play([Step::Crash(set([3]))]).unwrap();
-    world.run_for(seconds(300)).unwrap();
-    assert!(world.session(1).is_none_or(|night| night.is_sealed()));
-    assert!(has_result(&mut world, 1), "it has no result");
+    let worlds = |seed| on_both_disks(Scenario { seed, ..scenario.clone() }, set([0]), 101);
+    for mut world in (1..4).flat_map(worlds) {
+        world.run_for(seconds(100) - world.now()).unwrap();
+        world.play([Step::Crash(set([3]))]).unwrap();
+        world.run_for(seconds(300)).unwrap();
+        assert!(world.session(1).is_none_or(|night| night.is_sealed()));
+        assert!(has_result(&mut world, 1), "it has no result");
+    }
 }
 
 #[test]
@@ -84,7 +133,7 @@ fn a_banks_own_figures_for_waiting_nights_stay_within_its_disk() -> Outcome {
 }
 
 /// Bank 0 files for 48 nights, on a disk of this percentage, and with so much added to each amount.
-/// Seven books of bank 1's take most of the estimate's room for faults. It says how many were refused.
+/// Seven books of bank 1's take the estimate's room for faults, which the percentage leaves out. It says how many were refused.
 fn file_for_waiting_nights(percent: u64, added: i128) -> Result<usize, Breach> {
     let mut scenario = nights(&[(3600, 120); 48]);
     let mut figures = scenario.nights[0].banks[0].books[0].1.clone();
@@ -94,7 +143,8 @@ fn file_for_waiting_nights(percent: u64, added: i128) -> Result<usize, Breach> {
         let idle = night.banks.iter_mut().enumerate().filter(|(bank, _)| *bank != 1 || nth >= 7);
         idle.for_each(|(_, bank)| bank.books.clear());
     }
-    let disk = estimate(&scenario) * percent / 100;
+    let for_faults = 7 * book_bytes(&scenario);
+    let disk = for_faults + (estimate(&scenario) - for_faults) * percent / 100;
     let mut world = World::new(scenario);
     world.run_for(seconds(100))?;
     let before = world.disk(0).size() as u64;
@@ -117,10 +167,15 @@ fn file_for_waiting_nights(percent: u64, added: i128) -> Result<usize, Breach> {
 
 /// Runs until a night has its result, while the small parties' disks take no more than they may.
 pub fn run_within(world: &mut World, small: PartySet, disk: u64, night: usize) -> Outcome {
+    let most = std::array::from_fn(|party| if small.contains(party) { disk } else { u64::MAX });
+    run_within_each(world, most, night)
+}
+
+pub fn run_within_each(world: &mut World, most: [u64; 4], night: usize) -> Outcome {
     let limit = world.now() + seconds(900);
     world.run_until(|world| {
         assert!(world.now() < limit, "it has no result");
-        for party in small.iter() {
+        for (party, disk) in most.into_iter().enumerate() {
             assert!(world.disk(party).size() as u64 <= disk, "the disk is overfilled");
         }
         has_result(world, night)
@@ -136,8 +191,11 @@ fn however_many_nights_are_late_the_next_runs_within_the_disk() -> Outcome {
             night.banks[..2].iter_mut().for_each(|bank| bank.books.clear());
         }
         let disk = estimate(&scenario) * percent / 100;
-        let mut world = on_disks(scenario, small, percent);
+        let mut world = on_disks(scenario.clone(), small, percent);
         run_within(&mut world, small, disk, 5)?;
+        assert_eq!(tags(&mut world, 5), [1; 4], "every book counts");
+        let (mut world, most) = on_cramped_disks(scenario, small, percent);
+        run_within_each(&mut world, most, 5)?;
         assert_eq!(tags(&mut world, 5), [1; 4], "every book counts");
     }
     Ok(())
@@ -149,13 +207,15 @@ fn nights_that_are_filed_together_take_turns_on_disks_for_one() -> Outcome {
         let mut scenario = nights(&[(100, 10); 3]);
         scenario.seed = seed;
         let disk = estimate(&scenario) * 130 / 100;
-        let mut world = on_disks(scenario, everyone(4), 130);
+        let mut world = on_disks(scenario.clone(), everyone(4), 130);
         (0..3).try_for_each(|night| run_within(&mut world, everyone(4), disk, night))?;
+        let (mut world, most) = on_cramped_disks(scenario, everyone(4), 130);
+        (0..3).try_for_each(|night| run_within_each(&mut world, most, night))?;
     }
     Ok(())
 }
 
-/// Unlike those above, these books do not fit into the estimate's room for faults.
+/// These books do not fit into the estimate's room for faults.
 #[test]
 fn nights_with_twice_the_books_that_a_disk_holds_run_within_it() -> Outcome {
     let scenario = nights(&[(100, 10); 7]);

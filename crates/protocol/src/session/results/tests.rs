@@ -47,6 +47,13 @@ impl Absentee {
         !self.results.is_current(&self.bench.ledger)
     }
 
+    fn hear_a_refusal(&mut self, peer: Party) {
+        let request = Request::Horizon(self.first);
+        let answer = Bygone::default().serve(&mut self.station.disk, &[].into(), &request);
+        let Serve::Now(refusal) = answer else { panic!("it has no answer") };
+        self.station.hear_on(peer, request, refusal);
+    }
+
     fn hear_that_they_lack_it(&mut self, peers: Range<Party>) {
         for peer in peers {
             let nothing = codec::encode(&Horizon::default());
@@ -77,14 +84,21 @@ fn a_roster_is_given_up_at_once_when_every_member_lacks_its_results() {
 #[test]
 fn a_party_gives_a_roster_up_once_an_honest_member_serves_its_key_no_more() {
     let mut absentee = Absentee::new(7);
-    let request = Request::Horizon(absentee.first);
     for peer in 1..=3 {
         assert!(absentee.holds_back_at(0), "t liars can refuse it");
-        let answer = Bygone::default().serve(&mut absentee.station.disk, &[].into(), &request);
-        let Serve::Now(refusal) = answer else { panic!("it has no answer") };
-        absentee.station.hear_on(peer, request.clone(), refusal);
+        absentee.hear_a_refusal(peer);
     }
     assert!(!absentee.holds_back_at(0) && absentee.results.awaited().is_empty());
+}
+
+/// A known issue: these could all be liars, and the members that have retired never answer.
+#[test]
+#[should_panic(expected = "it still waits")]
+fn a_party_gives_a_roster_up_once_all_that_are_left_of_it_serve_its_key_no_more() {
+    let mut absentee = Absentee::new(7);
+    assert!(absentee.holds_back_at(0));
+    (1..=2).for_each(|peer| absentee.hear_a_refusal(peer));
+    assert!(!(absentee.holds_back_at(1) && absentee.holds_back_at(1_000_000)), "it still waits");
 }
 
 /// A pad that served two nights would show everyone how a bank's private outputs differ.
