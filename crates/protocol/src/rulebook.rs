@@ -26,7 +26,7 @@ use tidewater_sharing::{
 
 /// The number of this release. Raise it for the first change of the rulebook, or of a stored table,
 /// after a release: a node then upgrades its folder, where it would otherwise refuse it.
-pub const RELEASE: u32 = 4;
+pub const RELEASE: u32 = 5;
 /// The golden ledgers. A rule that decides otherwise fails their test until they are recorded again.
 const RECORDED: [&[u8]; 3] = [
     include_bytes!("../golden/votes.bin"),
