@@ -7,6 +7,7 @@ use std::{
     io::{self, Write},
     process::ExitCode,
 };
+use tidewater_folder::Error::File;
 use tidewater_node::{ClientError, api::Code};
 
 /// The end of `--help`.
@@ -55,7 +56,8 @@ impl Kind {
             }
         } else if error.is::<tidewater_tables::Error>()
             || error.is::<tidewater_program::Error>()
-            || matches!(error.downcast_ref(), Some(tidewater_node::Error::File { .. }))
+            || matches!(error.downcast_ref(), Some(File { .. }))
+            || matches!(error.downcast_ref(), Some(tidewater_node::Error::Folder(File { .. })))
         {
             Self::Invalid
         } else {

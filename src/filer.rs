@@ -15,7 +15,7 @@ use std::{
     time::Instant,
 };
 use tidewater_base::Digest;
-use tidewater_node::filer::{Carrier, Filer, FilingError, Night, Pins, Stage, Unnamed, Wishes};
+use tidewater_filer::{Carrier, Filer, FilingError, Night, Pins, Stage, Unnamed, Wishes};
 use tidewater_program::{
     Status,
     library::{Disclosure, clearing_source_with_filers},

@@ -15,7 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_base::{Digest, Entropy, Secrets, codec};
-use tidewater_node::filer::{Carrier, Filer, Night};
+use tidewater_filer::{Carrier, Filer, Night};
 
 /// More than a listener has places for.
 const CHEATS: u8 = 80;

@@ -161,7 +161,7 @@ impl Crate {
 
 #[test]
 fn no_files_import_each_other_in_a_circle() {
-    for name in ["protocol", "net", "node"] {
+    for name in ["protocol", "net", "node", "api", "folder", "client", "filer"] {
         let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(name).join("src");
         let circles = Crate::read(&source).circles();
         assert!(circles.is_empty(), "in {name}:\n{}", circles.join("\n"));

@@ -18,8 +18,8 @@ use std::{
 };
 use tempfile::TempDir;
 use tidewater_base::{Digest, Roster, Secrets};
+use tidewater_filer::{Carrier, Filer, Night, Pins, Wishes};
 use tidewater_lies::Cheat;
-use tidewater_node::filer::{Carrier, Filer, Night, Pins, Wishes};
 use tidewater_program::Status;
 use tidewater_protocol::filers::Upload;
 

@@ -13,7 +13,8 @@ use std::{
     path::Path,
 };
 use tidewater_base::{Digest, Party};
-use tidewater_node::{FilersConfig, Tls, filer::Carrier};
+use tidewater_filer::Carrier;
+use tidewater_node::{FilersConfig, Tls};
 
 /// What comes before the 32 secret bytes of an Ed25519 key in PKCS #8 (RFC 8410).
 const PKCS8_HEAD: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";

@@ -5,14 +5,9 @@ use std::{fmt::Display, path::PathBuf};
 /// Why a node cannot start, or had to stop. Each message says what to do.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
-    /// A file of the bank's folder is missing, malformed or unsafe.
-    #[error("{}: {cause}", path.display())]
-    File {
-        /// The file.
-        path: PathBuf,
-        /// What is wrong with it.
-        cause: String,
-    },
+    /// The bank's folder cannot be used.
+    #[error(transparent)]
+    Folder(#[from] tidewater_folder::Error),
     /// The node could not get a socket, a thread or its data folder.
     #[error("{0}")]
     Start(String),
@@ -51,6 +46,6 @@ impl Error {
     }
 
     pub(crate) fn file(path: impl Into<PathBuf>, cause: impl Display) -> Self {
-        Self::File { path: path.into(), cause: cause.to_string() }
+        tidewater_folder::Error::file(path, cause).into()
     }
 }

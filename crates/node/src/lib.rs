@@ -34,19 +34,11 @@
 //! ```
 
 mod accept;
-pub mod api;
 mod archive;
 mod audit;
-mod ciphers;
-mod client;
-mod config;
 mod driver;
 mod error;
 mod fates;
-pub mod filer;
-mod files;
-mod filing;
-mod folder;
 mod groupings;
 mod handover;
 mod hooks;
@@ -56,7 +48,6 @@ mod loaded;
 mod logs;
 mod mandate;
 mod means;
-mod names;
 mod node;
 mod notice;
 mod own_books;
@@ -65,11 +56,9 @@ mod report;
 mod results;
 mod schedule;
 mod scrub;
-mod secrets;
 mod series;
 mod server;
 mod service;
-mod socket;
 mod spool;
 mod stamps;
 mod standing;
@@ -77,20 +66,25 @@ mod stored_jobs;
 mod terms;
 mod tls;
 mod tokens;
-mod trust;
 mod upgrade;
 mod usual;
 
+use api::{filing, names};
+use tidewater_client::{ciphers, socket};
+use tidewater_folder::{self as folder, config, files, secrets};
+
 pub use api::RosterFile;
-pub use client::{Client, ClientError};
 pub use config::{Config, FilersConfig, Tls};
 pub use error::{Error, Exit};
 pub use files::{read_card, read_roster, write_roster};
-pub use folder::Folder;
 #[cfg(feature = "hooks")]
 pub use hooks::{ConductFactory, Hooks, LogFilter, LogFilterFactory};
 pub use logs::{flush_logs, init_logs};
 pub use means::shared_memory;
 pub use node::{Node, run};
+pub use tidewater_api as api;
+pub use tidewater_client::{Client, ClientError};
+pub use tidewater_folder::Folder;
 pub use tidewater_protocol::RELEASE;
+pub use tokens::check_tokens;
 pub use upgrade::{UpgradeCheck, check_upgrade};

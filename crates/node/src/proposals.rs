@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tidewater_base::Digest;
 use tidewater_program::{Job, Plan, library};
 use tidewater_protocol::{
-    Command, Cutoff, Input, Limits, Means, Missing, Proposal, Refusal, archive::PROPOSALS,
+    Command, Input, Limits, Means, Missing, Proposal, Refusal, archive::PROPOSALS,
 };
 use tidewater_tables::{
     Error, Source, THE_PROGRAM, lookalikes, plain_lines, read_clearing, read_job,
@@ -97,7 +97,7 @@ pub(crate) fn outline(proposal: &Proposal) -> Preview {
     Preview {
         name: proposal.name.clone(),
         proposal: proposal.digest(),
-        cutoff_unix_s: cutoff_unix_s(proposal.cutoff),
+        cutoff_unix_s: crate::api::cutoff_unix_s(proposal.cutoff),
         cold: proposal.cold,
         source: proposal.job.source.clone(),
         explanation: String::new(),
@@ -161,8 +161,4 @@ fn may_be_used(view: &View, name: &str) -> bool {
 /// A proposal that is on this node's disk. A damaged one is dropped, and the scrub fetches it again.
 pub(crate) fn stored(hub: &Hub, digest: Digest) -> Result<Option<Proposal>, Problem> {
     hub.transact(|disk| PROPOSALS.salvage(disk, &digest))
-}
-
-pub(crate) fn cutoff_unix_s(cutoff: Cutoff) -> Option<u64> {
-    if let Cutoff::At(unix_s) = cutoff { Some(unix_s) } else { None }
 }

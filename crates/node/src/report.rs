@@ -1,10 +1,9 @@
 //! The status that operators see, put together from the engine, the log and the network.
 
 use crate::{
-    api::{Lack, Liar, Peer, Phase, Problem, Readiness, Session, Stall, Status},
+    api::{Lack, Liar, Peer, Phase, Problem, Readiness, Session, Stall, Status, cutoff_unix_s},
     handover,
     hub::{View, unix_ms},
-    proposals::cutoff_unix_s,
     service::{LogView, Service, names},
     terms,
 };
@@ -13,7 +12,6 @@ use tidewater_base::{Party, PartySet};
 use tidewater_net::{LinkError, PeerStatus};
 use tidewater_protocol::{self as protocol, Missing, SessionStatus};
 
-pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// A log that waits this many seconds for one round is reported as stalled.
 const LOG_STALL_S: u64 = 10;
 
@@ -39,7 +37,7 @@ pub(crate) fn status(view: &View) -> Result<Status, Problem> {
     let now_unix_ms = unix_ms();
     let orders = view.scheduled(now_unix_ms / 1000);
     Ok(Status {
-        release: RELEASE.to_owned(),
+        release: crate::api::VERSION.to_owned(),
         now_unix_ms,
         consortium: roster.name().to_owned(),
         roster: roster.id(),
@@ -162,7 +160,7 @@ fn peer(view: &View, service: &Service, log: &LogView, party: Party, link: &Peer
         address: service.addresses[party].clone(),
         up: link.up || party == service.identity.me,
         release: if party == service.identity.me {
-            Some(RELEASE.into())
+            Some(crate::api::VERSION.into())
         } else {
             link.release.clone()
         },

@@ -1,9 +1,9 @@
 //! Other members' terms: who has approved which, fetching them, and how they differ.
 
 use crate::{
-    api::*,
+    api::{cutoff_unix_s, *},
     hub::{Hub, View, blocking, parsing},
-    proposals::{self, cutoff_unix_s, stored},
+    proposals::{self, stored},
     results,
     service::{Service, names},
     stored_jobs::for_members,

@@ -51,11 +51,9 @@ fn path_in(folder: &Folder) -> PathBuf {
     folder.path().join("tokens.json")
 }
 
-impl Folder {
-    /// Fails if the node could not read the named tokens, and so would take none of them.
-    pub fn check_tokens(&self) -> Result<(), Error> {
-        NamedTokens::read(self).map(drop)
-    }
+/// Fails if the node could not read the named tokens, and so would take none of them.
+pub fn check_tokens(folder: &Folder) -> Result<(), Error> {
+    NamedTokens::read(folder).map(drop)
 }
 
 impl NamedTokens {
@@ -115,7 +113,7 @@ impl<'a> Tokens<'a> {
                 Ok(Some(TokenHolder::Named(entry.grant)))
             }
             Some(entry) => Ok(Some(TokenHolder::Unconfirmed(entry.grant))),
-            None => own.map(|_| None),
+            None => Ok(own.map(|_| None)?),
         }
     }
 

@@ -38,7 +38,7 @@ impl Lineage {
     /// This bank's place in the last roster that it holds a key of.
     pub fn last_place(&self, folder: &Folder) -> Result<Option<Identity>, Error> {
         let mut places = self.rosters.iter().rev().map(|roster| folder.identity_in(roster.clone()));
-        places.find_map(Result::transpose).transpose()
+        Ok(places.find_map(Result::transpose).transpose()?)
     }
 
     /// The first roster, if it has a predecessor. Peers are then asked for the terms before it.

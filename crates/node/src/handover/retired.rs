@@ -103,5 +103,5 @@ pub(super) fn erase_keys(hub: &Hub, lineage: &Lineage, present: &Identity) -> Re
             spent.push(old.secrets);
         }
     }
-    spent.iter().try_for_each(|secrets| hub.folder.erase_key(secrets))
+    Ok(spent.iter().try_for_each(|secrets| hub.folder.erase_key(secrets))?)
 }

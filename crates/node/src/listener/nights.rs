@@ -176,7 +176,7 @@ fn night(hub: &Hub, word: &Word, known: Option<&Night>) -> Result<Option<Night>,
                 |counter| Unfinished { proposal: codec::encode(&proposal).into(), counter };
             Night {
                 seats: Arc::new(keys.zip(0..).collect()),
-                cutoff_unix_s: proposals::cutoff_unix_s(proposal.cutoff),
+                cutoff_unix_s: crate::api::cutoff_unix_s(proposal.cutoff),
                 listed: None,
                 unfinished: counter.map(opened),
                 is_unsealed: false,

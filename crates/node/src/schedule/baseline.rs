@@ -4,9 +4,9 @@
 
 use super::changes::with_tables;
 use crate::{
-    api::{Code, Problem, ResultSummary, Term},
+    api::{Code, Problem, ResultSummary, Term, cutoff_unix_s},
     hub::{Hub, View, unix_ms},
-    proposals::{cutoff_unix_s, stored},
+    proposals::stored,
     results,
     series::{date_in, is_night_of, may_precede, session_name, was_night_of},
     standing::Standing,

@@ -307,7 +307,7 @@ impl DueSession {
         let Scheduled { name, cutoff_unix_s, .. } = &self.night;
         let waiting = view.engine.sessions.iter().filter(|it| it.phase == Phase::Approving);
         let is_earlier = |it: &SessionStatus| {
-            proposals::cutoff_unix_s(it.cutoff)
+            crate::api::cutoff_unix_s(it.cutoff)
                 .is_some_and(|at| (at, &it.name) < (*cutoff_unix_s, name))
         };
         view.session(name).is_some()

@@ -6,11 +6,11 @@ use super::{
 };
 use crate::{
     accept::Caller,
+    api::MIN_TOKEN,
     api::*,
     hub::{Hub, blocking, parsing},
     mandate::{self, Mandate, TokenHolder},
     names::is_plain_name,
-    secrets::{self, MIN_TOKEN},
     stamps,
     tokens::{OWNER, RESERVED, Tokens},
 };
@@ -201,7 +201,7 @@ pub(super) async fn new_token(
     let rights: Vec<_> = grant.rights.iter().map(word).collect();
     let note = detail(format_args!("{} may [{}]", grant.name, rights.join(", ")));
     let name = grant.name.clone();
-    let new = NewToken { grant, token: token.unwrap_or_else(secrets::new_token) };
+    let new = NewToken { grant, token: token.unwrap_or_else(crate::api::new_token) };
     let own = new.clone();
     // This does not wait for the log, as the client has only a dead token until it has the answer.
     end_token(&hub, turn, &name, move |hub| Tokens::of(hub).grant(&own).map_err(unusable)).await?;

@@ -7,16 +7,14 @@ pub(crate) use receipts::Receipts;
 pub(crate) use views::{CandidateView, LogView, TurnMeter};
 
 use crate::{
-    api::{Code, Problem, Submission, SubmissionState},
+    api::{Code, Problem},
     mandate,
     spool::Spool,
 };
 use std::sync::{Arc, Mutex, mpsc};
 use tidewater_base::{Disk, Identity, Party};
 use tidewater_net::{Network, Permit};
-use tidewater_protocol::{
-    self as protocol, Command, Engine, Input, Refusal, Reply, archive::Place,
-};
+use tidewater_protocol::{Command, Engine, Input, Refusal, Reply, archive::Place};
 use tidewater_store::Durable;
 use tokio::sync::oneshot;
 
@@ -152,35 +150,4 @@ impl Service {
 pub(crate) fn names(service: &Service, parties: impl Iterator<Item = Party>) -> Vec<String> {
     let cards = service.identity.roster.cards();
     parties.filter_map(|party| Some(cards.get(party)?.name.clone())).collect()
-}
-
-impl From<Refusal> for Problem {
-    fn from(refusal: Refusal) -> Self {
-        let code = match refusal {
-            Refusal::CatchingUp => Code::Unavailable,
-            Refusal::Unknown(_) => Code::NotFound,
-            Refusal::Closed(_) | Refusal::Ended(..) => Code::Closed,
-            Refusal::Conflict(_) | Refusal::OtherTerms(_) => Code::Conflict,
-            Refusal::Invalid(_) => Code::Invalid,
-        };
-        Self::new(code, refusal)
-    }
-}
-
-impl From<(u32, protocol::Submission)> for Submission {
-    fn from((version, submission): (u32, protocol::Submission)) -> Self {
-        let withdrawn = submission == protocol::Submission::Withdrawn;
-        let (state, receipt) = match submission {
-            protocol::Submission::Dealing => (SubmissionState::Dealing, None),
-            protocol::Submission::Accepted { receipt } => {
-                (SubmissionState::Accepted, Some(receipt))
-            }
-            protocol::Submission::Replaced | protocol::Submission::Withdrawn => {
-                (SubmissionState::Replaced, None)
-            }
-            protocol::Submission::Interrupted => (SubmissionState::Interrupted, None),
-            protocol::Submission::Late => (SubmissionState::Late, None),
-        };
-        Self { version, id: None, state, withdrawn, later: None, receipt }
-    }
 }

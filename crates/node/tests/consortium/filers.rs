@@ -10,11 +10,8 @@ use std::{
     time::Instant,
 };
 use tidewater_base::{Entropy, Party};
-use tidewater_node::{
-    Config, FilersConfig, Tls,
-    api::*,
-    filer::{Carrier, Filer, FilingError, Night, Pins, Stage, Unnamed, Wishes},
-};
+use tidewater_filer::{Carrier, Filer, FilingError, Night, Pins, Stage, Unnamed, Wishes};
+use tidewater_node::{Config, FilersConfig, Tls, api::*};
 use tidewater_program::library::{Disclosure, clearing_source_with_filers};
 use tidewater_protocol::filers::{Deltas, FilerReceipt, Packet, Upload};
 use tidewater_tables::{Readers, save};

@@ -10,10 +10,8 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use tidewater_node::{
-    api::Code,
-    filer::{Carrier, Filer, Night, Wishes},
-};
+use tidewater_filer::{Carrier, Filer, Night, Wishes};
+use tidewater_node::api::Code;
 
 const CROWD: usize = 200;
 /// What a filer gives a carrier that has its packet.

@@ -14,10 +14,8 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_base::Digest;
-use tidewater_node::{
-    api::*,
-    filer::{Carrier, Filer, FilingError, Wishes},
-};
+use tidewater_filer::{Carrier, Filer, FilingError, Wishes};
+use tidewater_node::api::*;
 use tidewater_protocol::{
     Attested, Statement,
     filers::{Current, FilerReceipt},

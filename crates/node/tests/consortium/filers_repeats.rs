@@ -14,10 +14,8 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use tidewater_node::{
-    api::*,
-    filer::{FilingError, Pins, Stage, Wishes},
-};
+use tidewater_filer::{FilingError, Pins, Stage, Wishes};
+use tidewater_node::api::*;
 use tidewater_protocol::filers::FilerReceipt;
 
 /// Makes a packet and leaves it unsent, as the listener claims to take it.

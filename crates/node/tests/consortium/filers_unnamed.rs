@@ -13,10 +13,8 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 use tidewater_base::Digest;
-use tidewater_node::{
-    api::Progress,
-    filer::{Carrier, Filer, FilingError, Pins, Unnamed, Wishes},
-};
+use tidewater_filer::{Carrier, Filer, FilingError, Pins, Unnamed, Wishes};
+use tidewater_node::api::Progress;
 use tidewater_protocol::{
     Cutoff,
     filers::{Agenda, Listed, Span},

@@ -9,7 +9,8 @@ use std::{
     time::Instant,
 };
 use tidewater_base::{Digest, Release, Upgrade};
-use tidewater_node::{Client, Config, Hooks, Node, RELEASE, api::*, check_upgrade, filer};
+use tidewater_filer as filer;
+use tidewater_node::{Client, Config, Hooks, Node, RELEASE, api::*, check_upgrade};
 use tidewater_program::{Filer, library};
 use tidewater_protocol::this_release;
 

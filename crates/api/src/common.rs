@@ -1,0 +1,107 @@
+//! Limits and refusals, which all endpoints share.
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::Refusal;
+use utoipa::ToSchema;
+
+/// The largest request body, in bytes.
+pub const MAX_BODY: usize = 256 << 20;
+/// How much the tables that a standing order follows may change in a night, in per cent.
+pub const DEFAULT_MAX_CHANGE_PERCENT: u32 = 10;
+/// The longest that one request may wait, in seconds.
+pub const MAX_WAIT_S: u64 = 300;
+
+/// The body of every refusal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    /// The kind of refusal, for programs.
+    pub code: Code,
+    /// The cause and what to do about it, for people.
+    pub message: String,
+    /// The file at fault, if one is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file: Option<String>,
+    /// The first line at fault in it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub line: Option<u64>,
+}
+
+/// The kinds of refusal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Code {
+    /// The request, or a file in it, is malformed (400).
+    Invalid,
+    /// The token is missing or wrong (401).
+    Unauthorized,
+    /// The token lacks the right (403).
+    Forbidden,
+    /// There is no such thing, or not yet (404).
+    NotFound,
+    /// The request clashes with what is already recorded (409).
+    Conflict,
+    /// The session is sealed, cancelled or finished (409).
+    Closed,
+    /// The body is over the limit (413).
+    TooLarge,
+    /// The node is catching up, changing roster or stopping. Send the request again (503).
+    Unavailable,
+}
+
+impl Problem {
+    /// A refusal that concerns no file.
+    pub fn new(code: Code, message: impl ToString) -> Self {
+        Self { code, message: message.to_string(), file: None, line: None }
+    }
+
+    /// The request itself is wrong.
+    pub fn invalid(message: impl ToString) -> Self {
+        Self::new(Code::Invalid, message)
+    }
+
+    /// The body has more than `most` bytes.
+    pub fn too_large(most: usize) -> Self {
+        Self::new(Code::TooLarge, format_args!("this request may hold {} MiB at most", most >> 20))
+    }
+}
+
+impl From<tidewater_tables::Error> for Problem {
+    fn from(error: tidewater_tables::Error) -> Self {
+        Self { file: Some(error.file.clone()), line: error.line, ..Self::invalid(error) }
+    }
+}
+
+/// How the API spells a variant that has no fields, such as `caught-up`.
+pub fn word(variant: impl Serialize) -> String {
+    match serde_json::to_value(variant) {
+        Ok(serde_json::Value::String(word)) => word,
+        _ => String::new(),
+    }
+}
+
+impl Problem {
+    /// The node stopped the request midway.
+    pub fn interrupted() -> Self {
+        Self::new(Code::Unavailable, "the node is stopping or changing roster; try again shortly")
+    }
+
+    /// The client knows this refusal by its text.
+    pub fn paused() -> Self {
+        let message = "the node was paused, and cannot tell when this request came; send it again";
+        Self::new(Code::Unavailable, message)
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        let code = match refusal {
+            Refusal::CatchingUp => Code::Unavailable,
+            Refusal::Unknown(_) => Code::NotFound,
+            Refusal::Closed(_) | Refusal::Ended(..) => Code::Closed,
+            Refusal::Conflict(_) | Refusal::OtherTerms(_) => Code::Conflict,
+            Refusal::Invalid(_) => Code::Invalid,
+        };
+        Self::new(code, refusal)
+    }
+}

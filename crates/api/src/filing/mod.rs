@@ -1,0 +1,65 @@
+//! What a filer and a member's listener say to each other.
+//!
+//! | Request | Answer |
+//! | --- | --- |
+//! | `GET /v1/nights` | An [`Offer`] |
+//! | `GET /v1/agendas/{challenge}` | A quorum's word on which nights take the filer's books |
+//! | `GET /v1/nights/{proposal}` | The encoded proposal |
+//! | `PUT /v1/nights/{proposal}/books/{book}?replaces=` | 202 for a packet and any undo. That is no receipt |
+//! | `GET /v1/nights/{proposal}/seat?book=` | A [`Standing`] |
+//! | `GET /v1/nights/{proposal}/confirmations/{challenge}` | A quorum's word on where the filer stands now |
+//!
+//! Every request carries a [`Pass`].
+
+mod packet;
+mod pass;
+
+pub use packet::{Layout, PacketFile, check_head, encode};
+pub use pass::{Asked, Pass};
+
+use crate::Term;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tidewater_base::{Digest, Party};
+use tidewater_protocol::{
+    Attested,
+    filers::{FilerReceipt, Opened},
+};
+
+/// What a listener has for one filer. The filer believes only what a quorum has signed.
+#[derive(Serialize, Deserialize)]
+pub struct Offer {
+    /// The consortium's rosters, oldest first.
+    pub terms: Vec<Term>,
+    /// The unfinished sessions whose registers have the filer.
+    pub nights: Vec<Offered>,
+}
+
+/// A night that a listener offers.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Offered {
+    /// A quorum's word that it has opened.
+    pub opened: Attested<Opened>,
+    /// The members that the filer had best seed.
+    pub hint: Vec<Party>,
+    /// Its cut-off, unless that is manual.
+    pub cutoff_unix_s: Option<u64>,
+    /// Whether this member still takes books for it.
+    pub is_open: bool,
+}
+
+/// Where a filer stands in one session, as one member has it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Standing {
+    /// The fingerprint of the roster in service, which tells the filer of a handover.
+    pub roster: Digest,
+    /// For its newest folded book, if it has one.
+    pub receipt: Option<FilerReceipt>,
+    /// Why no further book of its can count, if none can.
+    pub barred: Option<String>,
+    /// Whether this member has the packet that was asked about.
+    pub is_held: bool,
+}
+
+/// How long a transfer may stand still. No rate is too low: a slow transfer ends only for a faster one.
+pub const STALL: Duration = Duration::from_secs(30);

@@ -1,0 +1,42 @@
+//! The requests and answers of the HTTP API, shared by the node and its clients.
+//!
+//! Banks are named as on their cards. Amounts are decimal text, never floating point.
+
+mod access;
+mod books;
+mod common;
+pub mod exact;
+mod files;
+pub mod filing;
+mod formats;
+mod forms;
+pub mod names;
+mod private;
+mod reports;
+#[cfg(feature = "server")]
+mod response;
+mod results;
+mod rosters;
+mod schedule;
+mod sessions;
+mod status;
+mod terms;
+
+pub use access::*;
+pub use books::*;
+pub use common::*;
+pub use files::*;
+pub use formats::RosterFile;
+pub use formats::{FORMAT, UPGRADE_FORMAT, check_format};
+pub use forms::{BareOutcome, CertificateForm, ReceiptForm, SuccessionForm};
+pub use private::*;
+pub use reports::*;
+pub use results::*;
+pub use rosters::*;
+pub use schedule::*;
+pub use sessions::*;
+pub use status::*;
+pub use terms::*;
+
+/// This build's version.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -1,0 +1,198 @@
+//! Sends a request over HTTP, and says why it failed. Filers' clients use this too.
+
+use super::loopback::{Stranger, Wary};
+use crate::trust::Trusting;
+use serde::{Deserialize, de::DeserializeOwned};
+use std::{net::IpAddr, time::Duration};
+use tidewater_api::{Code, Problem, VERSION};
+use ureq::{
+    http::{Request, StatusCode, Uri},
+    tls::{RootCerts, TlsConfig},
+    unversioned::{
+        resolver::DefaultResolver,
+        transport::{Connector, TcpConnector},
+    },
+};
+
+/// Why a request failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// No answer came. The request may have taken effect, and is safe to send again.
+    #[error(
+        "no answer from the node at {url}: {cause}; start the node, or check that it is running"
+    )]
+    Unreachable {
+        /// Where the client looked.
+        url: String,
+        /// What went wrong.
+        cause: String,
+    },
+    /// TLS failed, so nothing was sent.
+    #[error("cannot trust {url}: {cause}; check the address, and name its authority with --ca")]
+    Untrusted {
+        /// Where the client looked.
+        url: String,
+        /// What went wrong.
+        cause: String,
+    },
+    /// Another user has the port, or may have, so nothing was sent.
+    #[error("cannot trust {url}: {cause}")]
+    Stranger {
+        /// Where the client looked.
+        url: String,
+        /// What it found.
+        cause: String,
+    },
+    /// The node refused.
+    #[error(transparent)]
+    Refused(Problem),
+    /// The answer is not of this API.
+    #[error("the answer is not that of a Tidewater node of this release: {0}")]
+    Malformed(String),
+    /// The node names another version, and its answer cannot be read.
+    #[error(
+        "the node runs version {0} of Tidewater, and this is {VERSION}; use the binary of the \
+         node's version until the node is upgraded"
+    )]
+    OtherRelease(String),
+}
+
+impl ClientError {
+    /// The kind of refusal, if the node refused.
+    pub fn code(&self) -> Option<Code> {
+        if let Self::Refused(problem) = self { Some(problem.code) } else { None }
+    }
+
+    /// Whether the same request may succeed if it is sent again later.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unreachable { .. }) || self.code() == Some(Code::Unavailable)
+    }
+}
+
+pub(super) type Result<T> = std::result::Result<T, ClientError>;
+
+/// Sends a request, and reads an answer of at most `most` bytes. `patience` is for all of that, and
+/// `silence` for each read and write.
+pub fn exchange(
+    agent: &ureq::Agent,
+    url: &str,
+    request: Request<impl ureq::AsSendBody>,
+    patience: Duration,
+    silence: Duration,
+    most: u64,
+) -> Result<Vec<u8>> {
+    let url = || url.to_owned();
+    let unreachable = |cause: ureq::Error| match cause {
+        ureq::Error::Io(cause) if cause.kind() == std::io::ErrorKind::InvalidData => {
+            ClientError::Untrusted { url: url(), cause: cause.to_string() }
+        }
+        ureq::Error::Io(cause) if cause.get_ref().is_some_and(|it| it.is::<Stranger>()) => {
+            ClientError::Stranger { url: url(), cause: cause.to_string() }
+        }
+        cause => ClientError::Unreachable { url: url(), cause: cause.to_string() },
+    };
+    let request = agent.configure_request(request).timeout_global(Some(patience));
+    let silence = Some(silence.min(patience));
+    let connect = agent.config().timeouts().connect.or(silence);
+    let request =
+        request.timeout_per_read(silence).timeout_per_write(silence).timeout_connect(connect);
+    let mut response = agent.run(request.build()).map_err(unreachable)?;
+    let body = response.body_mut().with_config().limit(most).read_to_vec().map_err(unreachable)?;
+    if response.status().is_success() {
+        return Ok(body);
+    }
+    let problem =
+        parse(&body).or_else(|malformed| of_a_proxy(response.status()).ok_or(malformed))?;
+    Err(ClientError::Refused(problem))
+}
+
+/// An agent that may be given a token and a book.
+pub(super) fn node_agent(url: &str, ca: Option<&[u8]>) -> Result<ureq::Agent> {
+    let agent = remote_agent(url, ca)?;
+    if url.parse::<Uri>().is_ok_and(|it| it.scheme_str() == Some("https")) {
+        return Ok(agent);
+    }
+    // A busy node can be slow to accept, so only the request's own time limits that.
+    let config = settings().timeout_connect(None).build();
+    Ok(ureq::Agent::with_parts(config, Wary, DefaultResolver::default()))
+}
+
+/// An agent for a server on another host. Plain HTTP is refused beyond loopback.
+pub fn remote_agent(url: &str, ca: Option<&[u8]>) -> Result<ureq::Agent> {
+    let invalid = |cause: &str| ClientError::Refused(Problem::invalid(cause));
+    let parsed = url.parse::<Uri>().unwrap_or_default();
+    let host = parsed.host().unwrap_or_default().trim_matches(['[', ']']);
+    let is_local = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    let is_private = match parsed.scheme_str() {
+        Some("https") => true,
+        Some("http") => is_local,
+        _ => false,
+    };
+    if !is_private {
+        return Err(invalid("give an address like https://host:7401; http:// is for loopback"));
+    }
+    Ok(match ca {
+        None => config().into(),
+        Some(pem) => {
+            let connector = TcpConnector::default().chain(Trusting::new(pem).map_err(invalid)?);
+            ureq::Agent::with_parts(config(), connector, DefaultResolver::default())
+        }
+    })
+}
+
+pub(super) fn config() -> ureq::config::Config {
+    settings().build()
+}
+
+/// Books and the token go to the node alone: never through a proxy, nor after a redirect.
+fn settings() -> ureq::config::ConfigBuilder<ureq::typestate::AgentScope> {
+    let tls = TlsConfig::builder()
+        .root_certs(RootCerts::PlatformVerifier)
+        .unversioned_rustls_crypto_provider(crate::ciphers::ciphers());
+    ureq::Agent::config_builder()
+        .tls_config(tls.build())
+        .proxy(None)
+        .max_redirects(0)
+        .http_status_as_error(false)
+        .timeout_await_100(Some(Duration::from_secs(10)))
+        .timeout_connect(Some(Duration::from_secs(10)))
+}
+
+/// What a proxy in front of the node means by a refusal of its own.
+fn of_a_proxy(status: StatusCode) -> Option<Problem> {
+    let (code, advice) = match status.as_u16() {
+        413 => (Code::TooLarge, "raise its limit on bodies to 256 MiB"),
+        429 | 502..=504 => (Code::Unavailable, "check that the node is running"),
+        _ => return None,
+    };
+    Some(Problem::new(code, format_args!("a proxy answered {status}; {advice}")))
+}
+
+/// Reads an answer's JSON.
+pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    /// Every release has this in its status.
+    #[derive(Deserialize)]
+    struct Named {
+        release: String,
+    }
+    serde_json::from_slice(body).map_err(|cause| match serde_json::from_slice(body) {
+        Ok(Named { release }) if release != VERSION => ClientError::OtherRelease(release),
+        _ => ClientError::Malformed(cause.to_string()),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_api::Status;
+
+    #[test]
+    fn the_status_of_another_release_is_called_so() {
+        let refusal = |release: &str| {
+            let body = format!(r#"{{"release": "{release}", "bank": "a"}}"#);
+            parse::<Status>(body.as_bytes()).unwrap_err().to_string()
+        };
+        assert!(refusal("0.2.0").starts_with("the node runs version 0.2.0"));
+        assert!(refusal(VERSION).contains("missing field"));
+    }
+}

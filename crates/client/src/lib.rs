@@ -1,0 +1,486 @@
+//! A blocking client for the HTTP API.
+
+pub mod ciphers;
+mod http;
+mod loopback;
+pub mod socket;
+mod trust;
+
+pub use http::ClientError;
+pub use http::{exchange, parse, remote_agent};
+
+use crate::socket::Dialler;
+use http::{Result, config, node_agent};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{
+    fmt::Display,
+    thread,
+    time::{Duration, Instant},
+};
+use tidewater_api::*;
+use tidewater_folder::{Error, Folder};
+use tidewater_program::Outcome;
+use tidewater_protocol::Certificate;
+use tidewater_tables::Source;
+use ureq::{
+    http::{Method, Request, request::Builder},
+    unversioned::resolver::DefaultResolver,
+};
+
+/// How long an answer may take, beyond any wait that the request asks for.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// How long a request is sent again to a node that keeps saying that it was paused.
+const STALLS: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// A blocking client. Every request is safe to repeat. It repeats one by itself, with its age, only if
+/// a node that was paused asks for that.
+///
+/// A method with a `wait` is one long poll of at most [`MAX_WAIT_S`] seconds. It returns as soon as
+/// its condition holds, and otherwise with the state at the end of the wait.
+#[derive(Clone)]
+pub struct Client {
+    agent: ureq::Agent,
+    url: String,
+    token: String,
+    age: Duration,
+    limit: Duration,
+}
+
+impl Client {
+    /// A client for the node at `url`, such as `https://mpc.bank.example:7401`, which trusts the
+    /// system's certificates. Plain HTTP is refused beyond loopback, and to a port of another user's than
+    /// root, the package's or the one that `TIDEWATER_NODE_UID` names.
+    pub fn new(url: &str, token: &str) -> Result<Self> {
+        Self::remote(url, token, None)
+    }
+
+    /// Like [`Client::new`], but it trusts the PEM certificates in `ca`, if there are any. One of
+    /// them may be the node's own.
+    pub fn remote(url: &str, token: &str, ca: Option<&[u8]>) -> Result<Self> {
+        let agent = node_agent(url, ca)?;
+        Ok(Self {
+            agent,
+            url: url.trim_end_matches('/').into(),
+            token: token.into(),
+            age: Duration::ZERO,
+            limit: Duration::MAX,
+        })
+    }
+
+    /// The same client with another token.
+    pub fn with_token(self, token: &str) -> Self {
+        Self { token: token.into(), ..self }
+    }
+
+    /// The same client for a retry of a request that was first tried this long ago. A book or an order that
+    /// it sends keeps that place in time, and so undoes nothing that was sent meanwhile.
+    pub fn retrying(self, age: Duration) -> Self {
+        Self { age, ..self }
+    }
+
+    /// The same client, which gives up on a node that is silent for this long.
+    pub fn within(self, limit: Duration) -> Self {
+        Self { limit, ..self }
+    }
+
+    /// A client for the node of a folder on this host. It uses the folder's Unix socket, where no
+    /// other user can pose as the node.
+    pub fn for_folder(folder: &Folder) -> std::result::Result<Self, Error> {
+        let dialler = Dialler(folder.socket_path());
+        let url = format!("http://{}", folder.endpoint()?);
+        let agent = ureq::Agent::with_parts(config(), dialler, DefaultResolver::default());
+        Ok(Self { agent, url, token: folder.token()?, age: Duration::ZERO, limit: Duration::MAX })
+    }
+
+    /// The node's address, which is also that of its status page.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// The node's status.
+    pub fn status(&self) -> Result<Status> {
+        self.get("/v1/status")
+    }
+
+    /// The node's status, once it is at least this ready.
+    pub fn wait_status(&self, until: Readiness, wait: Duration) -> Result<Status> {
+        self.poll(&format!("/v1/status?until={}&", word(until)), wait)
+    }
+
+    /// What a session would reveal and cost. Nothing is approved.
+    pub fn preview(&self, request: &SessionRequest) -> Result<Preview> {
+        self.send_json(self.request(Method::POST, "/v1/preview"), request)
+    }
+
+    /// Approves a session.
+    pub fn approve(&self, request: &SessionRequest) -> Result<Preview> {
+        self.send_json(self.request(Method::POST, "/v1/sessions"), request)
+    }
+
+    /// The terms that members have approved for a session, and how they differ from others.
+    pub fn terms(&self, name: &str, request: &TermsRequest) -> Result<Terms> {
+        self.send_json(self.request(Method::POST, &session(name, "/terms")), request)
+    }
+
+    /// Where a session stands.
+    pub fn session(&self, name: &str) -> Result<Progress> {
+        self.get(&session(name, ""))
+    }
+
+    /// Where a session stands, once it has reached a milestone. See [`Progress::has_reached`].
+    pub fn wait_session(&self, name: &str, until: Milestone, wait: Duration) -> Result<Progress> {
+        self.poll(&session(name, format_args!("?until={}&", word(until))), wait)
+    }
+
+    /// Checks a book in one CSV file. Nothing is saved or shared.
+    pub fn check_csv(&self, name: &str, file: &Source) -> Result<BookCheck> {
+        let path = session(name, format_args!("/check?{}", describe(file)));
+        self.send_csv(self.request(Method::POST, &path), &file.bytes)
+    }
+
+    /// Checks a book. Nothing is saved or shared.
+    pub fn check(&self, name: &str, book: &Book) -> Result<BookCheck> {
+        self.send_json(self.request(Method::POST, &session(name, "/check")), book)
+    }
+
+    /// Submits or corrects a book in one CSV file. A repeated `key` names the earlier submission.
+    pub fn submit_csv(&self, name: &str, file: &Source, key: Option<&str>) -> Result<Submitted> {
+        let path = session(name, format_args!("/submissions?{}", describe(file)));
+        self.send_csv(self.submission(&path, key), &file.bytes)
+    }
+
+    /// Submits or corrects a book. A repeated `key` names the earlier submission.
+    pub fn submit(&self, name: &str, book: &Book, key: Option<&str>) -> Result<Submitted> {
+        self.send_json(self.submission(&session(name, "/submissions"), key), book)
+    }
+
+    /// This bank's submissions to a session, oldest first.
+    pub fn submissions(&self, name: &str) -> Result<Vec<Submission>> {
+        self.get(&session(name, "/submissions"))
+    }
+
+    /// Which of this bank's books counts in a session.
+    pub fn own_book(&self, name: &str) -> Result<OwnBook> {
+        self.get(&session(name, "/book"))
+    }
+
+    /// A submission, once it is no longer being dealt.
+    pub fn wait_submission(&self, name: &str, version: u32, wait: Duration) -> Result<Submission> {
+        self.poll(&session(name, format_args!("/submissions/{version}?")), wait)
+    }
+
+    /// The same for a book that this client submitted. It never gives another book's receipt.
+    pub fn wait_submitted(
+        &self,
+        name: &str,
+        own: &Submitted,
+        wait: Duration,
+    ) -> Result<Submission> {
+        let found = self.wait_submission(name, own.version, wait)?;
+        if found.id != own.id && found.id.is_some() {
+            let cause = "the node has lost this submission, and another book has its version";
+            return Err(ClientError::Refused(Problem::new(Code::NotFound, cause)));
+        }
+        Ok(found)
+    }
+
+    /// What shows that the receipt of the book that counts is for that book.
+    pub fn book_proof(&self, name: &str) -> Result<BookProof> {
+        self.get(&session(name, "/proof"))
+    }
+
+    /// Gives this bank's word that a session's manual cut-off has come.
+    pub fn cut_off(&self, name: &str) -> Result<()> {
+        self.act(Method::POST, &session(name, "/cutoff"))
+    }
+
+    /// Votes to move a session's timed cut-off to this many seconds since the Unix epoch.
+    pub fn extend(&self, name: &str, cutoff_unix_s: u64) -> Result<()> {
+        let request = self.request(Method::POST, &session(name, "/extend"));
+        self.send_as_json(request, &ExtendRequest { cutoff_unix_s }).map(drop)
+    }
+
+    /// Votes to cancel a session that is not sealed.
+    pub fn cancel(&self, name: &str) -> Result<()> {
+        self.act(Method::POST, &session(name, "/cancel"))
+    }
+
+    /// Votes to abandon a sealed session that cannot finish, or withdraws that vote.
+    pub fn abandon(&self, name: &str, withdraw: bool) -> Result<()> {
+        self.act(if withdraw { Method::DELETE } else { Method::POST }, &session(name, "/abandon"))
+    }
+
+    /// The standing orders, by their prefixes.
+    pub fn schedules(&self) -> Result<Vec<Schedule>> {
+        self.get("/v1/schedules")
+    }
+
+    /// The bank's one standing order, if it has any. It is refused if there are several.
+    pub fn schedule(&self) -> Result<Option<Schedule>> {
+        self.get("/v1/schedule")
+    }
+
+    /// The standing order of a prefix, if there is one.
+    pub fn schedule_of(&self, prefix: &str) -> Result<Option<Schedule>> {
+        self.get(&format!("/v1/schedule?prefix={}", escape(prefix)))
+    }
+
+    /// Sets the standing order of a prefix.
+    pub fn set_schedule(&self, request: &ScheduleRequest) -> Result<Schedule> {
+        self.send_json(self.request(Method::PUT, "/v1/schedule"), request)
+    }
+
+    /// Ends the bank's one standing order. It is refused if there are several.
+    pub fn clear_schedule(&self) -> Result<()> {
+        self.act(Method::DELETE, "/v1/schedule")
+    }
+
+    /// Ends the standing order of a prefix. Sessions that it has approved go on.
+    pub fn clear_schedule_of(&self, prefix: &str) -> Result<()> {
+        self.act(Method::DELETE, &format!("/v1/schedule?prefix={}", escape(prefix)))
+    }
+
+    /// The results in delivery order from index `from` on, once there is one.
+    pub fn results(&self, from: u64, wait: Duration) -> Result<Vec<ResultSummary>> {
+        self.poll(&format!("/v1/results?from={from}&"), wait)
+    }
+
+    /// A result in brief: its contributors, its alerts and the names of its tables.
+    pub fn overview(&self, name: &str) -> Result<Overview> {
+        self.get(&result(name, ""))
+    }
+
+    /// All tables of a result, as JSON.
+    pub fn tables_json(&self, name: &str) -> Result<Vec<u8>> {
+        self.send(self.request(Method::GET, &result(name, "/tables")), &[], Duration::ZERO)
+    }
+
+    /// One table of a result, such as `cells`, as CSV.
+    pub fn table_csv(&self, name: &str, table: &str) -> Result<Vec<u8>> {
+        let path = result(name, format_args!("/tables/{}", escape(table)));
+        self.send(self.request(Method::GET, &path), &[], Duration::ZERO)
+    }
+
+    /// This bank's report on a result, or a part of it.
+    pub fn report(&self, name: &str, wanted: &Selection) -> Result<Report> {
+        self.get(&report(name, "", wanted))
+    }
+
+    /// The report's rows, as CSV.
+    pub fn report_csv(&self, name: &str, wanted: &Selection) -> Result<Vec<u8>> {
+        self.send(self.request(Method::GET, &report(name, ".csv", wanted)), &[], Duration::ZERO)
+    }
+
+    /// The report and every table, as an xlsx workbook.
+    pub fn workbook(&self, name: &str, wanted: &Selection) -> Result<Vec<u8>> {
+        self.send(self.request(Method::GET, &report(name, ".xlsx", wanted)), &[], Duration::ZERO)
+    }
+
+    /// A result as scaled integers, with this bank's private outputs in clear.
+    pub fn outcome(&self, name: &str) -> Result<Outcome> {
+        self.get(&result(name, "/outcome"))
+    }
+
+    /// A result's certificate.
+    pub fn certificate(&self, name: &str) -> Result<Certificate> {
+        self.get(&result(name, "/certificate"))
+    }
+
+    /// A result with everything needed to verify it offline.
+    pub fn evidence(&self, name: &str) -> Result<Evidence> {
+        self.get(&result(name, "/evidence"))
+    }
+
+    /// The evidence, as JSON.
+    pub fn evidence_json(&self, name: &str) -> Result<Vec<u8>> {
+        self.send(self.request(Method::GET, &result(name, "/evidence")), &[], Duration::ZERO)
+    }
+
+    /// The node's signature on a result's private tables.
+    pub fn private_proof(&self, name: &str) -> Result<PrivateProof> {
+        self.get(&result(name, "/private"))
+    }
+
+    /// The consortium's rosters, oldest first. See [`verify_lineage`].
+    pub fn rosters(&self) -> Result<Vec<Term>> {
+        self.get("/v1/rosters")
+    }
+
+    /// Approves the next roster. With its succession, as another member's [`Client::rosters`] lists
+    /// it, a node that missed the handover follows it.
+    pub fn hand_over(&self, next: &Term) -> Result<RosterChange> {
+        self.send_json(self.request(Method::POST, "/v1/rosters"), next)
+    }
+
+    /// The named tokens.
+    pub fn tokens(&self) -> Result<Vec<Grant>> {
+        self.get("/v1/tokens")
+    }
+
+    /// Makes a token, in place of any with that name.
+    pub fn new_token(&self, grant: &Grant) -> Result<NewToken> {
+        self.send_json(self.request(Method::POST, "/v1/tokens"), grant)
+    }
+
+    /// Gives the node a token that the caller has made, in place of any with that name.
+    pub fn set_token(&self, NewToken { grant, token }: &NewToken) -> Result<()> {
+        let Grant { name, rights } = grant.clone();
+        let request = TokenRequest { name, rights, token: Some(token.clone()) };
+        self.send_as_json(self.request(Method::POST, "/v1/tokens"), &request).map(drop)
+    }
+
+    /// Ends a named token.
+    pub fn revoke_token(&self, name: &str) -> Result<()> {
+        self.act(Method::DELETE, &format!("/v1/tokens/{}", escape(name)))
+    }
+
+    /// The newest lines of the audit log, oldest first.
+    pub fn audit(&self, last: usize) -> Result<Vec<AuditEntry>> {
+        self.get(&format!("/v1/audit?last={last}"))
+    }
+
+    /// Withdraws this bank's approval of the next roster.
+    pub fn withdraw_roster(&self) -> Result<()> {
+        self.act(Method::DELETE, "/v1/rosters/next")
+    }
+
+    /// The metrics, in the text format of Prometheus.
+    pub fn metrics(&self) -> Result<String> {
+        let body = self.send(self.request(Method::GET, "/metrics"), &[], Duration::ZERO)?;
+        String::from_utf8(body).map_err(|cause| ClientError::Malformed(cause.to_string()))
+    }
+
+    fn request(&self, method: Method, path: &str) -> Builder {
+        Request::builder()
+            .method(method)
+            .uri(format!("{}{path}", self.url))
+            .header("authorization", format!("Bearer {}", self.token))
+    }
+
+    fn submission(&self, path: &str, key: Option<&str>) -> Builder {
+        let request = self.request(Method::POST, path);
+        key.into_iter().fold(request, |request, key| request.header("idempotency-key", key))
+    }
+
+    fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        parse(&self.send(self.request(Method::GET, path), &[], Duration::ZERO)?)
+    }
+
+    /// `path` ends where a query parameter may start.
+    fn poll<T: DeserializeOwned>(&self, path: &str, wait: Duration) -> Result<T> {
+        let wait = wait.min(Duration::from_secs(MAX_WAIT_S));
+        let path = format!("{path}wait_s={}", wait.as_secs_f64());
+        parse(&self.send(self.request(Method::GET, &path), &[], wait)?)
+    }
+
+    fn act(&self, method: Method, path: &str) -> Result<()> {
+        self.send(self.request(method, path), &[], Duration::ZERO).map(drop)
+    }
+
+    fn send_json<T: DeserializeOwned>(&self, request: Builder, body: &impl Serialize) -> Result<T> {
+        parse(&self.send_as_json(request, body)?)
+    }
+
+    fn send_as_json(&self, request: Builder, body: &impl Serialize) -> Result<Vec<u8>> {
+        let body = serde_json::to_vec(body).expect("requests have text keys");
+        self.send(request.header("content-type", "application/json"), &body, Duration::ZERO)
+    }
+
+    fn send_csv<T: DeserializeOwned>(&self, request: Builder, csv: &[u8]) -> Result<T> {
+        parse(&self.send(request.header("content-type", "text/csv"), csv, Duration::ZERO)?)
+    }
+
+    fn send(&self, mut request: Builder, body: &[u8], wait: Duration) -> Result<Vec<u8>> {
+        if body.len() > MAX_BODY {
+            return Err(ClientError::Refused(Problem::too_large(MAX_BODY)));
+        }
+        if !body.is_empty() {
+            // A node refuses a token before it reads the body, and hangs up. Writing on would lose that answer.
+            request = request.header("expect", "100-continue");
+        }
+        let request = request.body(body).map_err(|cause| {
+            let message = format!("the address, token or key cannot go in a request: {cause}");
+            ClientError::Refused(Problem::new(Code::Invalid, message))
+        })?;
+        let (start, mut refused) = (Instant::now(), None);
+        loop {
+            let mut request = request.clone();
+            let age = (self.age + start.elapsed()).as_millis();
+            request.headers_mut().insert(AGE_HEADER, u64::try_from(age).unwrap_or(u64::MAX).into());
+            let silence = self.limit.saturating_sub(start.elapsed());
+            match exchange(&self.agent, &self.url, request, wait + PATIENCE, silence, u64::MAX) {
+                Err(ClientError::Refused(problem))
+                    if problem == Problem::paused()
+                        && refused.get_or_insert_with(Instant::now).elapsed() < STALLS
+                        && start.elapsed() + 2 * RETRY_PAUSE < self.limit =>
+                {
+                    thread::sleep(RETRY_PAUSE);
+                }
+                answer => return answer,
+            }
+        }
+    }
+}
+
+fn describe(file: &Source) -> String {
+    let options = [("file", file.name.clone())].into_iter().chain(file.reading.options());
+    let pairs: Vec<_> = options.map(|(name, value)| format!("{name}={}", escape(&value))).collect();
+    pairs.join("&")
+}
+
+fn escape(text: &str) -> impl Display {
+    utf8_percent_encode(text, NON_ALPHANUMERIC)
+}
+
+fn session(name: &str, rest: impl Display) -> String {
+    format!("/v1/sessions/{}{rest}", escape(name))
+}
+
+fn result(name: &str, rest: impl Display) -> String {
+    format!("/v1/results/{}{rest}", escape(name))
+}
+
+fn report(name: &str, kind: &str, wanted: &Selection) -> String {
+    let Selection { show, search, sort, offset, limit } = wanted;
+    let pairs = [
+        show.map(|show| format!("show={}", word(show))),
+        search.as_ref().map(|search| format!("search={}", escape(search))),
+        sort.map(|sort| format!("sort={}", word(sort))),
+        offset.map(|offset| format!("offset={offset}")),
+        limit.map(|limit| format!("limit={limit}")),
+    ];
+    let query = pairs.into_iter().flatten().collect::<Vec<_>>().join("&");
+    result(name, format_args!("/report{kind}?{query}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{
+        io::{BufRead, BufReader, Write},
+        net::TcpListener,
+    };
+
+    #[test]
+    fn only_the_refusal_of_a_paused_node_is_repeated_and_with_its_age() {
+        let port = TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = Client::new(&format!("http://{}", port.local_addr().unwrap()), "token");
+        let refuse = move |problem: Problem| {
+            let (mut stream, _) = port.accept().unwrap();
+            let head = BufReader::new(&stream).lines().map(|line| line.unwrap());
+            let head: Vec<_> = head.take_while(|line| !line.is_empty()).collect();
+            thread::sleep(Duration::from_secs(1));
+            let body = serde_json::to_string(&problem).unwrap();
+            write!(stream, "HTTP/1.1 503 No\r\nConnection: close\r\n\r\n{body}").unwrap();
+            let age = head.iter().find_map(|line| line.strip_prefix("tidewater-age-ms: "));
+            age.unwrap().parse::<u64>().unwrap()
+        };
+        let node = thread::spawn(|| [Problem::paused(), Problem::interrupted()].map(refuse));
+        let refusal = client.unwrap().retrying(Duration::from_secs(5)).cancel("night").unwrap_err();
+        assert_eq!(refusal.to_string(), Problem::interrupted().message);
+        let [first, second] = node.join().unwrap();
+        assert!(first >= 5000 && second >= first + 1000, "{first} ms, then {second} ms");
+    }
+}

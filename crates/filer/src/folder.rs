@@ -1,0 +1,211 @@
+//! A filer's folder.
+//!
+//! | Path | Holds |
+//! | --- | --- |
+//! | `filer.key` | Its secret key. |
+//! | `filer.json` | Its [`Pins`]. |
+//! | `rosters/` | Each roster that it has followed the pinned one to. |
+//! | `nights/<session>/` | The night's terms, each packet that it made with its label's salt, and its receipt. |
+//! | `receipted/` | A note of each night that gave it a receipt, which outlasts that night's folder. |
+
+use super::Night;
+use serde::{Deserialize, Serialize};
+use std::{
+    fs::{self, File, TryLockError},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use tidewater_api::{
+    FORMAT,
+    filing::{PacketFile, encode},
+    names::is_plain_name,
+};
+use tidewater_base::{Digest, Secrets, fresh_entropy};
+use tidewater_folder::{
+    Error,
+    files::{Versioned, exists, folders_in, read_json, write_json},
+    private_folder, read_key, write_key,
+};
+use tidewater_protocol::filers::{Form, Packet};
+
+const KEY: &str = "filer.key";
+const PINS: &str = "filer.json";
+const NIGHTS: &str = "nights";
+
+/// What a filer trusts. None of it may come from a listener.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pins {
+    /// The fingerprint of a roster. The filer follows its successors, and never goes back.
+    pub roster: Digest,
+    /// The [digests](Pins::program) of the programs that it files for.
+    pub programs: Vec<Digest>,
+    /// What the names of its nights start with.
+    pub prefix: String,
+}
+
+impl Pins {
+    /// The digest of a program's text.
+    pub fn program(source: &str) -> Digest {
+        Digest::of("tidewater 1 pinned program", source)
+    }
+
+    /// Whether a night may have this name.
+    pub(super) fn allows(&self, session: &str) -> bool {
+        is_plain_name(session) && session.starts_with(&self.prefix)
+    }
+}
+
+/// One who has a key and no node.
+pub struct Filer {
+    path: PathBuf,
+    secrets: Secrets,
+    /// Two runs at once could each take their own packet for the newest.
+    _lock: File,
+}
+
+/// A packet that the filer has made.
+pub(super) struct Made {
+    pub packet: Packet,
+    /// It opens the packet's label.
+    pub salt: Digest,
+}
+
+impl Filer {
+    /// Makes a new filer's folder, with a fresh key.
+    pub fn create(path: &Path, pins: &Pins) -> Result<Self, Error> {
+        Self::with_key(path, pins, &Secrets::from_seed(fresh_entropy()))
+    }
+
+    /// The same with this key.
+    pub fn with_key(path: &Path, pins: &Pins, secrets: &Secrets) -> Result<Self, Error> {
+        if exists(&path.join(KEY))? {
+            return Err(Error::file(path, "it already holds a filer; name a new folder"));
+        }
+        private_folder(path)?;
+        write_json(&path.join(PINS), &Versioned { format: FORMAT, body: pins })?;
+        write_key(&path.join(KEY), secrets)?;
+        Self::open(path)
+    }
+
+    /// Opens a filer's folder, which no other process can then use.
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        let advice = "it is no filer's folder; make one with `tidewater filer init`";
+        let lock = File::open(path.join(KEY)).map_err(|cause| match cause.kind() {
+            io::ErrorKind::NotFound => Error::file(path, advice),
+            _ => Error::file(path.join(KEY), cause),
+        })?;
+        lock.try_lock().map_err(|cause| match cause {
+            TryLockError::WouldBlock => Error::file(path, "another command is using this folder"),
+            TryLockError::Error(cause) => Error::file(path.join(KEY), cause),
+        })?;
+        Ok(Self { path: path.into(), secrets: read_key(&path.join(KEY))?, _lock: lock })
+    }
+
+    /// Its secrets.
+    pub fn secrets(&self) -> &Secrets {
+        &self.secrets
+    }
+
+    /// What it trusts.
+    pub fn pins(&self) -> Result<Pins, Error> {
+        Ok(read_json::<Versioned<Pins>>(&self.path.join(PINS))?.body)
+    }
+
+    /// Changes that.
+    pub fn set_pins(&self, pins: &Pins) -> Result<(), Error> {
+        write_json(&self.path.join(PINS), &Versioned { format: FORMAT, body: pins })
+    }
+
+    /// Where it keeps its newest receipt for a session.
+    pub fn receipt_path(&self, session: &str) -> PathBuf {
+        self.night_path(session).join("receipt.json")
+    }
+
+    /// Notes that a night has given it a receipt.
+    pub(super) fn note_receipt(&self, night: &Night) -> Result<(), Error> {
+        let path = self.note_path(night.form().roster().id(), night.offered.opened.statement.id);
+        if exists(&path)? { Ok(()) } else { write_json(&path, &night.name()) }
+    }
+
+    /// Whether the night with this id in a roster's ledger has.
+    pub(super) fn was_receipted(&self, roster: Digest, id: u64) -> Result<bool, Error> {
+        exists(&self.note_path(roster, id))
+    }
+
+    fn note_path(&self, roster: Digest, id: u64) -> PathBuf {
+        self.path.join("receipted").join(format!("{roster}-{id}.json"))
+    }
+
+    pub(super) fn roster_path(&self, id: Digest) -> PathBuf {
+        self.path.join("rosters").join(format!("{id}.json"))
+    }
+
+    pub(super) fn night_path(&self, session: &str) -> PathBuf {
+        self.path.join(NIGHTS).join(session)
+    }
+
+    fn packet_path(&self, session: &str, number: usize) -> PathBuf {
+        self.night_path(session).join(format!("{number}.packet"))
+    }
+
+    fn count_packets(&self, session: &str) -> Result<usize, Error> {
+        let mut count = 0;
+        while exists(&self.packet_path(session, count))? {
+            count += 1;
+        }
+        Ok(count)
+    }
+
+    /// The nights for which it keeps a packet.
+    pub(super) fn nights_with_packets(&self) -> Result<Vec<String>, Error> {
+        let nights = self.path.join(NIGHTS);
+        let folders = if exists(&nights)? { folders_in(&nights)? } else { Vec::new() };
+        let mut sessions = Vec::new();
+        for session in folders.iter().filter_map(|folder| folder.file_name()?.to_str()) {
+            sessions.extend((self.count_packets(session)? > 0).then(|| session.into()));
+        }
+        Ok(sessions)
+    }
+
+    /// The packets for a session, oldest first. An earlier roster's of that name are left out.
+    pub(super) fn packets(&self, session: &str, form: &Form) -> Result<Vec<Made>, Error> {
+        let numbers = 0..self.count_packets(session)?;
+        let all = numbers.map(|number| load(&self.packet_path(session, number)));
+        let mut all = all.collect::<Result<Vec<_>, _>>()?;
+        all.retain(|made: &Made| form.is_signed(&made.packet.docket));
+        Ok(all)
+    }
+
+    /// Saves a packet durably as the newest, and returns it as it now lies on the disk.
+    pub(super) fn save(&self, session: &str, form: &Form, made: Made) -> Result<Made, Error> {
+        let path = self.packet_path(session, self.count_packets(session)?);
+        write_json(&path.with_extension("salt"), &made.salt)?;
+        let write = || {
+            let partial = path.with_extension("partial");
+            let mut file = File::create(&partial)?;
+            io::copy(&mut encode(form, &made.packet), &mut file)?;
+            file.sync_all()?;
+            fs::rename(partial, &path)?;
+            File::open(self.night_path(session))?.sync_all()
+        };
+        write().map_err(|cause| Error::file(&path, cause))?;
+        load(&path)
+    }
+}
+
+/// A failure to read a file is an error, and not an absence.
+pub(super) fn read_if_there(path: &Path) -> Result<Option<Vec<u8>>, Error> {
+    match fs::read(path) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => read.map(Some).map_err(|cause| Error::file(path, cause)),
+    }
+}
+
+fn load(path: &Path) -> Result<Made, Error> {
+    let damaged = || Error::file(path, "this packet is damaged; restore it from backup");
+    let (docket, file) = PacketFile::open(path, 0).ok_or_else(damaged)?;
+    let salt = read_if_there(&path.with_extension("salt"))?;
+    let salt = salt.and_then(|text| serde_json::from_slice(&text).ok()).ok_or_else(damaged)?;
+    Ok(Made { packet: Packet { docket, deltas: Arc::new(file) }, salt })
+}

@@ -1,0 +1,142 @@
+//! The configuration file, `node.toml`.
+
+use jiff::{Span, SpanRelativeTo};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    path::PathBuf,
+    time::Duration,
+};
+
+/// A node's settings. They are its own: members need not agree on any of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The UDP socket for peers. The address that they dial is on the bank's card.
+    pub listen: SocketAddr,
+    /// The TCP socket of the HTTP API. With port 0 the node picks one, and notes it in its folder.
+    pub api: SocketAddr,
+    /// The rate, in Mbit/s, that this node may send to all its peers together.
+    pub mbit_s: u32,
+    /// The largest packet on the path, in bytes. Without it, each link discovers its own.
+    ///
+    /// Setting it spares each new link its first frames of 1,280 bytes, and the probes for longer
+    /// ones. It is unset because too large a value keeps links down, so set it only if every path is
+    /// known to carry it. The frames are in `journal/long-packets.md`.
+    pub mtu: Option<u16>,
+    /// Threads for field arithmetic, the engine's own included. 0 means one for each core.
+    pub compute_threads: usize,
+    /// Whether to keep this bank's positions in each group and breach, for its reports.
+    pub keep_positions: bool,
+    /// How long results are kept, such as `90d`. Without it they are kept for ever.
+    ///
+    /// Setting it bounds the archive's disk. It is unset because a discard cannot be undone, so set
+    /// it once the bank knows how long it must keep them. `journal/one-clock.md` says how a wrong
+    /// clock is kept from discarding them early.
+    pub keep_results: Option<String>,
+    /// The API's certificate. Without one, its port speaks plain HTTP.
+    pub tls: Option<Tls>,
+    /// A shell command that prints the bank's secret keys, so that they need not lie in `keys/`.
+    pub key_command: Option<String>,
+    /// Where filers bring their books. Without it, this node carries none.
+    pub filers: Option<FilersConfig>,
+    /// The memory, in MiB, that a session may take. Without it, all that the host allows the process.
+    pub memory_mib: Option<u64>,
+    /// Sessions to do no work for, so that a node which one of them crashes can vote to abandon it.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub hold: BTreeSet<String>,
+    /// Sessions that an upgrade may interrupt although filers hold receipts for them, and the
+    /// fingerprint of a roster that it may end although a result or a handover is under way.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub may_interrupt: BTreeSet<String>,
+    /// Addresses to dial instead of those on the cards, by member's name.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub addresses: BTreeMap<String, String>,
+}
+
+/// PEM files, named from the bank's folder. They are read again when they change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tls {
+    /// The certificate, followed by any intermediate ones.
+    pub certificate: PathBuf,
+    /// Its private key.
+    pub key: PathBuf,
+}
+
+/// The filers' listener.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FilersConfig {
+    /// Its TCP socket.
+    pub listen: SocketAddr,
+    /// The `host:port` in the address that filers are given, if that is not `listen`.
+    pub address: Option<String>,
+    /// Its certificate, which only a socket on loopback can do without.
+    pub tls: Option<Tls>,
+    /// The disk, in MiB, for packets that have yet to count.
+    #[serde(default = "FilersConfig::default_spool_mib")]
+    pub spool_mib: u64,
+}
+
+impl FilersConfig {
+    /// A listener that has only its socket set.
+    pub fn at(listen: SocketAddr) -> Self {
+        Self { listen, address: None, tls: None, spool_mib: Self::default_spool_mib() }
+    }
+
+    fn default_spool_mib() -> u64 {
+        8 << 10
+    }
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            listen: ([0, 0, 0, 0], 7400).into(),
+            api: ([127, 0, 0, 1], 7401).into(),
+            mbit_s: 1000,
+            mtu: None,
+            compute_threads: 0,
+            keep_positions: true,
+            keep_results: None,
+            tls: None,
+            key_command: None,
+            filers: None,
+            memory_mib: None,
+            hold: BTreeSet::new(),
+            may_interrupt: BTreeSet::new(),
+            addresses: BTreeMap::new(),
+        }
+    }
+}
+
+impl Config {
+    /// Says what is wrong with the settings, if anything is.
+    pub fn check(&self) -> Result<(), &'static str> {
+        if self.mbit_s == 0 {
+            return Err("mbit_s must be at least 1");
+        }
+        if self.compute_threads > 256 {
+            return Err("compute_threads must be 0 to 256");
+        }
+        if self.keep_results.is_some() && self.retention().is_none() {
+            return Err("keep_results must be a length of time in days or weeks, such as \"90d\"");
+        }
+        if let Some(filers) = self.filers.as_ref().filter(|own| !own.listen.ip().is_loopback())
+            && (filers.tls.is_none() || filers.address.is_none())
+        {
+            return Err("[filers] needs `tls` and `address`, unless it listens on loopback");
+        }
+        Ok(())
+    }
+
+    /// How long results are kept, unless it is for ever.
+    pub fn retention(&self) -> Option<Duration> {
+        let span: Span = self.keep_results.as_ref()?.parse().ok()?;
+        let length = span.to_duration(SpanRelativeTo::days_are_24_hours()).ok()?;
+        // `6m` is six minutes, and could be meant as months.
+        (length.is_positive() && span.get_minutes() == 0).then(|| length.unsigned_abs())
+    }
+}

@@ -1,0 +1,91 @@
+//! The public files that members exchange: cards and rosters.
+
+use crate::Error;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+use tidewater_api::{FORMAT, RosterFile, UPGRADE_FORMAT, check_format};
+use tidewater_base::{Card, Roster};
+use tidewater_tables::{Readers, save};
+
+/// A file's contents with the version of their format.
+#[derive(Serialize, Deserialize)]
+pub struct Versioned<T> {
+    /// The version.
+    pub format: u32,
+    /// The contents.
+    #[serde(flatten)]
+    pub body: T,
+}
+
+/// Reads a card file.
+pub fn read_card(path: &Path) -> Result<Card, Error> {
+    Ok(read_json::<Versioned<Card>>(path)?.body)
+}
+
+/// Reads and validates a roster file.
+pub fn read_roster(path: &Path) -> Result<Roster, Error> {
+    read_json_up_to::<RosterFile>(path, UPGRADE_FORMAT)?
+        .roster()
+        .map_err(|cause| Error::file(path, cause))
+}
+
+/// Writes a roster file.
+pub fn write_roster(path: &Path, roster: &Roster) -> Result<(), Error> {
+    write_json(path, &RosterFile::from(roster))
+}
+
+/// Reads a text file.
+pub fn read_text(path: &Path) -> Result<String, Error> {
+    fs::read_to_string(path).map_err(|cause| Error::file(path, cause))
+}
+
+/// Reads a JSON file that names its format.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    read_json_up_to(path, FORMAT)
+}
+
+/// Looks at the version first, so that a newer file is not reported as a malformed one.
+fn read_json_up_to<T: DeserializeOwned>(path: &Path, newest: u32) -> Result<T, Error> {
+    #[derive(Deserialize)]
+    struct Head {
+        format: u32,
+    }
+    let text = read_text(path)?;
+    let head: Head = serde_json::from_str(&text).map_err(|cause| Error::file(path, cause))?;
+    if !(FORMAT..=newest).contains(&head.format) {
+        check_format(head.format).map_err(|cause| Error::file(path, cause))?;
+    }
+    serde_json::from_str(&text).map_err(|cause| Error::file(path, cause))
+}
+
+/// Replaces a JSON file, as [`write_text`] does.
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), Error> {
+    let text = serde_json::to_string_pretty(value).expect("our files have text keys");
+    write_text(path, &(text + "\n"))
+}
+
+/// Replaces a file atomically and durably. Only its owner may read it.
+pub fn write_text(path: &Path, text: &str) -> Result<(), Error> {
+    save(path, text.as_bytes(), Readers::Owner).map_err(|cause| Error::file(path, cause))
+}
+
+/// Whether something is at this path. A failure to find out is an error, and not a no.
+pub fn exists(path: &Path) -> Result<bool, Error> {
+    path.try_exists().map_err(|cause| Error::file(path, cause))
+}
+
+/// The folders in a folder, in order of their names.
+pub fn folders_in(parent: &Path) -> Result<Vec<PathBuf>, Error> {
+    let mut folders = Vec::new();
+    for entry in fs::read_dir(parent).map_err(|cause| Error::file(parent, cause))? {
+        let path = entry.map_err(|cause| Error::file(parent, cause))?.path();
+        if exists(&path)? && path.metadata().map_err(|cause| Error::file(&path, cause))?.is_dir() {
+            folders.push(path);
+        }
+    }
+    folders.sort();
+    Ok(folders)
+}

@@ -1,0 +1,221 @@
+//! A bank's folder: everything that its node reads and writes.
+//!
+//! | Path | Holds |
+//! | --- | --- |
+//! | `node.toml` | The [`Config`]. |
+//! | `keys/*.key` | Secret keys: the one in use and, during a rotation, the next. With `key_command` there are none. |
+//! | `card.json` | The public card of the newest key. |
+//! | `roster.json` | The roster in service. The node replaces it at a handover. |
+//! | `history.json` | The rosters that the node knows of, so that old receipts verify offline. |
+//! | `token` | The API's bearer token, which has every right. |
+//! | `tokens.json` | The names, rights and digests of other tokens. |
+//! | `audit.log` | Who did what through the API. |
+//! | `endpoint` | The address that the API last listened on. |
+//! | `api.sock` | The API's Unix socket, while the node runs. |
+//! | `data/archive/` | The schedule, past rosters and their results. |
+//! | `data/<fingerprint>/` | The log and the engine of the roster in service, or the founding of a successor. |
+//! | `data/<fingerprint>/spool/` | The packets that filers brought, until they count. |
+
+pub mod config;
+mod error;
+pub mod files;
+mod keys;
+pub mod secrets;
+mod settings;
+
+pub use config::Config;
+pub use error::Error;
+pub use keys::{read_key, write_key};
+
+use crate::secrets::{GROUP, GROUP_WRITE, read_secret};
+use std::{
+    fs,
+    net::SocketAddr,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+};
+use tidewater_api::Term;
+use tidewater_base::{Card, Digest, Roster, Secrets};
+
+const HISTORY: &str = "history.json";
+
+/// A bank's folder.
+#[derive(Clone, Debug)]
+pub struct Folder {
+    path: PathBuf,
+    fetched: Fetched,
+}
+
+/// The keys that `key_command` printed, once it has been run.
+#[derive(Clone, Default)]
+struct Fetched(Arc<Mutex<Option<Vec<Secrets>>>>);
+
+impl std::fmt::Debug for Fetched {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("..")
+    }
+}
+
+impl Folder {
+    /// Names an existing folder. Its files are read when they are needed.
+    pub fn at(path: impl Into<PathBuf>) -> Self {
+        Self { path: path.into(), fetched: Fetched::default() }
+    }
+
+    /// Makes a new bank's folder, with a fresh key, card and token. It still lacks a roster.
+    ///
+    /// `address` is the `host:port` that peers dial.
+    pub fn create(
+        path: impl Into<PathBuf>,
+        name: &str,
+        address: &str,
+        config: &Config,
+    ) -> Result<Self, Error> {
+        let folder = Self::at(path);
+        if files::exists(&folder.keys_path())? || files::exists(&folder.card_path())? {
+            return Err(Error::file(&folder.path, "it already holds a bank; name a new folder"));
+        }
+        private_folder(&folder.path)?;
+        folder.set_config(config)?;
+        files::write_text(&folder.token_path(), &(tidewater_api::new_token() + "\n"))?;
+        folder.new_key(name, address)?;
+        Ok(folder)
+    }
+
+    /// The folder itself.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The card file, which the bank sends to the other members.
+    pub fn card_path(&self) -> PathBuf {
+        self.path.join("card.json")
+    }
+
+    /// The roster file.
+    pub fn roster_path(&self) -> PathBuf {
+        self.path.join("roster.json")
+    }
+
+    /// The token file.
+    pub fn token_path(&self) -> PathBuf {
+        self.path.join("token")
+    }
+
+    /// The API's Unix socket.
+    pub fn socket_path(&self) -> PathBuf {
+        self.path.join("api.sock")
+    }
+
+    /// The data folder. A node that loses it catches up from its peers.
+    pub fn data_path(&self) -> PathBuf {
+        self.path.join("data")
+    }
+
+    /// The card of the newest key.
+    pub fn card(&self) -> Result<Card, Error> {
+        files::read_card(&self.card_path())
+    }
+
+    /// The roster in service.
+    pub fn roster(&self) -> Result<Roster, Error> {
+        if !files::exists(&self.roster_path())? {
+            return Err(Error::file(&self.path, "it has no roster.json; make one from the cards"));
+        }
+        files::read_roster(&self.roster_path())
+    }
+
+    /// The rosters that the node knew of when it last ran, oldest first. Nothing here checks them.
+    pub fn history(&self) -> Result<Vec<Term>, Error> {
+        let path = self.path.join(HISTORY);
+        if !files::exists(&path)? {
+            return Ok(Vec::new());
+        }
+        serde_json::from_str(&files::read_text(&path)?).map_err(|cause| Error::file(path, cause))
+    }
+
+    /// Saves the rosters that the node knows of.
+    pub fn set_history(&self, terms: &[Term]) -> Result<(), Error> {
+        if self.history().is_ok_and(|saved| saved == terms) {
+            return Ok(());
+        }
+        files::write_json(&self.path.join(HISTORY), &terms)
+    }
+
+    /// Installs the first roster. Later ones come through a handover.
+    pub fn set_roster(&self, roster: &Roster) -> Result<(), Error> {
+        files::write_roster(&self.roster_path(), roster)
+    }
+
+    /// Takes from the folder's group the right to read its secrets, and to change anything in it.
+    pub fn exclude_group(&self) {
+        for secret in [self.keys_path(), self.data_path()] {
+            secrets::withdraw(&secret, GROUP);
+        }
+        let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
+        let own = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_file()));
+        for path in own.map(|entry| entry.path()).chain([self.path.clone()]) {
+            secrets::withdraw(&path, GROUP_WRITE);
+        }
+    }
+
+    /// The API's bearer token.
+    pub fn token(&self) -> Result<String, Error> {
+        let token = read_secret(&self.token_path())?.trim().to_owned();
+        if token.len() < tidewater_api::MIN_TOKEN {
+            return Err(Error::file(self.token_path(), "a token needs at least 32 characters"));
+        }
+        Ok(token)
+    }
+
+    /// Where a client on this host reaches the API.
+    pub fn endpoint(&self) -> Result<SocketAddr, Error> {
+        let mut address = self.config()?.api;
+        if address.port() == 0 {
+            let path = self.endpoint_path();
+            let text = fs::read_to_string(&path).unwrap_or_default();
+            address = text.trim().parse().map_err(|_| Error::file(path, "start the node first"))?;
+        }
+        if address.ip().is_unspecified() {
+            address.set_ip(match address {
+                SocketAddr::V4(_) => std::net::Ipv4Addr::LOCALHOST.into(),
+                SocketAddr::V6(_) => std::net::Ipv6Addr::LOCALHOST.into(),
+            });
+        }
+        Ok(address)
+    }
+
+    /// The store of what outlives a roster.
+    pub fn archive_path(&self) -> PathBuf {
+        self.data_path().join("archive")
+    }
+
+    /// The store of one roster's log and engine.
+    pub fn store_path(&self, roster: Digest) -> PathBuf {
+        self.data_path().join(roster.to_string())
+    }
+
+    /// Notes where the API listens.
+    pub fn set_endpoint(&self, address: SocketAddr) -> Result<(), Error> {
+        files::write_text(&self.endpoint_path(), &format!("{address}\n"))
+    }
+
+    fn config_path(&self) -> PathBuf {
+        self.path.join("node.toml")
+    }
+
+    fn endpoint_path(&self) -> PathBuf {
+        self.path.join("endpoint")
+    }
+
+    fn keys_path(&self) -> PathBuf {
+        self.path.join("keys")
+    }
+}
+
+/// Makes a folder, and any missing parents, for its owner alone.
+pub fn private_folder(path: &Path) -> Result<(), Error> {
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
+    made.map_err(|cause| Error::file(path, cause))
+}
