@@ -35,26 +35,30 @@ mod api;
 pub mod avss;
 #[cfg(test)]
 mod bench;
+mod context;
 pub mod dispersal;
+mod engine;
 pub mod filers;
 mod id;
 pub mod inheritance;
 pub mod ledger;
 mod limits;
 mod links;
+mod member;
 pub mod membership;
 mod message;
 pub mod online;
 pub mod preprocessing;
 mod rejected;
+mod results;
 mod rulebook;
-mod runtime;
 pub mod session;
 mod status;
 mod vote;
 
 pub use api::*;
 pub use avss::state::Purpose;
+pub use engine::{Conduct, Engine};
 pub use id::*;
 pub use ledger::Ledger;
 pub use limits::*;
@@ -63,22 +67,21 @@ pub use message::*;
 pub use online::{Batch, state::Checkpoint};
 pub use rejected::Rejected;
 pub use rulebook::{FaultyProcessor, RELEASE, rulebook, this_release};
-pub use runtime::engine::{Conduct, Engine};
 // Liars forge answers with these, and the simulator's checkers look into disks.
 #[cfg(any(test, feature = "hooks"))]
-pub use runtime::{
+pub use context::{
     serving::parts,
     storage::{PUBLIC as BLOBS, SECRET as SHARES},
 };
-pub use session::{
-    Ending,
-    archive::{self, Delivery},
-    carried::Carried,
+pub use member::{
     filing::{key_digest, name_digest},
     means::Means,
-    results::pad_seed,
-    state::Terms,
 };
+pub use results::{
+    archive::{self, Delivery},
+    pad_seed,
+};
+pub use session::{Ending, carried::Carried, state::Terms};
 pub use status::*;
 pub use tidewater_evidence::{
     Acceptance, Attested, Bequest, Certificate, Cutoff, Invalid, Label, LoggedWord, LoggedWords,

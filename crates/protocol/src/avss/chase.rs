@@ -3,13 +3,13 @@
 use super::{Fragments, Motion, Topic, seeding::Holdouts};
 use crate::{
     Urgency,
-    ledger::{Dealing, Session},
-    runtime::{
-        context::{Cx, Timer},
+    context::{
+        cx::{Cx, Timer},
         lull::{Lull, Patience},
         serving::Serve,
         waits::Wait,
     },
+    ledger::{Dealing, Session},
 };
 use bytes::Bytes;
 use rayon::prelude::*;

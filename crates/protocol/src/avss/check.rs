@@ -1,9 +1,9 @@
 //! Finding a party's Δ of a dealing in the fragments of its dispersal, and checking a Δ.
 
 use crate::{
+    context::cx::Cx,
     dispersal::blobs::{Blobs, Whole},
     ledger::{Dealing, Session},
-    runtime::context::Cx,
 };
 use bytes::Bytes;
 use tidewater_algebra::ring::Kernels;

@@ -11,11 +11,11 @@ use super::{
 };
 use crate::{
     BlobId, DealingId, Halt,
-    ledger::{Dealing, Session},
-    runtime::{
-        context::{Cx, Timer, one},
+    context::{
+        cx::{Cx, Timer, one},
         waits::Wait,
     },
+    ledger::{Dealing, Session},
 };
 use std::collections::BTreeMap;
 use tidewater_algebra::ring::{Column, Draws};

@@ -7,13 +7,13 @@
 use super::Topic;
 use crate::{
     DealingId, Offence, SessionId,
-    filers::Docket,
-    ledger::{Dealing, Session},
-    runtime::{
+    context::{
         canvass::Canvass,
-        context::{Cx, one},
+        cx::{Cx, one},
         storage::{PUBLIC, Shelf},
     },
+    filers::Docket,
+    ledger::{Dealing, Session},
 };
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};

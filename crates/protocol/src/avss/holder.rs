@@ -7,9 +7,9 @@
 use super::{Fragments, Motion, Slot, Topic, seeding::Holdouts};
 use crate::{
     BlobId, DealingId, Offence, Request,
+    context::cx::Cx,
     dispersal::blobs::Blobs,
     ledger::{Dealing, Session},
-    runtime::context::Cx,
 };
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,7 +27,7 @@ pub(crate) struct Holder {
     asks: BTreeMap<(Slot, PartySet), (PartySet, usize)>,
     /// The losses that the ledger had logged at the last look.
     losses: usize,
-    /// Whether it keeps no fragments of stock, for want of [room](crate::session::room).
+    /// Whether it keeps no fragments of stock, for want of [room](crate::member::room).
     pub lacks_room: bool,
     /// The books of which it keeps none, likewise.
     pub refused_books: BTreeSet<DealingId>,

@@ -3,13 +3,13 @@
 use super::headers::Headers;
 use crate::{
     DealingId, Halt, SessionId,
-    ledger::{Dealing, Session},
-    runtime::{
-        context::{Cx, one},
+    context::{
+        cx::{Cx, one},
         serving::Serve,
         storage::{PUBLIC, SECRET, Shelf},
         view::View,
     },
+    ledger::{Dealing, Session},
 };
 use bytes::Bytes;
 use rayon::prelude::*;

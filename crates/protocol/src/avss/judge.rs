@@ -7,9 +7,9 @@ use super::{
 };
 use crate::{
     DealingId, Halt,
+    context::cx::{Cx, one},
     dispersal::blobs::Blobs,
     ledger::{Dealing, Session},
-    runtime::context::{Cx, one},
 };
 use bytes::Bytes;
 use std::collections::BTreeMap;

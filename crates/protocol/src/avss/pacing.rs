@@ -5,7 +5,7 @@
 
 use crate::{
     Urgency,
-    runtime::{context::Cx, waits::Wait},
+    context::{cx::Cx, waits::Wait},
 };
 use std::time::Duration;
 

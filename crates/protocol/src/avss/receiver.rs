@@ -12,9 +12,9 @@ use super::{
 };
 use crate::{
     DealingId, Halt, Offence, Request,
+    context::cx::{Cx, one},
     dispersal::blobs::Blobs,
     ledger::{Dealing, Lot, Session},
-    runtime::context::{Cx, one},
 };
 use bytes::Bytes;
 use rayon::prelude::*;
@@ -31,7 +31,7 @@ pub(crate) struct Receiver {
     /// The versions of the inputs that are in the ledger or may come next.
     versions: BTreeSet<u32>,
     mishaps: Mishaps,
-    /// The books that it does not save, for want of [room](crate::session::room).
+    /// The books that it does not save, for want of [room](crate::member::room).
     pub refused_books: BTreeSet<DealingId>,
 }
 

@@ -4,8 +4,8 @@
 use super::{Slot, state::awaited_in_vain};
 use crate::{
     DealingId,
+    context::{cx::Cx, ranking::Ties},
     ledger::{Dealing, Session},
-    runtime::{context::Cx, ranking::Ties},
 };
 use std::cmp::Reverse;
 use tidewater_base::{Committee, Digest, Party, PartySet};

@@ -3,15 +3,15 @@
 use super::{Motion, Topic};
 use crate::{
     BlobId, Offence, SessionId,
-    ledger::{Blob, BlobKind, Session},
-    runtime::{
+    context::{
         canvass::Canvass,
-        context::{Cx, one},
+        cx::{Cx, one},
         serving::Serve,
         storage::{PUBLIC, Shelf},
         view::View,
         waits::Wait,
     },
+    ledger::{Blob, BlobKind, Session},
 };
 use bytes::Bytes;
 use rayon::prelude::*;

@@ -4,8 +4,8 @@
 use super::{Agenda, Inquiry, Listed, Span, carrier::Carrier};
 use crate::{
     MAX_SESSIONS, SessionId, Terms,
+    context::view::View,
     ledger::{Record, Session},
-    runtime::view::View,
 };
 use std::collections::BTreeMap;
 

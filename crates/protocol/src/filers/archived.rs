@@ -3,8 +3,8 @@
 use crate::{
     MAX_SESSIONS, Verdict,
     archive::{OUTCOMES, Place},
-    runtime::view::View,
-    session::results::Results,
+    context::view::View,
+    results::Results,
 };
 use std::collections::{BTreeMap, btree_map::Entry};
 use tidewater_base::Digest;

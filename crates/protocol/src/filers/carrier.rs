@@ -15,8 +15,8 @@ use crate::{
         chase::Chase,
         seeding::{self, Holdouts},
     },
+    context::{cx::Cx, serving::Serve, view::View},
     ledger::{Dealing, Session},
-    runtime::{context::Cx, serving::Serve, view::View},
 };
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};

@@ -3,11 +3,11 @@
 use super::{Motion, state::Filers};
 use crate::{
     Cutoff, LotId,
-    ledger::Session,
-    runtime::{
-        context::{Cx, Timer},
+    context::{
+        cx::{Cx, Timer},
         waits::Wait,
     },
+    ledger::Session,
 };
 use std::time::Duration;
 

@@ -9,9 +9,9 @@ use super::Motion;
 use crate::{
     BlobId, LotId,
     avss::holdings::Holdings,
+    context::cx::Cx,
     dispersal::blobs::Blobs,
     ledger::{Dealing, Session},
-    runtime::context::Cx,
 };
 
 #[derive(Default)]

@@ -11,12 +11,12 @@ use super::{
 use crate::{
     Batch, DealingId,
     avss::holdings::{HeldShares, Holdings},
+    context::{cx::Cx, serving::Serve, view::View},
     dispersal::blobs::{Blobs, Whole},
     ledger::Session,
     online::opener::{Opener, Subscription},
     preprocessing::stock::Stockroom,
     require,
-    runtime::{context::Cx, serving::Serve, view::View},
 };
 use rayon::prelude::*;
 use std::collections::BTreeMap;

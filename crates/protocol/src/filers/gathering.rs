@@ -3,12 +3,12 @@
 use super::{Inquiry, Question, Request};
 use crate::{
     Attested, Ledger, Statement,
-    runtime::{
-        context::{Cx, Timer},
+    context::{
+        cx::{Cx, Timer},
         view::View,
         waits::Wait,
     },
-    session::results::Signatures,
+    results::Signatures,
 };
 use std::collections::{BTreeMap, VecDeque};
 use tidewater_base::{Digest, PublicKey};

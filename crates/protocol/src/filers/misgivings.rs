@@ -8,8 +8,8 @@
 use super::Question;
 use crate::{
     Motion, SessionId, Vote,
+    context::{cx::Cx, view::View},
     ledger::Session,
-    runtime::{context::Cx, view::View},
     session::{self, Stance, Stances},
 };
 use std::collections::{BTreeMap, BTreeSet};

@@ -14,9 +14,9 @@ use super::{
 };
 use crate::{
     Attested, Ledger, SessionId, Statement,
+    context::{cx::Cx, serving::Serve, view::View},
     ledger::Session,
-    runtime::{context::Cx, serving::Serve, view::View},
-    session::results::{Results, Signatures},
+    results::{Results, Signatures},
 };
 use std::collections::BTreeMap;
 use tidewater_base::{Digest, Party, PartySet};

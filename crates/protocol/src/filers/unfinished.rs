@@ -3,7 +3,7 @@
 //! An upgrade must not void filers' receipts unasked. It cannot read this release's ledger, and a
 //! bank's own approvals will not do: it may have given none, or lost them with its disk.
 
-use crate::{Verdict, ledger::Session, runtime::context::Cx};
+use crate::{Verdict, context::cx::Cx, ledger::Session};
 use std::collections::BTreeSet;
 use tidewater_base::{Disk, Table};
 

@@ -6,12 +6,12 @@
 
 use super::{Question, Request};
 use crate::{
-    runtime::{
-        context::{Cx, Timer},
+    context::{
+        cx::{Cx, Timer},
         view::View,
         waits::Wait,
     },
-    session::results::Signatures,
+    results::Signatures,
 };
 use serde::Serialize;
 use std::collections::BTreeMap;

@@ -1,14 +1,12 @@
 //! What a bank keeps of an engine's disk when a later release takes over from it.
 
 use crate::{
-    Accusation, Attested, Bequest, Proposal, Submission, filers,
+    Accusation, Attested, Bequest, Proposal, Submission,
+    context::reputation::Reputation,
+    filers,
+    member::{desk::Desk, filing::Filings},
     membership::Membership,
-    runtime::reputation::Reputation,
-    session::{
-        archive::{CERTIFICATES, PROPOSALS, Place},
-        desk::Desk,
-        filing::Filings,
-    },
+    results::archive::{CERTIFICATES, PROPOSALS, Place},
 };
 use std::collections::BTreeSet;
 use tidewater_base::{Digest, Disk, Roster};

@@ -3,8 +3,8 @@
 use super::Vote;
 use crate::{
     Ledger, Request, Statement, Succession,
-    runtime::context::Cx,
-    session::results::{Results, Signatures},
+    context::cx::Cx,
+    results::{Results, Signatures},
 };
 use bytes::Bytes;
 use std::sync::Arc;

@@ -2,8 +2,8 @@
 
 use crate::{
     Effects, Limits, Links, Message, Request,
-    runtime::serving::{Serve, Serving},
-    session::results::Bygone,
+    context::serving::{Serve, Serving},
+    results::Bygone,
 };
 use bytes::Bytes;
 use std::{collections::BTreeMap, time::Duration};

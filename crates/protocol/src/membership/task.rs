@@ -3,8 +3,8 @@
 use super::{Approval, Command, Handover, HandoverPhase, LAPSE, Request, Vote};
 use crate::{
     Attested, Bequest, Ledger, Refusal,
-    runtime::context::Cx,
-    session::results::{Results, Signatures},
+    context::cx::Cx,
+    results::{Results, Signatures},
 };
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Committee, Digest, Disk, Table};

@@ -6,12 +6,12 @@
 use super::Motion;
 use crate::{
     BlobId, Checkpoint,
-    dispersal::blobs::Blobs,
-    ledger::Session,
-    runtime::{
-        context::Cx,
+    context::{
+        cx::Cx,
         storage::{SECRET, Shelf},
     },
+    dispersal::blobs::Blobs,
+    ledger::Session,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -4,8 +4,8 @@
 use super::opener::{Opener, Subscription};
 use crate::{
     AttemptId, Batch,
+    context::{cx::Cx, serving::Serve},
     ledger::Session,
-    runtime::{context::Cx, serving::Serve},
 };
 use std::collections::VecDeque;
 use tidewater_algebra::ring::{Column, MAX_DIGITS};

@@ -8,8 +8,8 @@ use super::opener::{Opener, Subscription};
 use crate::{
     Batch, DealingId,
     avss::holdings::{HeldShares, Holdings},
+    context::{cx::Cx, serving::Serve},
     ledger::{Base, Dealing, Session},
-    runtime::{context::Cx, serving::Serve},
 };
 
 use std::collections::BTreeMap;

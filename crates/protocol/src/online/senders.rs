@@ -5,7 +5,7 @@
 //! peers carry more while rows are short, and all carry alike when the links are the bottleneck.
 //! Whatever a liar claims, it is at worst always asked, and then replaced.
 
-use crate::runtime::{context::Cx, ranking::spare_peers};
+use crate::context::{cx::Cx, ranking::spare_peers};
 use std::time::Duration;
 use tidewater_base::{Committee, Party, PartySet};
 

@@ -5,7 +5,7 @@ use super::{
 use crate::{
     AttemptId, Checkpoint, Limits, Rejected, Topic,
     bench::{Bench, Station, set},
-    runtime::{serving::Serve, waits::Wait},
+    context::{serving::Serve, waits::Wait},
 };
 use std::time::Duration;
 use tidewater_algebra::ring::{self, Column, Demand, Draws, Item, Modulus};

@@ -5,8 +5,8 @@
 
 use super::{Lot, LotState, Slice};
 use crate::{
+    context::{serving::Serve, view::View},
     ledger::Session,
-    runtime::{serving::Serve, view::View},
 };
 use bytes::Bytes;
 use std::collections::BTreeMap;

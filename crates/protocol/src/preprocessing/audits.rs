@@ -5,11 +5,11 @@ use super::{Lot, LotState, LotUse, Motion};
 use crate::{
     LotId, Offence,
     avss::{dealer::lot_seed, holdings::Holdings, recovery::gather_exposed},
-    ledger::Session,
-    runtime::{
-        context::{Cx, Timer},
+    context::{
+        cx::{Cx, Timer},
         waits::Wait,
     },
+    ledger::Session,
 };
 use bytes::Bytes;
 use rayon::prelude::*;

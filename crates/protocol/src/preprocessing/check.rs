@@ -4,13 +4,13 @@ use super::stock::{Ingredients, Stockroom};
 use super::{Cut, Lot, LotState, Motion};
 use crate::{
     Batch, LotId,
-    ledger::Session,
-    online::opener::{Opener, Subscription},
-    runtime::{
-        context::{Cx, Timer},
+    context::{
+        cx::{Cx, Timer},
         serving::Serve,
         waits::Wait,
     },
+    ledger::Session,
+    online::opener::{Opener, Subscription},
 };
 use tidewater_algebra::ring;
 use tidewater_base::PartySet;

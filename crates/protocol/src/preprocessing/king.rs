@@ -9,8 +9,8 @@ use super::{
 };
 use crate::{
     LotId,
+    context::{cx::Cx, storage::Shelf},
     ledger::Session,
-    runtime::{context::Cx, storage::Shelf},
 };
 use bytes::Bytes;
 use tidewater_base::PartySet;

@@ -11,15 +11,15 @@ use super::{
 };
 use crate::{
     LotId, SessionId,
-    dispersal::blobs::Blobs,
-    ledger::Session,
-    online::opener::Subscription,
-    runtime::{
-        context::Cx,
+    context::{
+        cx::Cx,
         serving::Serve,
         storage::{PUBLIC, Shelf},
         view::View,
     },
+    dispersal::blobs::Blobs,
+    ledger::Session,
+    online::opener::Subscription,
 };
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -46,7 +46,7 @@ pub(crate) struct Lots {
     /// What this party reduced as king, until the log has named it.
     drafts: Shelf<LotId>,
     audits: Audits,
-    /// Whether it helps only with masks, for want of [room](crate::session::room).
+    /// Whether it helps only with masks, for want of [room](crate::member::room).
     pub lacks_room: bool,
 }
 

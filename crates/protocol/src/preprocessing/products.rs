@@ -3,13 +3,13 @@
 use super::{Lot, LotPhase, Topic};
 use crate::{
     BlobId, Offence, Request,
-    dispersal::blobs::Blobs,
-    ledger::Session,
-    runtime::{
-        context::{Cx, one},
+    context::{
+        cx::{Cx, one},
         lull::{Lull, Patience},
         waits::Wait,
     },
+    dispersal::blobs::Blobs,
+    ledger::Session,
 };
 use bytes::Bytes;
 use std::collections::BTreeMap;

@@ -3,13 +3,13 @@
 use super::{Lot, LotUse, Topic};
 use crate::{
     Offence, Request,
-    ledger::Session,
-    runtime::{
-        context::{Cx, Timer},
+    context::{
+        cx::{Cx, Timer},
         lull::{Lull, Patience},
         ranking::{Ties, spare_peers},
         waits::Wait,
     },
+    ledger::Session,
 };
 use std::time::Duration;
 use tidewater_algebra::ring;

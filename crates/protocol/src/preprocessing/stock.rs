@@ -7,12 +7,12 @@ use super::{Lot, LotPhase, LotState, LotUse, products::Products};
 use crate::{
     Limits, LotId, SessionId,
     avss::{holdings::Holdings, receiver::Receiver},
-    dispersal::blobs::Blobs,
-    ledger::Session,
-    runtime::{
-        context::Cx,
+    context::{
+        cx::Cx,
         storage::{SECRET, Shelf},
     },
+    dispersal::blobs::Blobs,
+    ledger::Session,
 };
 use bytes::Bytes;
 use rayon::prelude::*;

@@ -3,8 +3,8 @@
 //! Each one that is left out costs a little stock, which spares or a small second lot make up. So a
 //! lot waits only while they keep finishing, and the wait depends on the prompt ones alone.
 
-use crate::runtime::{
-    context::Cx,
+use crate::context::{
+    cx::Cx,
     lull::{Lull, Patience},
     waits::Wait,
 };

@@ -3,9 +3,9 @@
 use super::stock::{Ingredients, Stockroom};
 use crate::{
     AttemptId,
+    context::cx::Cx,
     ledger::{Session, TapeEntry},
     require,
-    runtime::context::Cx,
 };
 use rayon::prelude::*;
 use std::ops::Range;

@@ -12,14 +12,14 @@
 use super::{Motion, Stance, Stances};
 use crate::{
     Refusal, Rejected,
+    context::cx::Cx,
     ledger::{Env, Session, SessionPhase},
-    runtime::context::Cx,
 };
 use tidewater_base::{Committee, Digest, Party, PartySet};
 
 impl Stance {
     /// The stance after the bank's own client has asked for `abandon`, or for its withdrawal.
-    pub(super) fn told(self, session: &Session, me: Party, abandon: bool) -> Result<Self, Refusal> {
+    pub(crate) fn told(self, session: &Session, me: Party, abandon: bool) -> Result<Self, Refusal> {
         let why = if !session.is_sealed() {
             "is not sealed; cancel it instead"
         } else if session.is_abandoned() && !abandon {
@@ -33,7 +33,7 @@ impl Stance {
     }
 
     /// Votes until the ledger has this stance, or has chosen.
-    pub(super) fn follow(self, cx: &mut Cx, session: &Session) {
+    pub(crate) fn follow(self, cx: &mut Cx, session: &Session) {
         if session.is_undecided() && self > session.abandons.of(cx.me) {
             cx.motion(session, Motion::Abandon(self));
         }
@@ -52,12 +52,12 @@ impl Session {
     }
 
     /// Whether it is sealed, and may still end in either way.
-    pub(super) fn is_undecided(&self) -> bool {
+    pub(crate) fn is_undecided(&self) -> bool {
         matches!(self.phase(), SessionPhase::Sealed(_)) && self.outcome.is_none()
     }
 
     /// Takes a member's word on the outcome. One of t+1 is honest, so theirs is the true one.
-    pub(super) fn note_computed(
+    pub(crate) fn note_computed(
         &mut self,
         committee: Committee,
         author: Party,

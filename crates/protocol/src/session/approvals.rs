@@ -12,7 +12,7 @@ impl Ledger {
     }
 
     /// Whether a session of this name may still open or take books.
-    pub(super) fn takes_words_on(&self, name: &str) -> bool {
+    pub(crate) fn takes_words_on(&self, name: &str) -> bool {
         !self.names.contains(name) || self.session_named(name).is_some_and(|it| !it.is_sealed())
     }
 
@@ -20,7 +20,7 @@ impl Ledger {
     ///
     /// A new word ends the votes that were kept with the last, even on the same terms: the bank may have
     /// withdrawn in between, in a word that was never ordered. An approval brings those that still stand.
-    pub(super) fn take_word(
+    pub(crate) fn take_word(
         &mut self,
         author: Party,
         name: &str,
@@ -38,7 +38,7 @@ impl Ledger {
     }
 
     /// Drops a bank's words on closed names, and its oldest idle ones.
-    pub(super) fn trim_words(&mut self, bank: Party) {
+    pub(crate) fn trim_words(&mut self, bank: Party) {
         let mut words = std::mem::take(&mut self.words[bank]);
         words.last.retain(|name, _| self.takes_words_on(name));
         words.opposed.retain(|name| self.takes_words_on(name));
@@ -60,7 +60,7 @@ impl Ledger {
         self.words[bank] = words;
     }
 
-    pub(super) fn approve(&mut self, author: Party, terms: Terms) {
+    pub(crate) fn approve(&mut self, author: Party, terms: Terms) {
         self.withdraw(author, &terms.name);
         let own: Vec<_> = self.approvals.iter().filter(|(_, by)| by.contains(author)).collect();
         if own.len() >= MAX_APPROVALS {
@@ -75,7 +75,7 @@ impl Ledger {
         }
     }
 
-    pub(super) fn withdraw(&mut self, author: Party, name: &str) {
+    pub(crate) fn withdraw(&mut self, author: Party, name: &str) {
         self.approvals.retain_mut(|(terms, by)| {
             if terms.name == name {
                 by.remove(author);

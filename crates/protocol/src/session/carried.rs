@@ -9,12 +9,12 @@ use tidewater_evidence::LoggedTiming;
 /// All that a bank has said about one name.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Carried {
-    pub(super) tag: NameTag,
+    pub(crate) tag: NameTag,
     /// A transfer has only the tag. So the name is unknown if the disk that had it is lost.
-    pub(super) name: Option<String>,
-    pub(super) approval: Option<Proposal>,
-    pub(super) timing: Option<Timing>,
-    pub(super) cancels: bool,
+    pub(crate) name: Option<String>,
+    pub(crate) approval: Option<Proposal>,
+    pub(crate) timing: Option<Timing>,
+    pub(crate) cancels: bool,
 }
 
 impl Carried {
@@ -25,7 +25,7 @@ impl Carried {
 
     /// A disk's words, as the log's last ones confirm, outdate or add to them. `serial` gives the number of
     /// the disk's own word on a name under that log's roster, or 0.
-    pub(super) fn heeding(
+    pub(crate) fn heeding(
         all: Vec<Self>,
         logged: &LoggedWords,
         serial: impl Fn(NameTag) -> u64,
@@ -55,7 +55,7 @@ impl Carried {
 
 /// The bank's words on a session's cut-off. They count for no other terms of that name.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) struct Timing {
+pub(crate) struct Timing {
     pub proposal: Digest,
     /// The cut-off for which it has given its word.
     pub cutoff: Option<Cutoff>,
@@ -89,7 +89,7 @@ impl Timing {
 
 /// How a handover kept a session from opening.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) struct Held {
+pub(crate) struct Held {
     /// In seconds since the Unix epoch.
     pub since: u64,
     /// When this party first saw it open, likewise.

@@ -30,7 +30,7 @@ pub struct Closing {
 }
 
 impl Closing {
-    pub(super) fn new(cutoff: Cutoff) -> Self {
+    pub(crate) fn new(cutoff: Cutoff) -> Self {
         Self {
             cutoff,
             seals: PartySet::default(),
@@ -41,7 +41,7 @@ impl Closing {
     }
 
     /// The votes so far, if a vote that names this cut-off may join them.
-    pub(super) fn about(&mut self, cutoff: Cutoff) -> Result<&mut Self, Rejected> {
+    pub(crate) fn about(&mut self, cutoff: Cutoff) -> Result<&mut Self, Rejected> {
         Rejected::WrongPhase.unless(cutoff == self.cutoff)?;
         Ok(self)
     }
@@ -59,14 +59,14 @@ impl Closing {
     }
 
     /// Whether a member's vote for this time would be news.
-    pub(super) fn takes_extension(&self, author: Party, time: u64) -> bool {
+    pub(crate) fn takes_extension(&self, author: Party, time: u64) -> bool {
         let is_later = matches!(self.cutoff, Cutoff::At(present) if present < time);
         is_later && self.extensions.get(&author).is_none_or(|asked| *asked < time)
     }
 
     /// A vote for a time is also one for any earlier time. So the cut-off moves to the earliest that
     /// a quorum has asked for, which no liar can put past an honest member's.
-    pub(super) fn extend(
+    pub(crate) fn extend(
         &mut self,
         committee: Committee,
         author: Party,
@@ -87,14 +87,14 @@ impl Closing {
     }
 
     /// Notes whether the session is late. A withdrawn vote does not undo that, or a liar could.
-    pub(super) fn note_lateness(&mut self, committee: Committee, books: usize) {
+    pub(crate) fn note_lateness(&mut self, committee: Committee, books: usize) {
         let is_timed = self.cutoff != Cutoff::Manual;
         let has_come = self.seals.len() >= committee.quorum();
         self.is_late |= is_timed && has_come && books < committee.quorum();
     }
 
     /// Whether it is time to seal, with this many members' books of the `expected`.
-    pub(super) fn is_due(&self, committee: Committee, books: usize, expected: usize) -> bool {
+    pub(crate) fn is_due(&self, committee: Committee, books: usize, expected: usize) -> bool {
         let quorum = committee.quorum();
         let waits = self.is_late && books < expected && self.closes.len() < quorum;
         self.seals.len() >= quorum && books >= quorum && !waits

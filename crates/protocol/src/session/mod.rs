@@ -11,26 +11,15 @@
 
 mod abandon;
 mod approvals;
-pub mod archive;
 pub(crate) mod carried;
 mod closing;
-mod copies;
-pub(crate) mod desk;
 mod edition;
 mod editions;
 mod ending;
-pub(crate) mod filing;
-mod lost_receipts;
-pub(crate) mod means;
-mod names;
+pub(crate) mod names;
 mod places;
-pub(crate) mod proposals;
-mod pursuit;
 mod recent;
-pub(crate) mod results;
-pub(crate) mod room;
 pub(crate) mod rules;
-pub(crate) mod stalls;
 mod stance;
 pub(crate) mod state;
 #[cfg(test)]
@@ -38,14 +27,13 @@ mod tests;
 mod words;
 
 pub use closing::Closing;
-pub(crate) use desk::has_reached_cutoff;
 pub use edition::{Edition, Stamped};
 pub use ending::Ending;
 pub use rules::{Motion, Vote};
 pub use stance::{Stance, Stances};
 pub use words::{Votes, Word, Words};
 
-use archive::Place;
+use crate::results::archive::Place;
 use serde::{Deserialize, Serialize};
 use tidewater_base::Digest;
 

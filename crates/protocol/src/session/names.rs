@@ -7,13 +7,16 @@
 //! Members *recall* such names in the log, from their results and receipts, the endings that they have archived and the
 //! sessions that the upgrade interrupted. The ledger takes a name on the word of t+1, and the next transfer lists it.
 
-use super::{
-    Ending, Vote,
-    archive::{ENDED, REGAINED},
-    filing::name_digest,
-    results::Results,
+use super::{Ending, Vote};
+use crate::{
+    Ledger, Limits, MAX_NAMES, NameTag, Rejected, Usage, UsedNames,
+    context::cx::Cx,
+    member::filing::name_digest,
+    results::{
+        Results,
+        archive::{ENDED, REGAINED},
+    },
 };
-use crate::{Ledger, Limits, MAX_NAMES, NameTag, Rejected, Usage, UsedNames, runtime::context::Cx};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -22,13 +25,13 @@ use tidewater_base::{Committee, Disk, Party};
 
 impl Ledger {
     /// Marks a name as used, and forgets the votes that waited on it.
-    pub(super) fn take_name(&mut self, name: &str) {
+    pub(crate) fn take_name(&mut self, name: &str) {
         self.approvals.retain(|(terms, _)| terms.name != name);
         self.names.insert(name.to_owned());
     }
 
     /// Whether a name was recalled before it could open. Approvals that were on their way must not open it.
-    pub(super) fn is_barred(&self, name: &str) -> bool {
+    pub(crate) fn is_barred(&self, name: &str) -> bool {
         !self.names.contains(name) && self.recalled.contains_key(&NameTag::of(name))
     }
 
@@ -40,7 +43,7 @@ impl Ledger {
     }
 
     /// Whether the transfer has room for another name.
-    pub(super) fn has_room_for_a_name(&self) -> bool {
+    pub(crate) fn has_room_for_a_name(&self) -> bool {
         self.names.len() + self.recalled.len() < MAX_NAMES
     }
 
@@ -56,7 +59,7 @@ impl Ledger {
         most.saturating_sub(self.recalls.values().filter(|by| by.contains(party)).count())
     }
 
-    pub(super) fn recall(
+    pub(crate) fn recall(
         &mut self,
         committee: Committee,
         limits: &Limits,

@@ -14,7 +14,7 @@ use tidewater_base::{Committee, Digest, Party, PartySet, codec};
 
 impl Terms {
     /// Whether the ledger would keep them.
-    pub(super) fn fit(&self) -> bool {
+    pub(crate) fn fit(&self) -> bool {
         self.name.len() <= MAX_NAME
             && self.sections.len() <= MAX_SECTIONS
             && codec::encode(self).len() <= MAX_TERMS

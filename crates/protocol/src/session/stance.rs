@@ -17,7 +17,7 @@ impl Stance {
     }
 
     /// This stance if it is as wanted, or else the next.
-    pub(super) fn turned(self, is_for: bool) -> Self {
+    pub(crate) fn turned(self, is_for: bool) -> Self {
         Self(self.0.saturating_add(u32::from(self.is_for() != is_for)))
     }
 }
@@ -37,7 +37,7 @@ impl Stances {
         self.0.get(&party).copied().unwrap_or_default()
     }
 
-    pub(super) fn take(&mut self, author: Party, stance: Stance) -> Result<(), Rejected> {
+    pub(crate) fn take(&mut self, author: Party, stance: Stance) -> Result<(), Rejected> {
         Rejected::Repeated.unless(stance > self.of(author))?;
         self.0.insert(author, stance);
         Ok(())

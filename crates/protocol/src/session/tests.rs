@@ -1,15 +1,14 @@
 //! The rules and the desk, on a [`Bench`] of seven parties: t is 2 and a quorum is 5.
 
-use super::{
-    Ending, Motion, Request, Stance, Vote, Votes, desk::Desk, proposals::Proposals,
-    results::Results,
-};
+use super::{Ending, Motion, Request, Stance, Vote, Votes};
 use crate::{
     Command, Cutoff, MAX_APPROVALS, MAX_SESSIONS, NameTag, Proposal, Purpose, Refusal, Rejected,
     Terms, Verdict, avss,
     bench::{Bench, Station, set},
+    context::{cx::Cx, serving::Serve},
+    member::{desk::Desk, proposals::Proposals},
     membership::{self, Approval, Membership},
-    runtime::{context::Cx, serving::Serve},
+    results::Results,
 };
 use std::ops::Range;
 use tidewater_base::{Digest, Disk, Party};

@@ -43,12 +43,12 @@ pub struct Words {
 
 impl Words {
     /// Whether the bank has withdrawn from a session that is not open, or votes to cancel it.
-    pub(super) fn cancels(&self, name: &str) -> bool {
+    pub(crate) fn cancels(&self, name: &str) -> bool {
         self.opposed.contains(name) || self.last.get(name).is_some_and(|it| it.proposal.is_none())
     }
 
     /// Whether a word on this name stands, or would if it were ordered.
-    pub(super) fn admits(&self, name: &str, word: Word) -> bool {
+    pub(crate) fn admits(&self, name: &str, word: Word) -> bool {
         match self.last.get(name) {
             Some(last) => word.serial > last.serial || word == *last,
             None => word.serial >= self.floor,

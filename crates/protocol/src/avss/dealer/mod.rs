@@ -10,13 +10,11 @@ use super::{
 };
 use crate::{
     DealingId, Halt, LotId, Purpose,
+    context::cx::Cx,
     ledger::Session,
+    member::filing::{Figures, Filings},
     require,
-    runtime::context::Cx,
-    session::{
-        filing::{Figures, Filings},
-        results::pad_seed,
-    },
+    results::pad_seed,
 };
 use bytes::Bytes;
 use std::{
@@ -58,7 +56,7 @@ pub(crate) struct Dealer {
     /// Whether this party has had a turn in the session.
     has_begun: bool,
     pacing: Pacing,
-    /// Whether it deals no stock, for want of [room](crate::session::room).
+    /// Whether it deals no stock, for want of [room](crate::member::room).
     pub lacks_room: bool,
     /// What a faulty processor does to each dealing for a lot.
     #[cfg(test)]

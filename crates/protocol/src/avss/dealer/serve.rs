@@ -7,10 +7,10 @@ use super::{Dealer, Draft, DraftPhase, redeal_lot, with_secrets};
 use crate::{
     DealingId, Purpose,
     avss::{Slot, headers::Headers},
+    context::{cx::Cx, serving::Serve, view::View},
     ledger::{Dealing, Session},
+    member::filing::Filings,
     require,
-    runtime::{context::Cx, serving::Serve, view::View},
-    session::filing::Filings,
 };
 use bytes::Bytes;
 use tidewater_base::{Party, PartySet};

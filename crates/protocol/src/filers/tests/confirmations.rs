@@ -2,9 +2,10 @@ use super::*;
 use crate::{
     Statement,
     bench::Station,
+    context::serving::Serve,
     filers::{Current, Question, Request, receipts::Receipts, vouchers::Voucher},
-    runtime::serving::Serve,
-    session::{self, Stance, results::Results},
+    results::Results,
+    session::{self, Stance},
 };
 
 #[test]

@@ -6,9 +6,9 @@ use crate::{
         seeding::Holdouts,
     },
     bench::Station,
+    context::{cx::TRICKLE_BYTES, serving::Serve},
     dispersal::{self, blobs::Blobs},
     filers::{Deltas, Upload, carrier::Carrier, debts::Debts},
-    runtime::{context::TRICKLE_BYTES, serving::Serve},
 };
 use std::{
     sync::atomic::{AtomicBool, Ordering},
@@ -96,7 +96,7 @@ impl Member {
     }
 
     fn serves(&mut self, rig: &Rig, topic: Topic, asker: Party) -> Option<Bytes> {
-        let serve = |cx: &mut crate::runtime::context::Cx, session: &_| {
+        let serve = |cx: &mut crate::context::cx::Cx, session: &_| {
             self.carrier.serve(&cx.view(), session, topic, asker)
         };
         match self.station.turn(&rig.bench, serve)? {

@@ -2,8 +2,8 @@ use super::ONE_LOT;
 use crate::{
     LotId,
     bench::{Bench, Station, set},
+    context::storage::{PUBLIC, Shelf},
     preprocessing::{DRAFTS, Motion, Topic, king::King},
-    runtime::storage::{PUBLIC, Shelf},
 };
 use std::{ops::Range, time::Duration};
 use tidewater_base::{Party, PartySet};

@@ -5,8 +5,9 @@ use crate::{
     Command, Cutoff, NameTag, Proposal, Refusal, Rejected, Terms, Usage, UsedNames,
     archive::{LISTING, Listed, Place},
     bench::{Bench, Station},
+    member::{desk::Desk, proposals::Proposals},
     membership::{self, Approval},
-    session::{Motion, Stance, desk::Desk, proposals::Proposals},
+    session::{Motion, Stance},
 };
 use tidewater_base::{Digest, Party};
 use tidewater_program::Job;

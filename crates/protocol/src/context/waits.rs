@@ -1,0 +1,163 @@
+//! Every wait of the engine, with its length and its reason.
+//!
+//! A wait only ever saves work, so parties need not agree on any of them. Lengths are in graces, the
+//! unit of patience in [`Tuning`](crate::Tuning). Some grow by a part of the time that their step has
+//! taken so far, which shows how loaded the links and machines are.
+
+use super::cx::Cx;
+use std::time::Duration;
+
+/// Declares [`Wait`] from one table of names and lengths.
+macro_rules! waits {
+    ($($(#[$reason:meta])* $name:ident = $graces:literal $(+ elapsed * $part:literal)?;)*) => {
+        /// A named wait.
+        #[derive(Clone, Copy)]
+        pub(crate) enum Wait {
+            $($(#[$reason])* $name,)*
+        }
+
+        impl Wait {
+            pub fn length(self, grace: Duration) -> Duration {
+                grace.mul_f64(match self {
+                    $(Self::$name => $graces,)*
+                })
+            }
+
+            /// Its length in a step that has taken this long so far. An outage is no load, so
+            /// only the time since the last one counts.
+            pub fn after(self, cx: &Cx, elapsed: Duration) -> Duration {
+                let part: Option<f64> = match self {
+                    $(Self::$name => None$(.or(Some($part)))?,)*
+                };
+                let elapsed = elapsed.min(cx.now() - cx.io.quorum_back).min(cx.wait(Self::Longest));
+                cx.wait(self) + elapsed.mul_f64(part.unwrap_or(0.0))
+            }
+        }
+    };
+}
+
+waits! {
+    // Dealing.
+    /// The next lot is dealt once the uplink needs no longer than this for its book and its stock.
+    /// That covers the dealing's computation, and the turn before it.
+    Unsent = 0.5;
+    /// No lot is dealt while the uplink needs longer than this for what is queued. It would be
+    /// sealed without that dealing. A bank whose own book needs this long also helps with no check.
+    Backlog = 3.0;
+    /// Between two looks at a full uplink, which gives no sign when it has drained.
+    BacklogPoll = 0.25;
+    /// A peer that has sent no packet for this much longer than a quorum is taken for dead. Its
+    /// link would last for seconds more, and an idle one carries a packet every second and a half.
+    Death = 1.75;
+    /// Before dispersing for the dead ahead of a quorum of acks. A party that has just started has
+    /// few links yet.
+    Gone = 0.5;
+    /// After a quorum of acks, for those of parties that are unlikely to give one.
+    Holdouts = 0.25;
+    /// For all the last acks together, beyond the wait for one.
+    LastAcks = 0.0 + elapsed * 2.0;
+    /// The most that the wait for an ack grows to save a dispersal. One that is coming is here by then.
+    Thrift = 4.0;
+    /// Between naming a dispersal and sending its fragments. The vote is in the log meanwhile, and
+    /// an ack that comes first saves them.
+    Cancellation = 0.75;
+
+    // Complaints and repairs.
+    /// Between a failed check and its complaint, so that a faulty machine fails other checks first.
+    ComplaintHold = 0.25;
+    /// Before repairing lost shares whose dealer is away or has lost them too. It may come back.
+    Hopeless = 2.0;
+    /// Before repairing shares that are missing for any other reason. A repair is dear.
+    Overdue = 40.0;
+
+    // Fetching.
+    /// With no answer from the peers that were asked for a header or fragments, before asking more.
+    Canvass = 2.0;
+    /// Between two looks for room to rebuild a blob in.
+    Room = 0.25;
+    /// For a proposal or a result from one peer, before asking another as well.
+    Source = 3.0;
+    /// For a product from its king, before rebuilding it from fragments.
+    Product = 3.0;
+
+    // Lots.
+    /// For one more dealer or king, when at most t are unfinished.
+    Straggler = 1.0 + elapsed * 0.125;
+    /// For one more king, when more than t are unfinished.
+    Majority = 3.0 + elapsed * 0.5;
+    /// For one more whole answer, before a king asks others or gives up.
+    Answers = 1.0 + elapsed * 0.25;
+    /// For the last digests, when a king's answers agree but a few liars could have faked that.
+    Confirmation = 0.25;
+    /// For other lots whose checks are about to end, so that their grades share a block. The first
+    /// vote wakes an idle log, and the next block is a round later.
+    Grades = 0.1;
+    /// For the last seeds of a burnt lot, before their dealings are exposed. That is dear.
+    Seeds = 1.5;
+    /// For an audit that stands still, before a king gives up the slices that it could have saved.
+    Audit = 10.0;
+    /// Before a party says that it cannot regain lost stock whose dealer is away. It may come back.
+    Stranded = 10.0;
+    /// The stock is not made anew this close to the cut-off, or twice as close as it took to make.
+    /// The result would come later for certain, to spare it a risk.
+    Restock = 60.0;
+
+    // Opening.
+    /// A peer that has sent no packet for this much longer than a quorum is not relied on for a
+    /// row or an ack. While the log is busy, every live one sends more often.
+    Silence = 0.5;
+    /// After the cut-off, the links are watched for so long for peers that fall silent. Nothing else
+    /// wakes a party while the log orders the seal.
+    Vigil = 3.0;
+    /// Between two such looks.
+    VigilPoll = 0.1;
+    /// For rows that are still on their way when 2t+1 have answered. Digests outrun rows.
+    MissingRows = 0.5;
+    /// The same in a step of the evaluation, beyond the time that the rows need on the links.
+    UrgentRows = 0.12;
+    /// When enough rows have come and do not decode, for the spares that may settle it.
+    WrongRows = 0.25;
+    /// Before even proven liars are asked, in case too many others are away.
+    LastResort = 10.0;
+
+    // Filers.
+    /// For more books to share a fold, which costs as much as several of them.
+    Tranche = 20.0;
+    /// This long before the cut-off, books no longer wait for others.
+    LastCall = 60.0;
+    /// For a quorum of signatures on a filer's receipt, before others get their turn. The filer asks again.
+    Receipt = 30.0;
+
+    // Sessions and results.
+    /// For the remaining books of a late session, once a quorum has filed. What held up those banks
+    /// has probably held up the rest.
+    Latecomers = 300.0;
+    /// The most that a session stays open for books because a handover held it back.
+    Amends = 900.0;
+    /// After its cut-off, before a session without a quorum of books stops holding later ones back
+    /// for a handover. The next day's filers then still have half a day.
+    Forgotten = 43200.0;
+    /// For work on an open session's books to end without this party, before it spends its last disk on them.
+    /// A dealer disperses well within this.
+    Needed = 6.0;
+    /// For a sealed session to end without a member that has no disk for it, before later sessions
+    /// give their stock up. That stock must then be made again.
+    MakeWay = 20.0;
+    /// For this party's own evaluation, which is usually about to finish, before it fetches an outcome
+    /// that the ledger has fixed. A certified one it fetches at once.
+    OwnOutcome = 0.5;
+    /// With no more of a result from the members that may have it, before turning to the next one.
+    /// Also between two searches for the results that were passed over like that.
+    Discarded = 60.0;
+    /// Between two searches for results that every member has said that it lacks.
+    Unkept = 86400.0;
+
+    // Stalls.
+    /// The most of a step's time that lengthens a wait. Members may hang while their links stay up.
+    Longest = 600.0;
+    /// Before a session that stands still is reported as stalled.
+    Report = 10.0;
+    /// Before voting to replace a tainted first attempt that stands still. Each later one waits
+    /// twice as long, unless a conviction or a stranded party ended the one before.
+    Stall = 20.0;
+}

@@ -1,0 +1,544 @@
+//! The engine: one party's tasks, driven turn by turn.
+
+mod lacks;
+pub(crate) mod night;
+mod report;
+mod review;
+mod tasks;
+mod watch;
+
+use crate::{
+    Carried, Clock, Command, Delivery, Effects, Input, Ledger, Limits, Links, Message, Refusal,
+    Rejected, Reply, Request, SessionId, Submission,
+    context::{
+        cx::{Cx, Io, one},
+        serving::Serving,
+        view::View,
+    },
+    filers::{Barred, Counter, Entry},
+    inheritance::Heir,
+    member::{desk::Desk, filing::Filings, proposals::Proposals},
+    membership::Membership,
+    results::{Results, archive::Listed},
+};
+use bytes::Bytes;
+use review::Review;
+use std::collections::{BTreeMap, BTreeSet};
+use tasks::Tasks;
+use tidewater_base::{Digest, Disk, Entropy, Identity, Party};
+use tidewater_log::Event;
+use tidewater_program::Plan;
+
+/// How a party behaves. An [`Engine`] is honest; the lab wraps one to make a liar.
+///
+/// The driver feeds a batch of inputs and commands, takes a turn, commits the disk, and only then
+/// releases the effects and replies.
+pub trait Conduct {
+    /// Takes note of an input. The work follows in the next turn.
+    fn handle(&mut self, clock: Clock, disk: &mut dyn Disk, input: Input);
+    /// Records a request from the bank's own client.
+    fn command(
+        &mut self,
+        clock: Clock,
+        disk: &mut dyn Disk,
+        command: Command,
+    ) -> Result<Reply, Refusal>;
+    /// Does all that can be done now, which may take a second.
+    fn turn(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects;
+    /// The engine within.
+    fn engine(&self) -> &Engine;
+}
+
+/// One party's protocol.
+///
+/// A driver runs it through [`Conduct`]. Here a bank approves a session, and gets the vote for its log.
+///
+/// ```
+/// use tidewater_base::{Identity, MemoryDisk};
+/// use tidewater_program::Job;
+/// use tidewater_protocol::{Clock, Command, Conduct, Cutoff, Engine, Input, Limits, Links, Proposal};
+///
+/// let identity = Identity::for_tests(4, 0).remove(0);
+/// let disk = &mut MemoryDisk::default();
+/// // A real driver draws the entropy afresh at each start.
+/// let mut engine = Engine::new(identity, Limits::default(), [7; 32], disk);
+/// let clock = Clock::default();
+///
+/// // It takes no command until its log has caught up.
+/// engine.handle(clock, disk, Input::Log(tidewater_log::Event::CaughtUp));
+/// let source = "input x: integer in 0 .. 9\noutput total: integer = sum(x)".into();
+/// let job = Job { source, ..Job::default() }.into();
+/// let proposal = Proposal { name: "sum".into(), job, cutoff: Cutoff::Manual, cold: false };
+/// engine.command(clock, disk, Command::Approve(proposal))?;
+///
+/// // The driver commits the disk before it gives these votes to the log, or sends anything.
+/// let effects = engine.turn(clock, disk, &Links::default());
+/// assert_eq!(effects.votes.len(), 1);
+/// # Ok::<(), tidewater_protocol::Refusal>(())
+/// ```
+pub struct Engine {
+    pub(crate) shared: EngineState,
+    pub(crate) tasks: Tasks,
+    serving: Serving,
+    review: Review,
+    snapshots: Vec<(u64, Bytes)>,
+    /// The words from earlier rosters, until the ledger is current.
+    carried: Option<Vec<Carried>>,
+    /// By author, the votes that the ledger has ignored since this party started.
+    pub(crate) rejected: Vec<BTreeMap<Rejected, u64>>,
+}
+
+/// What a [`Cx`] borrows.
+pub(crate) struct EngineState {
+    pub identity: Identity,
+    pub limits: Limits,
+    pub ledger: Ledger,
+    pub io: Io,
+    /// The log has confirmed that this party is current. Until then it neither votes nor answers.
+    pub active: bool,
+    changed: bool,
+    epoch: u64,
+    entropy: Entropy,
+}
+
+impl EngineState {
+    pub fn has_left(&self) -> bool {
+        self.io.has_left()
+    }
+
+    fn cx<'a>(&'a mut self, clock: Clock, disk: &'a mut dyn Disk, links: &'a Links) -> Cx<'a> {
+        let Self { identity, limits, ledger, io, changed, entropy, .. } = self;
+        Cx {
+            clock,
+            me: identity.me,
+            committee: identity.committee(),
+            identity,
+            limits,
+            ledger,
+            links,
+            epoch: self.epoch,
+            changed: *changed,
+            thorough: false,
+            entropy,
+            disk,
+            io,
+        }
+    }
+}
+
+impl Engine {
+    /// Starts or restarts a party. `entropy` must be fresh each time.
+    pub fn new(identity: Identity, limits: Limits, entropy: [u8; 32], disk: &mut dyn Disk) -> Self {
+        let committee = identity.committee();
+        let entropy = Entropy::new(entropy);
+        let io = Io::new(&identity, &limits, &entropy, disk);
+        let desk = Desk::load(disk);
+        let mut proposals = Proposals::open(disk);
+        for terms in desk.orders.approvals.values() {
+            proposals.compile(disk, &limits, terms.proposal, committee.n);
+        }
+        let results = Results::load(disk, &identity);
+        let heir = Heir::new(&identity);
+        Self {
+            shared: EngineState {
+                identity,
+                limits,
+                ledger: Ledger::new(committee),
+                io,
+                active: false,
+                changed: true,
+                epoch: 0,
+                entropy,
+            },
+            tasks: Tasks {
+                heir,
+                desk,
+                results,
+                membership: Membership::load(disk),
+                works: BTreeMap::new(),
+                idle: BTreeMap::new(),
+                carriers: BTreeMap::new(),
+                receipts: Default::default(),
+                proposals,
+                swept: None,
+            },
+            serving: Serving::new(committee.n),
+            review: Review::default(),
+            snapshots: Vec::new(),
+            carried: None,
+            rejected: vec![BTreeMap::new(); committee.n],
+        }
+    }
+
+    /// Lets figures through that break their bounds, so that a test can play a bank that cheats.
+    /// A proof that fails shows such figures to everyone.
+    #[cfg(feature = "hooks")]
+    pub fn deal_unchecked_figures(&mut self) {
+        self.tasks.desk.unchecked = true;
+    }
+
+    /// The limits that it runs with.
+    pub fn limits(&self) -> &Limits {
+        &self.shared.limits
+    }
+
+    /// The ledger as far as this party has read the log.
+    pub fn ledger(&self) -> &Ledger {
+        &self.shared.ledger
+    }
+
+    /// The header of a dealing in an open session, if this party has it. A liar forges from it.
+    #[cfg(feature = "hooks")]
+    pub fn header(
+        &self,
+        disk: &mut dyn Disk,
+        session: SessionId,
+        dealing: crate::DealingId,
+    ) -> Option<tidewater_sharing::dealing::Header> {
+        crate::avss::headers::Headers::load(disk, session, dealing)
+    }
+
+    /// The digest of the proposal that this bank has approved under a name, until it is finished.
+    pub fn approved(&self, session: &str) -> Option<Digest> {
+        self.tasks.desk.orders.approvals.get(session).map(|terms| terms.proposal)
+    }
+
+    /// The plan of a session that this bank has approved and that is not finished.
+    pub fn plan(&self, session: &str) -> Option<Plan> {
+        self.tasks.proposals.plan(self.tasks.desk.orders.approvals.get(session)?.proposal).cloned()
+    }
+
+    /// The bank's words on the sessions that this roster may not have run, given those that it was left and
+    /// the transfer that ends it.
+    ///
+    /// Only the log shows whether a disk is a backup, whose words the bank may have taken back. An
+    /// engine that has not caught up since its start goes by what the transfer says of them.
+    pub fn to_carry(
+        &self,
+        disk: &mut dyn Disk,
+        earlier: Vec<Carried>,
+        transfer: &crate::Bequest,
+    ) -> Vec<Carried> {
+        let (desk, ledger) = (&self.tasks.desk, self.ledger());
+        if self.shared.active {
+            let is_free = |name: &str| ledger.successor.is_none() || !ledger.names.contains(name);
+            return desk.to_carry(disk, is_free);
+        }
+        let Some(logged) = transfer.words.get(self.shared.identity.me) else { return Vec::new() };
+        desk.to_carry_unread(disk, earlier, logged)
+    }
+
+    /// The names on which the bank's last word is `cancel`: a withdrawal, or a vote against an open session.
+    pub fn declined(&self) -> BTreeSet<String> {
+        self.tasks.desk.declined()
+    }
+
+    /// The names on which the bank has taken back such a word or a vote to abandon, until the log has that too.
+    /// `was_cancelled` says whether an earlier roster's transfer lists one.
+    pub fn taking_back(&self, was_cancelled: impl Fn(&str) -> bool) -> BTreeSet<String> {
+        self.tasks.desk.taking_back(self.ledger(), self.shared.identity.me, was_cancelled)
+    }
+
+    /// This bank's submissions to a session, oldest first, with their versions.
+    pub fn submissions(&self, disk: &mut dyn Disk, session: &str) -> Vec<(u32, Submission)> {
+        Filings::load(disk, session).report()
+    }
+
+    /// The id of each of those versions. A lost disk may give a version out twice, but not an id.
+    pub fn submission_ids(&self, disk: &mut dyn Disk, session: &str) -> Vec<(u32, u64)> {
+        Filings::load(disk, session).ids()
+    }
+
+    /// The digest of the input of each of those versions that was dealt.
+    pub fn submission_inputs(&self, disk: &mut dyn Disk, session: &str) -> Vec<(u32, Digest)> {
+        Filings::load(disk, session).inputs()
+    }
+
+    /// The origin of figures that are read with this proposal, for a driver that files books in the
+    /// order in which they come.
+    pub fn origin(&self, proposal: Digest) -> crate::Origin {
+        let roster = self.shared.identity.roster.id();
+        crate::Origin {
+            roster,
+            proposal,
+            arrival: Default::default(),
+            members: None,
+            is_bare: false,
+            leeway: Default::default(),
+            follows_loss: false,
+            keyed_bytes: None,
+        }
+    }
+
+    /// Puts what the next roster's engine goes on from in the tables that outlive rosters.
+    pub fn retire(&self, disk: &mut dyn Disk) {
+        Filings::retire(disk);
+    }
+
+    /// The submissions to every session of this roster, by the [`name_digest`](crate::name_digest) of each.
+    pub fn all_submissions(disk: &mut dyn Disk) -> Vec<(Digest, Vec<(u32, Submission)>)> {
+        Filings::report_all(disk)
+    }
+
+    /// The result of a session, once it is delivered.
+    pub fn delivery(&self, disk: &mut dyn Disk, session: &str) -> Option<Delivery> {
+        self.tasks.results.delivery(disk, session)
+    }
+
+    /// Every result that this bank's client may see, of this roster and of earlier ones, in order.
+    pub fn listing(&self) -> &[Listed] {
+        self.tasks.results.listing()
+    }
+
+    /// The sessions with filers that this party works on, once a quorum has signed that they opened.
+    pub fn counters(&self) -> Vec<Counter> {
+        let ledger = self.ledger();
+        let tasks = &self.tasks;
+        let is_convict = ledger.record.convicts.contains_key(&self.shared.identity.me);
+        let counter = |id: &SessionId| {
+            let (session, carrier) = ledger.sessions.get(id).zip(tasks.carriers.get(id))?;
+            Some(Counter {
+                opened: tasks.receipts.opened.get(id)?.clone(),
+                form: carrier.form.clone()?,
+                hint: carrier.hint,
+                disk: carrier.disk,
+                is_open: !session.is_sealed() && !is_convict,
+            })
+        };
+        tasks.works.keys().filter_map(counter).collect()
+    }
+
+    /// The proposals of the sessions for which this party can gather filers' receipts, each with the
+    /// place of its result if that is here.
+    pub fn receipted_proposals(&self) -> BTreeMap<Digest, Option<crate::archive::Place>> {
+        let sessions = self.ledger().sessions.values();
+        let open = sessions.filter(|it| it.terms.filers.is_some() && !it.is_abandoned());
+        let abandoned = crate::Verdict::abandoned();
+        let latest = self.tasks.results.latest().filter(|(_, it)| it.outcome != abandoned);
+        let latest = latest.map(|(place, it)| (it.proposal, Some(place)));
+        open.map(|it| (it.terms.proposal, None)).chain(latest).collect()
+    }
+
+    /// The proposals and places of the results before those, newest first.
+    pub fn older_results(&self) -> Vec<(Digest, crate::archive::Place)> {
+        let abandoned = crate::Verdict::abandoned();
+        let older = self.tasks.results.newest_first().skip(crate::MAX_SESSIONS);
+        let older = older.filter(|(_, it)| it.outcome != abandoned);
+        older.map(|(place, it)| (it.proposal, place)).collect()
+    }
+
+    /// Whether a book with this entry may still come to count, and if so, whether it needs an undo.
+    pub fn admits(&self, session: SessionId, entry: &Entry) -> Result<bool, Barred> {
+        let session = self.ledger().sessions.get(&session).ok_or(Barred::Closed)?;
+        session.admits(&self.ledger().record, self.limits(), entry)?;
+        Ok(session.needs_undo(entry))
+    }
+
+    fn read_log(&mut self, clock: Clock, disk: &mut dyn Disk, event: Event) {
+        let EngineState { identity, limits, ledger, io, active, changed, .. } = &mut self.shared;
+        *changed = true;
+        match event {
+            Event::Commit { index, votes, snapshot } => {
+                for (author, reason) in ledger.apply(&identity.roster, limits, &votes) {
+                    tracing::debug!(author, %reason, "the ledger ignored a vote");
+                    *self.rejected[author].entry(reason).or_default() += 1;
+                    if reason == Rejected::Rationed {
+                        io.reputation.note_rationed(disk, author);
+                    }
+                }
+                debug_assert_eq!(ledger.check(identity.committee(), limits), Ok(()));
+                let own = votes.iter().filter(|(author, _)| *author == identity.me);
+                let newest_cast = own.filter_map(|(_, vote)| io.unordered.remove(vote)).max();
+                if let Some(cast) = newest_cast {
+                    // One outage says little about the trips that follow, so it little more than doubles.
+                    io.log_delay = (clock.now - cast).min(io.log_delay * 2 + limits.tuning.grace);
+                }
+                self.snapshots.extend(snapshot.then(|| (index, ledger.snapshot())));
+            }
+            Event::Restore { state, .. } => {
+                *ledger = Ledger::restore(&state).expect(
+                    "an honest party vouched for the snapshot, so only a newer release can have \
+                     made it unreadable",
+                );
+                io.unordered.clear();
+                self.review = Review::default();
+            }
+            Event::Rations(rations) => {
+                io.ration_used = rations.own_percent;
+                rations.rationed.iter().for_each(|party| io.reputation.note_rationed(disk, party));
+            }
+            Event::CaughtUp => {
+                *active = true;
+                self.tasks.desk.heed_log(disk, ledger, identity.me);
+                self.tasks.desk.heed_dropped_sessions(disk, ledger, identity.me);
+                self.tasks.results.start(ledger, identity.me);
+            }
+        }
+    }
+
+    fn receive(&mut self, clock: Clock, from: Party, message: Message) {
+        match message {
+            Message::Ask(asks, drops) => {
+                self.serving.receive(&self.shared.limits, from, asks, drops)
+            }
+            Message::HandBack(tickets) => self.shared.io.asking.ask_again(from, &tickets),
+            Message::Part(part, bytes) => {
+                self.shared.io.asking.receive(clock.now, from, part, bytes);
+            }
+        }
+    }
+
+    /// The whole turn of a party that has left.
+    fn fetch_last_results(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
+        let Tasks { results, proposals, desk, .. } = &mut self.tasks;
+        let cx = &mut self.shared.cx(clock, disk, links);
+        results.follow_past(cx, proposals);
+        desk.copies.regain(cx, results);
+        let EngineState { io, limits, .. } = &mut self.shared;
+        let sends = io.asking.flush(io.reachable, limits.list_len);
+        Effects { sends, wake: io.wake.take(), halt: io.halt, ..Effects::default() }
+    }
+
+    /// Hands this party's messages to itself straight back, and says whether there were any.
+    fn loop_back(&mut self, clock: Clock, sends: &mut Vec<(Party, Message)>) -> bool {
+        let me = self.shared.identity.me;
+        let before = sends.len();
+        for (_, message) in sends.extract_if(.., |(to, _)| *to == me) {
+            self.receive(clock, me, message);
+        }
+        sends.len() < before
+    }
+}
+
+impl Conduct for Engine {
+    fn handle(&mut self, clock: Clock, disk: &mut dyn Disk, input: Input) {
+        match input {
+            Input::Log(event) => self.read_log(clock, disk, event),
+            Input::Message { from, bytes } => {
+                if let Some(message) =
+                    Message::decode(bytes).filter(|m| m.fits(&self.shared.limits))
+                {
+                    self.receive(clock, from, message);
+                }
+            }
+            Input::LinkUp(peer) => {
+                let EngineState { io, identity, .. } = &mut self.shared;
+                let is_new = io.reachable.insert(peer);
+                if is_new && io.reachable.len() == identity.committee().quorum() {
+                    io.quorum_back = clock.now;
+                }
+                io.asking.link_reset(peer);
+            }
+            Input::Means(means) => self.tasks.desk.set_means(means),
+            Input::Past(terms) => {
+                self.tasks.desk.earlier_trails = crate::avss::EarlierTrails::of(&terms);
+                self.tasks.results.set_past(disk, terms)
+            }
+            Input::Left(leavers) => self.shared.io.leavers = leavers | one(self.shared.identity.me),
+            Input::UsedNames(names) => self.tasks.desk.endings.inherit(names),
+            Input::Interrupted(names) => self.tasks.desk.endings.interrupted.extend(names),
+            Input::Carried(words) => self.carried = Some(words),
+            Input::Damaged(place) => {
+                self.tasks.results.note_damage(disk, &mut self.tasks.proposals, place)
+            }
+            Input::Expire(place) if self.shared.active => {
+                let Tasks { results, proposals, .. } = &mut self.tasks;
+                results.expire(disk, &self.shared.ledger, proposals, place);
+            }
+            Input::Expire(_) => {}
+            Input::Upload(upload) => {
+                self.tasks.carriers.entry(upload.book.docket.session).or_default().offer(*upload)
+            }
+            Input::SeekReceipt { proposal, seat } => self.tasks.receipts.seek(proposal, seat),
+            Input::Inquire(inquiry) => self.tasks.receipts.inquire(inquiry),
+            Input::Confirm(question) => self.tasks.receipts.confirm(question),
+            Input::Orders(roster, edition) => {
+                let EngineState { active, identity, ledger, .. } = &self.shared;
+                let is_due = *active && roster == identity.roster.id();
+                if is_due && ledger.admit_edition(identity.me, &edition).is_ok() {
+                    self.shared
+                        .cx(clock, disk, &Links::default())
+                        .vote(crate::Vote::Orders(edition));
+                }
+            }
+            Input::Seek(proposal) => self.tasks.proposals.seek(proposal),
+            Input::LinkDown(peer) => {
+                self.lose_link(clock, peer);
+                self.serving.link_reset(peer);
+            }
+        }
+        if let Some(words) = self.carried.take_if(|_| self.shared.active) {
+            let links = Links::default();
+            let cx = &mut self.shared.cx(clock, disk, &links);
+            self.tasks.desk.take_over(cx, &mut self.tasks.proposals, words);
+        }
+    }
+
+    fn command(
+        &mut self,
+        clock: Clock,
+        disk: &mut dyn Disk,
+        command: Command,
+    ) -> Result<Reply, Refusal> {
+        if !self.shared.active || self.tasks.results.is_inheriting() {
+            return Err(Refusal::CatchingUp);
+        }
+        let links = Links::default();
+        let cx = &mut self.shared.cx(clock, disk, &links);
+        match command {
+            Command::Membership(own) => {
+                self.tasks.membership.command(cx, own).map(|()| Reply::Done)
+            }
+            command => {
+                self.tasks.desk.command(cx, &mut self.tasks.proposals, &self.tasks.results, command)
+            }
+        }
+    }
+
+    fn turn(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
+        let mut effects =
+            Effects { snapshots: std::mem::take(&mut self.snapshots), ..Effects::default() };
+        if self.shared.has_left() {
+            return self.fetch_last_results(clock, disk, links);
+        }
+        if !self.shared.active {
+            return effects;
+        }
+        let mut cx = self.shared.cx(clock, disk, links);
+        let entries =
+            cx.ledger.sessions.values().map(|s| s.avss.dealings.len() + s.blobs.len()).sum();
+        cx.thorough = self.review.begins(clock.now, cx.changed, entries, cx.limits.tuning.grace);
+        cx.changed |= cx.thorough;
+        cx.epoch += u64::from(cx.changed);
+        self.tasks.advance(&mut cx);
+        self.shared.epoch = cx.epoch;
+        self.shared.changed = false;
+        let EngineState { io, limits, .. } = &mut self.shared;
+        effects.sends = io.asking.flush(io.reachable, limits.list_len);
+        self.loop_back(clock, &mut effects.sends);
+
+        let mut cx = self.shared.cx(clock, disk, links);
+        let limits = cx.limits;
+        let serve = |request: &Request, asker, paid| {
+            self.tasks.serve(&mut View { paid, ..cx.view() }, request, asker)
+        };
+        self.serving.answer(clock.now, limits, links, &mut effects, serve);
+        let has_answered_itself = self.loop_back(clock, &mut effects.sends);
+        let at_once =
+            (has_answered_itself || self.tasks.receipts.has_new_work()).then_some(clock.now);
+        let wakes = [at_once, effects.wake, self.shared.io.wake.take(), self.review.wake()];
+        effects.wake = wakes.into_iter().flatten().min();
+        effects.receipts = std::mem::take(&mut self.tasks.receipts.gathered);
+        effects.agendas = std::mem::take(&mut self.tasks.receipts.agendas);
+        effects.confirmations = std::mem::take(&mut self.tasks.receipts.confirmed);
+        effects.votes = std::mem::take(&mut self.shared.io.votes);
+        match self.shared.io.halt {
+            None => effects,
+            halt => Effects { halt, ..Effects::default() },
+        }
+    }
+
+    fn engine(&self) -> &Engine {
+        self
+    }
+}

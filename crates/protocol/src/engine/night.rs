@@ -1,0 +1,307 @@
+//! One party's work on one session, in the order in which a night's data flows.
+
+use super::watch::{Headway, Losses, StallWatch};
+use crate::{
+    Batch, DealingId, Request, Topic,
+    avss::{
+        self,
+        dealer::Dealer,
+        holder::Holder,
+        holdings::Holdings,
+        judge::Judge,
+        receiver::Receiver,
+        recovery::{self, Recovery},
+        seeding::Holdouts,
+    },
+    context::{cx::Cx, serving::Serve, view::View},
+    dispersal::{self, blobs::Blobs},
+    filers::{
+        carrier::Carrier,
+        debts::Debts,
+        fold::{Folder, Sources, base_shares},
+    },
+    ledger::Session,
+    member::filing::Filings,
+    online::{evaluation::Evaluation, intake::Intake, opener::Subscription},
+    preprocessing::{
+        lots::Lots,
+        stock::{Ingredients, Stockroom},
+        tape::Tape,
+    },
+    require,
+};
+use std::{collections::BTreeSet, time::Duration};
+use tidewater_base::{Party, PartySet};
+use tidewater_program::{Outcome, Plan};
+
+#[derive(Clone, Copy)]
+pub(crate) struct NightProgress {
+    /// The steps of the evaluation that are done.
+    pub step: u64,
+    /// When the session last moved.
+    pub moved: Duration,
+    pub losses: Losses,
+}
+
+/// A session's work. The plan is missing until the proposal is fetched, and the filings unless this
+/// bank approved it.
+pub(crate) struct NightWork {
+    blobs: Blobs,
+    holdings: Holdings,
+    receiver: Receiver,
+    tape: Tape,
+    dealer: Dealer,
+    holder: Holder,
+    holdouts: Holdouts,
+    judge: Judge,
+    recovery: Recovery,
+    lots: Lots,
+    folder: Folder,
+    debts: Debts,
+
+    intake: Intake,
+    evaluation: Evaluation,
+    watch: StallWatch,
+}
+
+impl NightWork {
+    pub fn new(cx: &mut Cx, session: &Session) -> Self {
+        Self {
+            blobs: Blobs::open(cx.disk, session.id),
+            holdings: Holdings::open(cx.disk, session.id),
+            receiver: Receiver::default(),
+            tape: Tape::new(Stockroom::open(cx.disk, session.id)),
+            dealer: Dealer::default(),
+            holder: Holder::default(),
+            holdouts: Holdouts::default(),
+            judge: Judge::default(),
+            recovery: Recovery::default(),
+            lots: Lots::open(cx.disk, session.id),
+            folder: Folder::default(),
+            debts: Debts::default(),
+
+            intake: Intake::default(),
+            evaluation: Evaluation::open(cx, session),
+            watch: StallWatch::new(cx),
+        }
+    }
+
+    /// Call it once a turn, after every task that seeks dealings.
+    fn losses(&mut self, cx: &Cx, session: &Session) -> Losses {
+        let acked = self.receiver.take_loss();
+        let inputs = self.receiver.missing_inputs().map(|id| &session.avss.dealings[&id]);
+        let mut lots = PartySet::default();
+        let mut headway = Headway::default();
+        if acked {
+            lots = self.tape.stock.lost_dealers(cx, session, &self.holdings);
+            // Books go ahead of lots on a link.
+            let is_of_shares = |request: &Request| matches!(*request, Request::In(id, Topic::Avss(_)) if id == session.id);
+            headway.arriving = cx.io.asking.arriving(is_of_shares);
+            headway.held =
+                session.avss.dealings.keys().filter(|id| self.holdings.holds(**id)).count();
+        }
+        let has_lost_product = Lots::has_lost_product(cx, session, &self.blobs);
+        Losses {
+            headway,
+            acked,
+            inputs: inputs.filter(|input| input.complete).map(|input| input.dealer).collect(),
+            lots,
+            blobs: self.blobs.has_loss() || has_lost_product,
+            attempt_blobs: self.blobs.has_lost_of_attempt(session) || has_lost_product,
+            books: self.debts.are_open,
+        }
+    }
+
+    pub fn note_certificate(&mut self) {
+        self.evaluation.note_certificate();
+    }
+
+    pub fn saved(&self) -> (&Holdings, &Blobs) {
+        (&self.holdings, &self.blobs)
+    }
+
+    /// Sets the books that it has no disk for.
+    pub fn refuse_books(&mut self, books: BTreeSet<DealingId>) {
+        self.receiver.refused_books.clone_from(&books);
+        self.holder.refused_books = books;
+    }
+
+    /// Does what can be done, and returns the outcome when it is first known. Without
+    /// [room](crate::member::room), it only takes books.
+    pub fn advance(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        plan: Option<&Plan>,
+        filings: Option<&mut Filings>,
+        carrier: &mut Carrier,
+        has_room: bool,
+    ) -> Option<Outcome> {
+        self.dealer.lacks_room = !has_room;
+        self.holder.lacks_room = !has_room;
+        self.lots.lacks_room = !has_room;
+        let for_filers = plan.and_then(Plan::for_filers);
+        if self.holdings.headers.plan.is_none() && for_filers.is_some() {
+            self.holdings.headers.plan = for_filers.clone();
+            cx.changed = true;
+        }
+        if self.evaluation.attempt != session.online.attempt.id {
+            self.evaluation = Evaluation::open(cx, session);
+        }
+        if cx.changed {
+            self.intake.follow(cx, session, &self.holdings);
+        }
+        if cx.thorough {
+            self.holdings.tidy(cx, session);
+            self.receiver.tidy(session);
+            self.tape.stock.tidy(cx, session);
+        }
+        if cx.changed {
+            self.holdouts = Holdouts::of(session, cx.committee);
+            self.holdouts.remember(cx);
+        }
+        self.blobs.advance(cx, session);
+        self.dealer.advance(cx, session, plan.zip(filings), self.holdouts);
+        self.dealer.keep_headers(cx, session, &mut self.holdings.headers);
+        self.receiver.advance(cx, session, &mut self.holdings, &mut self.blobs);
+        self.holder.advance(cx, session, &mut self.blobs, self.holdouts);
+        self.judge.advance(cx, session, &mut self.holdings.headers, &mut self.blobs);
+        let Self { receiver, holdings, blobs, tape, .. } = self;
+        let from = &mut Ingredients { receiver, holdings, blobs };
+        self.lots.advance(cx, session, &mut tape.stock, from);
+        self.recovery.advance(cx, session, from.receiver, from.holdings, &tape.stock);
+        if has_room {
+            tape.stock_up(cx, from, session, self.evaluation.spent(), self.evaluation.used());
+        }
+        if session.terms.filers.is_some() {
+            self.advance_filers(cx, session, for_filers.as_ref(), carrier);
+        }
+        let mut outcome = plan.and_then(|plan| {
+            self.intake.advance(cx, session, plan, &self.holdings);
+            require(has_room)?;
+            self.evaluation.advance(
+                cx,
+                session,
+                plan,
+                &self.intake,
+                &mut self.tape,
+                &mut self.blobs,
+            )
+        });
+        if let Some(outcome) = outcome.as_mut().filter(|_| for_filers.is_some()) {
+            outcome.list_seats(&session.filers.seats);
+        }
+        let losses = self.losses(cx, session);
+        self.watch.advance(cx, session, self.evaluation.step(), losses);
+        outcome
+    }
+
+    /// `plan` is the filers' side, once it is here.
+    fn advance_filers(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        plan: Option<&Plan>,
+        carrier: &mut Carrier,
+    ) {
+        if let Some(plan) = plan {
+            carrier.advance(cx, session, plan, self.holdouts);
+            let holdings = &self.holdings;
+            let stock = &self.tape.stock;
+            let blobs = &mut self.blobs;
+            let from = &mut Sources { holdings, stock, blobs };
+            self.folder.advance(cx, session, plan, from);
+            let base = session.filers.evaluated_base();
+            if self.intake.pools.as_ref().is_none_or(|(known, _)| *known != base) {
+                let shares = base_shares(cx, session, base, &plan.totals(), from);
+                self.intake.pools = shares.map(|shares| (base, shares));
+            }
+        }
+        let has_lost_packet = carrier.has_lost_packet(cx, session);
+        self.debts.advance(cx, session, &self.holdings, &self.blobs, has_lost_packet);
+    }
+
+    pub fn serve(
+        &mut self,
+        view: &mut View,
+        session: &Session,
+        plan: Option<&Plan>,
+        filings: Option<&mut Filings>,
+        topic: Topic,
+        asker: Party,
+    ) -> Serve {
+        let own = plan.zip(filings.as_deref());
+        let holdings = &self.holdings;
+        let stock = &self.tape.stock;
+        match topic {
+            Topic::Avss(topic) => {
+                let dealer = &self.dealer;
+                let headers = &holdings.headers;
+                match topic {
+                    avss::Topic::Header(slot) => dealer.serve_header(view, session, headers, slot),
+                    avss::Topic::Delta(slot) => {
+                        dealer.serve_delta(view, session, own, headers, slot, asker)
+                    }
+                    avss::Topic::Fragments(slot, has) => {
+                        dealer.serve_fragments(session, slot, has, asker)
+                    }
+                    avss::Topic::PostedHeader(id) => {
+                        dealer.serve_posted_header(view, session, headers, id)
+                    }
+                    avss::Topic::PostedDelta(id) => {
+                        dealer.serve_posted_delta(view, session, own, headers, id, asker)
+                    }
+                    avss::Topic::Evidence(id) => holdings.serve_evidence(view, id),
+                    // The carrier has had its say.
+                    avss::Topic::Carried(..) => Serve::Never,
+                    avss::Topic::Exposure(id) => {
+                        recovery::serve_exposure(view, session, holdings, id)
+                    }
+                    avss::Topic::Repair(lot) => {
+                        recovery::serve_repair(view, session, holdings, stock, lot, asker)
+                    }
+                }
+            }
+            Topic::Dispersal(dispersal::Topic::Fragment(blob)) => {
+                self.blobs.serve_fragment(view, session, blob)
+            }
+            Topic::Preprocessing(topic) => {
+                self.lots.serve(view, session, stock, &self.blobs, topic, asker)
+            }
+            Topic::Opening { batch, hop, data } => {
+                self.serve_opening(view, session, batch, Subscription { asker, hop, data })
+            }
+        }
+    }
+
+    fn serve_opening(
+        &mut self,
+        view: &mut View,
+        session: &Session,
+        batch: Batch,
+        wanted: Subscription,
+    ) -> Serve {
+        match batch {
+            Batch::FoldProofs(_) | Batch::FoldTotal(_) => {
+                self.folder.serve(view, session, batch, wanted)
+            }
+            Batch::Check(lot, round) => self.lots.serve_check(view, session, lot, round, wanted),
+            Batch::Proof(input) if !session.avss.dealings.contains_key(&input) => {
+                view.absent(input)
+            }
+            Batch::Proof(input) => self.intake.serve(input, wanted),
+            Batch::Step(attempt, ..) if attempt != session.online.attempt.id => {
+                view.absent(attempt)
+            }
+            Batch::Step(_, step, chunk) => self.evaluation.serve(session, step, chunk, wanted),
+        }
+    }
+
+    pub fn progress(&self) -> NightProgress {
+        NightProgress {
+            step: self.evaluation.step(),
+            moved: self.watch.moved,
+            losses: self.watch.losses,
+        }
+    }
+}

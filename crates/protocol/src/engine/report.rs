@@ -1,0 +1,196 @@
+//! Builds a party's [`Status`] from its ledger and tasks.
+
+use crate::{
+    Accusation, Clock, Cutoff, Engine, FilerCounts, Offence, Phase, SessionStatus, Stall, Status,
+    Terms, Unopened,
+    context::waits::Wait,
+    ledger::Session,
+    member::stalls::{Holdup, Outlook},
+};
+use std::time::Duration;
+use tidewater_base::PartySet;
+
+impl Engine {
+    /// This party's view of the consortium.
+    pub fn status(&self, clock: Clock) -> Status {
+        let ledger = self.ledger();
+        let tasks = &self.tasks;
+        let open = ledger.sessions.values().filter(|session| !tasks.results.has_delivered(session));
+        let waiting = tasks
+            .desk
+            .orders
+            .approvals
+            .values()
+            .filter(|terms| !ledger.names.contains(&terms.name));
+        let lacks = self.lacks();
+        let lag = self.shared.io.asking.lag(clock.now, self.shared.identity.committee().n);
+        let outlook = self.outlook(clock);
+        let waiting = waiting.map(|terms| SessionStatus {
+            stall: self.stall(clock, outlook.of_approval(terms)),
+            ..self.blank_status(terms)
+        });
+        Status {
+            active: self.shared.active && !tasks.results.is_inheriting(),
+            caught_up: lacks.is_empty(),
+            lacks,
+            sessions: open
+                .map(|session| self.open_status(clock, &outlook, session))
+                .chain(waiting)
+                .collect(),
+            delivered: tasks
+                .results
+                .delivered()
+                .iter()
+                .map(|verdict| verdict.session.clone())
+                .collect(),
+            approvals: self.approvals(),
+            edition: ledger.editions.get(&self.shared.identity.me).cloned(),
+            ended: tasks.desk.endings.known.clone(),
+            last_ended: ledger.record.last_ended.iter().cloned().collect(),
+            earlier_names: tasks.desk.endings.earlier.clone(),
+            has_left_without_last: self.shared.has_left() && tasks.results.lacks_the_last(),
+            awaited: tasks.results.awaited(),
+            inherited: tasks.heir.as_ref().and_then(|heir| heir.succession.clone()),
+            damaged: tasks.results.damaged().cloned().collect(),
+            needs_key: tasks.results.padded().cloned().collect(),
+            needs_old_keys: tasks.results.needs_old_keys(),
+            liars: self.liars(),
+            debts: ledger.overdue_debts(self.shared.identity.committee()),
+            lag_ms: lag.iter().map(|lag| lag.as_millis() as u64).collect(),
+            rejected_votes: self.rejected.clone(),
+            handover: tasks.membership.status(ledger, self.shared.identity.committee()),
+        }
+    }
+
+    fn liars(&self) -> Vec<Accusation> {
+        let record = &self.ledger().record;
+        let convicts = record.convicts.iter().map(|(party, (complainer, dealing))| Accusation {
+            party: *party,
+            offence: Offence::BadDealing,
+            evidence: format!(
+                "the log upheld member {complainer}'s complaint about its dealing {dealing}"
+            ),
+        });
+        let complainers = record.false_complainers.iter().map(|(party, dealing)| Accusation {
+            party: *party,
+            offence: Offence::FalseComplaint,
+            evidence: format!("the log rejected its complaint about the dealing {dealing}"),
+        });
+        let reputation = &self.shared.io.reputation;
+        let blamed = record.blamed(self.shared.identity.committee());
+        let blamed = blamed - reputation.guilty_of(Offence::BadPreprocessing);
+        let blamed = blamed.iter().map(|party| Accusation {
+            party,
+            offence: Offence::BadPreprocessing,
+            evidence: "more than t members have logged that their audits proved it".to_owned(),
+        });
+        let own = reputation.accusations().iter().cloned();
+        convicts.chain(complainers).chain(blamed).chain(own).collect()
+    }
+
+    fn blank_status(&self, terms: &Terms) -> SessionStatus {
+        SessionStatus {
+            name: terms.name.clone(),
+            proposal: terms.proposal,
+            cutoff: terms.cutoff,
+            extended_to: None,
+            extending: Vec::new(),
+            late: false,
+            phase: Phase::Approving,
+            approved: self.tasks.desk.approves(terms),
+            logged: (self.ledger().word_of(self.shared.identity.me, &terms.name))
+                .is_some_and(|word| word.proposal == Some(terms.proposal)),
+            filed: Vec::new(),
+            stock: Default::default(),
+            demand: terms.demand.clone(),
+            lots: 0,
+            attempt: 0,
+            step: 0,
+            stall: None,
+            parked: false,
+            cancelling: Vec::new(),
+            abandoning: Vec::new(),
+            filers: None,
+        }
+    }
+
+    fn open_status(&self, clock: Clock, outlook: &Outlook, session: &Session) -> SessionStatus {
+        let progress = self.tasks.works.get(&session.id).map(|work| work.progress());
+        let moved = progress.map_or(Duration::ZERO, |progress| progress.moved);
+        let phase = match session.sequence() {
+            None => Phase::Open,
+            Some(_) if self.tasks.results.has_outcome(session) => Phase::Certifying,
+            Some(_) => Phase::Evaluating,
+        };
+        let closing = &session.closing;
+        let extended_to = match closing.cutoff {
+            Cutoff::At(time) if closing.cutoff != session.terms.cutoff => Some(time),
+            Cutoff::At(_) | Cutoff::Manual => None,
+        };
+        SessionStatus {
+            phase,
+            extended_to,
+            extending: closing.extensions.keys().copied().collect(),
+            late: session.is_late(outlook.committee),
+            filed: session.accepted().map(|input| input.dealer).collect(),
+            stock: session.online.attempt.stock.clone(),
+            lots: session.lots_in_flight().count(),
+            attempt: session.online.attempt.number,
+            step: progress.map_or(0, |progress| progress.step),
+            stall: self.stall(clock, outlook.of_session(session, phase, moved)),
+            parked: session.is_parked(),
+            cancelling: session.cancels.voters().iter().filter(|_| !session.is_sealed()).collect(),
+            abandoning: session.abandoners().iter().collect(),
+            filers: session.terms.filers.as_ref().map(|terms| FilerCounts {
+                registered: terms.seats as usize,
+                filed: session.filers.seats.len(),
+                pending: session.filers.books.len(),
+            }),
+            ..self.blank_status(&session.terms)
+        }
+    }
+
+    pub(super) fn lose_link(&mut self, clock: Clock, peer: usize) {
+        let io = &mut self.shared.io;
+        if io.reachable.len() >= self.shared.identity.committee().quorum() {
+            io.quorum_lost = clock.now;
+        }
+        io.reachable.remove(peer);
+    }
+
+    fn outlook(&self, clock: Clock) -> Outlook<'_> {
+        let committee = self.shared.identity.committee();
+        let unreachable = committee.all() - self.shared.io.reachable;
+        let lag = self.shared.io.asking.lag(clock.now, committee.n);
+        let is_late = |party: &usize| lag[*party] >= self.stall_after() / 2;
+        let silent = unreachable | (0..committee.n).filter(is_late).collect();
+        let (ledger, desk, quorum_lost) =
+            (self.ledger(), &self.tasks.desk, self.shared.io.quorum_lost);
+        Outlook { committee, ledger, desk, unreachable, quorum_lost, silent }
+    }
+
+    fn stall_after(&self) -> Duration {
+        Wait::Report.length(self.shared.limits.tuning.grace)
+    }
+
+    fn stall(&self, clock: Clock, holdup: Option<Holdup>) -> Option<Stall> {
+        let Holdup { reason, parties, since } = holdup?;
+        let still = clock.now.saturating_sub(since);
+        (still >= self.stall_after()).then(|| Stall {
+            seconds: still.as_secs(),
+            reason: reason.to_owned(),
+            waiting_for: parties.iter().collect(),
+        })
+    }
+
+    fn approvals(&self) -> Vec<Unopened> {
+        let approval = |(terms, by): &(Terms, PartySet)| Unopened {
+            name: terms.name.clone(),
+            proposal: terms.proposal,
+            cutoff: terms.cutoff,
+            by: by.iter().collect(),
+            declined: self.tasks.desk.cancels(&terms.name),
+        };
+        self.ledger().approvals.iter().map(approval).collect()
+    }
+}

@@ -1,0 +1,178 @@
+//! All of one party's tasks: the order in which they take their turns, and who answers each request.
+
+use super::night::NightWork;
+use crate::{
+    Request, SessionId, Statement, Topic,
+    avss::holdings::Holdings,
+    context::{cx::Cx, serving::Serve, storage, view::View},
+    filers::{carrier::Carrier, receipts::Receipts},
+    inheritance::Heir,
+    ledger::Session,
+    member::{desk::Desk, proposals::Proposals},
+    membership::{self, Membership},
+    results::Results,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_base::{Digest, Party, codec};
+
+pub(crate) struct Tasks {
+    pub desk: Desk,
+    pub results: Results,
+    pub heir: Option<Heir>,
+    pub membership: Membership,
+    pub works: BTreeMap<SessionId, NightWork>,
+    /// What it has saved of the sessions that it does no work for.
+    pub(super) idle: BTreeMap<SessionId, Holdings>,
+    /// The packets that filers gave this party. They outlast a session's work, which may be dropped.
+    pub carriers: BTreeMap<SessionId, Carrier>,
+    pub receipts: Receipts,
+    pub(super) proposals: Proposals,
+    /// The live sessions and proposals at the last sweep of the disk.
+    pub(super) swept: Option<(Vec<SessionId>, BTreeSet<Digest>)>,
+}
+
+impl Tasks {
+    pub(super) fn advance(&mut self, cx: &mut Cx) {
+        self.desk.advance(cx, &self.results);
+        for session in cx.ledger.sessions.values() {
+            if self.may_work_on(session) {
+                self.weigh(cx, session);
+            }
+        }
+        for session in cx.ledger.sessions.values() {
+            // Work that misses a change of the ledger must neither answer nor go on, so it is dropped.
+            if !self.may_work_on(session) {
+                self.works.remove(&session.id);
+                if self.is_idle_in(session) {
+                    let open = || Holdings::open(cx.disk, session.id);
+                    self.idle.entry(session.id).or_insert_with(open);
+                }
+                continue;
+            }
+            cx.changed |= !self.works.contains_key(&session.id);
+            self.works.entry(session.id).or_insert_with(|| NightWork::new(cx, session));
+        }
+        self.idle
+            .retain(|id, _| cx.ledger.sessions.contains_key(id) && !self.works.contains_key(id));
+        let saved = self.works.iter().map(|(id, work)| (*id, work.saved())).collect();
+        self.desk.share_room(cx, &self.proposals, &self.results, &saved);
+        for session in cx.ledger.sessions.values() {
+            let Some(work) = self.works.get_mut(&session.id) else { continue };
+            let plan = self.proposals.agreed_plan(cx.limits, &session.terms);
+            let carrier = self.carriers.entry(session.id).or_default();
+            if self.results.is_certified(session) {
+                work.note_certificate();
+            }
+            let has_room = self.desk.room.has(session);
+            work.refuse_books(self.desk.room.refused_books(session));
+            let outcome =
+                work.advance(cx, session, plan, self.desk.filings(session), carrier, has_room);
+            carrier.note_room(has_room);
+            for seat in carrier.folded.drain(..) {
+                self.receipts.seek(session.terms.proposal, seat);
+            }
+            if let Some((outcome, sequence)) = outcome.zip(session.sequence()) {
+                self.results.save_outcome(cx.disk, sequence, codec::encode(&outcome).into());
+            }
+        }
+        if let Some(heir) = &mut self.heir {
+            heir.advance(cx, &mut self.results);
+        }
+        self.proposals.follow_sought(cx);
+        self.results.advance(cx, &mut self.proposals);
+        self.receipts.advance(cx, &self.results, &self.carriers);
+        self.membership.advance(cx, &self.results);
+        self.desk.tidy(cx, &self.results);
+        self.sweep(cx);
+    }
+
+    pub(super) fn may_work_on(&self, session: &Session) -> bool {
+        !self.results.has_delivered(session) && self.desk.why_idle(session).is_none()
+    }
+
+    /// Whether a session may yet need this party's shares, although the party does no work for it.
+    pub(super) fn is_idle_in(&self, session: &Session) -> bool {
+        !self.may_work_on(session)
+            && !self.results.has_delivered(session)
+            && !session.is_abandoned()
+    }
+
+    /// Seeks a session's plan, and has the desk weigh it. That may leave the session idle.
+    fn weigh(&mut self, cx: &mut Cx, session: &Session) {
+        let proposal = session.terms.proposal;
+        if self.proposals.plan(proposal).is_none() {
+            let is_here = self.proposals.obtain(cx, proposal);
+            if is_here {
+                self.proposals.compile(cx.disk, cx.limits, proposal, cx.committee.n);
+            }
+        }
+        if let Some(plan) = self.proposals.plan(proposal) {
+            self.desk.weigh(cx.limits, session, plan);
+        }
+    }
+
+    /// Erases the shares of sessions that are certified, cancelled or abandoned. A quorum has signed a
+    /// certified result, so every other party can fetch it and needs no more shares.
+    fn sweep(&mut self, cx: &mut Cx) {
+        let live =
+            cx.ledger.sessions.values().filter(|session| !self.results.has_delivered(session));
+        let ids: Vec<_> = live.clone().filter(|it| !it.is_abandoned()).map(|it| it.id).collect();
+        let proposals = live
+            .map(|session| &session.terms)
+            .chain(self.desk.orders.approvals.values())
+            .map(|terms| terms.proposal)
+            .chain(self.proposals.sought.iter().copied())
+            .collect();
+        let is_over =
+            |id: &SessionId, _: &mut Carrier| *id < cx.ledger.record.next_id && !ids.contains(id);
+        self.carriers.extract_if(.., is_over).for_each(|(_, mut carrier)| carrier.discard());
+        let now = Some((ids, proposals));
+        if self.swept != now
+            && let Some((ids, proposals)) = &now
+        {
+            self.works.retain(|id, _| ids.contains(id));
+            let next_id = cx.ledger.record.next_id;
+            storage::sweep_sessions(cx.disk, |id| id >= next_id || ids.contains(&id));
+            self.proposals.sweep(cx.disk, proposals, self.results.proposals());
+            self.swept = now;
+        }
+    }
+
+    pub(super) fn serve(&mut self, view: &mut View, request: &Request, asker: Party) -> Serve {
+        match request {
+            Request::In(id, topic) => self.serve_in(view, *id, *topic, asker),
+            Request::Session(request) => self.results.serve(view, request, asker),
+            Request::Filers(request) => {
+                self.receipts.serve(view, &self.results, &self.carriers, *request, asker)
+            }
+            Request::Membership(membership::Request::Transfer) => {
+                let transfer =
+                    Membership::transfer(&view.identity.roster, view.ledger, &self.results);
+                transfer.map(|transfer| view.sign(transfer.digest())).into()
+            }
+            Request::Inheritance => match &self.heir {
+                Some(heir) => heir.serve(view.ledger, view.identity).into(),
+                None => Serve::Never,
+            },
+        }
+    }
+
+    fn serve_in(&mut self, view: &mut View, id: SessionId, topic: Topic, asker: Party) -> Serve {
+        let Some(session) = view.ledger.sessions.get(&id) else { return view.absent(id) };
+        let Some(work) = self.works.get_mut(&id) else {
+            return if self.results.has_delivered(session) {
+                view.absent(id)
+            } else {
+                Serve::Later
+            };
+        };
+        if let Topic::Avss(topic) = topic
+            && let Some(carrier) = self.carriers.get_mut(&id)
+            && let Some(answer) = carrier.serve(view, session, topic, asker)
+        {
+            return answer;
+        }
+        let plan = self.proposals.agreed_plan(view.limits, &session.terms);
+        work.serve(view, session, plan, self.desk.filings(session), topic, asker)
+    }
+}

@@ -1,0 +1,198 @@
+//! The bank's own instructions: what it approved, submitted, cut off and cancelled.
+
+mod books;
+mod carried;
+mod commands;
+mod cutoffs;
+mod held;
+mod times;
+mod votes;
+mod weighing;
+mod words;
+
+pub(crate) use cutoffs::has_reached_cutoff;
+
+use super::{copies::Copies, filing::Filings, lost_receipts::LostReceipts, room::Room};
+use crate::{
+    Ending, Means, Refusal, SessionId, Terms,
+    avss::EarlierTrails,
+    context::cx::Cx,
+    ledger::Session,
+    results::Results,
+    session::{
+        Stance, Word,
+        carried::{Carried, Timing},
+        names::Endings,
+    },
+};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_base::{Disk, Table};
+use tidewater_program::Plan;
+use times::Times;
+
+const ORDERS: Table<(), Orders> = Table::public("desk", 1);
+
+/// The instructions that stand until their sessions finish.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Orders {
+    pub approvals: BTreeMap<String, Terms>,
+    /// The bank's last approval or withdrawal of each name.
+    words: BTreeMap<String, Word>,
+    timings: BTreeMap<String, Timing>,
+    cancels: BTreeMap<String, Stance>,
+    abandons: BTreeMap<String, Stance>,
+    /// The votes from earlier rosters whose names this disk has yet to hear.
+    nameless: Vec<Carried>,
+    /// Whether they include what the bank said under earlier rosters.
+    has_taken_over: bool,
+}
+
+impl Orders {
+    /// The orders that name a session.
+    fn count(&self) -> usize {
+        self.approvals.len()
+            + self.words.len()
+            + self.timings.len()
+            + self.cancels.len()
+            + self.abandons.len()
+    }
+}
+
+pub(crate) struct Desk {
+    pub orders: Orders,
+    pub endings: Endings,
+    filings: BTreeMap<String, Filings>,
+    pub earlier_trails: EarlierTrails,
+    pub lost_receipts: LostReceipts,
+    pub copies: Copies,
+    means: Means,
+    pub room: Room,
+    /// Whether this party can afford each open session whose plan it has.
+    affords: BTreeMap<SessionId, bool>,
+    /// For each session that is not sealed.
+    times: BTreeMap<String, Times>,
+    /// Only for liars: figures need not keep their bounds. Nothing sets it without the feature `hooks`.
+    pub unchecked: bool,
+}
+
+impl Desk {
+    pub fn load(disk: &mut dyn Disk) -> Self {
+        let orders: Orders = ORDERS.get(disk, &()).unwrap_or_default();
+        let filings =
+            orders.approvals.keys().map(|name| (name.clone(), Filings::load(disk, name))).collect();
+        Self {
+            orders,
+            endings: Endings::load(disk),
+            filings,
+            earlier_trails: EarlierTrails::default(),
+            lost_receipts: LostReceipts::default(),
+            copies: Copies::load(disk),
+            means: Means::default(),
+            room: Room::load(disk),
+            affords: BTreeMap::new(),
+            times: BTreeMap::new(),
+            unchecked: false,
+        }
+    }
+
+    pub fn approves(&self, terms: &Terms) -> bool {
+        self.orders.approvals.get(&terms.name) == Some(terms)
+    }
+
+    /// The bank's submissions to a session. A bank deals only to a session that it approved.
+    pub fn filings(&mut self, session: &Session) -> Option<&mut Filings> {
+        self.approves(&session.terms).then(|| self.filings.get_mut(&session.terms.name))?
+    }
+
+    /// How long an unsealed session has been waiting.
+    pub fn times(&self, name: &str) -> Times {
+        self.times.get(name).copied().unwrap_or_default()
+    }
+
+    fn stance(&self, name: &str) -> Stance {
+        self.orders.abandons.get(name).copied().unwrap_or_default()
+    }
+
+    /// The refusal for a session that takes no more books, if this is one.
+    fn closure(&self, cx: &Cx, name: &str) -> Option<Refusal> {
+        let closed = || Refusal::Closed(name.to_owned());
+        if let Some(session) = cx.ledger.session_named(name) {
+            return session.is_sealed().then(closed);
+        }
+        let usage = self.endings.usage(cx.ledger, name);
+        match usage.and_then(Ending::of) {
+            Some(ending) => Some(Refusal::Ended(name.to_owned(), ending)),
+            None => (usage.is_some() || cx.ledger.names.contains(name)).then(closed),
+        }
+    }
+
+    /// Whether the bank's last word on a session was to cancel it.
+    pub fn cancels(&self, name: &str) -> bool {
+        self.orders.cancels.get(name).is_some_and(|stance| stance.is_for())
+    }
+
+    /// The names of all such sessions.
+    pub fn declined(&self) -> BTreeSet<String> {
+        self.orders.cancels.keys().filter(|name| self.cancels(name)).cloned().collect()
+    }
+
+    pub fn set_means(&mut self, means: Means) {
+        self.means = means;
+        self.affords.clear();
+    }
+
+    /// Works out whether this party can afford a session. Once it has approved one, a disk that has
+    /// filled up since is no reason to stop: the estimate may be high, and the quorum may need it.
+    pub fn weigh(&mut self, limits: &crate::Limits, session: &Session, plan: &Plan) {
+        if !self.affords.contains_key(&session.id) {
+            let disk = self.means.disk.filter(|_| !self.approves(&session.terms));
+            let needs = self.room.weigh(limits, &session.terms, plan);
+            let shortfall = Means { disk, ..self.means.clone() }.shortfall(&needs);
+            if let Some(cause) = &shortfall {
+                tracing::warn!(
+                    session = session.terms.name,
+                    cause,
+                    "this node cannot afford a session"
+                );
+            }
+            self.affords.insert(session.id, shortfall.is_none());
+        }
+    }
+
+    /// Why this party does no work for a session, if it does none.
+    pub fn why_idle(&self, session: &Session) -> Option<&'static str> {
+        if self.means.held.contains(&session.terms.name) {
+            return Some("this node is set to hold it, and does no work for it");
+        }
+        if self.affords.get(&session.id) == Some(&false) {
+            return Some("this node lacks the memory or the disk for it, and does no work for it");
+        }
+        // A vote alone stops nothing, or it would count as one more fault.
+        session.is_abandoned().then_some("a quorum has abandoned it")
+    }
+
+    /// Erases the figures and orders of finished sessions.
+    pub fn tidy(&mut self, cx: &mut Cx, results: &Results) {
+        let before = self.orders.count();
+        self.affords.retain(|id, _| cx.ledger.sessions.contains_key(id));
+        let live = |name: &String| !results.is_finished(cx.ledger, name);
+        self.filings.retain(|name, filings| {
+            if !live(name) {
+                filings.erase_figures(cx.disk);
+            }
+            live(name) || filings.awaits_receipt()
+        });
+        self.orders.approvals.retain(|name, _| self.filings.contains_key(name));
+        self.orders.timings.retain(|name, _| live(name));
+        self.orders.words.retain(|name, _| live(name));
+        self.orders.cancels.retain(|name, _| live(name));
+        self.orders.abandons.retain(|name, _| live(name));
+        if before != self.orders.count() {
+            ORDERS.put(cx.disk, &(), &self.orders);
+        }
+    }
+}
+
+#[cfg(test)]
+tidewater_golden::pin!(table(ORDERS));

@@ -1,0 +1,29 @@
+//! How long an unsealed session has been waiting.
+
+use crate::context::cx::Timer;
+use std::time::Duration;
+
+/// How long a session has been waiting, by this party's monotonic clock.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Times {
+    /// Since when this party has known of it.
+    pub known: Option<Duration>,
+    /// Since when its books have been due.
+    pub due: Option<Duration>,
+    /// Runs while it is late, and has a quorum of books.
+    pub(super) latecomers: Timer,
+    /// Runs from its opening, if a handover held it back.
+    pub(super) amends: Timer,
+    /// These run while such a session lacks a quorum of books, and once it has one.
+    pub(super) first_books: Timer,
+    pub(super) last_books: Timer,
+    /// Whether it stays open for one of those three.
+    pub makes_amends: bool,
+}
+
+impl Times {
+    pub(super) fn next(self, now: Duration, is_due: bool) -> Self {
+        let due = is_due.then(|| self.due.unwrap_or(now));
+        Self { known: self.known.or(Some(now)), due, ..self }
+    }
+}

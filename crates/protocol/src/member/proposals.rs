@@ -1,0 +1,154 @@
+//! Proposals on disk, and their compiled plans. A bank that approved none fetches it.
+
+use crate::{
+    Limits, Proposal, Terms,
+    context::{cx::Cx, pursuit::Pursuit},
+    results::archive::{KEPT, PROPOSALS},
+    session::Request,
+};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use tidewater_base::{Digest, Disk, PartySet};
+use tidewater_program::{Allowance, Error, Plan, admit, compile_within};
+
+const MAX_SOUGHT: usize = 4;
+
+pub(crate) struct Proposals {
+    stored: BTreeSet<Digest>,
+    plans: BTreeMap<Digest, Plan>,
+    pursuits: BTreeMap<Digest, Pursuit>,
+    /// Those that the bank has asked to see, newest first.
+    pub sought: Vec<Digest>,
+}
+
+impl Limits {
+    /// The plan of a proposal that has been approved.
+    pub fn compile(&self, proposal: &Proposal, banks: usize) -> Result<Plan, Error> {
+        compile_within(proposal.job.clone(), banks, self.allowance(proposal))
+    }
+
+    /// The same plan, if these members may approve the proposal.
+    pub fn admit(&self, proposal: &Proposal, members: &[String]) -> Result<Plan, Error> {
+        admit(proposal.job.clone(), members, self.allowance(proposal))
+    }
+
+    /// A cold session gets no bundles: a group of them would outgrow its window.
+    fn allowance(&self, proposal: &Proposal) -> Allowance {
+        if proposal.cold { self.bundles.unbundled() } else { self.bundles }
+    }
+}
+
+impl Proposals {
+    pub fn open(disk: &mut dyn Disk) -> Self {
+        Self {
+            stored: PROPOSALS.keys(disk).into_iter().collect(),
+            plans: BTreeMap::new(),
+            pursuits: BTreeMap::new(),
+            sought: Vec::new(),
+        }
+    }
+
+    pub fn put(&mut self, disk: &mut dyn Disk, digest: Digest, encoded: Bytes) {
+        if !self.has(digest) {
+            self.stored.insert(digest);
+            PROPOSALS.put_bytes(disk, &digest, encoded);
+        }
+    }
+
+    pub fn has(&self, digest: Digest) -> bool {
+        self.stored.contains(&digest)
+    }
+
+    pub fn remove(&mut self, disk: &mut dyn Disk, digest: Digest) {
+        self.stored.remove(&digest);
+        PROPOSALS.remove(disk, &digest);
+    }
+
+    /// Fetches another member's proposal for the bank to read. Only the newest few are kept.
+    pub fn seek(&mut self, digest: Digest) {
+        self.sought.retain(|other| *other != digest);
+        self.sought.insert(0, digest);
+        self.sought.truncate(MAX_SOUGHT);
+    }
+
+    /// Goes on seeking those that are still approved.
+    pub fn follow_sought(&mut self, cx: &mut Cx) {
+        for digest in std::mem::take(&mut self.sought) {
+            let mut approvals = cx.ledger.approvals.iter();
+            let approvers =
+                approvals.find(|(terms, _)| terms.proposal == digest).map(|(_, by)| *by);
+            let is_open = cx.ledger.sessions.values().any(|own| own.terms.proposal == digest);
+            // This party lacks what it has approved only after a restore. Those who follow it have it.
+            let is_own = approvers.is_some_and(|by| by.contains(cx.me));
+            if let Some(holders) = (is_open || is_own).then(|| cx.others()).or(approvers) {
+                self.obtain_from(cx, digest, holders);
+                self.sought.push(digest);
+            }
+        }
+    }
+
+    /// Looks again at which proposals are here, as a damaged one has been removed.
+    pub fn recount(&mut self, disk: &mut dyn Disk) {
+        self.stored = PROPOSALS.keys(disk).into_iter().collect();
+    }
+
+    /// Whether the proposal is here. If not, it is sought.
+    pub fn obtain(&mut self, cx: &mut Cx, digest: Digest) -> bool {
+        self.obtain_from(cx, digest, cx.others())
+    }
+
+    /// The same, where only some members may have it.
+    pub fn obtain_from(&mut self, cx: &mut Cx, digest: Digest, holders: PartySet) -> bool {
+        if self.stored.contains(&digest) {
+            return true;
+        }
+        let pursuit = self.pursuits.entry(digest).or_default();
+        let found =
+            pursuit.document(cx, Request::Proposal(digest), holders, Proposal::DOMAIN, digest);
+        let Some(bytes) = found else { return false };
+        self.pursuits.remove(&digest);
+        self.put(cx.disk, digest, bytes);
+        true
+    }
+
+    /// The plan of a proposal that is here.
+    pub fn compile(
+        &mut self,
+        disk: &mut dyn Disk,
+        limits: &Limits,
+        digest: Digest,
+        banks: usize,
+    ) -> Option<&Plan> {
+        Some(match self.plans.entry(digest) {
+            Entry::Occupied(plan) => plan.into_mut(),
+            Entry::Vacant(slot) => {
+                slot.insert(limits.compile(&PROPOSALS.get(disk, &digest)?, banks).ok()?)
+            }
+        })
+    }
+
+    pub fn plan(&self, digest: Digest) -> Option<&Plan> {
+        self.plans.get(&digest)
+    }
+
+    /// The plan of these terms, unless this release would evaluate it otherwise than their approvers.
+    /// It then deals no input and opens nothing, and takes the certified result.
+    pub fn agreed_plan(&self, limits: &Limits, terms: &Terms) -> Option<&Plan> {
+        self.plan(terms.proposal).filter(|plan| limits.method(plan) == terms.method)
+    }
+
+    /// Forgets the plans that are not `live`, and erases the proposals that are not `kept` either.
+    pub fn sweep(
+        &mut self,
+        disk: &mut dyn Disk,
+        live: &BTreeSet<Digest>,
+        kept: impl Iterator<Item = Digest>,
+    ) {
+        self.plans.retain(|digest, _| live.contains(digest));
+        let kept: BTreeSet<_> = kept.chain(live.iter().copied()).chain(KEPT.keys(disk)).collect();
+        self.pursuits.retain(|digest, _| kept.contains(digest));
+        self.stored
+            .extract_if(.., |key| !kept.contains(key))
+            .for_each(|key| PROPOSALS.remove(disk, &key));
+    }
+}

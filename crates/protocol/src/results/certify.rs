@@ -1,0 +1,142 @@
+//! Certifying a live session: from the signers' outcomes, or from a certificate that a peer has.
+
+use super::{
+    Results,
+    chain::CERTIFICATE_BYTES,
+    signatures::{SIGNATURE_BYTES, Signing},
+};
+use crate::{
+    Attested, Certificate, Ledger, Offence, Statement, Verdict,
+    context::{cx::Cx, waits::Wait},
+    ledger::Session,
+    member::proposals::Proposals,
+    require,
+    session::{Motion, Request},
+};
+use tidewater_base::{Digest, Party, PartySet, Signature, codec};
+
+impl Results {
+    /// Works towards the delivery of `session`, which is next in order.
+    pub(super) fn certify(
+        &mut self,
+        cx: &mut Cx,
+        session: &Session,
+        proposals: &mut Proposals,
+    ) -> Option<()> {
+        let sequence = self.count();
+        if self.signing.sequence != sequence {
+            self.signing = Signing { sequence, ..Signing::default() };
+        }
+        self.report_outcomes(cx);
+        let signers = self.gather_signatures(cx, session);
+        let fixed = session.outcome.map(|outcome| (outcome, signers | session.holders_of(outcome)));
+        if session.is_abandoned() && self.chain.next.is_none() {
+            let verdict = self.verdict(cx.committee, session, Verdict::abandoned());
+            let request = Request::Abandonment(sequence).into();
+            self.chain.next = self.signing.abandonment.collect(cx, request, verdict);
+        }
+        if self.chain.next.is_none() && !session.done.is_empty() {
+            let offers = cx.gather(Request::Certificate(sequence), cx.others(), CERTIFICATE_BYTES);
+            let offers = Vec::from_iter(offers.iter().filter_map(|(_, it)| codec::decode(it)));
+            offers.iter().for_each(|offer| self.chain.halt_if_forked(cx, offer));
+            self.chain.next =
+                offers.into_iter().find(|offer| self.chain.is_next(&self.term, offer));
+        }
+        let signers =
+            |next: &Certificate| next.signatures.iter().map(|(party, _)| *party).collect();
+        let certified =
+            self.chain.next.as_ref().map(|next| (next.statement.outcome, signers(next)));
+        let (outcome, holders) = certified.or(fixed)?;
+        // Peers stop answering once they have the certificate, so the own evaluation may never end.
+        let is_due = certified.is_some() || self.chain.outcomes.get(&sequence) == Some(&outcome);
+        require(is_due || cx.after(&mut self.signing.patience, cx.wait(Wait::OwnOutcome)))?;
+        let obtained = self.chain.obtain_outcome(cx, outcome, holders);
+        if obtained.is_none() {
+            let plan = proposals.plan(session.terms.proposal)?;
+            self.chain.stripe_outcome(cx, holders, plan.output_len());
+            return None;
+        }
+        self.chain.complete(cx, &self.term, proposals)?;
+        for (signer, (outcome, _)) in &self.signing.signed {
+            check_signer(cx, &self.chain.verdicts[sequence as usize], *signer, *outcome);
+        }
+        Some(())
+    }
+
+    /// Tells the log of each outcome that this party has, until the ledger has chosen.
+    fn report_outcomes(&self, cx: &mut Cx) {
+        for session in cx.ledger.sessions.values().filter(|session| session.is_undecided()) {
+            let own = session.sequence().and_then(|sequence| self.chain.outcomes.get(&sequence));
+            if let Some(outcome) = own.filter(|_| !session.computed.contains_key(&cx.me)) {
+                cx.motion(session, Motion::Computed(*outcome));
+            }
+        }
+    }
+
+    /// Takes note that the party has read all that it may have said before it started.
+    pub fn start(&mut self, ledger: &Ledger, me: Party) {
+        let may_have_had = |it: &&Session| it.outcome.is_some() || it.computed.contains_key(&me);
+        self.owed = ledger.sessions.values().filter(may_have_had).map(|it| it.id).collect();
+    }
+
+    /// Whether others may count on this party for an outcome that it has lost.
+    pub fn owes_outcome(&self, ledger: &Ledger) -> bool {
+        let mut owed = self.owed.iter().filter_map(|id| ledger.sessions.get(id));
+        owed.any(|session| !self.has_outcome(session) && !self.has_delivered(session))
+    }
+
+    /// Makes a certificate from a quorum of signatures on the fixed outcome. Returns its signers so far.
+    fn gather_signatures(&mut self, cx: &mut Cx, session: &Session) -> PartySet {
+        let roster = &cx.identity.roster;
+        let answers =
+            cx.gather(Request::Signature(self.count()), cx.committee.all(), SIGNATURE_BYTES);
+        for (signer, bytes) in answers {
+            let is_valid = |(outcome, signature): &(Digest, Signature)| {
+                let verdict = self.verdict(cx.committee, session, *outcome);
+                roster.verify(signer, verdict.digest(), signature)
+            };
+            if let Some(signed) = codec::decode(&bytes).filter(is_valid) {
+                self.signing.signed.insert(signer, signed);
+            } else {
+                let name = &session.terms.name;
+                let evidence = format_args!("its signature on the result of {name:?} is invalid");
+                cx.accuse(signer, Offence::WrongOutput, evidence);
+            }
+        }
+        let Some(outcome) = session.outcome else { return PartySet::default() };
+        let signed = &self.signing.signed;
+        let same = signed.iter().filter(|(_, (of, _))| *of == outcome);
+        let by: PartySet = same.map(|(signer, _)| *signer).collect();
+        if by.len() >= cx.committee.quorum() && self.chain.next.is_none() {
+            let signatures = by.iter().map(|signer| (signer, signed[&signer].1)).collect();
+            self.chain.next = Some(Attested::new(
+                roster,
+                self.verdict(cx.committee, session, outcome),
+                signatures,
+            ));
+        }
+        by
+    }
+
+    pub(super) fn watch_late_signers(&self, cx: &mut Cx, verdict: &Verdict) {
+        for (signer, bytes) in
+            cx.gather(Request::Signature(verdict.sequence), cx.others(), SIGNATURE_BYTES)
+        {
+            let outcome = codec::decode::<(Digest, Signature)>(&bytes).map(|(outcome, _)| outcome);
+            check_signer(cx, verdict, signer, outcome.unwrap_or_default());
+        }
+    }
+}
+
+fn check_signer(cx: &mut Cx, verdict: &Verdict, signer: Party, outcome: Digest) {
+    if outcome != verdict.outcome && verdict.outcome != Verdict::abandoned() {
+        cx.accuse(
+            signer,
+            Offence::WrongOutput,
+            format_args!(
+                "it vouched for outcome {outcome} of {:?}, whose certified outcome is {}",
+                verdict.session, verdict.outcome
+            ),
+        );
+    }
+}

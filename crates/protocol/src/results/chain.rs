@@ -1,0 +1,355 @@
+//! One roster's results on this bank's disk, and the fetching of those that it lacks.
+
+use super::{
+    expiry::{Horizon, Horizons},
+    gaps::Gaps,
+    headway::Headway,
+    stripes::Stripes,
+};
+use crate::{
+    Certificate, Halt, Offence, Proposal, Statement, Term, Verdict,
+    context::{cx::Cx, pursuit::Pursuit},
+    member::proposals::Proposals,
+    require,
+    results::archive::{
+        CERTIFICATES, OPENINGS, OUTCOMES, OWN_ROWS, PROPOSALS, Place, RECEIPT_COPIES,
+    },
+    session::Request,
+};
+use bytes::Bytes;
+use std::{cell::RefCell, collections::BTreeMap};
+use tidewater_base::{Digest, Disk, PartySet, codec};
+use tidewater_evidence::{Outcome, Status};
+
+/// Room for a certificate of the largest consortium.
+pub(super) const CERTIFICATE_BYTES: usize = 64 << 10;
+/// The most results in one batch, whose signatures take a turn about 0.1 s to check at 100 banks.
+const BATCH_RESULTS: usize = 32;
+/// The most bytes of proposals and outcomes in one batch.
+const BATCH_BYTES: usize = 16 << 20;
+
+/// Consecutive certificates, each with its proposal and outcome if they fit.
+type Backlog = Vec<(Certificate, Option<(Bytes, Bytes)>)>;
+
+#[derive(Default)]
+pub(super) struct Chain {
+    roster: Digest,
+    /// The verdict on every delivered session, without its inputs.
+    pub verdicts: Vec<Verdict>,
+    /// The place of each, by name. Every waiting request for a receipt is looked up on every turn.
+    pub places: BTreeMap<String, usize>,
+    /// The digests of those verdicts.
+    pub digests: Vec<Digest>,
+    /// The digests of the outcomes that are saved and not yet delivered.
+    pub outcomes: BTreeMap<u64, Digest>,
+    /// The certificate of the next result, while its documents are sought.
+    pub next: Option<Certificate>,
+    batch: Pursuit,
+    outcome: Pursuit,
+    stripes: Stripes,
+    pub gaps: Gaps,
+    horizons: Horizons,
+}
+
+impl Chain {
+    pub fn load(disk: &mut dyn Disk, roster: Digest) -> Self {
+        let mut chain = Self { roster, gaps: Gaps::load(disk, roster), ..Self::default() };
+        while let Some(certificate) = CERTIFICATES.get(disk, &chain.end()) {
+            chain.push(certificate.statement);
+        }
+        let outcomes = OUTCOMES.keys(disk);
+        for place in &outcomes {
+            if place.roster == roster
+                && place.sequence >= chain.count()
+                && let Some(bytes) = OUTCOMES.salvage_bytes(disk, place)
+            {
+                let digest = Digest::of_bytes(Verdict::OUTCOME_DOMAIN, &bytes);
+                chain.outcomes.insert(place.sequence, digest);
+            }
+        }
+        // A discard's mark is durable before its removals are.
+        for place in outcomes.into_iter().chain(OWN_ROWS.keys(disk)) {
+            if place.roster == roster && chain.gaps.is_discarded(place.sequence) {
+                chain.erase(disk, place.sequence);
+            }
+        }
+        chain
+    }
+
+    fn push(&mut self, verdict: Verdict) {
+        self.outcomes.remove(&verdict.sequence);
+        self.stripes = Stripes::default();
+        self.digests.push(verdict.digest());
+        self.places.insert(verdict.session.clone(), self.verdicts.len());
+        self.verdicts.push(Verdict { inputs: Vec::new(), ..verdict });
+    }
+
+    pub fn count(&self) -> u64 {
+        self.verdicts.len() as u64
+    }
+
+    pub fn place(&self, sequence: u64) -> Place {
+        Place { roster: self.roster, sequence }
+    }
+
+    /// The place of the next result.
+    pub fn end(&self) -> Place {
+        self.place(self.count())
+    }
+
+    /// What the next verdict names as the one before it.
+    pub fn last_digest(&self) -> Digest {
+        self.digests.last().copied().unwrap_or(self.roster)
+    }
+
+    /// Whether every result up to the verdict `last` is here.
+    pub fn reaches(&self, last: Digest) -> bool {
+        last == self.roster || self.digests.iter().rev().any(|digest| *digest == last)
+    }
+
+    /// Whether this result comes after the verdict `last`.
+    pub fn is_after(&self, sequence: u64, last: Digest) -> bool {
+        let at = || self.digests.iter().rposition(|digest| *digest == last);
+        last == self.roster || at().is_some_and(|at| sequence > at as u64)
+    }
+
+    pub fn is_next(&self, term: &Term, certificate: &Certificate) -> bool {
+        let verdict = &certificate.statement;
+        verdict.sequence == self.count()
+            && verdict.previous == self.last_digest()
+            && certificate.verify(&term.roster).is_ok()
+    }
+
+    /// Halts if the certificate is a valid one for the next place in another order of results. An
+    /// earlier roster's order can no longer grow, and must not stop the present one.
+    pub fn halt_if_forked(&self, cx: &mut Cx, certificate: &Certificate) {
+        let verdict = &certificate.statement;
+        if self.roster == cx.identity.roster.id()
+            && verdict.sequence == self.count()
+            && verdict.previous != self.last_digest()
+            && certificate.verify(&cx.identity.roster).is_ok()
+        {
+            cx.halt(Halt::Contradicted(verdict.sequence));
+        }
+    }
+
+    pub fn save_outcome(&mut self, disk: &mut dyn Disk, sequence: u64, encoded: Bytes) {
+        self.outcomes.insert(sequence, Digest::of_bytes(Verdict::OUTCOME_DOMAIN, &encoded));
+        OUTCOMES.put_bytes(disk, &self.place(sequence), encoded);
+    }
+
+    /// Fetches results many at a time, for as long as `lacks` holds.
+    pub fn catch_up(
+        &mut self,
+        cx: &mut Cx,
+        term: &Term,
+        proposals: &mut Proposals,
+        lacks: impl Fn(&Self) -> bool,
+    ) -> Option<()> {
+        if self.next.is_some() {
+            return self.complete(cx, term, proposals);
+        }
+        let request = Request::Results(self.end());
+        let room = BATCH_BYTES + BATCH_RESULTS * CERTIFICATE_BYTES;
+        let misfits = RefCell::new(Vec::new());
+        let check = |bytes: Bytes| {
+            let batch = codec::decode::<Backlog>(&bytes)?;
+            let first = &batch.first()?.0;
+            if !self.is_next(term, first) {
+                misfits.borrow_mut().push(first.clone());
+                return None;
+            }
+            Some(batch)
+        };
+        let mut pursuit = self.batch;
+        let batch = pursuit.answer(cx, request, term.members_of(&cx.identity.roster), room, check);
+        self.batch = pursuit;
+        misfits.into_inner().iter().for_each(|misfit| self.halt_if_forked(cx, misfit));
+        for (at, (certificate, documents)) in batch?.into_iter().take(BATCH_RESULTS).enumerate() {
+            if at > 0 && !(lacks(self) && self.is_next(term, &certificate)) {
+                break;
+            }
+            let verdict = &certificate.statement;
+            if let Some((proposal, outcome)) = documents
+                && Digest::of_bytes(Proposal::DOMAIN, &proposal) == verdict.proposal
+                && Digest::of_bytes(Verdict::OUTCOME_DOMAIN, &outcome) == verdict.outcome
+            {
+                proposals.put(cx.disk, verdict.proposal, proposal);
+                self.save_outcome(cx.disk, verdict.sequence, outcome);
+            }
+            self.next = Some(certificate);
+            self.complete(cx, term, proposals)?;
+        }
+        Some(())
+    }
+
+    /// The remaining members of an earlier roster that have not said that they lack its next result.
+    fn sources(&self, cx: &Cx, term: &Term) -> PartySet {
+        (term.members_of(&cx.identity.roster) & cx.others()) - self.horizons.lacking
+    }
+
+    /// Whether a member may still have the next result of an earlier roster. No timer ends that, as
+    /// a holder that is down looks like one that will never answer, and results would lose their order.
+    pub fn expects_more(&mut self, cx: &mut Cx, term: &Term) -> bool {
+        self.horizons.ask(cx, self.end(), self.sources(cx, term));
+        !self.sources(cx, term).is_empty()
+    }
+
+    /// What this party tells a peer that it has, from this place on.
+    pub fn horizon(&self, from: u64) -> Horizon {
+        let kept = (from..self.count()).find(|sequence| !self.gaps.lacks(*sequence));
+        Horizon { kept_from: kept.unwrap_or(self.count()), count: self.count(), is_refusal: false }
+    }
+
+    /// Those of these peers that are asked for the next result, unless it is to be passed over.
+    fn holders(&mut self, cx: &mut Cx, proposals: &Proposals, peers: PartySet) -> Option<PartySet> {
+        let place = self.end();
+        let headway = Headway::of(cx, proposals, place, Some(&self.next.as_ref()?.statement));
+        let holders = self.horizons.holders(cx, place, peers, headway);
+        if !holders.is_empty() {
+            return Some(holders);
+        }
+        require(!self.horizons.is_gone(cx, place, peers))?;
+        self.horizons.silent = PartySet::default();
+        cx.again();
+        Some(peers - self.horizons.discarders(place))
+    }
+
+    /// Makes sure that the next outcome on the disk is the one with this digest.
+    pub fn obtain_outcome(&mut self, cx: &mut Cx, digest: Digest, holders: PartySet) -> Option<()> {
+        if self.outcomes.get(&self.count()) != Some(&digest) {
+            let bytes = if digest == Verdict::abandoned() {
+                codec::encode(&Outcome::ABANDONED).into()
+            } else {
+                let request = Request::Outcome(self.end());
+                let striped = self.stripes.gather(cx, self.end(), digest);
+                let domain = Verdict::OUTCOME_DOMAIN;
+                striped.or_else(|| self.outcome.document(cx, request, holders, domain, digest))?
+            };
+            self.save_outcome(cx.disk, self.count(), bytes);
+        }
+        Some(())
+    }
+
+    /// Also seeks the next outcome in stripes, from holders that are not asked for the whole.
+    pub fn stripe_outcome(&mut self, cx: &mut Cx, holders: PartySet, entries: usize) {
+        self.stripes.begin(cx, holders - self.outcome.asked(), entries);
+    }
+
+    /// Delivers the next result once its certificate, outcome and proposal are all here.
+    pub fn complete(&mut self, cx: &mut Cx, term: &Term, proposals: &mut Proposals) -> Option<()> {
+        let place = self.end();
+        let members = term.members_of(&cx.identity.roster);
+        let Verdict { outcome, proposal, ref session, .. } = self.next.as_ref()?.statement;
+        let is_here = proposals.has(proposal) && self.outcomes.get(&self.count()) == Some(&outcome);
+        let holders = match is_here || cx.ledger.session_named(session).is_some() {
+            true => Some(members),
+            // Until its roster has ended, a peer that lacks the certificate may have the outcome.
+            false if term.last.is_none() => self.holders(cx, proposals, members & cx.others()),
+            false => self.holders(cx, proposals, self.sources(cx, term)),
+        };
+        if let Some(holders) = holders {
+            let has_proposal = proposals.obtain_from(cx, proposal, holders);
+            self.obtain_outcome(cx, outcome, holders)?;
+            require(has_proposal)?;
+        }
+        let certificate = self.next.take()?;
+        self.horizons.move_on();
+        CERTIFICATES.put(cx.disk, &place, &certificate);
+        if holders.is_some() {
+            self.gaps.unpad(cx, term, proposals, &certificate.statement);
+            if self.roster == cx.identity.roster.id() {
+                accuse_out_of_range(cx, place, &certificate.statement);
+            }
+            tracing::info!(session = certificate.statement.session, "delivered a certified result");
+        } else {
+            self.gaps.pass_over(cx.disk, place, &certificate.statement);
+        }
+        self.push(certificate.statement);
+        self.batch = Pursuit::default();
+        self.outcome = Pursuit::default();
+        cx.again();
+        Some(())
+    }
+
+    /// Discards all of a delivered result but its certificate.
+    pub fn expire(&mut self, disk: &mut dyn Disk, proposals: &mut Proposals, sequence: u64) {
+        self.gaps.discard(disk, self.place(sequence));
+        self.erase(disk, sequence);
+        proposals.remove(disk, self.verdicts[sequence as usize].proposal);
+    }
+
+    /// Removes what is left of a discarded result, but for its proposal, which the sweep takes.
+    fn erase(&self, disk: &mut dyn Disk, sequence: u64) {
+        let place = self.place(sequence);
+        let Some(Certificate { statement, .. }) = CERTIFICATES.get(disk, &place) else { return };
+        OUTCOMES.remove(disk, &place);
+        OWN_ROWS.remove(disk, &place);
+        for bank in RECEIPT_COPIES.keys_under(disk, &place) {
+            RECEIPT_COPIES.remove(disk, &(place, bank));
+        }
+        statement.inputs.iter().flatten().for_each(|input| OPENINGS.remove(disk, input));
+    }
+
+    /// The proposal of each result that is kept, or on its way.
+    pub fn proposals(&self) -> impl Iterator<Item = Digest> {
+        let kept = self.verdicts.iter().filter(|own| !self.gaps.is_discarded(own.sequence));
+        kept.chain(self.next.as_ref().map(|next| &next.statement)).map(|verdict| verdict.proposal)
+    }
+
+    /// The names of the sessions at these places.
+    pub fn names(&self, places: impl Iterator<Item = u64>) -> impl Iterator<Item = &String> {
+        places.map(|sequence| &self.verdicts[sequence as usize].session)
+    }
+
+    /// Fetches again what delivered results lack.
+    pub fn mend(&mut self, cx: &mut Cx, term: &Term, proposals: &mut Proposals) {
+        self.gaps.mend(cx, term, proposals, &self.verdicts);
+    }
+
+    /// The encoded outcome at a place, certified or not.
+    pub fn outcome(&self, disk: &mut dyn Disk, sequence: u64) -> Option<Bytes> {
+        require(sequence < self.count() || self.outcomes.contains_key(&sequence))?;
+        OUTCOMES.salvage_bytes(disk, &self.place(sequence))
+    }
+
+    /// The encoded [`Backlog`] that starts at `from`, if that result is here.
+    pub fn batch(&self, disk: &mut dyn Disk, from: u64) -> Option<Bytes> {
+        let mut batch = Backlog::new();
+        let mut room = BATCH_BYTES;
+        for place in (from..self.count()).take(BATCH_RESULTS).map(|sequence| self.place(sequence)) {
+            let certificate = CERTIFICATES.get(disk, &place)?;
+            if self.gaps.lacks(place.sequence) {
+                batch.push((certificate, None));
+                continue;
+            }
+            let proposal = PROPOSALS.salvage_bytes(disk, &certificate.statement.proposal);
+            let documents = proposal.zip(OUTCOMES.salvage_bytes(disk, &place));
+            let len = |(proposal, outcome): &(Bytes, Bytes)| proposal.len() + outcome.len();
+            let Some(documents) = documents.filter(|documents| len(documents) <= room) else {
+                // The first is sent without its documents, which the asker then fetches by themselves.
+                if batch.is_empty() {
+                    batch.push((certificate, None));
+                }
+                break;
+            };
+            room -= len(&documents);
+            batch.push((certificate, Some(documents)));
+        }
+        (!batch.is_empty()).then(|| codec::encode(&batch).into())
+    }
+}
+
+fn accuse_out_of_range(cx: &mut Cx, place: Place, verdict: &Verdict) {
+    // An outcome starts with its statuses, so the rest need not be decoded.
+    let outcome = OUTCOMES.get_bytes(cx.disk, &place).unwrap_or_default();
+    let statuses: Vec<Status> = codec::decode_prefix(&outcome).unwrap_or_default().0;
+    for bank in (0..statuses.len()).filter(|bank| statuses[*bank] == Status::OutOfRange) {
+        let evidence =
+            format_args!("the certified result of {:?} flags its input", verdict.session);
+        cx.accuse(bank, Offence::OutOfRange, evidence);
+    }
+}
+
+#[cfg(test)]
+tidewater_golden::pin!(format::<Backlog>("engine-results"));

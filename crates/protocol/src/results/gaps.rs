@@ -1,0 +1,211 @@
+//! The delivered results of one roster that are not whole on this disk, and the search for them.
+//!
+//! Only the bank's own choice discards a result. One that is damaged, or that no peer would serve in
+//! time, is sought for as long as it is missing: in passes, each of which asks the peers afresh.
+
+use super::{expiry::Horizons, headway::Headway, pads::save_own_rows};
+use crate::{
+    Term, Verdict,
+    context::{
+        cx::{Cx, Timer},
+        pursuit::Pursuit,
+        waits::Wait,
+    },
+    member::proposals::Proposals,
+    results::archive::{EXPIRED, NEEDS_KEY, OUTCOMES, OWN_ROWS, PASSED_OVER, Place},
+    session::Request,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_base::{Digest, Disk, Table};
+
+/// Why a result is sought.
+#[derive(Clone, Copy, PartialEq)]
+enum Want {
+    Damaged,
+    PassedOver,
+}
+
+#[derive(Default)]
+pub(super) struct Gaps {
+    discarded: BTreeSet<u64>,
+    wanted: BTreeMap<u64, Want>,
+    /// The results whose private outputs are still under their pads.
+    padded: BTreeSet<u64>,
+    pass: Pass,
+    /// Whether the last pass ended with every peer saying that it has none of the wanted results.
+    is_hopeless: bool,
+}
+
+/// One walk through the wanted results, from the oldest.
+#[derive(Default)]
+struct Pass {
+    /// The results before this place have had their turn.
+    from: u64,
+    horizons: Horizons,
+    outcome: Pursuit,
+    rest: Timer,
+}
+
+impl Pass {
+    fn turn_to(&mut self, sequence: u64) {
+        self.from = sequence;
+        self.horizons.move_on();
+        (self.outcome, self.rest) = Default::default();
+    }
+}
+
+impl Gaps {
+    pub fn load(disk: &mut dyn Disk, roster: Digest) -> Self {
+        let mut places = |table: Table<Place, ()>| -> BTreeSet<u64> {
+            let own = table.keys(disk).into_iter().filter(|place| place.roster == roster);
+            own.map(|place| place.sequence).collect()
+        };
+        let discarded = places(EXPIRED);
+        let passed_over = &places(PASSED_OVER) - &discarded;
+        Self {
+            wanted: passed_over.into_iter().map(|at| (at, Want::PassedOver)).collect(),
+            padded: &places(NEEDS_KEY) - &discarded,
+            discarded,
+            ..Self::default()
+        }
+    }
+
+    /// Whether this party has no more of a result than its certificate.
+    pub fn lacks(&self, sequence: u64) -> bool {
+        self.is_discarded(sequence) || self.wanted.get(&sequence) == Some(&Want::PassedOver)
+    }
+
+    pub fn is_discarded(&self, sequence: u64) -> bool {
+        self.discarded.contains(&sequence)
+    }
+
+    pub fn damaged(&self) -> impl Iterator<Item = u64> {
+        self.wanted.iter().filter(|(_, want)| **want == Want::Damaged).map(|(at, _)| *at)
+    }
+
+    pub fn padded(&self) -> impl Iterator<Item = u64> {
+        self.padded.iter().copied()
+    }
+
+    /// Whether a result may yet come, and then need the key of its day.
+    pub fn expects_any(&self) -> bool {
+        !self.wanted.is_empty() && !self.is_hopeless
+    }
+
+    pub fn note_damage(&mut self, sequence: u64) {
+        if self.is_discarded(sequence) || self.wanted.contains_key(&sequence) {
+            return;
+        }
+        self.wanted.insert(sequence, Want::Damaged);
+        self.is_hopeless = false;
+        if sequence < self.pass.from {
+            self.pass = Pass::default();
+        }
+    }
+
+    /// Has the private outputs that lacked their key unpadded again.
+    pub fn note_key(&mut self) {
+        self.padded.clone().into_iter().for_each(|sequence| self.note_damage(sequence));
+    }
+
+    /// Goes on without a result's documents, until some peer serves them.
+    pub fn pass_over(&mut self, disk: &mut dyn Disk, place: Place, verdict: &Verdict) {
+        if self.wanted.insert(place.sequence, Want::PassedOver) != Some(Want::PassedOver) {
+            tracing::warn!(session = verdict.session, "no member serves this result for now");
+            PASSED_OVER.put(disk, &place, &());
+            self.is_hopeless = false;
+        }
+    }
+
+    pub fn discard(&mut self, disk: &mut dyn Disk, place: Place) {
+        EXPIRED.put(disk, &place, &());
+        PASSED_OVER.remove(disk, &place);
+        NEEDS_KEY.remove(disk, &place);
+        self.wanted.remove(&place.sequence);
+        self.padded.remove(&place.sequence);
+        self.discarded.insert(place.sequence);
+    }
+
+    /// Takes the pads off a result whose documents are here.
+    pub fn unpad(&mut self, cx: &mut Cx, term: &Term, proposals: &Proposals, verdict: &Verdict) {
+        let place = Place { roster: term.roster.id(), sequence: verdict.sequence };
+        if save_own_rows(cx, term, proposals, place, verdict.proposal) {
+            self.padded.remove(&place.sequence);
+        } else {
+            self.padded.insert(place.sequence);
+        }
+    }
+
+    /// Seeks the next wanted result among those with these verdicts.
+    pub fn mend(
+        &mut self,
+        cx: &mut Cx,
+        term: &Term,
+        proposals: &mut Proposals,
+        verdicts: &[Verdict],
+    ) {
+        while let Some((&sequence, _)) = self.wanted.range(self.pass.from..).next() {
+            if sequence != self.pass.from {
+                self.pass.turn_to(sequence);
+            }
+            if !self.seek(cx, term, proposals, &verdicts[sequence as usize]) {
+                return;
+            }
+            self.pass.turn_to(sequence + 1);
+        }
+        if self.wanted.is_empty() {
+            self.pass = Pass::default();
+            return;
+        }
+        self.is_hopeless = self.pass.horizons.silent.is_empty();
+        let rest = if self.is_hopeless { Wait::Unkept } else { Wait::Discarded };
+        if cx.after(&mut self.pass.rest, cx.wait(rest)) {
+            self.pass = Pass::default();
+            cx.again();
+        }
+    }
+
+    /// Fetches what a result lacks. Says whether its turn is over.
+    fn seek(
+        &mut self,
+        cx: &mut Cx,
+        term: &Term,
+        proposals: &mut Proposals,
+        verdict: &Verdict,
+    ) -> bool {
+        let place = Place { roster: term.roster.id(), sequence: verdict.sequence };
+        let is_here = |cx: &mut Cx, proposals: &Proposals| {
+            proposals.has(verdict.proposal) && OUTCOMES.contains(cx.disk, &place)
+        };
+        if !is_here(cx, proposals) {
+            let Pass { horizons, outcome, .. } = &mut self.pass;
+            let members = term.members_of(&cx.identity.roster) & cx.others();
+            let headway = Headway::of(cx, proposals, place, Some(verdict));
+            let holders = horizons.holders(cx, place, members - horizons.lacking, headway);
+            let holders = holders - horizons.lacking;
+            if holders.is_empty() {
+                if horizons.is_gone(cx, place, members - horizons.lacking) {
+                    self.pass_over(cx.disk, place, verdict);
+                }
+                return true;
+            }
+            let (request, domain) = (Request::Outcome(place), Verdict::OUTCOME_DOMAIN);
+            if !OUTCOMES.contains(cx.disk, &place)
+                && let Some(bytes) = outcome.document(cx, request, holders, domain, verdict.outcome)
+            {
+                OUTCOMES.put_bytes(cx.disk, &place, bytes);
+            }
+            proposals.obtain_from(cx, verdict.proposal, holders);
+            if !is_here(cx, proposals) {
+                return false;
+            }
+            tracing::info!(session = verdict.session, "fetched a missing result");
+        }
+        if !OWN_ROWS.contains(cx.disk, &place) || self.padded.contains(&place.sequence) {
+            self.unpad(cx, term, proposals, verdict);
+        }
+        PASSED_OVER.remove(cx.disk, &place);
+        self.wanted.remove(&place.sequence);
+        true
+    }
+}

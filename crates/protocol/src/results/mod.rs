@@ -1,0 +1,231 @@
+//! Certification and delivery: results are signed, certified and delivered in session order.
+//!
+//! A party signs the verdict on an outcome that the ledger has fixed, and a quorum of signatures is
+//! the certificate. A party that was away fetches certified results, of this roster and of earlier ones.
+
+pub mod archive;
+mod bygone;
+mod certify;
+mod chain;
+mod expiry;
+mod gaps;
+mod headway;
+mod listing;
+mod pads;
+mod past;
+mod serve;
+mod signatures;
+mod stripes;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use bygone::Bygone;
+pub use pads::pad_seed;
+pub(crate) use signatures::Signatures;
+
+use crate::{
+    Delivery, Ledger, SessionId, Term, Verdict,
+    context::{cx::Cx, view::View},
+    ledger::Session,
+    member::proposals::Proposals,
+    results::archive::{CERTIFICATES, Listed},
+    session::Motion,
+};
+use bytes::Bytes;
+use chain::Chain;
+use listing::Listing;
+use signatures::Signing;
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_base::{Committee, Digest, Disk, Identity, Party};
+
+pub(crate) struct Results {
+    /// The roster in service.
+    term: Term,
+    chain: Chain,
+    signing: Signing,
+    /// The earlier rosters that this bank was a member of, oldest first.
+    past: Vec<Term>,
+    /// Their results, and any others on the disk.
+    earlier: BTreeMap<Digest, Chain>,
+    /// Those of them that lack a result which no member has.
+    lost: BTreeSet<Digest>,
+    listing: Listing,
+    /// The sessions whose outcomes this party may have reported or signed before it started.
+    owed: BTreeSet<SessionId>,
+}
+
+impl Results {
+    pub fn load(disk: &mut dyn Disk, identity: &Identity) -> Self {
+        let Identity { roster, me, secrets, .. } = identity.clone();
+        let mut earlier = BTreeMap::new();
+        for place in CERTIFICATES.keys(disk).iter().filter(|place| place.roster != roster.id()) {
+            earlier.entry(place.roster).or_insert_with(|| Chain::load(disk, place.roster));
+        }
+        Self {
+            chain: Chain::load(disk, roster.id()),
+            term: Term {
+                roster,
+                me,
+                secrets: Some(secrets),
+                last: None,
+                unpad: None,
+                trails: None,
+            },
+            signing: Signing::default(),
+            past: Vec::new(),
+            earlier,
+            lost: BTreeSet::new(),
+            listing: Listing::new(archive::listing(disk)),
+            owed: BTreeSet::new(),
+        }
+    }
+
+    /// The verdict on every session delivered under this roster, without its inputs.
+    pub fn delivered(&self) -> &[Verdict] {
+        &self.chain.verdicts
+    }
+
+    pub fn count(&self) -> u64 {
+        self.chain.count()
+    }
+
+    pub fn listing(&self) -> &[Listed] {
+        &self.listing.entries
+    }
+
+    fn chains(&self) -> impl Iterator<Item = &Chain> {
+        self.earlier.values().chain([&self.chain])
+    }
+
+    /// The proposal of every result that is here or on its way.
+    pub fn proposals(&self) -> impl Iterator<Item = Digest> {
+        self.chains().flat_map(Chain::proposals)
+    }
+
+    /// The sessions whose results are damaged, and being fetched again.
+    pub fn damaged(&self) -> impl Iterator<Item = &String> {
+        self.chains().flat_map(|chain| chain.names(chain.gaps.damaged()))
+    }
+
+    /// The sessions whose private outputs cannot be read without this bank's key of their day.
+    pub fn padded(&self) -> impl Iterator<Item = &String> {
+        self.chains().flat_map(|chain| chain.names(chain.gaps.padded()))
+    }
+
+    /// Whether this party has, and shows its client, every result that it can get.
+    pub fn is_current(&self, ledger: &Ledger) -> bool {
+        !self.is_behind(ledger) && !self.listing.is_held
+    }
+
+    /// This bank's place in a roster, if it was a member.
+    pub fn term(&self, roster: Digest) -> Option<&Term> {
+        self.past.iter().chain([&self.term]).find(|term| term.roster.id() == roster)
+    }
+
+    /// Whether a session of this name has a result here, under any roster.
+    pub fn has_result(&self, name: &str) -> bool {
+        self.chains().any(|chain| chain.places.contains_key(name))
+    }
+
+    fn named(&self, name: &str) -> Option<&Verdict> {
+        self.chain.places.get(name).map(|place| &self.chain.verdicts[*place])
+    }
+
+    pub fn has_delivered(&self, session: &Session) -> bool {
+        self.named(&session.terms.name).is_some()
+    }
+
+    pub fn has_outcome(&self, session: &Session) -> bool {
+        session.sequence().is_some_and(|sequence| self.chain.outcomes.contains_key(&sequence))
+    }
+
+    /// Whether its certificate is here, and only the outcome or the proposal is awaited.
+    pub fn is_certified(&self, session: &Session) -> bool {
+        let next = self.chain.next.as_ref();
+        next.is_some_and(|next| Some(next.statement.sequence) == session.sequence())
+    }
+
+    /// Whether a session of this name was delivered here, or cancelled.
+    pub fn is_finished(&self, ledger: &Ledger, name: &str) -> bool {
+        let gone = ledger.names.contains(name) && ledger.session_named(name).is_none();
+        self.named(name).is_some() || gone && !self.is_behind(ledger)
+    }
+
+    /// Whether a quorum has delivered a result that this party has not.
+    pub fn is_behind(&self, ledger: &Ledger) -> bool {
+        let live =
+            |sequence| ledger.sessions.values().any(|session| session.sequence() == Some(sequence));
+        (self.count()..ledger.record.sealed).any(|sequence| !live(sequence))
+    }
+
+    /// The proposal of a session, and the digest of a bank's accepted input to it.
+    pub fn accepted_input(
+        &self,
+        view: &mut View,
+        name: &str,
+        bank: Party,
+    ) -> Option<(Digest, Digest)> {
+        if let Some(verdict) = self.named(name) {
+            let certificate = CERTIFICATES.get(view.disk, &self.chain.place(verdict.sequence))?;
+            let input = (*certificate.statement.inputs.get(bank)?)?;
+            return Some((verdict.proposal, input));
+        }
+        let session = view.ledger.session_named(name)?;
+        session.accepted_of(bank).map(|input| (session.terms.proposal, input.digest))
+    }
+
+    /// Saves an outcome that this party computed or fetched. It signs only what it has saved.
+    pub fn save_outcome(&mut self, disk: &mut dyn Disk, sequence: u64, encoded: Bytes) {
+        self.chain.save_outcome(disk, sequence, encoded);
+    }
+
+    pub fn delivery(&self, disk: &mut dyn Disk, name: &str) -> Option<Delivery> {
+        archive::delivery(disk, self.chain.place(self.named(name)?.sequence))
+    }
+
+    fn next_session<'a>(&self, ledger: &'a Ledger) -> Option<&'a Session> {
+        ledger.sessions.values().find(|session| session.sequence() == Some(self.count()))
+    }
+
+    /// The verdict on the next session, if its outcome were this one.
+    fn verdict(&self, committee: Committee, session: &Session, outcome: Digest) -> Verdict {
+        Verdict {
+            session: session.terms.name.clone(),
+            proposal: session.terms.proposal,
+            sequence: self.count(),
+            previous: self.chain.last_digest(),
+            inputs: (0..committee.n)
+                .map(|bank| session.accepted_of(bank).map(|input| input.digest))
+                .collect(),
+            outcome,
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Cx, proposals: &mut Proposals) {
+        let sealed = cx.ledger.record.sealed;
+        match self.next_session(cx.ledger) {
+            Some(session) => {
+                self.certify(cx, session, proposals);
+            }
+            None if self.count() < sealed => {
+                self.chain.catch_up(cx, &self.term, proposals, |chain| chain.count() < sealed);
+            }
+            None => {}
+        }
+        self.chain.mend(cx, &self.term, proposals);
+        self.follow_past(cx, proposals);
+        for session in cx.ledger.sessions.values().filter(|session| session.is_sealed()) {
+            if let Some(verdict) = self.named(&session.terms.name) {
+                self.watch_late_signers(cx, verdict);
+                if !session.done.contains(cx.me) {
+                    cx.motion(session, Motion::Done);
+                }
+            }
+        }
+    }
+
+    /// The digest of the last verdict delivered under this roster, or else its fingerprint.
+    pub fn last_digest(&self) -> Digest {
+        self.chain.last_digest()
+    }
+}

@@ -1,0 +1,69 @@
+//! Takes a bank's pads off its private outputs.
+
+use crate::{
+    Term,
+    context::cx::Cx,
+    member::proposals::Proposals,
+    results::archive::{NEEDS_KEY, OUTCOMES, OWN_ROWS, PROPOSALS, Place},
+};
+use tidewater_base::{Digest, Secrets};
+use tidewater_evidence::OwnRows;
+
+/// The seed of a bank's pads for the private outputs of a proposal. A proposal has one result under
+/// a roster, so each pad is used once, and it needs no stored state.
+pub fn pad_seed(secrets: &Secrets, roster: Digest, proposal: Digest) -> [u8; 32] {
+    secrets.derive("tidewater 1 output pads", &(roster, proposal))
+}
+
+/// Saves this bank's rows of a result, or else that they need its key of that day. Says whether that
+/// is settled. Rows that are in doubt are saved blank, and no key would help.
+pub(super) fn save_own_rows(
+    cx: &mut Cx,
+    term: &Term,
+    proposals: &Proposals,
+    place: Place,
+    proposal: Digest,
+) -> bool {
+    let rows = own_rows(cx, term, proposals, place, proposal);
+    let is_settled = rows.is_some();
+    if is_settled {
+        NEEDS_KEY.remove(cx.disk, &place);
+    } else {
+        tracing::error!(
+            ?place,
+            "this bank's private outputs cannot be read without its key of that day"
+        );
+        NEEDS_KEY.put(cx.disk, &place, &());
+    }
+    OWN_ROWS.put(cx.disk, &place, &(term.me, rows.unwrap_or_default()));
+    is_settled
+}
+
+fn own_rows(
+    cx: &mut Cx,
+    term: &Term,
+    proposals: &Proposals,
+    place: Place,
+    digest: Digest,
+) -> Option<OwnRows> {
+    let plan = proposals.plan(digest).filter(|_| place.roster == cx.identity.roster.id());
+    if plan.is_some_and(|plan| !plan.declarations().outputs.iter().any(|output| output.private)) {
+        return Some(OwnRows::new());
+    }
+    let mut outcome = OUTCOMES.get(cx.disk, &place)?;
+    if !outcome.outputs.iter().any(|output| output.private) {
+        return Some(OwnRows::new());
+    }
+    let proposal = PROPOSALS.get(cx.disk, &digest)?;
+    let seed = pad_seed(term.secrets.as_ref()?, place.roster, digest);
+    if let Some(unpad) = term.unpad {
+        let rows = unpad(&proposal.job, &outcome, term.me, seed);
+        if rows.is_none() {
+            tracing::error!(?place, "this bank's private outputs can be read in more than one way");
+        }
+        return Some(rows.unwrap_or_default());
+    }
+    let compile = || cx.limits.compile(&proposal, term.roster.committee().n).ok();
+    plan.cloned().or_else(compile)?.unpad(&mut outcome, term.me, seed);
+    Some(outcome.own_rows(term.me))
+}

@@ -1,0 +1,152 @@
+//! The results of earlier rosters: fetching them, and holding newer ones back for them.
+
+use super::{Results, chain::Chain};
+use crate::{
+    Certificate, Ledger, MAX_SESSIONS, Term, Verdict,
+    context::cx::Cx,
+    member::proposals::Proposals,
+    results::archive::{CERTIFICATES, Place},
+};
+use tidewater_base::{Digest, Disk};
+
+impl Results {
+    /// Takes note of the earlier rosters that this bank was a member of, oldest first. For a bank
+    /// that has left, they end with this party's own.
+    pub fn set_past(&mut self, disk: &mut dyn Disk, terms: Vec<Term>) {
+        for term in &terms {
+            let roster = term.roster.id();
+            if roster == self.term.roster.id() {
+                self.earlier.entry(roster).or_insert_with(|| std::mem::take(&mut self.chain));
+            }
+            let chain = self.earlier.entry(roster).or_insert_with(|| Chain::load(disk, roster));
+            if term.secrets.is_some() {
+                chain.gaps.note_key();
+            }
+        }
+        self.past = terms;
+        self.listing.is_held = !self.awaited().is_empty();
+    }
+
+    /// The latest few results that are here, newest first, whichever roster made them.
+    pub fn latest(&self) -> impl Iterator<Item = (Place, &Verdict)> {
+        self.newest_first().take(MAX_SESSIONS)
+    }
+
+    /// All of them, likewise.
+    pub fn newest_first(&self) -> impl Iterator<Item = (Place, &Verdict)> {
+        let earlier = self.past.iter().map(|term| &self.earlier[&term.roster.id()]);
+        let all = earlier.chain([&self.chain]).flat_map(|chain| {
+            chain.verdicts.iter().map(|verdict| (chain.place(verdict.sequence), verdict))
+        });
+        all.rev()
+    }
+
+    /// The earlier rosters whose results are not all here, and may yet come.
+    pub fn awaited(&self) -> Vec<Digest> {
+        let lacks = |term: &&Term| {
+            term.last.is_none_or(|last| !self.earlier[&term.roster.id()].reaches(last))
+        };
+        let lacking = self.past.iter().filter(lacks).map(|term| term.roster.id());
+        lacking.filter(|roster| !self.lost.contains(roster)).collect()
+    }
+
+    /// Whether the last earlier roster that has any result lacks some that no member will give.
+    pub fn lacks_the_last(&self) -> bool {
+        let last = self.past.iter().rfind(|term| term.last != Some(term.roster.id()));
+        last.is_some_and(|term| self.lost.contains(&term.roster.id()))
+    }
+
+    /// Whether an upgrade ended this result's roster without it, so that other members may never have it.
+    pub fn is_late(&self, place: Place) -> bool {
+        let last = self.term(place.roster).and_then(|term| term.last);
+        let chain = self.earlier.get(&place.roster);
+        chain.zip(last).is_some_and(|(chain, last)| chain.is_after(place.sequence, last))
+    }
+
+    /// Whether a result of an earlier roster may yet come, whose private outputs need that day's key.
+    pub fn needs_old_keys(&self) -> bool {
+        let expects = |term: &Term| self.earlier[&term.roster.id()].gaps.expects_any();
+        !self.awaited().is_empty() || self.past.iter().any(expects)
+    }
+
+    /// Whether the roster before this one has yet to be ended, as after an upgrade.
+    pub fn is_inheriting(&self) -> bool {
+        self.past.last().is_some_and(|term| term.last.is_none())
+    }
+
+    /// The last certificate that this party holds of an earlier roster.
+    pub fn last_certificate(&self, disk: &mut dyn Disk, roster: Digest) -> Option<Certificate> {
+        let chain = self.earlier.get(&roster)?;
+        CERTIFICATES.get(disk, &chain.place(chain.count().checked_sub(1)?))
+    }
+
+    /// Takes a valid certificate of an earlier roster, if it is the one that this party needs next.
+    pub fn offer_certificate(&mut self, certificate: &Certificate) {
+        if let Some(chain) = self.earlier.get_mut(&certificate.roster)
+            && chain.last_digest() == certificate.statement.previous
+        {
+            chain.next.get_or_insert_with(|| certificate.clone());
+        }
+    }
+
+    pub fn note_damage(&mut self, disk: &mut dyn Disk, proposals: &mut Proposals, place: Place) {
+        proposals.recount(disk);
+        if let Some(chain) = self.chain_of(place).filter(|chain| place.sequence < chain.count()) {
+            chain.gaps.note_damage(place.sequence);
+        }
+    }
+
+    /// Discards a result's documents, unless its session is still waiting for members.
+    pub fn expire(
+        &mut self,
+        disk: &mut dyn Disk,
+        ledger: &Ledger,
+        proposals: &mut Proposals,
+        place: Place,
+    ) {
+        if let Some(chain) = self.chain_of(place)
+            && let Some(verdict) = chain.verdicts.get(place.sequence as usize)
+            && ledger.session_named(&verdict.session).is_none()
+        {
+            chain.expire(disk, proposals, place.sequence);
+        }
+    }
+
+    fn chain_of(&mut self, place: Place) -> Option<&mut Chain> {
+        let is_own = place.roster == self.term.roster.id();
+        self.earlier.get_mut(&place.roster).or(is_own.then_some(&mut self.chain))
+    }
+
+    /// Fetches what earlier rosters certified while this bank was away, and lists what is new.
+    pub fn follow_past(&mut self, cx: &mut Cx, proposals: &mut Proposals) {
+        let (listed, mut is_held) = (self.listing.entries.len(), false);
+        for term in &self.past {
+            let chain = self.earlier.get_mut(&term.roster.id()).expect("every term has its chain");
+            chain.mend(cx, term, proposals);
+            if let Some(last) = term.last.filter(|last| !chain.reaches(*last)) {
+                chain.catch_up(cx, term, proposals, |chain| chain.last_digest() != last);
+            }
+            let is_whole = term.last.is_some_and(|last| chain.reaches(last));
+            let is_coming = term.last.is_none() || (!is_whole && chain.expects_more(cx, term));
+            let roster = term.roster.id();
+            if is_whole || is_coming {
+                self.lost.remove(&roster);
+            } else if !self.lost.contains(&roster) {
+                tracing::warn!(%roster, "no member has the remaining results of an earlier roster");
+                self.lost.insert(roster);
+            }
+            if !is_held {
+                self.listing.extend(cx.disk, chain);
+            }
+            is_held |= is_coming;
+        }
+        if !is_held {
+            self.listing.extend(cx.disk, &self.chain);
+        }
+        self.listing.is_held = is_held;
+        // Tasks that came earlier in this turn follow the listing.
+        if self.listing.entries.len() > listed {
+            cx.again();
+        }
+    }
+}

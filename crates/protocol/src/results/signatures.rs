@@ -1,0 +1,57 @@
+//! Receipts and transfers: statements that every honest party signs alike.
+
+use crate::{
+    Attested, Request, Statement,
+    context::cx::{Cx, Timer},
+};
+use std::collections::BTreeMap;
+use tidewater_base::{Digest, Party, Roster, Signature, codec};
+
+/// Room for a signature and a digest.
+pub(super) const SIGNATURE_BYTES: usize = 128;
+
+/// Gathers a quorum of signatures on one statement.
+#[derive(Default)]
+pub(crate) struct Signatures(BTreeMap<Party, Signature>);
+
+impl Signatures {
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn collect<S: Statement>(
+        &mut self,
+        cx: &mut Cx,
+        request: Request,
+        statement: S,
+    ) -> Option<Attested<S>> {
+        self.collect_under(cx, &cx.identity.roster, request, statement)
+    }
+
+    /// [`Signatures::collect`] under another roster that has the same cards.
+    pub fn collect_under<S: Statement>(
+        &mut self,
+        cx: &mut Cx,
+        roster: &Roster,
+        request: Request,
+        statement: S,
+    ) -> Option<Attested<S>> {
+        for (signer, bytes) in cx.gather(request, cx.committee.all(), SIGNATURE_BYTES) {
+            let valid = codec::decode(&bytes)
+                .filter(|signature| roster.verify(signer, statement.digest(), signature));
+            self.0.extend(valid.map(|signature| (signer, signature)));
+        }
+        (self.0.len() >= cx.committee.quorum())
+            .then(|| Attested::new(roster, statement, self.0.clone()))
+    }
+}
+
+/// The signatures on the next result in order.
+#[derive(Default)]
+pub(super) struct Signing {
+    pub sequence: u64,
+    /// Each signer's outcome and signature.
+    pub signed: BTreeMap<Party, (Digest, Signature)>,
+    pub patience: Timer,
+    pub abandonment: Signatures,
+}
