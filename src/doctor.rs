@@ -91,7 +91,7 @@ impl Findings {
         let bank = &identity.roster.cards()[identity.me].name;
         let roster = identity.roster.id();
         self.add(Severity::Ok, "folder", format!("holds the key of {bank} in roster {roster}"));
-        if let Err(error) = tidewater_node::check_tokens(&folder) {
+        if let Err(error) = tidewater_node::check_tokens(folder) {
             self.add(Severity::Problem, "tokens", format!("no named token works: {error}"));
         }
         let data = folder.data_path();

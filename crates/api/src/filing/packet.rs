@@ -38,6 +38,7 @@ impl Layout {
     }
 
     /// The packet's length in bytes.
+    #[expect(clippy::len_without_is_empty, reason = "no packet is empty")]
     pub fn len(self) -> u64 {
         (self.head_len() + self.deltas * self.delta) as u64
     }
