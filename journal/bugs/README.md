@@ -1,0 +1,426 @@
+# Bugs
+
+Models that wrote none of the code tested version 0.2.0, and then the fixes, on real processes. Each entry says how one bug showed, its cause, the fix and its cost, or that it is still open.
+
+| Entry | What went wrong |
+| --- | --- |
+| [absent-follower-lets-one-member-undo](absent-follower-lets-one-member-undo.md) | A follower that missed a cancelled night let one member undo its regrouping |
+| [access-unreadable-token-was-called-wrong](access-unreadable-token-was-called-wrong.md) | A failed read of the token file was answered as a wrong token |
+| [api-z2-6-json-book-ignored-decimal](api-z2-6-json-book-ignored-decimal.md) | `?decimal=comma` was ignored beside a JSON book |
+| [audit-readers-take-any-memory](audit-readers-take-any-memory.md) | Readers of the audit log took any amount of memory |
+| [books-answers-disagreed-with-the-counted-input](books-answers-disagreed-with-the-counted-input.md) | A node vouched for a draft that did not count, or called the counted book late |
+| [books-answers-of-two-moments](books-answers-of-two-moments.md) | `submit --no-wait` made up its state, and `receipt` could save two versions' files |
+| [books-bare-figures-retried-in-another-order](books-bare-figures-retried-in-another-order.md) | A keyed retry filed bare figures under other members, or other terms |
+| [books-broken-off-draft-outlives-a-restore](books-broken-off-draft-outlives-a-restore.md) | The retry of a draft that broke off replaced its correction, after a restore or a restart |
+| [books-caught-up-before-the-versions](books-caught-up-before-the-versions.md) | A node said `caught-up` before it had the receipts' versions back, so disks lost in turn still lost receipts |
+| [books-failed-look-taken-for-absence](books-failed-look-taken-for-absence.md) | Four commands took a failed look at a file for its absence |
+| [books-interrupted-night-resumes-wrongly](books-interrupted-night-resumes-wrongly.md) | A node took up an interrupted night that its bank had cancelled, corrected or already run |
+| [books-keyed-repeat-fails-after-a-change](books-keyed-repeat-fails-after-a-change.md) | The keyed repeat of a corrected draft failed once the roster had changed |
+| [books-keyless-book-told-to-drop-its-key](books-keyless-book-told-to-drop-its-key.md) | `submit` without a key was refused with "submit it without a key" |
+| [books-keys-lost-with-disk-and-roster](books-keys-lost-with-disk-and-roster.md) | A lost disk and a change of roster let a draft's retry undo its correction |
+| [books-refused-draft-undid-correction](books-refused-draft-undid-correction.md) | The keyed retry of a refused draft replaced its correction |
+| [books-repeat-refused-as-unlike](books-repeat-refused-as-unlike.md) | The repeat of an accepted book was refused as unlike the last |
+| [books-repeat-undone-after-a-restart-and-restore](books-repeat-undone-after-a-restart-and-restore.md) | An older draft undid a repeated last word, if the backup was followed by a restart |
+| [books-result-out-races-the-result](books-result-out-races-the-result.md) | `result --out` without `--wait` could save a good night with no tables |
+| [books-saved-figures-outdated-wrongly](books-saved-figures-outdated-wrongly.md) | A refused book erased an interrupted night's figures, and a restored node filed them over a later book |
+| [books-third-lost-disk-loses-receipts](books-third-lost-disk-loses-receipts.md) | Of three disks lost in turn, the third lost its receipts for good |
+| [books-w2-8-restored-node-answered-from-its-backup](books-w2-8-restored-node-answered-from-its-backup.md) | A restored node called a corrected draft accepted, and said that it had no results |
+| [change-under-constant-restarts](change-under-constant-restarts.md) | A change of roster under constant restarts took ten times as long as in 0.2.0 |
+| [clear-is-never-logged](clear-is-never-logged.md) | A `schedule clear` was forgotten before the log had it |
+| [clients-1-book-filed-under-other-catalogue](clients-1-book-filed-under-other-catalogue.md) | A book was filed under another catalogue than it was read with |
+| [clients-10-waiting-submit-gets-other-receipt](clients-10-waiting-submit-gets-other-receipt.md) | A waiting `submit` exited 0 with another book's receipt |
+| [clients-12-abandoned-night-looks-done](clients-12-abandoned-night-looks-done.md) | An abandoned night looked done |
+| [clients-13-report-compares-other-series](clients-13-report-compares-other-series.md) | The report compared two different series |
+| [clients-14-correction-missing-from-audit](clients-14-correction-missing-from-audit.md) | A book that was submitted during a stop counted, and was not audited |
+| [clients-15-python-sends-plain-http-off-host](clients-15-python-sends-plain-http-off-host.md) | The Python client sent the token and the book in clear to another host |
+| [clients-16-clean-restart-refuses-waiters](clients-16-clean-restart-refuses-waiters.md) | A clean restart or a change of roster ended waiting clients with "approve it first" |
+| [clients-17-file-token-gets-proof](clients-17-file-token-gets-proof.md) | A token that may only file could fetch the book's proof |
+| [clients-18-large-result-cannot-be-verified](clients-18-large-result-cannot-be-verified.md) | `verify` refused a genuine result of half the allowed size |
+| [clients-2-stopped-draft-overtakes-correction](clients-2-stopped-draft-overtakes-correction.md) | A draft that was stopped with Ctrl-C overtook its correction |
+| [clients-20-line-break-in-label-escapes-guard](clients-20-line-break-in-label-escapes-guard.md) | A line break in a label got a formula past the guard in CSV |
+| [clients-21-bad-tls-key-not-reported](clients-21-bad-tls-key-not-reported.md) | A TLS key that no longer fitted was not reported, and the next start failed |
+| [clients-22-result-wait-gives-up-midway](clients-22-result-wait-gives-up-midway.md) | `result --wait --out` gave up at a restart, and left two nights' files |
+| [clients-23-packed-files-exhaust-memory](clients-23-packed-files-exhaust-memory.md) | One preview of 8 MB made the node abort |
+| [clients-3-old-key-confirms-unfiled-book](clients-3-old-key-confirms-unfiled-book.md) | A new book under an old key was reported accepted, and never filed |
+| [clients-4-own-retry-undoes-correction](clients-4-own-retry-undoes-correction.md) | The clients' own retry undid a correction |
+| [clients-5-keyed-job-cannot-refile](clients-5-keyed-job-cannot-refile.md) | After a fallback a job with a key could never file |
+| [clients-6-rightless-token-blocks-books](clients-6-rightless-token-blocks-books.md) | One request by a token without rights blocked every large book |
+| [clients-7-revoked-token-files-book](clients-7-revoked-token-files-book.md) | A revoked token still replaced the bank's book |
+| [clients-8-metrics-show-private-output](clients-8-metrics-show-private-output.md) | The metrics gave a private output to a token without rights |
+| [clients-9-roster-change-forgets-keys](clients-9-roster-change-forgets-keys.md) | A change of roster forgot the keys, so a retry undid a correction |
+| [clients-K18-port-taken-while-down](clients-K18-port-taken-while-down.md) | Another local user took a stopped node's port, and got the token and a book |
+| [clients-deferred-accept-hangs](clients-deferred-accept-hangs.md) | Behind a loopback proxy that defers accepting, each request waited 30 s |
+| [clients-do-not-outlast-a-pause](clients-do-not-outlast-a-pause.md) | Clients gave up on a node that had been paused |
+| [clients-timeout-is-not-kept](clients-timeout-is-not-kept.md) | A timeout of seconds took minutes when the node hung |
+| [clients-z2-8-timeout-and-a-full-backlog](clients-z2-8-timeout-and-a-full-backlog.md) | A timeout did not fire once a hung node's backlog was full |
+| [core-1-wiped-dealer-never-catches-up](core-1-wiped-dealer-never-catches-up.md) | A node that lost its disk in mid-dealing never caught up |
+| [core-2-wait-grows-with-the-outage](core-2-wait-grows-with-the-outage.md) | After an outage, a night waited for a dead bank for an eighth of the outage's length |
+| [core-3-more-than-eight-sessions-with-stock](core-3-more-than-eight-sessions-with-stock.md) | Any number of sessions could have stock at once |
+| [core-4-jitter-sinks-the-budget](core-4-jitter-sinks-the-budget.md) | Jitter drove every node's budget to 256 kbit/s |
+| [core-5-last-book-is-not-dealt-again](core-5-last-book-is-not-dealt-again.md) | A bank's 64th book was not dealt again after a restart |
+| [core-6-reordered-copies-count-as-loss](core-6-reordered-copies-count-as-loss.md) | A millisecond of reordering counted as heavy loss |
+| [core-K15-gross-of-a-long-input](core-K15-gross-of-a-long-input.md) | The gross of a long input among many banks was only partly proven |
+| [core-K15-gross-was-partly-proven](core-K15-gross-was-partly-proven.md) | A liar could file a book whose gross was above the bound |
+| [core-K22-faulty-processor-convicts-its-bank](core-K22-faulty-processor-convicts-its-bank.md) | A faulty processor could have its own bank convicted |
+| [core-K28-fifth-lost-disk](core-K28-fifth-lost-disk.md) | A node that lost its disk a fifth time in one night did not catch up in it |
+| [core-K38-absent-dealer-stays-a-debtor](core-K38-absent-dealer-stays-a-debtor.md) | An honest bank that was down during an audit stayed a debtor until the roster changed |
+| [core-books-of-waiting-nights-fill-the-disk](core-books-of-waiting-nights-fill-the-disk.md) | The books of waiting nights could fill a node's disk |
+| [core-books-take-the-last-byte](core-books-take-the-last-byte.md) | A node took books up to its disk's last byte, and stopped |
+| [core-books-took-the-reserve](core-books-took-the-reserve.md) | The books of waiting nights took the disk that the next night needed |
+| [core-cheats-victim-stalled-after-lost-disks](core-cheats-victim-stalled-after-lost-disks.md) | A cheat's victim could stall if the other holders had been repaired |
+| [core-contradicting-certificate-was-ignored](core-contradicting-certificate-was-ignored.md) | A node ignored a certificate that contradicted its own results |
+| [core-lost-disks-use-up-repairs](core-lost-disks-use-up-repairs.md) | Disks lost in turn used up the ration of repairs |
+| [core-more-than-t-lost-disks-stall-a-night](core-more-than-t-lost-disks-stall-a-night.md) | After more than t lost disks a night stood still, and the status gave the wrong reason |
+| [core-no-room-for-the-first-sealed-night](core-no-room-for-the-first-sealed-night.md) | A node with room for one night never worked for a sealed night that its bank had not approved |
+| [core-one-lost-disk-remakes-the-stock](core-one-lost-disk-remakes-the-stock.md) | One lost disk on narrow links had the finished stock thrown away, up to four times |
+| [core-open-nights-slow-every-later-one](core-open-nights-slow-every-later-one.md) | Nights that one bank kept open slowed every later night |
+| [core-own-figures-were-not-counted](core-own-figures-were-not-counted.md) | A bank's own figures for waiting nights could fill its disk |
+| [core-repaired-shares-were-acked](core-repaired-shares-were-acked.md) | A cheat's victim acked its repaired shares, so the cheat went free, and the victim later halted |
+| [core-second-night-fills-the-disk](core-second-night-fills-the-disk.md) | A second night filled a disk that had room for one |
+| [core-slow-repair-remade-the-stock](core-slow-repair-remade-the-stock.md) | A restore on a narrow link could have the stock made several times |
+| [core-terms-are-never-fetched-again](core-terms-are-never-fetched-again.md) | A node that once asked in vain for a member's terms never got them |
+| [core-waiting-books-stall-another-night](core-waiting-books-stall-another-night.md) | The books of a waiting night stalled another that every bank had approved |
+| [core-whole-gross-refused-large-bounds](core-whole-gross-refused-large-bounds.md) | Programs with a very large gross no longer compiled |
+| [core-x2-4-filers-missed-the-cap-on-whole-proofs](core-x2-4-filers-missed-the-cap-on-whole-proofs.md) | A night with many filers among few banks needed three times the disk |
+| [core-x2-5-whole-gross-refused-programs](core-x2-5-whole-gross-refused-programs.md) | The whole proof of a gross took some programs past the compiler's limits |
+| [core-x7-4-admitted-plan-was-not-the-one-that-ran](core-x7-4-admitted-plan-was-not-the-one-that-ran.md) | Near the limit on positions, approval and the run compiled different plans |
+| [disks-1-fold-or-repair-waited-for-a-node-that-stood-aside](disks-1-fold-or-repair-waited-for-a-node-that-stood-aside.md) | A fold or a repair waited for a node that stood aside |
+| [disks-3-corrections-together-got-no-receipts](disks-3-corrections-together-got-no-receipts.md) | Corrections that came together got no receipts on small disks |
+| [disks-correction-beside-a-dead-member](disks-correction-beside-a-dead-member.md) | With a member down, a correction found no room on a disk of just the estimate |
+| [disks-correction-that-broke-off-took-the-room](disks-correction-that-broke-off-took-the-room.md) | A correction that broke off took a small disk's room for the others |
+| [disks-memory-of-long-books-beside-filers](disks-memory-of-long-books-beside-filers.md) | The estimate of memory was too low for long books beside filers |
+| [dots-pass-the-limit-on-work](dots-pass-the-limit-on-work.md) | A loop of products of matrices passed the limit on work |
+| [doubt-outlasts-a-wrong-clock](doubt-outlasts-a-wrong-clock.md) | A node that was restored with its clock a month ahead refused keyed corrections for a month |
+| [early-key-cannot-repeat](early-key-cannot-repeat.md) | A job that once ran too early could not repeat the book that counted |
+| [extension-seals-a-late-night](extension-seals-a-late-night.md) | A vote to extend a late night sealed it at once, and shut the voter out |
+| [figures-in-columns-that-are-not-read](figures-in-columns-that-are-not-read.md) | A misnamed input, and a second table beside the first, were left out in silence |
+| [file-token-tests-guesses](file-token-tests-guesses.md) | A token that may only `file` could find a sealed bid |
+| [filers-1-repeat-files-next-night](filers-1-repeat-files-next-night.md) | A repeated `filer submit` filed its book in the next night |
+| [filers-10-stuck-filers-hold-up-new-night](filers-10-stuck-filers-hold-up-new-night.md) | Filers that asked about a finished night held up the next night's receipts |
+| [filers-11-never-files-again](filers-11-never-files-again.md) | On a thin link, or with a rotten packet, `filer submit` failed however often it was run |
+| [filers-2-refusal-never-ends](filers-2-refusal-never-ends.md) | With one listener down, `filer submit` never learnt that its night was over |
+| [filers-3-report-says-cured](filers-3-report-says-cured.md) | The report called a breach cured when the filer that held it had only missed the night |
+| [filers-4-counted-book-refused](filers-4-counted-book-refused.md) | After a late correction, `filer submit` refused the book that counted |
+| [filers-5-member-hides-late-night](filers-5-member-hides-late-night.md) | An honest member hid a late night, so the book counted in the next one |
+| [filers-6-no-receipt-later](filers-6-no-receipt-later.md) | A filer whose book counted could not get its receipt later |
+| [filers-7-cancelled-night-confirmed](filers-7-cancelled-night-confirmed.md) | `filer submit` said that a book counted after its night was cancelled |
+| [filers-8-verify-ignores-pinned-roster](filers-8-verify-ignores-pinned-roster.md) | `filer verify` passed a receipt that the pinned roster never signed |
+| [filers-9-waiting-roster-shuts-filers-out](filers-9-waiting-roster-shuts-filers-out.md) | While a change of roster waited for one night, another ran without its filers |
+| [filers-failed-read-taken-for-absence](filers-failed-read-taken-for-absence.md) | A filer took a file that it could not read for one that was not there |
+| [filers-held-night-blocks-agendas](filers-held-night-blocks-agendas.md) | A member that held another night signed no agenda |
+| [filers-late-night-needs-its-name](filers-late-night-needs-its-name.md) | A filer must name a late night if another could be meant |
+| [filers-missed-night-is-not-seen](filers-missed-night-is-not-seen.md) | A retry without a name filed a missed night's book in the next, if nights closed out of order or lapsed |
+| [filers-missing-register-counts-as-read](filers-missing-register-counts-as-read.md) | A listener took an old result's register for read although its proposal was missing |
+| [filers-no-agenda-leaves-no-trace](filers-no-agenda-leaves-no-trace.md) | A run that reached no quorum left no trace, and its retry filed in the next night |
+| [filers-one-cancel-vote-hides-a-receipt](filers-one-cancel-vote-hides-a-receipt.md) | With one vote to cancel and one member down, a filer was told that it had no receipt yet |
+| [filers-repeat-after-a-long-extension](filers-repeat-after-a-long-extension.md) | A book without a name went to the next night after a long extension, or after a run that left no trace |
+| [filers-spool-fills-the-disk](filers-spool-fills-the-disk.md) | Honest filers' packets filled a member's disk, and stopped its node |
+| [filers-spool-too-small-beside-open-nights](filers-spool-too-small-beside-open-nights.md) | With several nights open on a small disk, filers waited |
+| [filers-timeout-not-kept-without-a-name](filers-timeout-not-kept-without-a-name.md) | `filer submit --timeout` was not kept without `--session` |
+| [filers-upgrade-voids-old-receipts](filers-upgrade-voids-old-receipts.md) | After the upgrade no filer could verify a receipt of the third release, or repeat its book |
+| [files-1-first-row-thousands](files-1-first-row-thousands.md) | An unquoted 1,234.50 in the first row was read as 1 |
+| [files-10-sheets-exhaust-memory](files-10-sheets-exhaust-memory.md) | A workbook of 826 kB killed the node |
+| [files-11-formula-zeros-count](files-11-formula-zeros-count.md) | Formulas that were never calculated counted as zeros |
+| [files-12-rows-dropped-as-notices](files-12-rows-dropped-as-notices.md) | Rows with another separator were dropped as notices |
+| [files-13-catalogue-loses-cells](files-13-catalogue-loses-cells.md) | A catalogue or register lost rows in silence |
+| [files-14-open-quote-at-the-end](files-14-open-quote-at-the-end.md) | A quote that was not closed was taken at the end of a file |
+| [files-15-where-hides-second-header](files-15-where-hides-second-header.md) | With `--where` a second header was skipped, and the rows below were misread |
+| [files-16-dust-tips-rounding](files-16-dust-tips-rounding.md) | With `--round` a workbook's dust moved an amount by a cent |
+| [files-17-ordinary-files-refused](files-17-ordinary-files-refused.md) | Eight ordinary files were refused |
+| [files-18-grouped-workbook-quadratic](files-18-grouped-workbook-quadratic.md) | A grouped workbook took quadratic time |
+| [files-19-name-value-row-is-zero](files-19-name-value-row-is-zero.md) | A single figure saved as `name,value` counted as zero |
+| [files-2-lost-line-ends-nil-return](files-2-lost-line-ends-nil-return.md) | A book without line ends counted as a nil return |
+| [files-20-refusal-quotes-amounts](files-20-refusal-quotes-amounts.md) | A refusal quoted amounts |
+| [files-3-where-drops-same-day](files-3-where-drops-same-day.md) | `--where` dropped rows of the wanted day |
+| [files-4-negate-flips-signed-shorts](files-4-negate-flips-signed-shorts.md) | `--negate` turned signed shorts into longs |
+| [files-5-one-word-turns-off-sides](files-5-one-word-turns-off-sides.md) | One other word turned the check for sides off |
+| [files-6-reversals-and-unknown-dates](files-6-reversals-and-unknown-dates.md) | One reversal in ten rows made shorts count as longs, and two dates were added up |
+| [files-7-merged-amount-counts-twice](files-7-merged-amount-counts-twice.md) | A merged amount counted once for each row |
+| [files-8-second-date-or-currency-column](files-8-second-date-or-currency-column.md) | A second column of dates or currencies defeated the comparisons |
+| [files-9-copy-counts-twice](files-9-copy-counts-twice.md) | A copy of a file counted twice unless its bytes were the same |
+| [files-adjoining-tables-left-out](files-adjoining-tables-left-out.md) | An adjoining table, a second table beside a catalogue and a misnamed input were left out |
+| [files-blank-beside-longs](files-blank-beside-longs.md) | A ledger that marks only its longs was added up as all long |
+| [files-catalogue-with-a-log-was-refused](files-catalogue-with-a-log-was-refused.md) | `check` refused a catalogue with a log of changes, and its advice did not work |
+| [files-class-turned-off-sides](files-class-turned-off-sides.md) | A name with `class` and one third value turned off the check for sides |
+| [files-dated-sheet-taken-for-a-log](files-dated-sheet-taken-for-a-log.md) | A catalogue's further sheet was left out if its labels were dates |
+| [files-false-flag-counts-as-long](files-false-flag-counts-as-long.md) | A book with `is_long` false in every row was added up as long |
+| [files-further-sheets-still-dropped](files-further-sheets-still-dropped.md) | A second sheet was left out if its cells were numbers or joined, or its amounts were formulas |
+| [files-grouped-number-set-aside](files-grouped-number-set-aside.md) | `--unknown set-aside` took `1,001` and `+1001` for new cells |
+| [files-id-hid-dates](files-id-hid-dates.md) | `id` in a date's name turned off the check for dates |
+| [files-lakhs-zeros-and-long-ids](files-lakhs-zeros-and-long-ids.md) | A number in lakhs, a subtotal after a zero and a long id slipped past the new checks |
+| [files-merged-group-limit-lost](files-merged-group-limit-lost.md) | A group's limit was lost with a row that was left out, and a breach certified as none |
+| [files-more-flags-and-double-negation](files-more-flags-and-double-negation.md) | Shorts counted as longs under more names, and `--negate` could make both sides negative |
+| [files-narrowed-rules-let-wrong-sums-in](files-narrowed-rules-let-wrong-sums-in.md) | Rules that were narrowed to refuse less let shorts, two days and two currencies in again |
+| [files-nil-return-with-a-numbered-name](files-nil-return-with-a-numbered-name.md) | A nil return was refused for a column named `dv01_usd` |
+| [files-page-missed-a-cancelled-night](files-page-missed-a-cancelled-night.md) | The page stayed green where the bank had voted to cancel, and judged the last night by its prefix |
+| [files-pence-were-added-to-pounds](files-pence-were-added-to-pounds.md) | `GBp` was added to `GBP` |
+| [files-plain-books-were-refused](files-plain-books-were-refused.md) | The new checks refused plain books |
+| [files-python-changed-exact-values](files-python-changed-exact-values.md) | Python changed an exact float32, and a moment in another zone picked the wrong day |
+| [files-respelled-number-set-aside](files-respelled-number-set-aside.md) | `--unknown set-aside` left out the known cell 1001 as `1001.0` |
+| [files-round-hid-subtotals](files-round-hid-subtotals.md) | With `--round`, a subtotal was added to its rows |
+| [files-sheet-with-a-group-column-was-dropped](files-sheet-with-a-group-column-was-dropped.md) | A further sheet was dropped if it had a column `group`, or began in column B |
+| [files-spacers-indexes-and-flags-refused](files-spacers-indexes-and-flags-refused.md) | A spacer column, an index of two columns and a sound flag were refused |
+| [files-split-check-refused-sound-books](files-split-check-refused-sound-books.md) | The check for split numbers refused sound books on some nights |
+| [files-split-number-fills-an-omitted-column](files-split-number-fills-an-omitted-column.md) | An unquoted 1,234.50 was read as 1 if its row left out a last column |
+| [files-tables-total-became-a-label](files-tables-total-became-a-label.md) | A public table's row of totals became one more label |
+| [files-third-pass-of-sides-and-subtotals](files-third-pass-of-sides-and-subtotals.md) | More shorts counted as longs, and the last fixes misread or refused some files |
+| [files-tied-subtotal-in-remarks](files-tied-subtotal-in-remarks.md) | A subtotal with a blank remark was added if one trade had a blank remark too |
+| [files-two-reporting-currencies](files-two-reporting-currencies.md) | Amounts in two reporting currencies were added |
+| [files-unmarked-subtotal-added](files-unmarked-subtotal-added.md) | A subtotal without any mark was added |
+| [files-usual-subtotals-were-added](files-usual-subtotals-were-added.md) | The usual layouts of subtotals were still added |
+| [files-w3-8-saving-again-spoiled-a-folder](files-w3-8-saving-again-spoiled-a-folder.md) | Saving a discarded result again made its saved folder fail `verify` |
+| [files-where-drops-named-zones](files-where-drops-named-zones.md) | `--where` dropped the wanted moment if one zone was spelled `UTC` |
+| [files-where-drops-other-zones](files-where-drops-other-zones.md) | `--where` dropped rows of the wanted moment in another zone, or of a day that it could not read |
+| [files-where-midnight-kept-every-snapshot](files-where-midnight-kept-every-snapshot.md) | `--where` with a time of midnight kept every snapshot of the day |
+| [files-where-took-codes-for-dates](files-where-took-codes-for-dates.md) | `--where` took codes for dates, and `2.0` for `2` |
+| [files-x6-3-odd-id-vouched-for-a-split-amount](files-x6-3-odd-id-vouched-for-a-split-amount.md) | An unquoted 1,900.50 was read as 1 again, if its row's id was a word or blank |
+| [files-x6-4-dates-passed-for-zones](files-x6-4-dates-passed-for-zones.md) | A date after the clock passed for a zone, and a hedge's cell for a second table |
+| [files-x8-ids-comments-and-offsets](files-x8-ids-comments-and-offsets.md) | A piece of an amount passed for an id, a comment refused its row, and `GMT-8` gave the year |
+| [files-zone-was-its-first-word](files-zone-was-its-first-word.md) | `--where` still dropped the wanted moment if two zones began alike |
+| [fine-bins-get-no-warning](fine-bins-get-no-warning.md) | Approval gave no warning for fine bins, or a `when` with one holder |
+| [first-try-without-a-sound-note](first-try-without-a-sound-note.md) | Without a writable home, or after the clock went back, a draft's retry undid its correction |
+| [follower-takes-a-side-runs-job](follower-takes-a-side-runs-job.md) | A new follower took a side run's program |
+| [full-session-gives-unlimited-guesses](full-session-gives-unlimited-guesses.md) | A session with 64 submissions gave a `file` token unlimited guesses at the book |
+| [held-session-hides-lost-shares](held-session-hides-lost-shares.md) | A wiped node that held a session said that it had caught up |
+| [holiday-put-back-is-lost](holiday-put-back-is-lost.md) | A holiday that was put back in an outage was lost |
+| [holidays-at-once-are-said-to-fail](holidays-at-once-are-said-to-fail.md) | Of changes of holidays at once, all but the last were said to have failed |
+| [holidays-at-once](holidays-at-once.md) | Of two changes of holidays at once, one was lost |
+| [holidays-refused-after-the-followed-member-left](holidays-refused-after-the-followed-member-left.md) | An order's holidays could not be changed once the followed member had left |
+| [holidays-z2-5-cr-line-ends](holidays-z2-5-cr-line-ends.md) | A file of holidays with CR line ends kept only its first date |
+| [interrupted-night-lets-one-member-undo](interrupted-night-lets-one-member-undo.md) | After an upgrade in mid-night, one member took the followers back to an older grouping |
+| [keyed-submit-needs-proc](keyed-submit-needs-proc.md) | A keyed `submit` failed where `/proc/uptime` could not be read |
+| [keyless-correction-refused-after-a-restore](keyless-correction-refused-after-a-restore.md) | After a restore, a draft that had waited shut out its correction, though neither had a key |
+| [keys-read-only-keys-stop-the-node](keys-read-only-keys-stop-the-node.md) | With a read-only `keys/`, a rotation ended the node at every start |
+| [keys-renamed-key-is-never-erased](keys-renamed-key-is-never-erased.md) | A retired key was never erased if its file had another name |
+| [keys-retired-key-serves-again](keys-retired-key-serves-again.md) | With `key_command`, `rotate-key` put a retired key back into service |
+| [keys-store-outage-ends-the-node](keys-store-outage-ends-the-node.md) | An outage of the secret store ended a running node that held the key it needed |
+| [lab-founding-taken-for-a-stall](lab-founding-taken-for-a-stall.md) | The lab took a slow founding for a stall |
+| [leavers-cancelled-name-forgotten](leavers-cancelled-name-forgotten.md) | A night that was cancelled under 0.1.0 could run after the upgrade |
+| [leavers-damage-never-mended](leavers-damage-never-mended.md) | A bank that had left never fetched a damaged result again |
+| [leavers-damage-went-unsaid](leavers-damage-went-unsaid.md) | A damaged report, damaged results and unreadable tokens went unsaid |
+| [leavers-no-receipt-back](leavers-no-receipt-back.md) | A bank that had left got no receipt back after a lost disk |
+| [leavers-upgrade-never-ended](leavers-upgrade-never-ended.md) | A removed bank that had missed two rosters kept its book and its shares after an upgrade |
+| [liars-1-filers-starved-by-stock](liars-1-filers-starved-by-stock.md) | After a large stock no filer got a receipt, and its book was left out |
+| [net-K39-narrow-uplink-overshot](net-K39-narrow-uplink-overshot.md) | A narrow uplink's budget sometimes stayed too high, or leapt far past it |
+| [net-K42-thin-night-lost-a-fifth](net-K42-thin-night-lost-a-fifth.md) | A night on 10 Mbit/s uplinks lost 22% of its packets |
+| [net-loose-frame-voids-a-transfer](net-loose-frame-voids-a-transfer.md) | One lost probe could make a whole urgent message be sent again |
+| [net-twins-that-take-turns-are-not-told](net-twins-that-take-turns-are-not-told.md) | Two nodes with one key took a quiet link in turn, and neither was told |
+| [new-command-beside-an-old-node](new-command-beside-an-old-node.md) | Beside an older node, `status` said "missing field needs_key" |
+| [old-backup-overwrites-the-roster](old-backup-overwrites-the-roster.md) | An old backup overwrote the folder's roster, and the node never caught up |
+| [old-backup-resumes-a-withdrawn-night](old-backup-resumes-a-withdrawn-night.md) | A backup of the old release, restored after the upgrade, took part in a night that the bank had cancelled |
+| [old-report-keeps-a-wrong-cure](old-report-keeps-a-wrong-cure.md) | A report of 0.2.0 still called another series' breach cured |
+| [one-cut-off-a-day-goes-back-a-catalogue](one-cut-off-a-day-goes-back-a-catalogue.md) | When several cut-offs a day became one, the morning was last night |
+| [open-K16-lost-disk-loses-receipts](open-K16-lost-disk-loses-receipts.md) | A lost disk lost the bank's receipts, the proofs of its books and its positions in past reports |
+| [open-absent-node-lengthens-a-held-night](open-absent-node-lengthens-a-held-night.md) | A node that is down when a held night opens takes its downtime for time that the night was held |
+| [open-change-drops-very-many-nights](open-change-drops-very-many-nights.md) | A change of roster that dropped over 32 nights lost the oldest approvals and votes |
+| [open-change-waits-for-an-absent-member](open-change-waits-for-an-absent-member.md) | A change of roster can need an absent member, although n−t have approved it |
+| [open-clients-K21-file-token-finds-gross](open-clients-K21-file-token-finds-gross.md) | A token that may only `file` finds the size of last night's gross |
+| [open-fifth-loss-of-stock](open-fifth-loss-of-stock.md) | A fifth loss of stock or of filers' data in one night is not made good |
+| [open-file-token-cannot-repeat-its-book](open-file-token-cannot-repeat-its-book.md) | A `file` token's repeat of the book that counted was refused |
+| [open-filers-6-too-few-members-remain](open-filers-6-too-few-members-remain.md) | A filer gets no receipt from a member that has joined since, or once at most t of its night's members remain |
+| [open-filers-K36-cheats-delay-filers](open-filers-K36-cheats-delay-filers.md) | Registered filers that cheat together delay an honest one at a listener |
+| [open-files-that-look-sound](open-files-that-look-sound.md) | Some faulty files are the same as sound ones |
+| [open-founding-needs-a-timely-network](open-founding-needs-a-timely-network.md) | A network that works against a founding can hold it up |
+| [open-job-that-met-no-node](open-job-that-met-no-node.md) | A keyed job that met a stopped node undid a correction when it ran again |
+| [open-keys-that-leave-no-trace](open-keys-that-leave-no-trace.md) | A draft's retry replaced its correction if a lost disk left no trace of its key |
+| [open-last-holder-holds-results-back](open-last-holder-holds-results-back.md) | A bank gets no newer result while the only holder of an older one is down |
+| [open-late-nights-put-a-change-off](open-late-nights-put-a-change-off.md) | Nights that each lack their books until the next one's cut-off put a change of roster off |
+| [open-liars-lower-a-budget](open-liars-lower-a-budget.md) | Open: t liars beside one narrow peer can lower an honest node's uplink budget |
+| [open-liars-slow-a-night](open-liars-slow-a-night.md) | Liars can slow a night |
+| [open-night-beside-acked-books](open-night-beside-acked-books.md) | A night can wait behind one whose receipts needed a small disk |
+| [open-nights-with-few-books-pile-up](open-nights-with-few-books-pile-up.md) | Nothing limits the nights that stay open with a few books |
+| [open-no-change-between-stalls](open-no-change-between-stalls.md) | A node that never runs for a second between stalls takes no change |
+| [open-old-name-with-few-witnesses](open-old-name-with-few-witnesses.md) | A name from before 0.3.0 can be used again if t or fewer members know it |
+| [open-order-restored-before-the-upgrade](open-order-restored-before-the-upgrade.md) | An order that was restored before the upgrade passed for the bank's newest |
+| [open-pauses-in-every-layer](open-pauses-in-every-layer.md) | A pause in every layer adds 44% to the time after the cut-off |
+| [open-port-taken-from-a-browser](open-port-taken-from-a-browser.md) | A browser or Prometheus sends its token to whoever has a stopped node's port |
+| [open-restored-folder-revives-tokens](open-restored-folder-revives-tokens.md) | Restoring a whole folder brings back the tokens that were revoked since the backup |
+| [open-slip-of-units](open-slip-of-units.md) | A book in the wrong units is not always refused |
+| [open-slow-cold-night](open-slow-cold-night.md) | A long cold night on very slow links misses the simulator's limit |
+| [operator-1-slow-fetch-gives-up-results](operator-1-slow-fetch-gives-up-results.md) | A restored node gave up every old result if one took over a minute to fetch |
+| [operator-10-interrupted-receipt](operator-10-interrupted-receipt.md) | `receipt` no longer gave the receipt of a night that an upgrade interrupted |
+| [operator-11-doctor-misses-loose-permissions](operator-11-doctor-misses-loose-permissions.md) | `doctor` passed a folder that all users may write |
+| [operator-12-lost-result-blocks-later-reports](operator-12-lost-result-blocks-later-reports.md) | A damaged result that no peer kept blocked the next night's report |
+| [operator-13-going-back-leaves-figures](operator-13-going-back-leaves-figures.md) | Going back left the open night's book on the disk |
+| [operator-14-crash-in-discard-keeps-tables](operator-14-crash-in-discard-keeps-tables.md) | A crash in the middle of a discard kept the result on disk for ever |
+| [operator-15-one-stat-error-loses-tokens](operator-15-one-stat-error-loses-tokens.md) | One I/O error made `token new` erase all other named tokens |
+| [operator-16-drifting-clock-is-trusted](operator-16-drifting-clock-is-trusted.md) | A clock that drifted was never noticed while the links stayed up |
+| [operator-17-failed-sync-then-restart](operator-17-failed-sync-then-restart.md) | After a failed sync and a restart, a clean reboot left the archive damaged |
+| [operator-2-late-upgrader-locked-out](operator-2-late-upgrader-locked-out.md) | A bank that upgraded after the others was locked out of tonight's session |
+| [operator-3-wrong-private-output-after-upgrade](operator-3-wrong-private-output-after-upgrade.md) | A private output of the second release could be unpadded wrongly, every time |
+| [operator-4-key-command-restore](operator-4-key-command-restore.md) | A node with `key_command` did not start from the documented backup |
+| [operator-5-audit-line-after-full-disk](operator-5-audit-line-after-full-disk.md) | After a full disk, the next change was missing from the audit log |
+| [operator-7-one-stat-error-loses-receipts](operator-7-one-stat-error-loses-receipts.md) | One I/O error during the upgrade lost the bank's receipts and open figures |
+| [operator-8-one-gap-hides-older-results](operator-8-one-gap-hides-older-results.md) | A member that lacked one result was taken to have discarded all before it |
+| [operator-9-private-table-silently-empty](operator-9-private-table-silently-empty.md) | A private table that could not be unpadded was served as a valid, empty one |
+| [operator-K25-sessions-together-fill-the-disk](operator-K25-sessions-together-fill-the-disk.md) | Sessions that each fit a node's disk together stopped it at every start |
+| [operator-K38-one-twin-is-never-told](operator-K38-one-twin-is-never-told.md) | Of two nodes with one key, one was never told |
+| [operator-K5-result-not-inherited](operator-K5-result-not-inherited.md) | After an upgrade one bank had a night's certified result, and the others had none |
+| [operator-K6-two-rosters-after-upgrade](operator-K6-two-rosters-after-upgrade.md) | Two rosters served after an upgrade |
+| [operator-empty-archive-passes-for-new](operator-empty-archive-passes-for-new.md) | An empty `data/archive` passed for a new one |
+| [order-approves-dropped-nights-again](order-approves-dropped-nights-again.md) | With over 16 nights waiting, an order approved the dropped ones again and again |
+| [order-cleared-before-the-upgrade-revives](order-cleared-before-the-upgrade-revives.md) | A restore after the upgrade revived an order that the bank had cleared before it |
+| [order-log-first-version](order-log-first-version.md) | The log's list of orders stopped good orders, and let an outdated one act |
+| [orders-dated-retry-undoes-a-later-change](orders-dated-retry-undoes-a-later-change.md) | The retry of a `schedule clear` without a prefix, or of a change of holidays, undid a later change |
+| [orders-refusal-does-not-say-unsaved](orders-refusal-does-not-say-unsaved.md) | `schedule set` at a joining node did not say that it had saved nothing |
+| [orders-y1-1-manual-said-an-order-was-saved](orders-y1-1-manual-said-an-order-was-saved.md) | The manual said that an order is saved which a joining node refuses |
+| [outdated-table-fails-schedule-list](outdated-table-fails-schedule-list.md) | An order with an outdated table over `bank` made `schedule list` fail |
+| [own-retry-undoes-a-later-word](own-retry-undoes-a-later-word.md) | A command's own retry undid the `approve` or `cancel` that followed it |
+| [page-1-status-page-shows-false-green](page-1-status-page-shows-false-green.md) | The status page showed false green |
+| [page-z2-3-far-cut-off-froze-the-page](page-z2-3-far-cut-off-froze-the-page.md) | One bank's cut-off in the wrong unit froze the others' status pages |
+| [pause-uses-up-a-tokens-guesses](pause-uses-up-a-tokens-guesses.md) | A `file` token was told of refusals that never were |
+| [paused-node-lets-the-draft-win](paused-node-lets-the-draft-win.md) | After a pause of the node, a draft beat the correction that was sent seconds later |
+| [posted-job-takes-negative-limits](posted-job-takes-negative-limits.md) | A posted clearing job could have a negative limit |
+| [programs-1-program-without-input-kills-every-node](programs-1-program-without-input-kills-every-node.md) | A program without an input killed every node, at every start |
+| [programs-2-compile-exhausts-memory](programs-2-compile-exhausts-memory.md) | Previewing a job that was too large killed the node |
+| [programs-3-slow-compile-blocks-books](programs-3-slow-compile-blocks-books.md) | Two previews of a slow program stopped a node from taking books |
+| [programs-4-json-result-has-a-key-twice](programs-4-json-result-has-a-key-twice.md) | A result's JSON rows could have one key twice |
+| [programs-5-followed-member-kills-every-node](programs-5-followed-member-kills-every-node.md) | An undeclared parameter in a followed member's job killed its followers, or falsified their reports |
+| [programs-6-proposer-relabels-the-banks](programs-6-proposer-relabels-the-banks.md) | A proposer could relabel the banks |
+| [programs-7-twice-listed-cell-hides-a-breach](programs-7-twice-listed-cell-hides-a-breach.md) | A cell that was listed twice passed for the same terms, and hid a breach |
+| [programs-8-report-calls-a-hidden-breach-cured](programs-8-report-calls-a-hidden-breach-cured.md) | The report took a suppressed alert for no breach |
+| [programs-z2-1-map-hid-one-holder](programs-z2-1-map-hid-one-holder.md) | A condition that one bank could meet got no warning if it counted through a map |
+| [python-order-set-before-its-warning](python-order-set-before-its-warning.md) | Python's `set_schedule` raised a warning after it had set the order |
+| [python-respells-values](python-respells-values.md) | Python changed identifiers, and spelled options otherwise than the frame |
+| [python-x8-4-overlapping-runs-lost-the-note](python-x8-4-overlapping-runs-lost-the-note.md) | Python refused one of two overlapping runs of a keyed job |
+| [python-z2-4-midnight-lost-its-zone](python-z2-4-midnight-lost-its-zone.md) | Python dropped the zone of a moment that is local midnight |
+| [receipts-x3-3-restarts-dropped-the-copies](receipts-x3-3-restarts-dropped-the-copies.md) | A rolling restart dropped every copy of a dead bank's receipt |
+| [record-1-restores-in-turn-split-the-order](record-1-restores-in-turn-split-the-order.md) | Restores in turn split the log's order, and a receipted book was lost |
+| [record-10-roster-change-voids-receipts](record-10-roster-change-voids-receipts.md) | A key rotation voided the receipts of a night that was seconds late |
+| [record-11-flipped-bit-undoes-commit](record-11-flipped-bit-undoes-commit.md) | One flipped bit after a crash, and the node started without what it had acknowledged |
+| [record-12-old-result-after-a-newer-one](record-12-old-result-after-a-newer-one.md) | After a change of roster a bank got an old result after a newer one, or never |
+| [record-13-cancelled-name-reopens](record-13-cancelled-name-reopens.md) | A cancelled name opened again under the next roster, and got a result |
+| [record-15-backup-revives-withdrawn-approval](record-15-backup-revives-withdrawn-approval.md) | A restored backup cast a withdrawn approval again, and the withdrawn book counted |
+| [record-16-lagging-listener-called-unsound](record-16-lagging-listener-called-unsound.md) | A filer exited 6 because one honest member had yet to follow a change of roster |
+| [record-17-false-twin-alarm](record-17-false-twin-alarm.md) | A node that restarted while a peer was paused was told that another node uses its key |
+| [record-2-result-and-abandonment](record-2-result-and-abandonment.md) | Two unnoticed restores gave one night both a result and an abandonment |
+| [record-5-forgotten-draft-wins](record-5-forgotten-draft-wins.md) | After a restore, a forgotten draft replaced the book that followed it |
+| [record-6-book-denied-for-a-moment](record-6-book-denied-for-a-moment.md) | A node that missed the end of a night denied for a moment that its book counted |
+| [record-7-roster-change-drops-votes](record-7-roster-change-drops-votes.md) | A change of roster dropped the votes to extend, cut off or cancel a night |
+| [record-9-retry-after-lost-disk](record-9-retry-after-lost-disk.md) | After a lost disk, a retried draft undid a receipted correction |
+| [rejoiner-takes-its-old-night-for-last](rejoiner-takes-its-old-night-for-last.md) | A bank that had rejoined took a night of its first membership for last night |
+| [report-z2-7-side-job-saved-an-empty-report](report-z2-7-side-job-saved-an-empty-report.md) | After another program's session, `report --out` saved an empty report |
+| [reports-w2-7-alert-of-another-type](reports-w2-7-alert-of-another-type.md) | The summary said "0 raised" for an alert that was 1.00, or a count |
+| [rerun-files-a-backups-draft](rerun-files-a-backups-draft.md) | `approve --from` filed a corrected draft from a backup that never caught up |
+| [rerun-is-compared-with-its-own-night](rerun-is-compared-with-its-own-night.md) | A rerun's report compared it with its own night |
+| [restore-of-a-leavers-data](restore-of-a-leavers-data.md) | A node served the private outputs of a bank that had left, from that bank's `data/` |
+| [restored-follower-takes-its-replaced-job](restored-follower-takes-its-replaced-job.md) | A restored follower that gave no job got the one that it had replaced |
+| [restored-node-answers-from-its-backup](restored-node-answers-from-its-backup.md) | A restored node gave an old night as `latest`, and a corrected draft as accepted |
+| [restored-order-brings-back-its-level](restored-order-brings-back-its-level.md) | An order that was restored before the upgrade brought back its old level of disclosure |
+| [restored-order-brings-old-limits-back](restored-order-brings-old-limits-back.md) | A restored order brought old limits back |
+| [restored-order-heeds-an-old-catalogue](restored-order-heeds-an-old-catalogue.md) | A restored order still brought an old limit back, in three ways |
+| [restored-order-overrules-an-approval-by-hand](restored-order-overrules-an-approval-by-hand.md) | After a restore, an order cast again an approval that the bank had replaced by hand |
+| [results-keyless-result-cannot-be-saved](results-keyless-result-cannot-be-saved.md) | Without the key of its day, `result --out` saved nothing of a night |
+| [retry-of-an-order-undoes-a-clear](retry-of-an-order-undoes-a-clear.md) | The retry of a `schedule set` undid a later `clear` |
+| [retry-undoes-a-clear-across-a-restart](retry-undoes-a-clear-across-a-restart.md) | After a restart, the retry of an order undid a later `clear` |
+| [retry-vouches-for-an-old-file](retry-vouches-for-an-old-file.md) | A command's own retry made a follower's old file vouch |
+| [roster-change-drops-open-nights](roster-change-drops-open-nights.md) | A change of roster dropped open nights if more than 16 were open |
+| [rosters-1-bank-table-shifts](rosters-1-bank-table-shifts.md) | After a member was replaced, a table over `bank` gave each bank another bank's row |
+| [rosters-10-newcomer-splits-the-night](rosters-10-newcomer-splits-the-night.md) | A newcomer fell back on its own file, and the night never opened |
+| [rosters-11-late-renewal-overrides-newer-word](rosters-11-late-renewal-overrides-newer-word.md) | After a change of roster, a late renewal overrode what the bank had said since |
+| [rosters-12-cancelled-night-resets-the-baseline](rosters-12-cancelled-night-resets-the-baseline.md) | After a cancelled night, one member could take the followers back to an older grouping |
+| [rosters-12-five-smaller-ones](rosters-12-five-smaller-ones.md) | Five smaller faults of rosters and timetables |
+| [rosters-13-orders-run-a-night-twice](rosters-13-orders-run-a-night-twice.md) | Standing orders ran one night twice across a change of roster |
+| [rosters-14-chosen-roster-skips-nights](rosters-14-chosen-roster-skips-nights.md) | A night was skipped if a chosen roster was still waiting at its cut-off |
+| [rosters-2-name-with-a-result-runs-again](rosters-2-name-with-a-result-runs-again.md) | A name that had a result ran again, and the second result hid the first |
+| [rosters-4-one-dead-stayer-ends-the-consortium](rosters-4-one-dead-stayer-ends-the-consortium.md) | One dead member ended the consortium for good, if few members stayed |
+| [rosters-5-last-quarter-falls-back](rosters-5-last-quarter-falls-back.md) | An order took its own approval in flight for a split |
+| [rosters-6-extend-then-approve-gives-up](rosters-6-extend-then-approve-gives-up.md) | A bank that had just voted to extend a night gave it up at once |
+| [rosters-7-newcomer-keeps-a-dropped-roster](rosters-7-newcomer-keeps-a-dropped-roster.md) | A newcomer was silently put back on a roster that had been dropped |
+| [rosters-8-cutoff-outlives-cancel](rosters-8-cutoff-outlives-cancel.md) | A `cutoff` for terms that never opened sealed the next session of that name |
+| [rosters-9-leaver-loses-its-last-result](rosters-9-leaver-loses-its-last-result.md) | A bank that left could not read the night that the change had waited for |
+| [rosters-K30-overlapping-nights-starve-a-change](rosters-K30-overlapping-nights-starve-a-change.md) | Overlapping nights put a change of roster off until its approvals lapsed |
+| [rosters-absentee-loses-results-in-steps](rosters-absentee-loses-results-in-steps.md) | A bank that was away for several changes got an old result after a newer one, or never |
+| [rosters-backup-before-upgrade-ignores-history](rosters-backup-before-upgrade-ignores-history.md) | A backup from before the upgrade did not follow the folder's history |
+| [rosters-few-old-members-caught-up-early](rosters-few-old-members-caught-up-early.md) | With few old members left, a node said `caught-up` before its old receipts were back |
+| [rosters-filer-puts-a-change-off](rosters-filer-puts-a-change-off.md) | One filer put a change of roster off from night to night |
+| [rosters-held-night-is-not-seen-as-late](rosters-held-night-is-not-seen-as-late.md) | A held night lost its five minutes if its cut-off came while it got its time back |
+| [rosters-held-night-shuts-a-bank-out](rosters-held-night-shuts-a-bank-out.md) | A night that a change of roster had held back was sealed without a bank that submitted in time |
+| [rosters-held-night-shuts-filers-out](rosters-held-night-shuts-filers-out.md) | A night that a change of roster held back ran without its filers |
+| [rosters-leaver-fails-doctor](rosters-leaver-fails-doctor.md) | A leaver's `doctor` called its folder unsound |
+| [rosters-leaver-keeps-its-book](rosters-leaver-keeps-its-book.md) | A bank that left kept its book of a night that never ran |
+| [rosters-leavers-that-got-no-results](rosters-leavers-that-got-no-results.md) | Some banks that had left still got no results, or waited for them for ever |
+| [rosters-lost-disk-loses-old-receipts](rosters-lost-disk-loses-old-receipts.md) | A lost disk lost the bank's receipts of earlier rosters |
+| [rosters-moved-members-pass-for-stayers](rosters-moved-members-pass-for-stayers.md) | Members that moved to new folders passed for stayers, and one dead member ended the consortium |
+| [rosters-recalled-name-opens](rosters-recalled-name-opens.md) | The ledger let a recalled name open |
+| [rosters-rejoined-old-node-waited-for-a-retired-member](rosters-rejoined-old-node-waited-for-a-retired-member.md) | The old node of a bank that joined again caught up for ever once another old member had retired |
+| [rosters-removed-while-away](rosters-removed-while-away.md) | A bank that was removed while it was away could not fetch its last results |
+| [rosters-restart-lengthens-a-held-night](rosters-restart-lengthens-a-held-night.md) | A restart began a held night's wait again, and counted the downtime as time that the night was held |
+| [rosters-restore-after-two-rotations-has-left](rosters-restore-after-two-rotations-has-left.md) | A member that restored a backup from before two rotations said that it had left |
+| [rosters-restore-takes-foreign-data](rosters-restore-takes-foreign-data.md) | After a change of roster, a node served another bank's `data/`, or erased a backup's receipts |
+| [rosters-two-charters](rosters-two-charters.md) | Restores in turn gave a pending roster two charters |
+| [rosters-upgraded-leaver-has-a-broken-history](rosters-upgraded-leaver-has-a-broken-history.md) | A bank that had left and upgraded kept an unproven term in its history |
+| [rosters-w1-2-leaver-was-always-catching-up](rosters-w1-2-leaver-was-always-catching-up.md) | A bank that had left was told for ever to try again |
+| [saving-replaces-the-log](saving-replaces-the-log.md) | Saving to `/dev/stdout` replaced the log that a job appended to |
+| [schedule-clear-waited-for-the-log](schedule-clear-waited-for-the-log.md) | In an outage, `schedule clear` waited 20 s for each `schedule set` before it |
+| [second-rerun-is-compared-with-the-first](second-rerun-is-compared-with-the-first.md) | The second rerun of a cancelled night was compared with the first |
+| [sheet-under-a-title-left-out](sheet-under-a-title-left-out.md) | A table that went on in a second sheet under a title lost those rows |
+| [shorter-lead-hides-last-night](shorter-lead-hides-last-night.md) | A shorter lead hid last night, and one member undid a regrouping |
+| [show-calls-a-dead-order-effective](show-calls-a-dead-order-effective.md) | After a restore, `schedule show` said that a replaced order takes effect |
+| [side-session-sends-followers-to-their-first-file](side-session-sends-followers-to-their-first-file.md) | A session of another program sent the followers back to their first catalogue |
+| [sim-restores-did-not-fit-the-limit](sim-restores-did-not-fit-the-limit.md) | Two seeds of the simulator's restores could not end within its limit |
+| [slow-preview-blocks-schedule-set](slow-preview-blocks-schedule-set.md) | A reader's slow preview kept `schedule set` waiting |
+| [stale-approval-lets-one-member-undo](stale-approval-lets-one-member-undo.md) | A follower took its own approval for the terms of a cancelled night |
+| [status-quotes-limits](status-quotes-limits.md) | The status quoted a proposal's cells and limits to a token without rights |
+| [status-says-more-than-it-knows](status-says-more-than-it-knows.md) | The status named an old result as the last, and showed no votes to cancel |
+| [stopped-approval-overtakes-cancel](stopped-approval-overtakes-cancel.md) | An `approve` that was stopped with Ctrl-C undid the `cancel` that followed it |
+| [strangers-token-list-is-believed](strangers-token-list-is-believed.md) | A list of tokens that another user had put in the folder was believed |
+| [submit-waits-past-its-limit](submit-waits-past-its-limit.md) | On a node that hangs, `submit` waited for twice its limit |
+| [subtotal-row-added](subtotal-row-added.md) | A subtotal that repeated its cell was added |
+| [suffix-reads-as-a-time](suffix-reads-as-a-time.md) | A side run whose suffix read as a time became last night |
+| [summary-warnings-stop-no-approval](summary-warnings-stop-no-approval.md) | `unless_warned` approved a program whose summary had warnings |
+| [test-approved-before-the-offer-came](test-approved-before-the-offer-came.md) | A test approved a past night at a bank that had not heard of it |
+| [tests-expiry-waited-for-the-newest-only](tests-expiry-waited-for-the-newest-only.md) | The test of discarded results failed once in a hundred runs |
+| [tests-recorder-could-not-upgrade-a-stranded-bank](tests-recorder-could-not-upgrade-a-stranded-bank.md) | The history check could not upgrade a bank that the others had left behind |
+| [tests-recorder-named-a-past-cut-off](tests-recorder-named-a-past-cut-off.md) | The history check blamed the node for two mistakes of its own |
+| [tile-stays-green-after-downtime](tile-stays-green-after-downtime.md) | The page's tile stayed green if a night was cancelled while the node was down |
+| [token-lost-to-an-unwritable-file](token-lost-to-an-unwritable-file.md) | `token new --out` ended the old token, and then could not save the new one |
+| [tokens-only-token-revived-after-the-upgrade](tokens-only-token-revived-after-the-upgrade.md) | A bank's only token, revoked before the upgrade, came back with a restore after it |
+| [tokens-x4-3-new-list-passed-for-a-backup](tokens-x4-3-new-list-passed-for-a-backup.md) | Tokens that were made before a node caught up ended after a restart |
+| [tokens-x4-5-file-held-a-dead-token](tokens-x4-5-file-held-a-dead-token.md) | `token new --out` left a dead token in the file while the node waited for the log |
+| [tokens-x4-8-restored-leaver-never-settled](tokens-x4-8-restored-leaver-never-settled.md) | At a restored bank that had left, a backup's tokens were told for ever to try again |
+| [unknown-alerts-read-as-not-raised](unknown-alerts-read-as-not-raised.md) | A result's summary took unknown alerts for ones that are not raised |
+| [upgrade-abandonment-not-inherited](upgrade-abandonment-not-inherited.md) | The others upgraded past an abandonment that one bank held certified |
+| [upgrade-another-banks-old-backup](upgrade-another-banks-old-backup.md) | After the upgrade, a node took another member's old backup for its own |
+| [upgrade-cancelled-rerun-keeps-figures](upgrade-cancelled-rerun-keeps-figures.md) | A cancelled rerun left the interrupted book on disk, unlisted |
+| [upgrade-check-advises-a-restore](upgrade-check-advises-a-restore.md) | `upgrade --check` beside a busy node said that the disk had failed |
+| [upgrade-first-release-order-misses-a-night](upgrade-first-release-order-misses-a-night.md) | After the upgrade from the first release, `doctor` missed a night from before the order was set |
+| [upgrade-follow-skips-the-proof](upgrade-follow-skips-the-proof.md) | `roster follow` at a late upgrader skipped the upgrade's proof, and the bank never got a result again |
+| [upgrade-interrupted-name-gets-the-old-book](upgrade-interrupted-name-gets-the-old-book.md) | A later roster opened an interrupted session's name, and a founder's node filed its old book unasked |
+| [upgrade-interrupted-name-opens-again](upgrade-interrupted-name-opens-again.md) | An interrupted session's name could be used again |
+| [upgrade-late-status-gives-no-advice](upgrade-late-status-gives-no-advice.md) | A late upgrader's `status` did not say that tonight's session needs a new approval |
+| [upgrade-late-upgraders-book-is-erased](upgrade-late-upgraders-book-is-erased.md) | A late upgrader's saved book was erased when the others opened that night |
+| [upgrade-read-only-settings](upgrade-read-only-settings.md) | With a read-only `node.toml`, the upgrade from the first release ended the node at every start |
+| [upgrade-refused-rerun-erases-figures](upgrade-refused-rerun-erases-figures.md) | A refused `approve --from` erased the saved figures of the session that it named |
+| [upgrade-rerun-files-a-corrected-draft](upgrade-rerun-files-a-corrected-draft.md) | After a restore and an upgrade, `approve --from` filed a draft that the bank had corrected |
+| [upgrade-rerun-files-nothing-in-silence](upgrade-rerun-files-nothing-in-silence.md) | `approve --from` filed nothing, and said what it says when it files |
+| [upgrade-rerun-refiles-by-position](upgrade-rerun-refiles-by-position.md) | After an upgrade and a change of members, `approve --from` booked each debt to another bank |
+| [upgrade-second-release-pad-is-guessed](upgrade-second-release-pad-is-guessed.md) | A private output of the second release could be read wrongly, once in 2^32 times |
+| [upgrade-second-rerun-undoes-correction](upgrade-second-rerun-undoes-correction.md) | A second `approve --from` filed the draft that the bank had corrected in the first rerun |
+| [upgrade-start-erases-other-folders](upgrade-start-erases-other-folders.md) | Every start deleted any other folder in `data/archive` |
+| [upgrade-takes-a-lost-engine-for-none](upgrade-takes-a-lost-engine-for-none.md) | A folder of the first release was upgraded although its engine's index was gone |
+| [upgrade-takes-another-members-data](upgrade-takes-another-members-data.md) | At the upgrade, a node took another member's `data/` for its own |
+| [upgrade-withheld-output-blames-the-key](upgrade-withheld-output-blames-the-key.md) | The message for a withheld private output blamed the bank's key |
+| [verify-believes-unsigned-succession](verify-believes-unsigned-succession.md) | `verify --history` believed an unsigned succession, and called a genuine result late |
+| [verify-passes-without-private-table](verify-passes-without-private-table.md) | `verify` passed a folder whose private table had been deleted |
+| [verify-private-result-fails-its-roster](verify-private-result-fails-its-roster.md) | A genuine result with a private table failed under its own roster, if it was saved after a change |
+| [verify-refuses-a-discarded-results-folder](verify-refuses-a-discarded-results-folder.md) | `verify` failed on the folder that `result --out` saves for a discarded result |
+| [what-if-hides-a-missing-night](what-if-hides-a-missing-night.md) | A what-if session hid that the order's night had no result |
+| [what-if-session-becomes-last-night](what-if-session-becomes-last-night.md) | A what-if run of the clearing job became every bank's catalogue |
+| [withdrawn-rerun-hides-the-saved-figures](withdrawn-rerun-hides-the-saved-figures.md) | After a withdrawn rerun, an interrupted night's figures stayed on disk and were not listed |
+| [words-backup-keeps-a-withdrawn-cutoff](words-backup-keeps-a-withdrawn-cutoff.md) | A backup without an approval cast a `cutoff` that the bank had withdrawn |
+| [words-backup-lacks-a-cancelled-night](words-backup-lacks-a-cancelled-night.md) | A bank's votes were lost if its node missed a change of roster and its backup lacked them |
+| [words-backup-revives-word-across-rosters](words-backup-revives-word-across-rosters.md) | After a change of roster, a backup cast a vote or an approval that its bank had taken back |
+| [words-lost-by-a-node-that-missed-the-change](words-lost-by-a-node-that-missed-the-change.md) | A node that was down at a change of roster carried no approval or cancellation over |
+| [words-order-promises-cancelled-night](words-order-promises-cancelled-night.md) | An order passed over a cancelled night while every tool said that it would approve it |
+| [words-order-takes-cancel-back](words-order-takes-cancel-back.md) | At a change of roster, a standing order took a cancellation back |
+| [words-restore-while-a-change-completes](words-restore-while-a-change-completes.md) | A restore while a change of roster completed lost the bank's votes |
+| [words-restored-node-drops-cancel-vote](words-restored-node-drops-cancel-vote.md) | A restored node did not learn its vote to cancel, and a change of roster dropped the vote |
+| [words-restored-node-drops-its-timing](words-restored-node-drops-its-timing.md) | A restored node dropped its vote to extend, or its word on a cut-off, at the next change of roster |
+| [words-taking-back-was-confirmed-too-soon](words-taking-back-was-confirmed-too-soon.md) | `approve` said that it had taken back a vote to cancel which the log still had |
+| [words-tokens-and-abandon-out-of-order](words-tokens-and-abandon-out-of-order.md) | After a pause, `token new` or `abandon` could outlast the command that took it back |
+| [words-vote-taken-back-in-an-outage-counts](words-vote-taken-back-in-an-outage-counts.md) | A vote that was taken back during an outage still ended the night |
+| [words-x3-4-vote-lost-before-the-night-reopened](words-x3-4-vote-lost-before-the-night-reopened.md) | A carried vote was lost with a disk that went before its night had opened again |
+| [words-x3-vote-taken-back-was-cast-again](words-x3-vote-taken-back-was-cast-again.md) | A vote that was taken back just before a switch of roster was cast again after a lost disk |
+| [words-x4-1-command-was-dated-by-its-last-request](words-x4-1-command-was-dated-by-its-last-request.md) | After a pause, `schedule set` outlasted the `clear` that followed it |
+| [words-x7-6-withdrawn-cutoff-was-cast-again](words-x7-6-withdrawn-cutoff-was-cast-again.md) | A `cutoff` that the bank had withdrawn was cast again after a lost disk |
