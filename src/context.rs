@@ -14,7 +14,7 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use tidewater_base::Roster;
+use tidewater_base::{Revision, Roster};
 use tidewater_node::{Client, ClientError, Folder, api::Code};
 use tidewater_tables::{Readers, Source, save};
 
@@ -72,6 +72,27 @@ impl Patience {
     }
 }
 
+/// The options of a decision that starts something.
+#[derive(Args)]
+pub struct Numbered {
+    /// This decision's number. Only a higher one replaces it or follows its ending, so a retry undoes nothing
+    #[arg(long, value_name = "N", default_value_t)]
+    pub revision: Revision,
+    #[command(flatten)]
+    pub patience: Patience,
+}
+
+impl Numbered {
+    /// [`Context::decide`], under this revision.
+    pub fn decide<T>(
+        &self,
+        context: &Context,
+        request: impl Fn(&Client) -> Result<T, ClientError>,
+    ) -> Result<T> {
+        context.decide(&self.patience, |node| request(&node.clone().with_revision(self.revision)))
+    }
+}
+
 impl Context {
     /// The bank's folder.
     pub fn folder(&self) -> Folder {
@@ -105,6 +126,39 @@ impl Context {
                 }
                 answer => return Ok(answer?),
             }
+        }
+    }
+
+    /// Sends a decision, again and again until the ledger has it or refuses it. A node that has never
+    /// answered has nothing to wait for.
+    pub fn decide<T>(
+        &self,
+        patience: &Patience,
+        request: impl Fn(&Client) -> Result<T, ClientError>,
+    ) -> Result<T> {
+        let (start, mut has_answered, mut has_warned) = (Instant::now(), false, self.json);
+        loop {
+            let left = patience.duration().saturating_sub(start.elapsed());
+            let wait = if has_warned { left } else { left.min(3 * POLL) };
+            let limited = |node: Client| node.within(left.saturating_add(LAST_ANSWER));
+            let node = self.client().map(|node| limited(node).deciding_within(wait));
+            let error = match node.and_then(|node| Ok(request(&node)?)) {
+                Err(error) if Kind::of(&error) == Kind::Unavailable => error,
+                answer => return answer,
+            };
+            has_answered |= matches!(error.downcast_ref(), Some(ClientError::Refused(_)));
+            let is_late = start.elapsed() >= patience.duration();
+            if is_late && (has_answered || start.elapsed() >= LAST_ANSWER) {
+                return Err(Kind::Timeout.because(error));
+            }
+            if !has_answered {
+                return Err(error);
+            }
+            if !has_warned && start.elapsed() > 2 * POLL {
+                eprintln!("still waiting: {}", printable(&error.to_string()));
+                has_warned = true;
+            }
+            thread::sleep(RETRY_PAUSE);
         }
     }
 

@@ -71,12 +71,20 @@ pub fn report(error: &anyhow::Error, context: &Context) -> ExitCode {
     let kind = Kind::of(error);
     let message = format!("{error:#}");
     let line = if context.json {
+        let taken = match error.downcast_ref() {
+            Some(ClientError::Refused(problem)) if problem.code == Code::Taken => Some(problem),
+            _ => None,
+        };
         let (file, line) = match (error.downcast_ref(), error.downcast_ref()) {
             (Some(tidewater_tables::Error { file, line, .. }), _) => (Some(file), *line),
             (_, Some(ClientError::Refused(problem))) => (problem.file.as_ref(), problem.line),
             _ => (None, None),
         };
-        json!({ "error": kind, "message": message, "file": file, "line": line }).to_string()
+        let mut json = json!({ "error": kind, "message": message, "file": file, "line": line });
+        if let Some(problem) = taken {
+            (json["error"], json["revision"]) = (json!(problem.code), json!(problem.revision));
+        }
+        json.to_string()
     } else {
         format!("error: {}", printable(&message))
     };

@@ -10,6 +10,8 @@ pub const MAX_BODY: usize = 256 << 20;
 pub const DEFAULT_MAX_CHANGE_PERCENT: u32 = 10;
 /// The longest that one request may wait, in seconds.
 pub const MAX_WAIT_S: u64 = 300;
+/// How long a request waits for the ledger to take its decision, in seconds, unless it says.
+pub const DECISION_WAIT_S: u64 = 20;
 
 /// The body of every refusal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -25,6 +27,9 @@ pub struct Problem {
     /// The first line at fault in it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub line: Option<u64>,
+    /// The revision that stands, if the code is `taken`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
 }
 
 /// The kinds of refusal.
@@ -41,6 +46,10 @@ pub enum Code {
     NotFound,
     /// The request clashes with what is already recorded (409).
     Conflict,
+    /// A higher revision stands, or the same one with other contents, or it has been ended (409).
+    Taken,
+    /// The ledger does not have the decision yet, and may still take it. Send the request again (503).
+    Pending,
     /// The session is sealed, cancelled or finished (409).
     Closed,
     /// The body is over the limit (413).
@@ -52,7 +61,7 @@ pub enum Code {
 impl Problem {
     /// A refusal that concerns no file.
     pub fn new(code: Code, message: impl ToString) -> Self {
-        Self { code, message: message.to_string(), file: None, line: None }
+        Self { code, message: message.to_string(), file: None, line: None, revision: None }
     }
 
     /// The request itself is wrong.
@@ -101,6 +110,10 @@ impl From<Refusal> for Problem {
             Refusal::Closed(_) | Refusal::Ended(..) => Code::Closed,
             Refusal::Conflict(_) | Refusal::OtherTerms(_) => Code::Conflict,
             Refusal::Invalid(_) => Code::Invalid,
+            Refusal::Overruled(_, standing) => {
+                let revision = Some(standing.revision.get());
+                return Self { revision, ..Self::new(Code::Taken, refusal) };
+            }
         };
         Self::new(code, refusal)
     }

@@ -14,12 +14,12 @@ impl IntoResponse for Problem {
             Code::Unauthorized => StatusCode::UNAUTHORIZED,
             Code::Forbidden => StatusCode::FORBIDDEN,
             Code::NotFound => StatusCode::NOT_FOUND,
-            Code::Conflict | Code::Closed => StatusCode::CONFLICT,
+            Code::Conflict | Code::Closed | Code::Taken => StatusCode::CONFLICT,
             Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Code::Unavailable | Code::Pending => StatusCode::SERVICE_UNAVAILABLE,
         };
         let advice = match self.code {
-            Code::Unavailable => Some([(header::RETRY_AFTER, "1")]),
+            Code::Unavailable | Code::Pending => Some([(header::RETRY_AFTER, "1")]),
             Code::Unauthorized => Some([(header::WWW_AUTHENTICATE, "Bearer")]),
             _ => None,
         };

@@ -65,7 +65,8 @@ impl ClientError {
 
     /// Whether the same request may succeed if it is sent again later.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unreachable { .. }) || self.code() == Some(Code::Unavailable)
+        matches!(self, Self::Unreachable { .. })
+            || matches!(self.code(), Some(Code::Unavailable | Code::Pending))
     }
 }
 

@@ -19,6 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_api::*;
+use tidewater_base::Revision;
 use tidewater_folder::{Error, Folder};
 use tidewater_program::Outcome;
 use tidewater_protocol::Certificate;
@@ -32,6 +33,7 @@ use ureq::{
 const PATIENCE: Duration = Duration::from_secs(120);
 /// How long a request is sent again to a node that keeps saying that it was paused.
 const STALLS: Duration = Duration::from_secs(30);
+const LEDGER_WAIT: Duration = Duration::from_secs(DECISION_WAIT_S);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// A blocking client. Every request is safe to repeat. It repeats one by itself, with its age, only if
@@ -46,6 +48,9 @@ pub struct Client {
     token: String,
     age: Duration,
     limit: Duration,
+    revision: Option<Revision>,
+    /// How long a decision waits for the ledger.
+    ledger_wait: Duration,
 }
 
 impl Client {
@@ -66,6 +71,8 @@ impl Client {
             token: token.into(),
             age: Duration::ZERO,
             limit: Duration::MAX,
+            revision: None,
+            ledger_wait: LEDGER_WAIT,
         })
     }
 
@@ -80,6 +87,17 @@ impl Client {
         Self { age, ..self }
     }
 
+    /// The same client, whose decisions have this revision.
+    pub fn with_revision(self, revision: Revision) -> Self {
+        Self { revision: Some(revision), ..self }
+    }
+
+    /// The same client, whose decisions wait at most this long for the ledger, and never over
+    /// [`DECISION_WAIT_S`]. They then fail with [`Code::Pending`], and are safe to repeat.
+    pub fn deciding_within(self, wait: Duration) -> Self {
+        Self { ledger_wait: wait.min(LEDGER_WAIT), ..self }
+    }
+
     /// The same client, which gives up on a node that is silent for this long.
     pub fn within(self, limit: Duration) -> Self {
         Self { limit, ..self }
@@ -91,7 +109,15 @@ impl Client {
         let dialler = Dialler(folder.socket_path());
         let url = format!("http://{}", folder.endpoint()?);
         let agent = ureq::Agent::with_parts(config(), dialler, DefaultResolver::default());
-        Ok(Self { agent, url, token: folder.token()?, age: Duration::ZERO, limit: Duration::MAX })
+        Ok(Self {
+            agent,
+            url,
+            token: folder.token()?,
+            age: Duration::ZERO,
+            limit: Duration::MAX,
+            revision: None,
+            ledger_wait: LEDGER_WAIT,
+        })
     }
 
     /// The node's address, which is also that of its status page.
@@ -116,7 +142,7 @@ impl Client {
 
     /// Approves a session.
     pub fn approve(&self, request: &SessionRequest) -> Result<Preview> {
-        self.send_json(self.request(Method::POST, "/v1/sessions"), request)
+        self.send_json(self.decision(Method::POST, "/v1/sessions"), request)
     }
 
     /// The terms that members have approved for a session, and how they differ from others.
@@ -198,7 +224,7 @@ impl Client {
 
     /// Votes to move a session's timed cut-off to this many seconds since the Unix epoch.
     pub fn extend(&self, name: &str, cutoff_unix_s: u64) -> Result<()> {
-        let request = self.request(Method::POST, &session(name, "/extend"));
+        let request = self.decision(Method::POST, &session(name, "/extend"));
         self.send_as_json(request, &ExtendRequest { cutoff_unix_s }).map(drop)
     }
 
@@ -229,7 +255,7 @@ impl Client {
 
     /// Sets the standing order of a prefix.
     pub fn set_schedule(&self, request: &ScheduleRequest) -> Result<Schedule> {
-        self.send_json(self.request(Method::PUT, "/v1/schedule"), request)
+        self.send_json(self.decision(Method::PUT, "/v1/schedule"), request)
     }
 
     /// Ends the bank's one standing order. It is refused if there are several.
@@ -311,7 +337,7 @@ impl Client {
     /// Approves the next roster. With its succession, as another member's [`Client::rosters`] lists
     /// it, a node that missed the handover follows it.
     pub fn hand_over(&self, next: &Term) -> Result<RosterChange> {
-        self.send_json(self.request(Method::POST, "/v1/rosters"), next)
+        self.send_json(self.decision(Method::POST, "/v1/rosters"), next)
     }
 
     /// The named tokens.
@@ -321,14 +347,14 @@ impl Client {
 
     /// Makes a token, in place of any with that name.
     pub fn new_token(&self, grant: &Grant) -> Result<NewToken> {
-        self.send_json(self.request(Method::POST, "/v1/tokens"), grant)
+        self.send_json(self.decision(Method::POST, "/v1/tokens"), grant)
     }
 
     /// Gives the node a token that the caller has made, in place of any with that name.
     pub fn set_token(&self, NewToken { grant, token }: &NewToken) -> Result<()> {
         let Grant { name, rights } = grant.clone();
         let request = TokenRequest { name, rights, token: Some(token.clone()) };
-        self.send_as_json(self.request(Method::POST, "/v1/tokens"), &request).map(drop)
+        self.send_as_json(self.decision(Method::POST, "/v1/tokens"), &request).map(drop)
     }
 
     /// Ends a named token.
@@ -359,6 +385,14 @@ impl Client {
             .header("authorization", format!("Bearer {}", self.token))
     }
 
+    /// A request that the node answers once the ledger has it.
+    fn decision(&self, method: Method, path: &str) -> Builder {
+        let join = if path.contains('?') { '&' } else { '?' };
+        let revision = self.revision.map(|it| format!("&revision={it}")).unwrap_or_default();
+        let wait_s = self.ledger_wait.as_secs_f64();
+        self.request(method, &format!("{path}{join}wait_s={wait_s}{revision}"))
+    }
+
     fn submission(&self, path: &str, key: Option<&str>) -> Builder {
         let request = self.request(Method::POST, path);
         key.into_iter().fold(request, |request, key| request.header("idempotency-key", key))
@@ -376,7 +410,7 @@ impl Client {
     }
 
     fn act(&self, method: Method, path: &str) -> Result<()> {
-        self.send(self.request(method, path), &[], Duration::ZERO).map(drop)
+        self.send(self.decision(method, path), &[], Duration::ZERO).map(drop)
     }
 
     fn send_json<T: DeserializeOwned>(&self, request: Builder, body: &impl Serialize) -> Result<T> {

@@ -10,12 +10,13 @@ use tidewater_algebra::{
     Pattern,
     ring::{Demand, Extent, Item, Modulus},
 };
-use tidewater_base::{Digest, Identity, Party, PartySet, PublicKey, codec};
+use tidewater_base::{Digest, Identity, Party, PartySet, PublicKey, Revision, codec};
 use tidewater_protocol::{
     Batch, Checkpoint, Cutoff, Id, Ledger, Message, Motion, OrderTag, Part, Purpose, Request,
     SessionId, Terms, Topic, Urgency, Vote,
     archive::Place,
     avss::{self, Slot},
+    decisions::{self, Decision, Subject, Value},
     dispersal,
     filers::{self, Entry, Posted},
     ledger::Session,
@@ -46,6 +47,14 @@ impl<'a> Arbitrary<'a> {
         let in_session = self.session().filter(|_| self.below(8) != 7);
         match in_session.and_then(|session| Some((session.id, self.motion(session)?))) {
             Some((session, motion)) => Vote::In(session, motion),
+            None if self.below(16) == 0 => {
+                let all =
+                    Vec::from_iter((0..self.below(12)).map(|_| (self.subject(), self.digest())));
+                decisions::Vote::Import(all).into()
+            }
+            None if self.below(3) == 0 => {
+                decisions::Vote::Decide(self.subject(), self.decision()).into()
+            }
             None if self.below(5) == 0 => {
                 let mark = avss::Mark { filed: Some((1, self.number())), key: Some(self.number()) };
                 let marks = vec![mark; self.below(2 * tidewater_protocol::MAX_MARKS)];
@@ -83,6 +92,25 @@ impl<'a> Arbitrary<'a> {
                     }),
                 }),
             },
+        }
+    }
+
+    fn subject(&mut self) -> Subject {
+        use Subject::*;
+        let kinds = [Approval, Cutoff, Extension, Abandonment, Book, Order, Token];
+        kinds.get(self.below(kinds.len() + 1)).map_or(Roster, |kind| kind(self.name()))
+    }
+
+    fn decision(&mut self) -> Decision {
+        let proposal = self.session().filter(|_| self.flip()).map(|it| it.terms.proposal);
+        let digest = proposal.unwrap_or_else(|| self.digest());
+        let roster = Value::Roster { successor: digest, at: self.flip().then(|| self.number()) };
+        Decision {
+            revision: Revision::try_from(self.number()).unwrap_or(Revision::MAX),
+            serial: self.below(3) as u32,
+            value: [Value::Digest(digest), Value::Digest(digest), Value::Nothing, roster]
+                [self.below(4)],
+            ended: self.flip(),
         }
     }
 

@@ -6,7 +6,7 @@
 //! crash keeps it out of the audit log.
 
 use crate::{
-    api::{AuditEntry, Grant, Problem, Right},
+    api::{AuditEntry, Code, Grant, Problem, Right},
     archive::Archive,
     audit::AuditLog,
 };
@@ -17,7 +17,7 @@ use std::{
         atomic::{AtomicU64, Ordering},
     },
 };
-use tidewater_base::{Disk, DiskError, Table};
+use tidewater_base::{Disk, DiskError, Revision, Table};
 use tokio::sync::watch;
 
 /// The changes that have begun and have no line in the audit log yet, each as such a line.
@@ -172,6 +172,17 @@ pub(crate) fn has_any(rights: &[Right]) -> bool {
         Some(TokenHolder::Unconfirmed(_)) | None => false,
     };
     CURRENT.try_with(has_any).unwrap_or_default()
+}
+
+/// Refuses a token the revisions that are the owner's, so that none can block a correction.
+pub(crate) fn check_revision(revision: Revision) -> Result<Revision, Problem> {
+    let is_owner = CURRENT.try_with(|mandate| matches!(mandate.holder, Some(TokenHolder::Owner)));
+    if revision.is_owners() && !is_owner.unwrap_or_default() {
+        let most = Revision::MAX_FOR_TOKENS;
+        let cause = format!("a token may give revisions up to {most}; the rest are the owner's");
+        return Err(Problem::new(Code::Forbidden, cause));
+    }
+    Ok(revision)
 }
 
 /// The name of the present request's token.

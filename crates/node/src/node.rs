@@ -109,6 +109,7 @@ impl Node {
         let rosters = Supervisor::start(&hub, config, hooks, trial, runtime.handle())?;
         tracing::info!(api = %api_address, "listening");
         runtime.spawn(server::serve(listeners, hub.clone()));
+        runtime.spawn(hub.clone().import());
         runtime.spawn(schedule::keep(hub.clone()));
         runtime.spawn(crate::results::keep(hub.clone()));
         runtime.spawn(crate::results::discard_old(hub.clone()));

@@ -65,7 +65,7 @@ pub(crate) async fn submit(
                     return Err(problem);
                 }
                 Ok(Reply::Submitted(version)) => Some(version),
-                Ok(Reply::Done) | Err(_) => None,
+                Ok(Reply::Done | Reply::Posted(..)) | Err(_) => None,
             };
             let books = OwnBooks::of(hub, &session).await?;
             // Only its key names a corrected book. Any other must be the one that the result names.
@@ -85,7 +85,9 @@ pub(crate) async fn submit(
     let command = Command::Submit { session: session.clone(), key, figures, origin, overtakes };
     let version = match service.command(command).await {
         Ok(Reply::Submitted(version)) => version,
-        Ok(Reply::Done) => unreachable!("the engine answers a submission with its version"),
+        Ok(Reply::Done | Reply::Posted(..)) => {
+            unreachable!("the engine answers a submission with its version")
+        }
         Err(closed) if closed.code == Code::Closed => {
             return Err(OwnBooks::of(hub, &session).await?.explain(closed));
         }

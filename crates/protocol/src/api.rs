@@ -3,6 +3,7 @@
 use crate::{
     Carried, Ending, Means, Message, Proposal, Receipt, UsedNames, Vote,
     archive::Place,
+    decisions::{self, Decision, Subject},
     filers::{Agenda, Confirmation, FilerReceipt, Inquiry, Question, Upload},
     membership,
 };
@@ -178,7 +179,7 @@ impl Halt {
 }
 
 /// A request from the bank's own client. Each is safe to repeat.
-#[expect(clippy::large_enum_variant, reason = "each is made for one request, and none is kept")]
+#[derive(Clone)]
 pub enum Command {
     /// Approve a session. Replaces this bank's approval of another proposal of the same name, if
     /// that has not opened, and takes back its vote to cancel.
@@ -213,6 +214,8 @@ pub enum Command {
     Cancel(String),
     /// The same, even if the bank has said nothing of that name under this roster.
     Decline(String),
+    /// Post a decision.
+    Decide(decisions::Command),
     /// Something about the next roster.
     Membership(membership::Command),
     /// Vote to abandon a sealed session that cannot finish, or withdraw that vote.
@@ -224,7 +227,7 @@ pub enum Command {
     },
 }
 
-delegate!(Command: Membership(membership::Command));
+delegate!(Command: Decide(decisions::Command), Membership(membership::Command));
 
 /// Where a book's figures come from. They are filed under no other terms or roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -277,12 +280,14 @@ impl Arrival {
 }
 
 /// The answer to a [`Command`], to be sent once the disk has been committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
     /// The command is recorded.
     Done,
     /// The submission is recorded under this version. Its receipt comes later.
     Submitted(u32),
+    /// The decision is on its way, or in the ledger. [`Engine::outcome`](crate::Engine::outcome) says which.
+    Posted(Subject, Decision),
 }
 
 /// Why a [`Command`] was refused.
@@ -306,6 +311,9 @@ pub enum Refusal {
          filed; submit it again"
     )]
     OtherTerms(String),
+    /// This other decision stands, under the request's revision or a higher one.
+    #[error("{}", .1.overrules(.0))]
+    Overruled(Subject, Decision),
     /// The request clashes with what is already recorded.
     #[error("{0}")]
     Conflict(String),

@@ -36,6 +36,7 @@ pub mod avss;
 #[cfg(test)]
 mod bench;
 mod context;
+pub mod decisions;
 pub mod dispersal;
 mod engine;
 pub mod filers;

@@ -18,6 +18,13 @@ pub(crate) const MAX_IDLE_WORDS: usize = 32;
 pub const MAX_SESSIONS: usize = 8;
 /// The standing orders of one bank. Each may have a session open that wants stock.
 pub const MAX_ORDERS: usize = MAX_SESSIONS;
+/// The tokens of one bank.
+pub const MAX_TOKENS: usize = 1024;
+/// The orders and tokens in a bank's one import, which must fit a vote.
+pub const MAX_IMPORTS: usize = 384;
+/// The decisions of one bank that the ledger keeps although nothing acts on them, such as endings.
+/// A job that runs again after so many later ones could undo the ending that followed it.
+pub const MAX_IDLE_DECISIONS: usize = 1024;
 /// The sessions that ended unsealed whose terms and places the ledger keeps.
 pub const MAX_ENDED: usize = 64;
 /// The inputs that one bank may deal to one session, corrections included.

@@ -50,6 +50,9 @@ pub enum Rejected {
     /// A session of this name has opened before.
     #[error("its session's name is taken")]
     NameTaken,
+    /// Its author has as many orders, or tokens, as a bank may.
+    #[error("its author has too many of its kind in force")]
+    Full,
 }
 
 impl Rejected {

@@ -2,6 +2,7 @@
 
 use crate::{
     Cutoff, Ending, Rejected, Succession, UsedNames,
+    decisions::OwnDecisions,
     ledger::{Ended, Session},
     membership::Handover,
 };
@@ -26,6 +27,9 @@ pub struct Status {
     pub delivered: Vec<String>,
     /// Every proposal that some member has approved, and that has not opened.
     pub approvals: Vec<Unopened>,
+    /// This bank's decisions.
+    #[serde(skip)]
+    pub decisions: OwnDecisions,
     /// This bank's standing orders, if it has changed them under this roster.
     pub edition: Option<crate::session::Edition>,
     /// The sessions that it has seen end before their seals, under any roster.

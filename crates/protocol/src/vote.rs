@@ -1,7 +1,8 @@
 //! What parties put in the log. Every vote is safe to repeat, and to order late.
 
 use crate::{
-    SessionId, avss, dispersal, filers, inheritance, membership, online, preprocessing, session,
+    SessionId, avss, decisions, dispersal, filers, inheritance, membership, online, preprocessing,
+    session,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,8 @@ pub enum Vote {
     Orders(session::Edition),
     /// The author has the results of earlier rosters, or has approved a successor without them.
     CaughtUp,
+    /// On the author's decisions.
+    Decision(decisions::Vote),
 }
 
 /// A vote within a session, by the protocol whose rules count it.
@@ -43,6 +46,7 @@ pub enum Motion {
     Filers(filers::Motion),
 }
 
+delegate!(Vote: Decision(decisions::Vote));
 delegate!(Vote: Session(session::Vote), Membership(membership::Vote), Inherit(inheritance::Vote));
 delegate!(
     Motion: Avss(avss::Motion),

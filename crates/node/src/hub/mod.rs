@@ -1,5 +1,7 @@
 //! What the node's threads, its schedule and its API share.
 
+#[allow(dead_code)]
+mod deciding;
 mod declined;
 pub(crate) mod lanes;
 mod view;

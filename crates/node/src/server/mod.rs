@@ -17,6 +17,7 @@ mod schedule;
 mod sessions;
 mod status;
 mod turns;
+#[allow(dead_code)]
 mod wire;
 
 pub(crate) use self::connections::Listeners;

@@ -1,7 +1,7 @@
 //! What all endpoints share: waits, JSON and the form of refusals.
 
 use super::bodies::measure;
-use crate::api::{Code, MAX_WAIT_S, Problem};
+use crate::api::{Code, DECISION_WAIT_S, MAX_WAIT_S, Problem};
 use axum::{
     Json,
     body::to_bytes,
@@ -10,6 +10,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
+use tidewater_base::Revision;
 use tidewater_tables::MAX_ENTRIES;
 use utoipa::IntoParams;
 
@@ -64,6 +65,35 @@ impl Wait {
             }
             _ => Err(Problem::invalid(format_args!("wait_s must be 0 to {MAX_WAIT_S}"))),
         }
+    }
+}
+
+/// How long a request waits for the ledger.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct LedgerWait {
+    /// How long to wait for the ledger, in seconds: 20 by default, and 300 at most. The code is then `pending`.
+    wait_s: Option<f64>,
+}
+
+impl LedgerWait {
+    pub fn duration(&self) -> Result<Duration, Problem> {
+        Wait { wait_s: self.wait_s.or(Some(DECISION_WAIT_S as f64)) }.duration()
+    }
+}
+
+/// The sender's number for a decision.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Numbered {
+    /// 1 by default. Only a higher one replaces a decision, or follows its ending. Those above 2^52 are the owner's.
+    revision: Option<u64>,
+}
+
+impl Numbered {
+    pub fn revision(&self) -> Result<Revision, Problem> {
+        let revision = self.revision.map_or(Ok(Revision::FIRST), Revision::new);
+        crate::mandate::check_revision(revision.map_err(Problem::invalid)?)
     }
 }
 

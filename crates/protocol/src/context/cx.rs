@@ -2,7 +2,8 @@
 
 use super::{asking::Asking, reputation::Reputation, view::View, waits::Wait};
 use crate::{
-    Clock, Halt, Ledger, Limits, Links, Motion, Offence, Request, Topic, Vote,
+    Clock, Halt, Ledger, Limits, Links, Motion, Offence, Refusal, Reply, Request, Topic, Vote,
+    decisions::{self, Outbox, OwnDecisions},
     ledger::{Dealing, Session},
 };
 use bytes::Bytes;
@@ -29,6 +30,8 @@ pub(crate) struct Io {
     pub quorum_lost: Duration,
     /// When those last came to be a quorum.
     pub quorum_back: Duration,
+    /// The bank's decisions that the ledger has yet to take.
+    pub outbox: Outbox,
     /// Votes that have been cast and not yet seen in the log, and when.
     pub unordered: BTreeMap<Bytes, Duration>,
     /// How long this party's votes have lately taken to be ordered.
@@ -91,6 +94,7 @@ impl Io {
             leavers: PartySet::default(),
             quorum_lost: Duration::ZERO,
             quorum_back: Duration::ZERO,
+            outbox: Outbox::load(disk, identity),
             unordered: BTreeMap::new(),
             log_delay: limits.tuning.grace,
             ration_used: 0,
@@ -153,6 +157,17 @@ impl Cx<'_> {
             entry.insert(self.clock.now);
             self.io.votes.push(vote);
         }
+    }
+
+    /// The bank's decisions.
+    #[allow(dead_code)]
+    pub fn decisions(&self) -> OwnDecisions {
+        self.io.outbox.own(self.ledger)
+    }
+
+    /// Posts a decision, which is cast until the ledger takes or refuses it.
+    pub fn decide(&mut self, command: decisions::Command) -> Result<Reply, Refusal> {
+        self.io.outbox.command(self.disk, self.ledger, command)
     }
 
     pub fn motion(&mut self, session: &Session, motion: impl Into<Motion>) {

@@ -15,6 +15,7 @@ use crate::{
         serving::Serving,
         view::View,
     },
+    decisions::{self, Decision, OwnDecisions, Subject},
     filers::{Barred, Counter, Entry},
     inheritance::Heir,
     member::{desk::Desk, filing::Filings, proposals::Proposals},
@@ -187,6 +188,16 @@ impl Engine {
         &self.shared.ledger
     }
 
+    /// This bank's decisions.
+    pub fn decisions(&self) -> OwnDecisions {
+        self.shared.io.outbox.own(self.ledger())
+    }
+
+    /// Whether the ledger has taken a posted decision, or why it never will. There is none while it is on its way.
+    pub fn outcome(&self, subject: &Subject, posted: Decision) -> Option<Result<(), Refusal>> {
+        self.shared.active.then(|| self.shared.io.outbox.outcome(self.ledger(), subject, posted))?
+    }
+
     /// The header of a dealing in an open session, if this party has it. A liar forges from it.
     #[cfg(feature = "hooks")]
     pub fn header(
@@ -334,6 +345,10 @@ impl Engine {
         Ok(session.needs_undo(entry))
     }
 
+    fn takes_commands(&self) -> bool {
+        self.shared.active && !self.tasks.results.is_inheriting()
+    }
+
     fn read_log(&mut self, clock: Clock, disk: &mut dyn Disk, event: Event) {
         let EngineState { identity, limits, ledger, io, active, changed, .. } = &mut self.shared;
         *changed = true;
@@ -467,6 +482,12 @@ impl Conduct for Engine {
                 self.serving.link_reset(peer);
             }
         }
+        if self.takes_commands() {
+            for subject in self.shared.io.outbox.take_unnumbered(disk) {
+                // Whoever gave it has been told to try again, and hears of any refusal then.
+                drop(self.command(clock, disk, decisions::Command::End(subject).into()));
+            }
+        }
         if let Some(words) = self.carried.take_if(|_| self.shared.active) {
             let links = Links::default();
             let cx = &mut self.shared.cx(clock, disk, &links);
@@ -480,12 +501,16 @@ impl Conduct for Engine {
         disk: &mut dyn Disk,
         command: Command,
     ) -> Result<Reply, Refusal> {
-        if !self.shared.active || self.tasks.results.is_inheriting() {
+        if !self.takes_commands() {
+            if let Command::Decide(decisions::Command::End(subject)) = &command {
+                self.shared.io.outbox.end_later(disk, subject);
+            }
             return Err(Refusal::CatchingUp);
         }
         let links = Links::default();
         let cx = &mut self.shared.cx(clock, disk, &links);
         match command {
+            Command::Decide(own) => cx.decide(own),
             Command::Membership(own) => {
                 self.tasks.membership.command(cx, own).map(|()| Reply::Done)
             }

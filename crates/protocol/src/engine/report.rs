@@ -44,6 +44,7 @@ impl Engine {
                 .map(|verdict| verdict.session.clone())
                 .collect(),
             approvals: self.approvals(),
+            decisions: self.decisions(),
             edition: ledger.editions.get(&self.shared.identity.me).cloned(),
             ended: tasks.desk.endings.known.clone(),
             last_ended: ledger.record.last_ended.iter().cloned().collect(),

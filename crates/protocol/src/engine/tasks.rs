@@ -82,6 +82,9 @@ impl Tasks {
         self.results.advance(cx, &mut self.proposals);
         self.receipts.advance(cx, &self.results, &self.carriers);
         self.membership.advance(cx, &self.results);
+        for vote in cx.io.outbox.due(cx.disk, cx.ledger) {
+            cx.vote(vote);
+        }
         self.desk.tidy(cx, &self.results);
         self.sweep(cx);
     }

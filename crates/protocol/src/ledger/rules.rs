@@ -51,6 +51,7 @@ impl Ledger {
         }
         match vote {
             Vote::Session(vote) => self.apply_session(committee, limits, author, vote),
+            Vote::Decision(vote) => self.apply_decision(roster, author, vote),
             Vote::Membership(vote) => self.apply_membership(author, vote),
             Vote::Inherit(vote) => self.heritage.apply(roster, author, vote),
             Vote::Trail(name, trail) => self.post_trail(author, name, trail),

@@ -3,6 +3,7 @@
 use super::{Record, Session};
 use crate::{
     Ending, LoggedWords, NameTag, SessionId, Terms, Usage, UsedNames,
+    decisions::Decisions,
     inheritance::Heritage,
     membership,
     session::{Edition, Words},
@@ -27,6 +28,8 @@ pub struct Ledger {
     pub words: Vec<Words>,
     /// The standing orders of each bank that has changed them under this roster.
     pub editions: BTreeMap<Party, Edition>,
+    /// Each bank's last decision on each subject.
+    pub decisions: Decisions,
     /// The name of every session that has opened.
     pub names: BTreeSet<String>,
     /// Those that ended before their seals.
@@ -58,6 +61,7 @@ impl Ledger {
             approvals: Vec::new(),
             words: vec![Words::default(); committee.n],
             editions: BTreeMap::new(),
+            decisions: Decisions::default(),
             names: BTreeSet::new(),
             ended: BTreeMap::new(),
             recalls: BTreeMap::new(),

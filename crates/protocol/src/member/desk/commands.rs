@@ -39,7 +39,10 @@ impl Desk {
                     return Err(Refusal::CatchingUp);
                 }
             }
-            Command::Submit { .. } | Command::Abandon { .. } | Command::Membership(_) => {}
+            Command::Submit { .. }
+            | Command::Abandon { .. }
+            | Command::Decide(_)
+            | Command::Membership(_) => {}
         }
         match command {
             Command::Submit { session, key, figures, origin, overtakes } => {
@@ -60,7 +63,9 @@ impl Desk {
                 }
                 self.cancel(cx, name)?
             }
-            Command::Membership(_) => unreachable!("the engine gives it to another task"),
+            Command::Decide(_) | Command::Membership(_) => {
+                unreachable!("the engine gives it to another task")
+            }
         }
         ORDERS.put(cx.disk, &(), &self.orders);
         Ok(Reply::Done)

@@ -1,0 +1,38 @@
+//! Decisions: what a bank has approved, ordered, granted or ended.
+//!
+//! **Guarantee.** The ledger holds each bank's last decision on each [`Subject`], and nothing else does. A
+//! decision gives way only to a higher [`Revision`], to its own amendment or to its ending. So no
+//! retry, late vote or restored disk lowers a revision or undoes an ending.
+//!
+//! **Source.** A replicated map of registers, each with one writer.
+//!
+//! **Departures.** The sender gives the number. With compare-and-set alone, a job that runs again
+//! would read the new number, and undo the ending that came between its runs.
+
+mod outbox;
+mod own;
+mod rules;
+mod state;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use outbox::Outbox;
+pub use own::OwnDecisions;
+pub use rules::Vote;
+pub use state::{Decision, Decisions, Row, Subject, Value};
+
+use tidewater_base::{Digest, Revision};
+
+/// What a bank, or its node, decides.
+#[derive(Clone, Debug)]
+pub enum Command {
+    /// Start something, under the sender's number.
+    Start(Subject, Revision, Value),
+    /// Give this decision another value, unless it has changed since it was read. It keeps its revision.
+    Amend(Subject, Decision, Value),
+    /// End the revision that stands, for good. The node acts on that at once, even if it has not caught up.
+    End(Subject),
+    /// List the orders and tokens that the bank had before it had decisions. The driver repeats this until
+    /// [`OwnDecisions::has_imported`]. Only the bank's first import counts.
+    Import(Vec<(Subject, Digest)>),
+}

@@ -1,0 +1,199 @@
+//! The bank's decisions on their way to the ledger.
+//!
+//! They are saved, so that an ending acts at once and also after a restart, and so that it counts
+//! the node's votes that the log may yet order. A backup's are merely late votes. Nothing is read back
+//! from the ledger to the disk.
+
+use super::{Command, Decision, OwnDecisions, Subject, Value, Vote, own::Pending};
+use crate::{Ledger, MAX_IMPORTS, MAX_NAME, Refusal, Rejected, Reply};
+use std::sync::Arc;
+use tidewater_base::{Digest, Disk, Identity, Precedence, Revision, Table};
+
+/// With the fingerprint of the roster in service. It outlasts that roster, whose ledger may close first.
+const PENDING: Table<(), (Digest, Pending)> = Table::public("archive/pending-decisions", 1);
+
+pub(crate) struct Outbox {
+    bank: String,
+    roster: Digest,
+    pending: Arc<Pending>,
+    /// The import that the driver has just offered.
+    import: Option<Vec<(Subject, Digest)>>,
+}
+
+impl Outbox {
+    pub fn load(disk: &mut dyn Disk, identity: &Identity) -> Self {
+        let (saved_under, mut pending) = PENDING.get(disk, &()).unwrap_or_default();
+        let roster = identity.roster.id();
+        if saved_under != roster {
+            pending.votes.retain(|subject, _| !subject.ends_with_epoch());
+            pending.unnumbered.retain(|subject| !subject.ends_with_epoch());
+        }
+        let bank = identity.roster.cards()[identity.me].name.clone();
+        Self { bank, roster, pending: pending.into(), import: None }
+    }
+
+    pub fn own(&self, ledger: &Ledger) -> OwnDecisions {
+        OwnDecisions { row: ledger.decisions.of(&self.bank), pending: self.pending.clone() }
+    }
+
+    fn change(&mut self, disk: &mut dyn Disk, change: impl FnOnce(&mut Pending)) {
+        change(Arc::make_mut(&mut self.pending));
+        PENDING.put(disk, &(), &(self.roster, Pending::clone(&self.pending)));
+    }
+
+    /// Takes a command, once the node has caught up.
+    pub fn command(
+        &mut self,
+        disk: &mut dyn Disk,
+        ledger: &Ledger,
+        command: Command,
+    ) -> Result<Reply, Refusal> {
+        let own = self.own(ledger);
+        let (subject, decision) = match command {
+            Command::Start(subject, revision, value) => {
+                let decision = start(&own, &subject, revision, value)?;
+                (subject, decision)
+            }
+            Command::Amend(subject, read, value) => {
+                let decision = amend(&own, &subject, read, value)?;
+                (subject, decision)
+            }
+            Command::End(subject) => {
+                let standing = own.latest(&subject);
+                let new = Decision::end(standing.map_or(Revision::FIRST, |it| it.revision));
+                (subject, standing.filter(|it| it.ended).unwrap_or(new))
+            }
+            Command::Import(mut all) => {
+                all.truncate(MAX_IMPORTS);
+                self.import = Some(all).filter(|_| !own.has_imported());
+                return Ok(Reply::Done);
+            }
+        };
+        self.post(disk, ledger, subject, decision)
+    }
+
+    /// Saves a decision, to be cast until the ledger takes or refuses it.
+    pub fn post(
+        &mut self,
+        disk: &mut dyn Disk,
+        ledger: &Ledger,
+        subject: Subject,
+        new: Decision,
+    ) -> Result<Reply, Refusal> {
+        if self.own(ledger).latest(&subject) != Some(new) {
+            let admitted = ledger.admit_decision(&self.bank, &subject, new);
+            admitted.map_err(|why| refusal(&subject, why))?;
+            self.change(disk, |it| _ = it.votes.insert(subject.clone(), new));
+        }
+        Ok(Reply::Posted(subject, new))
+    }
+
+    /// Notes an ending that comes before the node has caught up.
+    pub fn end_later(&mut self, disk: &mut dyn Disk, subject: &Subject) {
+        if subject.name().len() <= MAX_NAME && !self.pending.unnumbered.contains(subject) {
+            self.change(disk, |it| _ = it.unnumbered.insert(subject.clone()));
+        }
+    }
+
+    /// Gives those endings back, now that their revisions can be read.
+    pub fn take_unnumbered(&mut self, disk: &mut dyn Disk) -> Vec<Subject> {
+        let all = Vec::from_iter(self.pending.unnumbered.iter().cloned());
+        if !all.is_empty() {
+            self.change(disk, |it| it.unnumbered.clear());
+        }
+        all
+    }
+
+    /// Drops what the ledger has taken or never will, and returns the votes for the rest.
+    pub fn due(&mut self, disk: &mut dyn Disk, ledger: &Ledger) -> Vec<Vote> {
+        let mut votes = self.pending.votes.clone();
+        votes.retain(|subject, it| ledger.admit_decision(&self.bank, subject, *it).is_ok());
+        if votes.len() < self.pending.votes.len() {
+            self.change(disk, |it| it.votes = votes.clone());
+        }
+        let votes = votes.into_iter().map(|(subject, it)| Vote::Decide(subject, it));
+        let votes = votes.chain(self.import.take().map(Vote::Import));
+        votes.filter(|_| ledger.takes_decisions()).collect()
+    }
+
+    /// What has become of a posted decision, unless it is still on its way.
+    pub fn outcome(
+        &self,
+        ledger: &Ledger,
+        subject: &Subject,
+        posted: Decision,
+    ) -> Option<Result<(), Refusal>> {
+        let own = self.own(ledger);
+        // An amendment since leaves its revision standing, and a later ending ends it too.
+        let stands = |it: Decision| match (posted.ended, it.ended) {
+            (true, true) => it.revision >= posted.revision,
+            (false, false) => {
+                it == posted || it.revision == posted.revision && it.serial > posted.serial
+            }
+            _ => false,
+        };
+        if own.logged(subject).is_some_and(stands) {
+            return Some(Ok(()));
+        }
+        match (ledger.admit_decision(&self.bank, subject, posted), own.latest(subject)) {
+            (Ok(()), Some(latest)) if latest == posted => None,
+            (Ok(()) | Err(Rejected::Repeated), Some(latest)) => {
+                Some(Err(Refusal::Overruled(subject.clone(), latest)))
+            }
+            (Ok(()), None) => Some(Err(Refusal::CatchingUp)),
+            (Err(why), _) => Some(Err(refusal(subject, why))),
+        }
+    }
+}
+
+/// The decision that a sender's request comes to: a new one, or the one that it repeats.
+fn start(
+    own: &OwnDecisions,
+    subject: &Subject,
+    revision: Revision,
+    value: Value,
+) -> Result<Decision, Refusal> {
+    let new = Decision::start(revision, value);
+    let Some(standing) = own.latest(subject) else { return Ok(new) };
+    match revision.against(Some(standing.revision), !standing.ended && standing.value == value) {
+        // Otherwise what the ending has stopped would be in force again until the ledger has this.
+        Precedence::New if standing.ended && own.pending(subject).is_some() => {
+            Err(Refusal::CatchingUp)
+        }
+        Precedence::New => Ok(new),
+        Precedence::Repeat => Ok(standing),
+        Precedence::Taken(_) => Err(Refusal::Overruled(subject.clone(), standing)),
+    }
+}
+
+/// Votes may overtake each other, so an amendment waits until the ledger has what it amends.
+fn amend(
+    own: &OwnDecisions,
+    subject: &Subject,
+    read: Decision,
+    value: Value,
+) -> Result<Decision, Refusal> {
+    match own.latest(subject) {
+        Some(standing) if standing.ended => Err(Refusal::Overruled(subject.clone(), standing)),
+        Some(standing) if standing == read && standing.value == value => Ok(standing),
+        _ if own.logged(subject) == Some(read) && own.pending(subject).is_none() => {
+            Ok(Decision { serial: read.serial.saturating_add(1), value, ..read })
+        }
+        _ => Err(Refusal::CatchingUp),
+    }
+}
+
+fn refusal(subject: &Subject, why: Rejected) -> Refusal {
+    match (why, subject.cap()) {
+        (Rejected::Full, Some(cap)) => Refusal::Conflict(format!(
+            "there is no room for the {subject}, as a bank has at most {cap} of those; end one"
+        )),
+        (Rejected::Malformed, _) => {
+            Refusal::Invalid(format!("a name has at most {MAX_NAME} bytes"))
+        }
+        _ => Refusal::Conflict(format!("the ledger does not take the {subject}: {why}")),
+    }
+}
+
+#[cfg(test)]
+tidewater_golden::pin!(table(PENDING));

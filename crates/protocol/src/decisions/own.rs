@@ -1,0 +1,63 @@
+//! One bank's decisions, as its own node acts on them.
+
+use super::{Decision, Row, Subject};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+use tidewater_base::Digest;
+
+/// The decisions that a node has taken from its bank, and that the ledger has yet to take or refuse.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Pending {
+    pub votes: BTreeMap<Subject, Decision>,
+    /// The endings that came before the node had caught up, and so have no revision yet.
+    pub unnumbered: BTreeSet<Subject>,
+}
+
+/// A bank's row of the ledger, and what is on its way there. The row is current only once the node is active.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct OwnDecisions {
+    pub(super) row: Arc<Row>,
+    pub(super) pending: Arc<Pending>,
+}
+
+impl OwnDecisions {
+    /// The decision that the ledger has.
+    pub fn logged(&self, subject: &Subject) -> Option<Decision> {
+        self.row.get(subject)
+    }
+
+    /// The decision that is on its way, unless the ledger has it or a later one.
+    pub fn pending(&self, subject: &Subject) -> Option<Decision> {
+        self.pending.votes.get(subject).copied().filter(|it| it.replaces(self.logged(subject)))
+    }
+
+    /// The decision that will stand once the ledger has all that is on its way.
+    pub fn latest(&self, subject: &Subject) -> Option<Decision> {
+        self.pending(subject).or(self.logged(subject))
+    }
+
+    /// Whether the bank's last word is an ending, in the ledger or not.
+    pub fn has_ended(&self, subject: &Subject) -> bool {
+        self.pending.unnumbered.contains(subject) || self.latest(subject).is_some_and(|it| it.ended)
+    }
+
+    /// The digest of the document to act on. A grant needs the ledger, and an ending does not.
+    pub fn in_force(&self, subject: &Subject) -> Option<Digest> {
+        self.logged(subject)?.in_force().filter(|_| !self.has_ended(subject))
+    }
+
+    /// Every subject, with its [latest](Self::latest) decision.
+    pub fn all(&self) -> impl Iterator<Item = (&Subject, Decision)> {
+        let new = self.pending.votes.keys().filter(|subject| self.logged(subject).is_none());
+        let subjects = self.row.iter().map(|(subject, _)| subject).chain(new);
+        subjects.filter_map(|subject| Some((subject, self.latest(subject)?)))
+    }
+
+    /// Whether the ledger has taken the bank's one import.
+    pub fn has_imported(&self) -> bool {
+        self.row.has_imported()
+    }
+}

@@ -1,0 +1,82 @@
+//! Which decisions the ledger takes.
+
+use super::{Decision, Subject, Value};
+use crate::{Ledger, MAX_IMPORTS, MAX_NAME, MAX_ORDERS, MAX_TOKENS, Rejected};
+use serde::{Deserialize, Serialize};
+use std::mem::discriminant;
+use tidewater_base::{Digest, Party, Revision, Roster};
+
+/// A vote on the author's own row.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Vote {
+    /// Its decision on a subject.
+    Decide(Subject, Decision),
+    /// The orders and tokens that it had before it had decisions. A backup from that time may be
+    /// upgraded again, so only the first counts.
+    Import(Vec<(Subject, Digest)>),
+}
+
+impl Subject {
+    /// How many of its kind a bank may have in force, if they stay for as long as that.
+    pub(super) fn cap(&self) -> Option<usize> {
+        match self {
+            Self::Order(_) => Some(MAX_ORDERS),
+            Self::Token(_) => Some(MAX_TOKENS),
+            _ => None,
+        }
+    }
+}
+
+impl Ledger {
+    /// Whether a decision that is ordered now would reach the next roster.
+    pub(crate) fn takes_decisions(&self) -> bool {
+        self.last_words.is_none()
+    }
+
+    pub(crate) fn apply_decision(
+        &mut self,
+        roster: &Roster,
+        author: Party,
+        vote: Vote,
+    ) -> Result<(), Rejected> {
+        Rejected::WrongPhase.unless(self.takes_decisions())?;
+        let bank = &roster.cards()[author].name;
+        match vote {
+            Vote::Decide(subject, decision) => {
+                self.admit_decision(bank, &subject, decision)?;
+                let row = self.decisions.row_mut(bank);
+                row.put(subject, decision);
+                row.trim(|subject, it| it.ended || subject.night().is_some());
+            }
+            Vote::Import(all) => {
+                let is_listable = all.iter().all(|(subject, _)| subject.cap().is_some());
+                Rejected::Malformed.unless(all.len() <= MAX_IMPORTS && is_listable)?;
+                Rejected::Repeated.unless(!self.decisions.of(bank).has_imported())?;
+                self.decisions.row_mut(bank).note_import();
+                for (subject, digest) in all {
+                    let decision = Decision::start(Revision::IMPORTED, Value::Digest(digest));
+                    if self.admit_decision(bank, &subject, decision).is_ok() {
+                        self.decisions.row_mut(bank).put(subject, decision);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Why a decision would not count, whichever epoch ordered it.
+    pub(super) fn admit_decision(
+        &self,
+        bank: &str,
+        subject: &Subject,
+        new: Decision,
+    ) -> Result<(), Rejected> {
+        Rejected::Malformed.unless(subject.name().len() <= MAX_NAME)?;
+        let row = self.decisions.of(bank);
+        Rejected::Repeated.unless(new.replaces(row.get(subject)))?;
+        let Some(cap) = subject.cap() else { return Ok(()) };
+        let is_alike = |other: &Subject| discriminant(other) == discriminant(subject);
+        let others = row.iter().filter(|(it, own)| is_alike(it) && *it != subject && !own.ended);
+        Rejected::Full.unless(new.ended || others.count() < cap)
+    }
+}

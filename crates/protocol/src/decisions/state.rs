@@ -1,0 +1,240 @@
+//! The banks' decisions, as the ledger has them. They outlast rosters, so nothing here names a `Party`.
+
+use crate::limits::MAX_IDLE_DECISIONS;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, fmt, sync::Arc};
+use tidewater_base::{Digest, Precedence, Revision, Roster};
+
+/// What a decision is about. Those of a night all go when it is over.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    /// The terms of the session of this name, by their proposal's digest. Its ending is the vote to cancel.
+    Approval(String),
+    /// That the cut-off of those terms has come. A timed cut-off is its revision.
+    Cutoff(String),
+    /// A later cut-off for those terms, whose time is its revision.
+    Extension(String),
+    /// The vote to abandon the sealed session.
+    Abandonment(String),
+    /// The revision of the newest book that the bank has filed for it.
+    Book(String),
+    /// The approval of the next roster, which goes with its epoch.
+    Roster,
+    /// The standing order of this prefix, by its document's digest.
+    Order(String),
+    /// The token of this name, likewise.
+    Token(String),
+}
+
+/// What was decided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Value {
+    /// No more than the subject says.
+    Nothing,
+    /// A document, which is on the bank's disk.
+    Digest(Digest),
+    /// The next roster.
+    Roster {
+        /// Its fingerprint.
+        successor: Digest,
+        /// From when later nights wait for it, in seconds since the Unix epoch.
+        at: Option<u64>,
+    },
+}
+
+/// A bank's word on one subject.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decision {
+    /// The sender's number.
+    pub revision: Revision,
+    /// How often the node has amended this revision, as when an order falls back on other terms.
+    pub serial: u32,
+    /// What was decided.
+    pub value: Value,
+    /// Whether this revision has been ended, which is final.
+    pub ended: bool,
+}
+
+/// One bank's decisions.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Row {
+    /// Each with the count of `taken` at which it came.
+    entries: BTreeMap<Subject, (Decision, u64)>,
+    taken: u64,
+    has_imported: bool,
+}
+
+/// Every bank's decisions, by the bank's name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Decisions(BTreeMap<String, Arc<Row>>);
+
+impl Subject {
+    /// The session that it is about, if any.
+    pub fn night(&self) -> Option<&str> {
+        match self {
+            Self::Approval(name)
+            | Self::Cutoff(name)
+            | Self::Extension(name)
+            | Self::Abandonment(name)
+            | Self::Book(name) => Some(name),
+            Self::Roster | Self::Order(_) | Self::Token(_) => None,
+        }
+    }
+
+    pub(super) fn name(&self) -> &str {
+        match self {
+            Self::Order(name) | Self::Token(name) => name,
+            _ => self.night().unwrap_or_default(),
+        }
+    }
+
+    /// Whether a decision on it means nothing under the next roster.
+    pub(super) fn ends_with_epoch(&self) -> bool {
+        matches!(self, Self::Roster | Self::Abandonment(_))
+    }
+}
+
+impl fmt::Display for Subject {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Approval(name) => write!(f, "approval of {name:?}"),
+            Self::Cutoff(name) => write!(f, "cut-off of {name:?}"),
+            Self::Extension(name) => write!(f, "extension of {name:?}"),
+            Self::Abandonment(name) => write!(f, "vote to abandon {name:?}"),
+            Self::Book(name) => write!(f, "book for {name:?}"),
+            Self::Roster => write!(f, "approval of the next roster"),
+            Self::Order(prefix) => write!(f, "standing order for {prefix:?}"),
+            Self::Token(name) => write!(f, "token {name:?}"),
+        }
+    }
+}
+
+impl Value {
+    /// The digest of its document, if it has one.
+    pub fn digest(self) -> Option<Digest> {
+        match self {
+            Self::Nothing => None,
+            Self::Digest(digest) | Self::Roster { successor: digest, .. } => Some(digest),
+        }
+    }
+}
+
+impl Decision {
+    /// A decision that starts something.
+    pub fn start(revision: Revision, value: Value) -> Self {
+        Self { revision, serial: 0, value, ended: false }
+    }
+
+    /// The ending of a revision.
+    pub fn end(revision: Revision) -> Self {
+        Self { revision, serial: 0, value: Value::Nothing, ended: true }
+    }
+
+    /// The digest of its document, unless it has ended.
+    pub fn in_force(self) -> Option<Digest> {
+        self.value.digest().filter(|_| !self.ended)
+    }
+
+    /// Why a request that it stands in the way of is refused, and what to do.
+    pub(crate) fn overrules(self, subject: &Subject) -> String {
+        let revision = self.revision;
+        let how = if self.ended { "was ended" } else { "stands otherwise" };
+        let cause =
+            format!("this bank's {subject} {how} at revision {revision}, so nothing has changed");
+        match (subject, revision.next()) {
+            (Subject::Extension(_), _) => {
+                format!(
+                    "this bank has asked for a later {subject}, to {revision} seconds since 1970"
+                )
+            }
+            (_, Some(next)) => format!(
+                "{cause}; if this is a new decision and no retry, give a higher revision, such as `--revision {next}`"
+            ),
+            (_, None) => cause,
+        }
+    }
+
+    /// Whether it takes the place of the one that stands. Under one revision, only the next amendment or the ending does.
+    pub fn replaces(self, standing: Option<Self>) -> bool {
+        match (self.revision.against(standing.map(|it| it.revision), true), standing) {
+            (Precedence::New, _) => true,
+            (Precedence::Repeat, Some(old)) => {
+                !old.ended && (self.ended || Some(self.serial) == old.serial.checked_add(1))
+            }
+            (Precedence::Repeat | Precedence::Taken(_), _) => false,
+        }
+    }
+}
+
+impl Row {
+    /// The decision on a subject.
+    pub fn get(&self, subject: &Subject) -> Option<Decision> {
+        self.entries.get(subject).map(|(decision, _)| *decision)
+    }
+
+    /// All of them, ended ones too.
+    pub fn iter(&self) -> impl Iterator<Item = (&Subject, Decision)> {
+        self.entries.iter().map(|(subject, (decision, _))| (subject, *decision))
+    }
+
+    /// Whether the ledger has taken the bank's one import.
+    pub fn has_imported(&self) -> bool {
+        self.has_imported
+    }
+
+    pub(super) fn note_import(&mut self) {
+        self.has_imported = true;
+    }
+
+    pub(super) fn put(&mut self, subject: Subject, decision: Decision) {
+        self.entries.insert(subject, (decision, self.taken));
+        self.taken += 1;
+    }
+
+    /// Drops the oldest idle decisions beyond [`MAX_IDLE_DECISIONS`], so that no ending is refused for lack of room.
+    pub(super) fn trim(&mut self, is_idle: impl Fn(&Subject, Decision) -> bool) {
+        if self.entries.len() <= MAX_IDLE_DECISIONS {
+            return;
+        }
+        let idle = self.entries.iter().filter(|(subject, (it, _))| is_idle(subject, *it));
+        let mut idle = Vec::from_iter(idle.map(|(subject, (_, came))| (*came, subject)));
+        idle.sort_unstable();
+        let excess = &idle[..idle.len().saturating_sub(MAX_IDLE_DECISIONS)];
+        for subject in Vec::from_iter(excess.iter().map(|(_, subject)| (*subject).clone())) {
+            self.entries.remove(&subject);
+        }
+    }
+}
+
+impl Decisions {
+    /// A bank's row.
+    pub fn of(&self, bank: &str) -> Arc<Row> {
+        self.0.get(bank).cloned().unwrap_or_default()
+    }
+
+    /// A bank's decision on a subject.
+    pub fn get(&self, bank: &str, subject: &Subject) -> Option<Decision> {
+        self.0.get(bank)?.get(subject)
+    }
+
+    /// Every bank that has decided anything, with its row.
+    pub fn rows(&self) -> impl Iterator<Item = (&str, &Row)> {
+        self.0.iter().map(|(bank, row)| (&**bank, &**row))
+    }
+
+    pub(super) fn row_mut(&mut self, bank: &str) -> &mut Row {
+        Arc::make_mut(self.0.entry(bank.to_owned()).or_default())
+    }
+
+    /// Drops what means nothing under the next roster. Call it when the lasting state is fixed.
+    pub fn end_epoch(&mut self) {
+        for row in self.0.values_mut() {
+            Arc::make_mut(row).entries.retain(|subject, _| !subject.ends_with_epoch());
+        }
+    }
+
+    /// Drops the rows of the banks that have left, so that one which joins under such a name starts afresh.
+    pub fn keep_members(&mut self, roster: &Roster) {
+        self.0.retain(|bank, _| roster.cards().iter().any(|card| card.name == *bank));
+    }
+}
