@@ -241,13 +241,15 @@ def follow_a_night(c: Consortium) -> None:
     assert "275" in str(c.get("birch", f"/v1/results/{night}/evidence"))
 
 
-def second_settled(c: Consortium) -> None:
+def second_settled(c: Consortium, more: Callable[[Consortium], None] | None = None) -> None:
     """As `settled`, with named tokens, proofs of books, and a night that followers ran."""
     c.found()
     c.start(BANKS)
     c.run("alder", "token", "new", "ledger", "--allow", "read,file", "--out", "ledger.token")
     run_a_week(c)
     follow_a_night(c)
+    if more:
+        more(c)
     missed = [("missed", "wide"), ("missed-too", "narrow"), ("missed-last", "wrapping")]
     for name, program in missed:
         c.approve(name, program)
@@ -344,12 +346,12 @@ def third_restored(c: Consortium) -> None:
     c.stop(BANKS)
 
 
-def third_voting(c: Consortium) -> None:
+def third_voting(c: Consortium, program: str | None = None) -> None:
     """All but dogwood have voted for a new roster, whose handover waits for an open night."""
     c.found()
     c.start(BANKS)
-    c.approve("open", None)
-    c.submit("open", None)
+    c.approve("open", program)
+    c.submit("open", program)
     c.each(BANKS[:3], "roster", "approve", *c.rotate("birch", "roster-2.json"))
     time.sleep(10)
     c.stop(BANKS)
@@ -378,7 +380,66 @@ def third_abandoning(c: Consortium) -> None:
     c.stop(BANKS)
 
 
-CASES = {
+def far_order(prefix: str) -> list[str]:
+    """A standing order that approves nothing while the folders are recorded."""
+    cutoff = time.strftime("%H:%M UTC", time.gmtime(time.time() + 12 * 3600))
+    return [prefix, "--cutoff", cutoff, "--lead-minutes", "1", *CLEARING, "--yes"]
+
+
+def take_things_back(c: Consortium) -> None:
+    """Alder makes the token `revoked`, sets the orders `kept` and `cleared`, and approves
+    `withdrawn`. It is backed up to `alder-backup`, and then ends all of those but `kept`."""
+    c.run("alder", "token", "new", "revoked", "--allow", "read", "--out", "revoked.token")
+    for prefix in ["kept", "cleared"]:
+        c.run("alder", "schedule", "set", *far_order(prefix))
+    c.run("alder", "approve", "withdrawn", "--program", "narrow.tw", "--yes")
+    time.sleep(2)
+    c.stop(["alder"])
+    shutil.copytree("alder", "alder-backup", ignore=shutil.ignore_patterns("*.sock"))
+    c.start(["alder"])
+    c.run("alder", "status", "--wait")
+    c.run("alder", "token", "revoke", "revoked")
+    c.run("alder", "schedule", "clear", "cleared")
+    c.run("alder", "cancel", "withdrawn")
+    time.sleep(2)
+
+
+def fourth_settled(c: Consortium) -> None:
+    """As `second_settled`, and then `take_things_back`."""
+    second_settled(c, take_things_back)
+
+
+def fourth_restored(c: Consortium) -> None:
+    """After `take_things_back`, alder was restored from its backup, and caught up. Its
+    `tokens.json` was restored once more after it had stopped."""
+    c.found()
+    c.start(BANKS)
+    take_things_back(c)
+    c.stop(["alder"])
+    shutil.rmtree("alder")
+    shutil.copytree("alder-backup", "alder")
+    c.start(["alder"])
+    c.run("alder", "status", "--wait")
+    time.sleep(2)
+    c.stop(BANKS)
+    shutil.copy("alder-backup/tokens.json", "alder")
+    shutil.rmtree("alder-backup")
+
+
+def fourth_following(c: Consortium) -> None:
+    """One roster, and one night of an order in which the others follow alder."""
+    c.found()
+    c.start(BANKS)
+    follow_a_night(c)
+    c.stop(BANKS)
+
+
+def fourth_voting(c: Consortium) -> None:
+    """As `third_voting`, with a smaller job."""
+    third_voting(c, "narrow")
+
+
+CASES: dict[str, dict[str, Callable[[Consortium], None]]] = {
     "first": {case.__name__: case for case in [settled, midnight, handover, founding]},
     "second": {
         "second-settled": second_settled,
@@ -397,6 +458,15 @@ CASES = {
         "third-voting": third_voting,
         "third-netting": third_netting,
         "third-abandoning": third_abandoning,
+    },
+    "fourth": {
+        "fourth-settled": fourth_settled,
+        "fourth-midnight": midnight,
+        "fourth-handover": second_handover,
+        "fourth-filers": third_filers,
+        "fourth-following": fourth_following,
+        "fourth-restored": fourth_restored,
+        "fourth-voting": fourth_voting,
     },
 }
 
