@@ -1,4 +1,4 @@
-//! What the engines of the second and third releases stored alike. The encoding is positional, so
+//! What the engines of the second, third and fourth releases stored alike. The encoding is positional, so
 //! every field stays, in its order, whether or not anything reads it.
 
 use crate::shared::{Figures, State};
@@ -11,7 +11,7 @@ use tidewater_protocol::{
 };
 
 const ENTRIES: Table<Digest, Vec<Entry>> = Table::public("filing", 1);
-const FIGURES: Table<Digest, Figures> = Table::secret("figures", 1);
+pub(crate) const FIGURES: Table<Digest, Figures> = Table::secret("figures", 1);
 
 /// The bank's submissions, and those of its approved sessions that `archive` has no result of.
 pub(crate) fn books(
@@ -36,8 +36,8 @@ pub(crate) fn books(
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Terms {
-    _name: String,
-    proposal: Digest,
+    pub name: String,
+    pub proposal: Digest,
     _cutoff: Cutoff,
     _cold: bool,
     _sections: Vec<Vec<Extent>>,

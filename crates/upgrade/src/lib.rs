@@ -6,6 +6,7 @@
 
 mod engine;
 pub mod first;
+pub mod fourth;
 mod programs;
 pub mod second;
 mod shared;

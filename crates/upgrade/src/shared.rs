@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Card, Digest, Party, Roster, Upgrade};
-use tidewater_evidence::{Receipt, Succession};
+use tidewater_evidence::{Acceptance, Attested, Succession};
 use tidewater_protocol::{self as protocol, Submission};
 
 /// A roster of the first two releases, with the proof that its predecessor handed over to it.
@@ -33,7 +33,7 @@ impl Term {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum State {
     Dealing,
-    Accepted(Receipt),
+    Accepted(Attested<Acceptance>),
     Replaced,
     Late,
 }

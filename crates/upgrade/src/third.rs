@@ -14,9 +14,10 @@ use tidewater_evidence::{Cutoff, Succession};
 use tidewater_protocol::inheritance::{Estate, delivered};
 
 const ORDERS: Table<(), Orders> = Table::public("desk", 1);
-const REPUTATION: Table<(), Reputation> = Table::public("reputation", 1);
+pub(crate) const REPUTATION: Table<(), Reputation> = Table::public("reputation", 1);
 const MEMBERSHIP: Table<(), Membership> = Table::public("membership", 1);
-const WITH_FILERS: Table<(), BTreeSet<String>> = Table::public("sessions-with-filers", 1);
+pub(crate) const WITH_FILERS: Table<(), BTreeSet<String>> =
+    Table::public("sessions-with-filers", 1);
 
 /// Reads the engine's disk of `roster`, whose results and proposals are in `archive`.
 pub fn estate(engine: &mut dyn Disk, archive: &mut dyn Disk, roster: &Roster) -> Estate {
@@ -51,7 +52,7 @@ struct Orders {
 }
 
 #[derive(Serialize, Deserialize)]
-struct FilerTerms {
+pub(crate) struct FilerTerms {
     _seats: u32,
     _sections: Vec<Vec<Extent>>,
     _totals: Vec<Extent>,
@@ -59,8 +60,8 @@ struct FilerTerms {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Reputation {
-    accusations: Vec<Accusation>,
+pub(crate) struct Reputation {
+    pub accusations: Vec<Accusation>,
     _missed_acks: BTreeMap<Party, u32>,
     _absences: BTreeMap<Party, u32>,
     _rationed: PartySet,

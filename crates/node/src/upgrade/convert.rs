@@ -6,13 +6,15 @@ use crate::{
     api::{Submission, Term, verify_lineage},
     archive::{self, ACCUSATIONS, APPROVED, BANK, TERMS},
 };
+use std::collections::BTreeMap;
 use tidewater_base::{Disk, DiskError, MemoryDisk, Roster, Upgrade};
 use tidewater_protocol::{
-    archive::{CERTIFICATES, OUTCOMES, holds},
+    archive::{CERTIFICATES, OUTCOMES, holds, listing},
     inheritance::{Estate, Unfinished},
+    name_digest,
 };
 use tidewater_store::{Owner, released};
-use tidewater_upgrade::{first::Released, second, third};
+use tidewater_upgrade::{first::Released, fourth, second, third};
 
 /// What the keys of the tables with whole books start with.
 pub(super) const BOOKS: &[&str] = &["secret/interrupted-figures", "secret/report-book"];
@@ -27,7 +29,9 @@ pub(super) fn convert(
     new: &mut dyn Disk,
 ) -> Result<(), Error> {
     let estate = if from == 1 {
-        first::convert(folder, new)?
+        let estate = first::convert(folder, new)?;
+        migrations::apply(folder, from, new)?;
+        estate
     } else {
         copy(&mut released::read(&folder.archive_path(), &archive::disk_name(from)), "", new)?;
         migrate(folder, from, new)?
@@ -104,7 +108,7 @@ fn copy(old: &mut dyn Disk, prefix: &str, new: &mut dyn Disk) -> Result<(), Disk
 
 /// Brings the tables of release `from` on `new` up to date, and reads that release's last engine.
 pub(super) fn migrate(folder: &Folder, from: u32, new: &mut dyn Disk) -> Result<Estate, Error> {
-    migrations::apply(from, new);
+    migrations::apply(folder, from, new)?;
     let roster = last_roster(&lineage(folder, new)?)?;
     let store = folder.store_path(roster.id());
     let mut estate = Estate::default();
@@ -113,6 +117,7 @@ pub(super) fn migrate(folder: &Folder, from: u32, new: &mut dyn Disk) -> Result<
         estate = match from {
             2 => second::estate(&mut engine, new, &roster),
             3 => third::estate(&mut engine, new, &roster),
+            4 => fourth::estate(&mut engine, new, &roster),
             _ => Estate::read(&mut engine, new, &roster),
         };
         engine.failure().map_or(Ok(()), Err)?;
@@ -137,8 +142,14 @@ fn bequeath(
 ) -> Result<(), Error> {
     let mut terms = lineage(folder, new)?;
     let last = last_roster(&terms)?;
+    // The fourth release kept the submissions of all its rosters together. Each goes with its result.
+    let results = listing(new).into_iter().map(|it| (name_digest(&it.name), it.place.roster));
+    let results = BTreeMap::from_iter(results);
     for (name, own) in estate.submissions {
-        archive::keep_submissions(new, last.id(), name, own.into_iter().map(Submission::from));
+        let own = Vec::from_iter(own.into_iter().map(Submission::from));
+        let signer = own.iter().rev().find_map(|it| Some(it.receipt.as_ref()?.roster));
+        let roster = results.get(&name).copied().or(signer).unwrap_or(last.id());
+        archive::keep_submissions(new, roster, name, own);
     }
     estate.unfinished.into_iter().for_each(|session| interrupted::keep(new, session));
     let mut accusations = ACCUSATIONS.get(new, &last.id()).unwrap_or_default();

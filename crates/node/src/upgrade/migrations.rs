@@ -1,29 +1,59 @@
 //! Brings the archive's tables from an earlier release's layouts to today's.
 //!
 //! Each migration runs once, on the copy that an upgrade makes. `upgrade --check` runs them too, on
-//! a disk that keeps nothing.
+//! a disk that keeps nothing. So a migration changes no file, and reads old layouts only with frozen
+//! types, such as those of [`tidewater_upgrade::fourth`].
 
 use crate::{
+    Error, Folder,
     api::{RosterFile, Term},
     archive::{APPROVED, TERMS},
 };
+use std::ops::RangeInclusive;
 use tidewater_base::{Disk, DiskError, Table};
 use tidewater_protocol::archive::{NEEDS_KEY, OUTCOMES, OWN_ROWS};
 use tidewater_protocol::{Proposal, Succession};
+use tidewater_upgrade::fourth::Logged;
 
-/// Migrates the tables that release `from` wrote. The first release had none.
-pub(super) fn apply(from: u32, disk: &mut dyn Disk) {
-    if from <= 2 {
-        name_the_releases_of_upgrades(disk);
-        crate::standing::store::migrate(disk);
-    }
-    if from <= 3 {
-        // These took unknown alerts for ones that are not raised. They are made again when needed.
-        Table::<u64, ()>::public("brief", 1).clear(disk);
-    }
-    if from == 3 {
-        make_room_for_used_names(disk);
-    }
+/// Each migration, with the releases whose folders need it. They run in this order, and before anything
+/// reads the archive with today's types. The first release had no tables, so [`first`](super::first)
+/// has written its data in today's layouts by then.
+const MIGRATIONS: &[(RangeInclusive<u32>, Migration)] = &[
+    (2..=2, name_the_releases_of_upgrades),
+    (2..=2, file_the_sole_order),
+    (2..=3, forget_briefs),
+    (3..=3, make_room_for_used_names),
+];
+
+/// A fault of the disk needs no `Err`: it fails the disk, and so the upgrade.
+type Migration = fn(&Earlier, &mut dyn Disk) -> Result<(), Error>;
+
+/// What a migration may read, beside the archive.
+#[allow(dead_code, reason = "each migration reads only what it needs")]
+pub(super) struct Earlier<'a> {
+    pub release: u32,
+    pub folder: &'a Folder,
+    /// What the old ledger listed for this bank.
+    pub logged: Logged,
+}
+
+/// Migrates the tables that `release` wrote.
+pub(super) fn apply(folder: &Folder, release: u32, disk: &mut dyn Disk) -> Result<(), Error> {
+    let logged = Logged::read(&folder.data_path(), release, disk)?;
+    let earlier = Earlier { release, folder, logged };
+    let mut due = MIGRATIONS.iter().filter(|(releases, _)| releases.contains(&release));
+    due.try_for_each(|(_, migrate)| migrate(&earlier, disk))
+}
+
+fn file_the_sole_order(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
+    crate::standing::store::migrate(disk);
+    Ok(())
+}
+
+/// These took unknown alerts for ones that are not raised. They are made again when needed.
+fn forget_briefs(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
+    Table::<u64, ()>::public("brief", 1).clear(disk);
+    Ok(())
 }
 
 /// Removes the approvals that the second or third release was about to give again under a new roster.
@@ -34,7 +64,7 @@ pub(super) fn take_unrun(disk: &mut dyn Disk) -> Vec<Proposal> {
     unrun
 }
 
-fn make_room_for_used_names(disk: &mut dyn Disk) {
+fn make_room_for_used_names(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
     type OldTerm = (RosterFile, Option<Succession>);
     const OLD_TERMS: Table<(), Vec<OldTerm>> = Table::public("terms", 2);
     const OLD_APPROVED: Table<(), OldTerm> = Table::public("approved", 2);
@@ -47,9 +77,10 @@ fn make_room_for_used_names(disk: &mut dyn Disk) {
     }
     OLD_TERMS.remove(disk, &());
     OLD_APPROVED.remove(disk, &());
+    Ok(())
 }
 
-fn name_the_releases_of_upgrades(disk: &mut dyn Disk) {
+fn name_the_releases_of_upgrades(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
     const OLD_TERMS: Table<(), Vec<tidewater_upgrade::Term>> = Table::public("terms", 1);
     const OLD_APPROVED: Table<(), tidewater_upgrade::Term> = Table::public("approved", 1);
     let terms = OLD_TERMS.get(disk, &()).unwrap_or_default();
@@ -57,6 +88,7 @@ fn name_the_releases_of_upgrades(disk: &mut dyn Disk) {
     OLD_TERMS.remove(disk, &());
     OLD_APPROVED.remove(disk, &());
     keep_rosters(disk, terms, approved);
+    Ok(())
 }
 
 /// Saves the lineage, and the roster that the bank last approved, of either of the first two releases.

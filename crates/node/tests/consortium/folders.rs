@@ -58,7 +58,7 @@ fn a_data_folder_serves_one_process_of_one_bank_of_one_consortium() {
 #[test]
 fn a_lost_archive_stops_the_node() {
     let mut consortium = Consortium::create(4);
-    for (bank, lost) in consortium.banks.iter_mut().zip(["/release-4/index", "/release-4", ""]) {
+    for (bank, lost) in consortium.banks.iter_mut().zip(["/release-5/index", "/release-5", ""]) {
         bank.start();
         bank.stop();
         let lost = bank.folder.data_path().join(format!("archive{lost}"));
@@ -102,7 +102,7 @@ fn while_unreadable<T>(path: &Path, work: impl FnOnce() -> T) -> T {
 
 #[test]
 fn an_upgrade_stops_at_an_engine_that_it_cannot_look_at_and_later_keeps_its_receipts() {
-    for case in ["midnight", "second-midnight", "third-midnight"] {
+    for case in ["midnight", "second-midnight", "third-midnight", "fourth-midnight"] {
         let mut consortium = unpack(case);
         let folder = consortium.banks[0].folder.clone();
         let store = folder.data_path().join(consortium.roster.id().to_string());

@@ -12,6 +12,7 @@ mod filers_nights;
 mod filers_repeats;
 mod filers_unnamed;
 mod folders;
+mod fourth;
 mod guards;
 mod handover;
 mod harness;

@@ -1,4 +1,4 @@
-//! Folders of the second and third releases, and the way from this release to the next.
+//! Folders of the second, third and fourth releases, and the way from this release to the next.
 //! `tests/golden/folders/record.py` tells each folder's story.
 
 use crate::{filers::anywhere, harness::*, upgrade::*};
@@ -53,6 +53,11 @@ fn a_settled_consortium_of_the_third_release_reads_the_same_and_runs_on() {
     upgrade_settled("third-settled", 3);
 }
 
+#[test]
+fn a_settled_consortium_of_the_fourth_release_reads_the_same_and_runs_on() {
+    upgrade_settled("fourth-settled", 4);
+}
+
 fn upgrade_settled(case: &str, release: u32) {
     let mut consortium = unpack(case);
     let check = check_upgrade(&consortium.banks[0].folder).unwrap();
@@ -72,9 +77,10 @@ fn upgrade_settled(case: &str, release: u32) {
     assert!(ledger.table_csv("monday", "groups").is_ok());
     assert_eq!(code(ledger.approve(&clearing("other", CATALOGUE))), Code::Forbidden);
     let is_old = |(path, bytes): (&PathBuf, &Vec<u8>)| {
-        path.iter().any(|part| part == "tables" || part == "release-3")
+        path.iter().any(|part| part == "tables" || *part == *format!("release-{release}"))
             || bytes.starts_with(b"format 3")
-            || path.ends_with("owner") && String::from_utf8_lossy(bytes).contains("release 3")
+            || path.ends_with("owner")
+                && String::from_utf8_lossy(bytes).contains(&format!("release {release}"))
     };
     assert!(!files(&alder.folder.data_path()).iter().any(is_old), "the old stores are erased");
 }
@@ -105,6 +111,11 @@ fn nights_that_the_third_release_left_open_are_interrupted_and_run_again_when_to
     run_again("third-midnight");
 }
 
+#[test]
+fn nights_that_the_fourth_release_left_open_are_interrupted_and_run_again_when_told() {
+    run_again("fourth-midnight");
+}
+
 fn run_again(case: &str) {
     let consortium = upgrade_at_midnight(case);
     let program = Program::Interrupted("open".into());
@@ -123,6 +134,7 @@ fn a_bank_that_missed_a_handover_or_skipped_a_release_completes_the_quorum() {
         ("second-skipped", "second", vec![(1, 2), (2, RELEASE)]),
         ("third-handover", "after", vec![(3, RELEASE)]),
         ("third-skipped", "third", vec![(2, 3), (3, RELEASE)]),
+        ("fourth-handover", "after", vec![(4, RELEASE)]),
     ];
     for (case, missed, expected) in cases {
         let mut consortium = unpack(case);
@@ -151,7 +163,7 @@ fn a_bank_that_alone_had_taken_the_second_release_upgrades_with_the_others() {
 /// Only the lineage can tell it which release padded them.
 #[test]
 fn a_bank_that_loses_its_disk_afterwards_unpads_each_releases_results() {
-    for case in ["settled", "second-settled", "third-settled"] {
+    for case in ["settled", "second-settled", "third-settled", "fourth-settled"] {
         let mut consortium = unpack(case);
         start(&mut consortium, &[0, 1, 2]);
         fs::remove_dir_all(consortium.banks[3].folder.data_path()).unwrap();
@@ -164,7 +176,7 @@ fn a_bank_that_loses_its_disk_afterwards_unpads_each_releases_results() {
 
 #[test]
 fn without_a_quorum_no_file_of_an_earlier_release_changes() {
-    for case in ["settled", "second-settled", "third-settled"] {
+    for case in ["settled", "second-settled", "third-settled", "fourth-settled"] {
         let mut consortium = unpack(case);
         let path = consortium.banks[0].folder.path().to_owned();
         fs::remove_file(path.join("endpoint")).unwrap();
@@ -305,7 +317,16 @@ fn a_night_with_filers_holds_an_upgrade_up_until_the_operator_lets_it_go() {
 
 #[test]
 fn the_third_releases_nights_with_filers_are_kept_and_an_open_one_holds_the_upgrade_up() {
-    let mut consortium = unpack("third-filers");
+    upgrade_with_filers("third-filers");
+}
+
+#[test]
+fn the_fourth_releases_nights_with_filers_are_kept_and_an_open_one_holds_the_upgrade_up() {
+    upgrade_with_filers("fourth-filers");
+}
+
+fn upgrade_with_filers(case: &str) {
+    let mut consortium = unpack(case);
     for bank in &consortium.banks {
         assert_eq!(check_upgrade(&bank.folder).unwrap().held_by_filers, ["night-open"]);
         let may_interrupt = ["night-open".into()].into();
@@ -320,7 +341,16 @@ fn the_third_releases_nights_with_filers_are_kept_and_an_open_one_holds_the_upgr
 
 #[test]
 fn a_filers_receipt_of_the_third_release_verifies_and_its_repeat_succeeds() {
-    let mut consortium = unpack("third-filers");
+    repeat_a_filing("third-filers");
+}
+
+#[test]
+fn a_filers_receipt_of_the_fourth_release_verifies_and_its_repeat_succeeds() {
+    repeat_a_filing("fourth-filers");
+}
+
+fn repeat_a_filing(case: &str) {
+    let mut consortium = unpack(case);
     let filer = filer::Filer::open(&consortium.root.path().join("fund")).unwrap();
     let night = filer.kept_night("night-done").unwrap();
     let figures = |amount: &str| {
@@ -352,7 +382,11 @@ fn a_filers_receipt_of_the_third_release_verifies_and_its_repeat_succeeds() {
 
 #[test]
 fn a_bank_that_has_voted_for_a_roster_does_not_upgrade_past_that_vote_unless_told() {
-    let mut consortium = unpack("third-voting");
+    ["third-voting", "fourth-voting"].into_iter().for_each(upgrade_past_a_vote);
+}
+
+fn upgrade_past_a_vote(case: &str) {
+    let mut consortium = unpack(case);
     for bank in &consortium.banks[..3] {
         assert!(check_upgrade(&bank.folder).unwrap().unsettled.is_some());
         let before = files(bank.folder.path());

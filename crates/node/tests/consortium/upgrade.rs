@@ -33,9 +33,9 @@ pub fn unpack(case: &str) -> Consortium {
         folder.set_config(&config).unwrap();
         Bank { folder, node: None }
     });
-    // In these, the first release has votes for a roster: alder's alone, or those of a handover.
+    // In these, the folders have votes for a roster: alder's alone, or those of a handover.
     match case {
-        "settled" => let_go(&banks[..1]),
+        "settled" | "fourth-settled" => let_go(&banks[..1]),
         "handover" => let_go(&banks),
         _ => {}
     }
@@ -128,10 +128,19 @@ pub fn assert_reads_the_same(bank: &Bank) {
             }
             "report" => {
                 // The third release's note left the filers out of the index, which counts them.
-                let new = new.replace("banks' and filers' positions", "banks' positions");
+                let [new, old] = [&new, &old]
+                    .map(|text| text.replace("banks' and filers' positions", "banks' positions"));
                 covers(&value(&new), &without_false_counts(value(&old)), false)
             }
             "submissions" if old == "[]" => true,
+            "submissions" => {
+                // An id only told a waiting client its own submission from another disk's.
+                let mut old = value(&old);
+                for own in old.as_array_mut().unwrap() {
+                    own.as_object_mut().unwrap().remove("id");
+                }
+                covers(&value(&new), &old, false)
+            }
             last => covers(&value(&new), &value(&old), ["results", "rosters"].contains(&last)),
         };
         assert!(same, "{path} was {old}\nand is {new}");

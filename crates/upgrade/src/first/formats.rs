@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
 };
 use tidewater_base::{Digest, PartySet};
-use tidewater_evidence::{Certificate, Cutoff, Job, Outcome, Proposal, Receipt};
+use tidewater_evidence::{Acceptance, Attested, Certificate, Cutoff, Job, Outcome, Proposal};
 
 #[derive(Deserialize)]
 pub struct Standing {
@@ -39,7 +39,7 @@ pub(crate) struct Record {
     pub certificate: Certificate,
     pub certified: Outcome,
     pub outcome: Outcome,
-    pub submissions: Vec<(u32, SubmissionState, Option<Receipt>)>,
+    pub submissions: Vec<(u32, SubmissionState, Option<Attested<Acceptance>>)>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
