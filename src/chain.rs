@@ -65,7 +65,7 @@ impl RosterChain {
         }
         let ids = verify_lineage(terms).map_err(|cause| Kind::Unsound.because(cause))?;
         let successions = terms[1..].iter().map_while(|term| term.succession.as_ref());
-        Ok(Self { ids, ends: successions.map(|signed| signed.statement.last).collect() })
+        Ok(Self { ids, ends: successions.map(|signed| signed.statement.last()).collect() })
     }
 
     /// Where a result stands: its roster's place, and its own under that roster.

@@ -55,7 +55,7 @@ impl Verify {
         let rosters: Vec<_> = earlier.chain([trusted]).collect();
         // Nothing vouches for a succession into the first term.
         let successions = terms.iter().skip(1).filter_map(|term| term.succession.as_ref());
-        let ends: Vec<_> = successions.map(|signed| signed.statement.last).collect();
+        let ends: Vec<_> = successions.map(|signed| signed.statement.last()).collect();
         let judge =
             |path| FileJudge { rosters: &rosters, ends: &ends, path, partial: self.certified_only };
         let Some(path) = &self.path else {

@@ -82,8 +82,19 @@ pub struct Transfer {
     successor: String,
     /// The digest of the old roster's last verdict, or its fingerprint if it has none.
     last: String,
+    /// The number of the release that the next epoch runs. This and the next three are there from 0.4.0 on.
+    release: Option<u32>,
+    /// The digest of that release's rules.
+    rulebook: Option<String>,
+    /// The digest of the lasting state, from which the next ledger starts.
+    state: Option<String>,
+    /// Its length.
+    state_bytes: Option<u64>,
+    /// What the lasting state does not hold yet.
+    #[schema(value_type = Option<Object>)]
+    carried: Option<()>,
     /// By the tag of each name that the old roster used: `sealed`, `cancelled`, `lapsed`, `given-up`
-    /// or `interrupted`. An upgrade has none, and neither has a change under a release before 0.3.0.
+    /// or `interrupted`. Only a change under 0.3.0 has this and the next three.
     names: Option<std::collections::BTreeMap<String, String>>,
     /// By an old member's place: bytes from which it reads its submissions' keys back after a lost disk.
     trails: Option<std::collections::BTreeMap<String, Vec<u32>>>,

@@ -3,7 +3,7 @@
 use super::RosterFile;
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Card, Digest, PartySet, Roster};
-use tidewater_protocol::{Attested, Bequest};
+use tidewater_protocol::{AnyTransfer, Attested};
 use utoipa::ToSchema;
 
 /// A roster, with the proof that its predecessor handed over to it.
@@ -14,7 +14,7 @@ pub struct Term {
     pub roster: RosterFile,
     /// The predecessor's signatures. The first roster that a node knows of has none.
     #[schema(value_type = Option<super::SuccessionForm>)]
-    pub succession: Option<Attested<Bequest>>,
+    pub succession: Option<Attested<AnyTransfer>>,
 }
 
 /// A change of roster that is under way.
@@ -87,7 +87,7 @@ pub fn verify_lineage(terms: &[Term]) -> Result<Vec<Digest>, String> {
     for ((old, new), term) in rosters.iter().zip(rosters.iter().skip(1)).zip(terms.iter().skip(1)) {
         let succession = term.succession.as_ref().ok_or("a roster lacks its succession")?;
         succession.verify(old).map_err(|cause| format!("the succession is invalid: {cause}"))?;
-        if new.predecessor() != Some(old.id()) || succession.statement.successor != new.id() {
+        if new.predecessor() != Some(old.id()) || succession.statement.successor() != new.id() {
             return Err(format!("roster {} did not hand over to roster {}", old.id(), new.id()));
         }
     }

@@ -5,6 +5,7 @@
 //! with a new hash domain.
 
 mod bequest;
+mod epoch;
 mod filer;
 mod input;
 mod job;
@@ -15,6 +16,7 @@ mod statement;
 pub use bequest::{
     Bequest, LoggedTiming, LoggedWord, LoggedWords, NameTag, OrderTag, OrderTags, Usage, UsedNames,
 };
+pub use epoch::{AnyTransfer, EpochChange};
 pub use filer::{Agenda, Confirmation, Current, Filed, FilerReceipt, Listed, Opened, Seat, Span};
 pub use input::{Label, Posting};
 pub use job::Job;
@@ -33,5 +35,6 @@ tidewater_golden::pin!(
     format::<Attested<Agenda>>("evidence-agenda"),
     format::<Certificate>("evidence-certificate"),
     format::<Succession>("evidence-succession"),
-    format::<Attested<Bequest>>("evidence-bequest")
+    format::<Attested<Bequest>>("evidence-bequest"),
+    format::<Attested<EpochChange>>("evidence-epoch-change")
 );

@@ -340,9 +340,21 @@ pub(crate) struct Verdict {
 }
 
 #[derive(Serialize, Deserialize)]
+pub(crate) struct Epoch {
+    pub release: u32,
+    pub rulebook: String,
+    pub state: String,
+    pub state_bytes: u64,
+    pub carried: Box<Transfer>,
+}
+
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Transfer {
     pub successor: String,
     pub last: String,
+    /// From the fifth release on.
+    #[serde(flatten)]
+    pub epoch: Option<Epoch>,
     #[serde(default)]
     pub names: Option<std::collections::BTreeMap<String, String>>,
     #[serde(default)]

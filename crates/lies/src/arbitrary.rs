@@ -19,6 +19,7 @@ use tidewater_protocol::{
     decisions::{self, Decision, Subject, Value},
     dispersal,
     filers::{self, Entry, Posted},
+    inheritance,
     ledger::Session,
     membership, online, preprocessing, session,
 };
@@ -79,10 +80,10 @@ impl<'a> Arbitrary<'a> {
                 }),
                 1 if self.flip() => Vote::Session(session::Vote::Shed(self.name())),
                 1 => Vote::Session(session::Vote::Cancel(self.name(), self.number())),
-                2 => Vote::Session(session::Vote::Recall(
-                    tidewater_protocol::NameTag::of(&self.name()),
+                2 => Vote::Inherit(inheritance::Vote::Names(vec![(
+                    inheritance::Name::Plain(self.name()),
                     tidewater_protocol::Usage::Cancelled,
-                )),
+                )])),
                 _ if self.identity.roster.predecessor().is_some() && self.flip() => Vote::CaughtUp,
                 _ => Vote::Membership(membership::Vote {
                     serial: 0,
@@ -153,6 +154,9 @@ impl<'a> Arbitrary<'a> {
                 self.number().into(),
                 Topic::Preprocessing(preprocessing::Topic::Product(self.number().into())),
             ),
+            _ if self.identity.roster.predecessor().is_some() && self.flip() => {
+                Request::Membership(membership::Request::State)
+            }
             _ => Request::Membership(membership::Request::Transfer),
         }
     }
@@ -209,7 +213,6 @@ impl<'a> Arbitrary<'a> {
                 2 => session::Motion::Cancel(session::Stance(self.number() as u32)),
                 3 => session::Motion::Close(session.closing.cutoff),
                 4 => session::Motion::Extend(self.number()),
-                5 if session.waivers.is_some() => session::Motion::Waive,
                 _ => session::Motion::Seal(session.closing.cutoff),
             }),
             7 if self.flip() => Motion::Preprocessing(preprocessing::Motion::Foul(lot)),

@@ -20,8 +20,8 @@ use tidewater_protocol::{
 };
 use tidewater_store::{Owner, Store, StoreError, released};
 
-pub(crate) const TERMS: Table<(), Vec<Term>> = Table::public("terms", 3);
-pub(crate) const APPROVED: Table<(), Term> = Table::public("approved", 3);
+pub(crate) const TERMS: Table<(), Vec<Term>> = Table::public("terms", 4);
+pub(crate) const APPROVED: Table<(), Term> = Table::public("approved", 4);
 /// This bank's place and link key in each earlier roster whose key has been erased.
 const LINK_KEYS: Table<Digest, (Party, [u8; 32])> = Table::secret("link-key", 1);
 /// What this bank had said of unfinished sessions when a roster ended, for the next one to take over.
@@ -222,7 +222,7 @@ pub(crate) fn logged_words<'a>(
 ) -> impl Iterator<Item = &'a LoggedWords> {
     terms.array_windows().filter_map(move |[old, next]| {
         let party = old.roster.members.iter().position(|card| card.name == bank)?;
-        next.succession.as_ref()?.statement.words.get(party)
+        next.succession.as_ref()?.statement.carried().words.get(party)
     })
 }
 

@@ -13,6 +13,7 @@ const VERSION: u8 = 0x81;
 
 /// A message between two members of one roster. Each is safe to repeat and to reorder.
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "each is made for one message, and none is kept")]
 pub(crate) enum Notice {
     /// A request for the charter of this successor, from a member that may not be in it.
     WantCharter(Digest),

@@ -104,6 +104,7 @@ fn lacks(service: &Service, view: &View) -> Vec<Lack> {
 
 fn explain(missing: Missing) -> &'static str {
     match missing {
+        Missing::State => "what the last roster left to this one, from the members that stayed",
         Missing::Log => "a quorum's word on how far the log has got",
         Missing::Results => "results that its peers have delivered, which it is fetching",
         Missing::Verdict => "the outcome of a sealed session, which it may have had before",

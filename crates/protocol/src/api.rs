@@ -43,10 +43,17 @@ pub enum Input {
     /// This bank has left, and these parties give it nothing. No log runs, and [`Input::Past`] has ended
     /// with this roster. The engine only fetches the results that it lacks, from those that stay.
     Left(PartySet),
-    /// The names that the transfers before this roster list. It comes before any event from the log.
-    UsedNames(UsedNames),
-    /// The names of the sessions that an upgrade interrupted at this bank, likewise.
-    Interrupted(Vec<String>),
+    /// The change into this epoch, whose certificate the driver has checked. Without it, an engine whose
+    /// roster follows an epoch reads nothing of the log.
+    Begin(Box<crate::EpochChange>),
+    /// The used names that the driver knows of, if this roster [inherits](crate::inheritance::inherits).
+    /// It comes before any event from the log.
+    Inherited {
+        /// Those that the transfers of earlier releases list.
+        listed: UsedNames,
+        /// The sessions that an upgrade interrupted at this bank.
+        interrupted: BTreeSet<String>,
+    },
     /// What the bank had said when the last roster ended, from [`Engine::to_carry`](crate::Engine::to_carry).
     /// It comes before any event from the log, at every start, and is taken over once.
     Carried(Vec<Carried>),

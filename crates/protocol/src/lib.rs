@@ -82,12 +82,12 @@ pub use results::{
     archive::{self, Delivery},
     pad_seed,
 };
-pub use session::{Ending, carried::Carried, state::Terms};
+pub use session::{Ending, Names, carried::Carried, state::Terms};
 pub use status::*;
 pub use tidewater_evidence::{
-    Acceptance, Attested, Bequest, Certificate, Cutoff, Invalid, Label, LoggedWord, LoggedWords,
-    NameTag, OrderTag, OrderTags, Posting, Proposal, Receipt, Statement, Succession, Transfer,
-    Usage, UsedNames, Verdict,
+    Acceptance, AnyTransfer, Attested, Bequest, Certificate, Cutoff, EpochChange, Invalid, Label,
+    LoggedWord, LoggedWords, NameTag, OrderTag, OrderTags, Posting, Proposal, Receipt, Statement,
+    Succession, Transfer, Usage, UsedNames, Verdict,
 };
 pub use vote::*;
 

@@ -43,8 +43,6 @@ pub(crate) const RATION: u8 = 4;
 pub(crate) const MAX_SECTIONS: usize = 4;
 /// The ids after an attempt's own that name its checkpoints' blobs before they are in the ledger.
 pub(crate) const CHECKPOINT_IDS: u64 = 1 << 20;
-/// The names that one roster may use up. Its transfer lists them, and a message must hold two transfers.
-pub const MAX_NAMES: usize = 25_000;
 /// The most words in a transfer, which all banks share evenly.
 pub(crate) const MAX_LOGGED_WORDS: usize = 4800;
 /// An approval of a roster lapses after this many sealed sessions. Otherwise liars could complete
@@ -101,8 +99,8 @@ pub struct Limits {
     pub votes_per_party: usize,
     /// The complaints that one party may have open in a session.
     pub complaints_at_once: usize,
-    /// The names from earlier rosters that one party may have recalled, and that await t+1 witnesses.
-    pub recalls_at_once: usize,
+    /// The names from before the upgrade that one party may have brought, and that await t+1 witnesses.
+    pub inherited_at_once: usize,
     /// The repair lots that one session deals at once.
     pub repairs_at_once: usize,
     /// The inputs of one repair take at most this part of a lot.
@@ -257,7 +255,7 @@ impl Default for Limits {
             list_len: 512,
             votes_per_party: 32,
             complaints_at_once: 64,
-            recalls_at_once: 16,
+            inherited_at_once: 1024,
             repairs_at_once: 2,
             repaired_one_in: 8,
             filers: FilerLimits {
@@ -290,7 +288,7 @@ impl Limits {
 
     /// All that parties must agree on, for the [`rulebook`](crate::rulebook).
     pub(crate) fn rules(&self) -> impl Serialize {
-        let lengths = (MAX_NAME, MAX_NAMES, MAX_TERMS, MAX_SECTIONS, MAX_DOCUMENT);
+        let lengths = (MAX_NAME, MAX_TERMS, MAX_SECTIONS, MAX_DOCUMENT);
         let caps = (MAX_APPROVALS, MAX_SESSIONS, MAX_SUBMISSIONS, RATION, CHECKPOINT_IDS, LAPSE);
         let kept = (MAX_KEYS, MAX_MARKS, MAX_BEQUEATHED, MAX_IDLE_WORDS, MAX_LOGGED_WORDS);
         (self, lengths, caps, kept, MAX_ORDERS, MAX_ENDED)
@@ -326,7 +324,7 @@ impl Limits {
             list_len: 16,
             votes_per_party: 12,
             complaints_at_once: 2,
-            recalls_at_once: 2,
+            inherited_at_once: 2,
             repairs_at_once: 1,
             filers: FilerLimits {
                 books_per_seat: 4,

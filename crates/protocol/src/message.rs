@@ -59,7 +59,7 @@ impl Request {
         let is_bulk = match self {
             Self::In(_, Topic::Avss(topic)) => return topic.urgency(),
             Self::Session(request) => request.is_bulk(),
-            Self::In(_, Topic::Dispersal(_)) => true,
+            Self::In(_, Topic::Dispersal(_)) | Self::Membership(membership::Request::State) => true,
             Self::In(_, Topic::Preprocessing(topic)) => topic.is_bulk(),
             Self::In(_, Topic::Opening { .. })
             | Self::Membership(_)

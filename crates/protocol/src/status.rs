@@ -1,13 +1,13 @@
 //! What a party can say about itself. None of it is secret.
 
 use crate::{
-    Cutoff, Ending, Rejected, Succession, UsedNames,
+    Cutoff, Names, Rejected, Succession,
     decisions::OwnDecisions,
     ledger::{Ended, Session},
     membership::Handover,
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 use tidewater_base::{Digest, Party, PartySet};
 use tidewater_program::Demand;
 
@@ -32,12 +32,10 @@ pub struct Status {
     pub decisions: OwnDecisions,
     /// This bank's standing orders, if it has changed them under this roster.
     pub edition: Option<crate::session::Edition>,
-    /// The sessions that it has seen end before their seals, under any roster.
-    pub ended: BTreeMap<String, Ending>,
-    /// The last of them under this roster, oldest first.
+    /// Every name that a session has used.
+    pub names: Names,
+    /// The last sessions to end before their seals under this roster, oldest first.
     pub last_ended: Vec<Ended>,
-    /// The names that earlier rosters used.
-    pub earlier_names: Arc<UsedNames>,
     /// The earlier rosters whose results this bank is still fetching.
     pub awaited: Vec<Digest>,
     /// Whether the bank has left, and no member will give it its last result.
@@ -79,6 +77,8 @@ pub struct Lack {
 pub enum Missing {
     /// The log's word that its disk is current.
     Log,
+    /// The lasting state that its epoch starts from.
+    State,
     /// Results that a quorum has delivered.
     Results,
     /// An outcome that it may have reported or signed before it started.

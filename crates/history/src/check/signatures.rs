@@ -2,7 +2,7 @@
 
 use crate::{
     books::Catalogue,
-    event::{Acceptance, Filed, SEATS, Seat, Signed, Transfer, Verdict},
+    event::{Acceptance, Epoch, Filed, SEATS, Seat, Signed, Transfer, Verdict},
     filer_name, night_name,
     plan::{Job, Load, PRIVATE_TABLE, Plan, tolerated},
 };
@@ -51,7 +51,23 @@ pub(super) fn verdict_digest(said: &Verdict) -> String {
 }
 
 pub(super) fn transfer_digest(said: &Transfer) -> String {
-    let Transfer { successor, last, names, trails, orders, words } = said;
+    let Transfer { successor, last, epoch, names, trails, orders, words } = said;
+    if let Some(Epoch { release, rulebook, state, state_bytes, carried }) = epoch {
+        let [successor, rulebook, last, state] =
+            [successor, rulebook, last, state].map(|it| bytes(it));
+        return digest(
+            "epoch change",
+            &(
+                successor,
+                release,
+                rulebook,
+                last,
+                state,
+                state_bytes,
+                bytes(&transfer_digest(carried)),
+            ),
+        );
+    }
     let Some(names) = names else { return digest("succession", &(bytes(successor), bytes(last))) };
     let code = |usage| USAGES.iter().position(|known| *known == usage).unwrap_or(USAGES.len());
     let names = Vec::from_iter(names.iter().map(|(tag, usage)| (bytes(tag), code(usage))));

@@ -167,7 +167,11 @@ impl EngineSeat {
         let plans = status.sessions.iter().filter_map(|session| plan(&session.name)).collect();
         let names = &engine.ledger().names;
         let known = hub.view().opened;
-        let opened = if names.len() == known.len() { known } else { names.clone().into() };
+        let opened = if names.opened().eq(known.iter()) {
+            known
+        } else {
+            Arc::new(names.opened().cloned().collect())
+        };
         let approved = status.sessions.iter().filter(|own| own.approved).map(|own| &own.name);
         let earlier = hub.view().declined_earlier;
         let declined = earlier.updated(approved, engine.declined().iter()).into();

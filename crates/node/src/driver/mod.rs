@@ -94,10 +94,14 @@ impl RunningRoster {
         }
         let successions = hub.archive.terms()?.into_iter().filter_map(|term| term.succession);
         let successions = Vec::from_iter(successions.map(|signed| signed.statement));
-        let orders = successions.iter().rev().find_map(|it| it.orders.get(service.bank())).cloned();
-        let names = successions.into_iter().filter_map(|it| it.names);
-        service.tell(Input::UsedNames(names.flat_map(Arc::unwrap_or_clone).collect()));
-        service.tell(Input::Interrupted(hub.view().fates.keys().cloned().collect()));
+        let orders = successions
+            .iter()
+            .rev()
+            .find_map(|it| it.carried().orders.get(service.bank()))
+            .cloned();
+        if let Some(beginning) = past::beginning(hub, &service.identity.roster, successions) {
+            service.tell(beginning);
+        }
         service.tell(Input::Means(hub.means(&service.identity.roster)));
         service.tell(Input::Carried(hub.archive.carried(service.bank())?));
         hub.update(|view| {

@@ -2,8 +2,24 @@
 
 use crate::{Error, hub::Hub};
 use std::sync::Arc;
-use tidewater_base::{DiskError, Identity};
-use tidewater_protocol::Term;
+use tidewater_base::{DiskError, Identity, Roster};
+use tidewater_protocol::{AnyTransfer, Input, Term, UsedNames, inheritance::inherits};
+
+/// What a roster's ledger starts from, given the certified transfers so far.
+pub(super) fn beginning(hub: &Hub, roster: &Roster, transfers: Vec<AnyTransfer>) -> Option<Input> {
+    let mut listed = UsedNames::new();
+    for transfer in transfers {
+        match transfer {
+            AnyTransfer::Epoch(change) if change.successor == roster.id() => {
+                return Some(Input::Begin(change.into()));
+            }
+            AnyTransfer::Epoch(_) => {}
+            AnyTransfer::Earlier(own) => listed.extend(own.names.iter().flat_map(|all| all.iter())),
+        }
+    }
+    let interrupted = hub.view().fates.keys().cloned().collect();
+    inherits(roster).then_some(Input::Inherited { listed, interrupted })
+}
 
 /// The earlier rosters that had a member of this bank's name, oldest first. If the bank has left,
 /// its `present` one is the last of them.
@@ -20,12 +36,13 @@ pub(super) fn terms(hub: &Hub, present: &Identity, has_left: bool) -> Result<Vec
         let identity = hub.folder.identity_in(roster.clone())?;
         let by_name = roster.cards().iter().position(|card| card.name == *name);
         if let Some(me) = identity.as_ref().map(|identity| identity.me).or(by_name) {
-            let last = next.succession.as_ref().map(|signed| signed.statement.last);
+            let last = next.succession.as_ref().map(|signed| signed.statement.last());
             let secrets = identity.map(|identity| identity.secrets);
             // The next upgrade says which release this roster served under.
             let upgrade = lineage[at + 1..].iter().find_map(|later| later.roster.step());
             let unpad = upgrade.and_then(|upgrade| tidewater_upgrade::unpad(upgrade.from));
-            let trails = next.succession.as_ref().and_then(|it| it.statement.trails.get(&me));
+            let trails =
+                next.succession.as_ref().and_then(|it| it.statement.carried().trails.get(&me));
             past.push(Term { roster, me, secrets, last, unpad, trails: trails.cloned() });
         }
         if is_present {

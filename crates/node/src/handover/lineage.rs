@@ -15,7 +15,7 @@ use crate::{
 };
 use std::{collections::BTreeMap, fs, sync::Arc};
 use tidewater_base::{Card, Digest, DiskError, Identity, Party, Roster, Upgrade};
-use tidewater_protocol::membership::Readers;
+use tidewater_protocol::{AnyTransfer, membership::Readers};
 
 /// Every roster that this node knows of, ending with the one in service.
 pub(super) struct Lineage {
@@ -242,11 +242,13 @@ pub(super) fn settle(hub: &Hub, trial: &Trial) -> Result<(Lineage, Option<Identi
         let roster = Arc::new(term.roster.roster().ok()?);
         Some(Arc::new(Approved { roster, term }))
     });
-    let lists =
-        |next: &Term| next.succession.as_ref().is_some_and(|it| it.statement.names.is_some());
+    let lists = |next: &Term| match next.succession.as_ref().map(|signed| &signed.statement) {
+        Some(AnyTransfer::Earlier(own)) => own.names.is_some(),
+        signed => signed.is_some(),
+    };
     let unlisted = lineage.past().filter(|(_, next)| !lists(next)).map(|(roster, _)| roster.id());
     let with_results = lineage.past().filter(|(roster, next)| {
-        next.succession.as_ref().is_none_or(|it| it.statement.last != roster.id())
+        next.succession.as_ref().is_none_or(|it| it.statement.last() != roster.id())
     });
     let bank = identity.as_ref().map(|own| &current.cards()[own.me].name);
     if let Some(bank) = bank.filter(|bank| keeper.as_ref() != Some(bank)) {
@@ -351,9 +353,9 @@ fn later_terms(folder: &Folder, terms: &[Term]) -> Vec<Term> {
 /// Keeps what outlives the stopped engine's roster, and commits to the next term.
 pub(super) fn switch(hub: &Hub, old: Digest, seat: EngineSeat, next: Term) -> Result<(), Error> {
     let transfer = &next.succession.as_ref().expect("only a proven term is switched to").statement;
-    seat.retire(hub, transfer)?;
+    seat.retire(hub, transfer.carried())?;
     // Only now is it sure that no other roster that was founded here will ever serve.
-    erase_stores(hub, |store| store != old && store != transfer.successor)?;
+    erase_stores(hub, |store| store != old && store != transfer.successor())?;
     let mut terms = hub.archive.terms()?;
     terms.push(next);
     Ok(hub.archive.set_terms(&terms)?)

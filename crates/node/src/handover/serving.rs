@@ -167,7 +167,7 @@ impl ServingRoster {
         let certified = handover.and_then(|Handover { successor, stage, .. }| {
             let HandoverPhase::Certified(signed) = stage else { return None };
             Some(Term {
-                succession: Some(signed.clone()),
+                succession: Some((**signed).clone().into()),
                 ..view.approved(*successor)?.term.clone()
             })
         });

@@ -14,7 +14,7 @@ use std::{
 };
 use tidewater_base::{Digest, Roster};
 use tidewater_program::Plan;
-use tidewater_protocol::{Accusation, Ending, NameTag, Refusal, SessionStatus, Status, Usage};
+use tidewater_protocol::{Accusation, Ending, Refusal, SessionStatus, Status, Usage};
 
 /// The published state of the node. It holds only what is durable, and is cheap to clone.
 #[derive(Clone, Default)]
@@ -106,8 +106,7 @@ impl View {
     /// How a session ended, if it did before its seal.
     pub fn ending(&self, name: &str) -> Option<Ending> {
         let is_here = self.session(name).is_some() || self.result(name).is_some();
-        let earlier = || Ending::of(*self.engine.earlier_names.get(&NameTag::of(name))?);
-        self.engine.ended.get(name).copied().or_else(earlier).filter(|_| !is_here)
+        self.engine.names.ending(name).filter(|_| !is_here)
     }
 
     /// Whether the bank has left the roster, so that its node only serves its results.
@@ -117,7 +116,7 @@ impl View {
 
     /// Whether a session of this name has its verdict under an earlier roster, which this node may lack.
     pub fn ran_earlier(&self, name: &str) -> bool {
-        self.engine.earlier_names.get(&NameTag::of(name)) == Some(&Usage::Sealed)
+        self.engine.names.earlier().usage(name) == Some(Usage::Sealed)
     }
 
     /// The interrupted sessions that await this bank's word. None is sure to be so until every
@@ -151,8 +150,7 @@ impl View {
 
     /// The refusal for a name that an interrupted session has used up.
     pub fn interruption(&self, name: &str) -> Option<Problem> {
-        let is_listed =
-            self.engine.earlier_names.get(&NameTag::of(name)) == Some(&Usage::Interrupted);
+        let is_listed = self.engine.names.earlier().usage(name) == Some(Usage::Interrupted);
         let fate = self.fates.get(name).or(is_listed.then_some(&Fate::Settled));
         let advice = match fate.filter(|_| !self.has_run(name))? {
             _ if !self.engine.active || !self.engine.awaited.is_empty() => {

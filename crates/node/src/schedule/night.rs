@@ -221,7 +221,7 @@ impl DueSession {
         let running = self.order.running_before(&view, &self.night.name).map(|it| &it.name);
         let delivered = self.order.results_before(&view, &self.night.name).map(|it| &it.name);
         let earlier = Vec::from_iter(running.chain(delivered.last()).cloned());
-        let ended = view.engine.ended.len() + view.engine.earlier_names.len();
+        let ended = view.engine.names.ended().count() + view.engine.names.earlier().hashed.len();
         if let Some(made) = &self.scales
             && made.earlier == earlier
             && made.roster == roster

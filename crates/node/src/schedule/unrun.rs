@@ -34,7 +34,8 @@ pub(super) fn since(
     let roster = view.service()?.identity.roster.id();
     let is_abandoned = |name: &str| view.result(name).is_some_and(|it| it.abandoned);
     let abandoned = view.results.iter().filter(|it| it.abandoned).map(|it| &it.name);
-    let known = view.engine.ended.keys().chain(view.fates.keys()).chain(abandoned);
+    let known =
+        view.engine.names.ended().map(|(name, _)| name).chain(view.fates.keys()).chain(abandoned);
     let known = BTreeSet::from_iter(known.map(String::as_str));
 
     let last_roster = last.map(|name| view.result(name).map_or(roster, |result| result.roster));
@@ -70,7 +71,7 @@ fn grouping_of(hub: &Hub, view: &View, name: &str) -> Result<Option<Digest>, Pro
 }
 
 /// Whether a session that is not among the `known` has not run under last night's roster or a
-/// later one. A transfer has only tags, so that session may have been any night.
+/// later one. The fourth release listed only tags, so that session may have been any night.
 fn has_missed_one(
     hub: &Hub,
     view: &View,
@@ -80,8 +81,8 @@ fn has_missed_one(
     let terms = hub.archive.terms().map_err(|cause| hub.disk_failed(cause))?;
     let transfers = terms.into_iter().filter_map(|term| term.succession);
     for earlier in transfers.take_while(|it| last_roster.is_some_and(|last| it.roster != last)) {
-        known.extend(earlier.statement.names.iter().flat_map(|names| names.keys()));
+        known.extend(earlier.statement.carried().names.iter().flat_map(|names| names.keys()));
     }
-    let mut names = view.engine.earlier_names.iter();
+    let mut names = view.engine.names.earlier().hashed.iter();
     Ok(names.any(|(tag, usage)| *usage != Usage::Sealed && !known.contains(tag)))
 }

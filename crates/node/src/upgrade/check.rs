@@ -63,7 +63,7 @@ pub fn check_upgrade(folder: &Folder) -> Result<UpgradeCheck, Error> {
         proposals::check_means(&proposal, &RosterFile::from(&roster).names(), &means)
             .map_err(|problem| problem.message)
     };
-    let signed = estate.succession.as_ref().map(|succession| succession.statement.successor);
+    let signed = estate.succession.as_ref().map(|succession| succession.statement.successor());
     Ok(UpgradeCheck {
         needed: true,
         unsettled,

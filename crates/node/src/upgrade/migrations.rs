@@ -9,10 +9,11 @@ use crate::{
     api::{RosterFile, Term},
     archive::{APPROVED, TERMS},
 };
+use serde::{Serialize, de::DeserializeOwned};
 use std::ops::RangeInclusive;
 use tidewater_base::{Disk, DiskError, Table};
 use tidewater_protocol::archive::{NEEDS_KEY, OUTCOMES, OWN_ROWS};
-use tidewater_protocol::{Proposal, Succession};
+use tidewater_protocol::{AnyTransfer, Attested, Bequest, Proposal, Succession};
 use tidewater_upgrade::fourth::Logged;
 
 /// Each migration, with the releases whose folders need it. They run in this order, and before anything
@@ -22,7 +23,8 @@ const MIGRATIONS: &[(RangeInclusive<u32>, Migration)] = &[
     (2..=2, name_the_releases_of_upgrades),
     (2..=2, file_the_sole_order),
     (2..=3, forget_briefs),
-    (3..=3, make_room_for_used_names),
+    (3..=3, |_, disk| take_any_transfer::<Succession>(disk, 2)),
+    (4..=4, |_, disk| take_any_transfer::<Attested<Bequest>>(disk, 3)),
 ];
 
 /// A fault of the disk needs no `Err`: it fails the disk, and so the upgrade.
@@ -64,19 +66,23 @@ pub(super) fn take_unrun(disk: &mut dyn Disk) -> Vec<Proposal> {
     unrun
 }
 
-fn make_room_for_used_names(_: &Earlier, disk: &mut dyn Disk) -> Result<(), Error> {
-    type OldTerm = (RosterFile, Option<Succession>);
-    const OLD_TERMS: Table<(), Vec<OldTerm>> = Table::public("terms", 2);
-    const OLD_APPROVED: Table<(), OldTerm> = Table::public("approved", 2);
-    let today = |(roster, signed): OldTerm| Term { roster, succession: signed.map(Into::into) };
-    if let Some(terms) = OLD_TERMS.get(disk, &()) {
+/// This version of the lineage's tables had only transfers of the type `S`.
+fn take_any_transfer<S>(disk: &mut dyn Disk, version: u32) -> Result<(), Error>
+where
+    S: Serialize + DeserializeOwned + Into<Attested<AnyTransfer>>,
+{
+    let old_terms = Table::<(), Vec<(RosterFile, Option<S>)>>::public("terms", version);
+    let old_approved = Table::<(), (RosterFile, Option<S>)>::public("approved", version);
+    let today =
+        |(roster, signed): (_, Option<S>)| Term { roster, succession: signed.map(Into::into) };
+    if let Some(terms) = old_terms.get(disk, &()) {
         TERMS.put(disk, &(), &terms.into_iter().map(today).collect());
     }
-    if let Some(approved) = OLD_APPROVED.get(disk, &()) {
+    if let Some(approved) = old_approved.get(disk, &()) {
         APPROVED.put(disk, &(), &today(approved));
     }
-    OLD_TERMS.remove(disk, &());
-    OLD_APPROVED.remove(disk, &());
+    old_terms.remove(disk, &());
+    old_approved.remove(disk, &());
     Ok(())
 }
 

@@ -3,6 +3,7 @@
 use crate::{harness::*, upgrade};
 use tempfile::TempDir;
 use tidewater_node::{Config, api::*};
+use tidewater_protocol::AnyTransfer;
 
 fn sessions(bank: &Bank) -> Vec<Session> {
     bank.client().status().unwrap().sessions
@@ -39,11 +40,11 @@ fn a_name_stays_used_when_no_member_that_saw_it_is_left() {
     }
     let mut terms = consortium.banks[0].client().rosters().unwrap();
     verify_lineage(&terms).unwrap();
-    let mut wordless = terms.clone();
-    wordless[1].succession.as_mut().unwrap().statement.words = Default::default();
-    assert!(verify_lineage(&wordless).is_err(), "a member could hide the words");
-    terms[1].succession.as_mut().unwrap().statement.names = None;
-    assert!(verify_lineage(&terms).is_err(), "a member could hide the names");
+    let AnyTransfer::Epoch(change) = &mut terms[1].succession.as_mut().unwrap().statement else {
+        panic!("an epoch ends with an epoch change");
+    };
+    change.state = Default::default();
+    assert!(verify_lineage(&terms).is_err(), "a member could hide the names and the decisions");
 }
 
 #[test]

@@ -135,9 +135,7 @@ fn absent_follower_goes_back(misses_a_roster: bool) -> bool {
     let name = set.next.name;
     eventually("its approval or its plea", || {
         let error = follower.client().status().unwrap().scheduled.unwrap().error;
-        // A new roster knows the names of earlier sessions only by their tags.
-        let named = if misses_a_roster { "a session that this node missed" } else { cancelled };
-        approved(follower, &name).is_some() || error.is_some_and(|it| it.contains(named))
+        approved(follower, &name).is_some() || error.is_some_and(|it| it.contains(cancelled))
     });
     let has_gone_back = approved(follower, &name).is_some();
     // One more member's word is enough.

@@ -1,13 +1,12 @@
 //! The search for one large answer that any of several peers can give.
 
 use crate::{
-    MAX_DOCUMENT, Offence,
+    MAX_DOCUMENT, Offence, Request,
     context::{
         cx::{Cx, Timer},
         ranking::Ties,
         waits::Wait,
     },
-    session::Request,
 };
 use bytes::Bytes;
 use tidewater_base::{Digest, Party, PartySet};
@@ -32,7 +31,7 @@ impl Pursuit {
     pub fn document(
         &mut self,
         cx: &mut Cx,
-        request: Request,
+        request: impl Into<Request>,
         holders: PartySet,
         domain: &'static str,
         digest: Digest,
@@ -46,11 +45,12 @@ impl Pursuit {
     pub fn answer<T>(
         &mut self,
         cx: &mut Cx,
-        request: Request,
+        request: impl Into<Request>,
         holders: PartySet,
         max_len: usize,
         check: impl Fn(Bytes) -> Option<T>,
     ) -> Option<T> {
+        let request = request.into();
         let untried = (holders & cx.others() & cx.io.reachable) - self.asked;
         // The source of the last answer is asked first, and after it the others in a circle.
         let source = cx.io.source.filter(|_| self.newest.is_none());
@@ -84,8 +84,7 @@ impl Pursuit {
     /// So the largest is dropped while they take more than two would. It gets another turn, and
     /// turns grow longer, so an honest peer finishes in the end.
     fn make_room(&mut self, cx: &mut Cx, request: &Request, max_len: usize) {
-        let request = request.clone().into();
-        let parked = cx.io.asking.parked(&request);
+        let parked = cx.io.asking.parked(request);
         let is_full = parked.clone().map(|(_, bytes)| bytes).sum::<usize>() > 2 * max_len;
         if let Some((largest, _)) = parked.max_by_key(|(_, bytes)| *bytes).filter(|_| is_full) {
             self.asked.remove(largest);

@@ -132,11 +132,6 @@ waits! {
     /// For the remaining books of a late session, once a quorum has filed. What held up those banks
     /// has probably held up the rest.
     Latecomers = 300.0;
-    /// The most that a session stays open for books because a handover held it back.
-    Amends = 900.0;
-    /// After its cut-off, before a session without a quorum of books stops holding later ones back
-    /// for a handover. The next day's filers then still have half a day.
-    Forgotten = 43200.0;
     /// For work on an open session's books to end without this party, before it spends its last disk on them.
     /// A dealer disperses well within this.
     Needed = 6.0;

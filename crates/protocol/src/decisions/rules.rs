@@ -30,7 +30,7 @@ impl Subject {
 impl Ledger {
     /// Whether a decision that is ordered now would reach the next roster.
     pub(crate) fn takes_decisions(&self) -> bool {
-        self.last_words.is_none()
+        !self.is_closed()
     }
 
     pub(crate) fn apply_decision(

@@ -7,7 +7,8 @@ impl Engine {
     /// All that this party should hold and does not.
     pub(super) fn lacks(&self) -> Vec<Lack> {
         if !self.shared.active && !self.shared.has_left() {
-            return vec![Lack::general(Missing::Log)];
+            let what = if self.awaits_first_state() { Missing::State } else { Missing::Log };
+            return vec![Lack::general(what)];
         }
         let tasks = &self.tasks;
         let open = self.ledger().sessions.values().filter(|session| tasks.may_work_on(session));

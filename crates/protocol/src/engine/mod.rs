@@ -12,14 +12,14 @@ use crate::{
     Rejected, Reply, Request, SessionId, Submission,
     context::{
         cx::{Cx, Io, one},
-        serving::Serving,
+        serving::{Serve, Serving},
         view::View,
     },
     decisions::{self, Decision, OwnDecisions, Subject},
     filers::{Barred, Counter, Entry},
     inheritance::Heir,
     member::{desk::Desk, filing::Filings, proposals::Proposals},
-    membership::Membership,
+    membership::{self, Membership, Start},
     results::{Results, archive::Listed},
 };
 use bytes::Bytes;
@@ -81,6 +81,8 @@ pub struct Engine {
     pub(crate) shared: EngineState,
     pub(crate) tasks: Tasks,
     serving: Serving,
+    /// Until the state that the epoch starts from is here.
+    start: Option<Start>,
     review: Review,
     snapshots: Vec<(u64, Bytes)>,
     /// The words from earlier rosters, until the ledger is current.
@@ -139,7 +141,8 @@ impl Engine {
             proposals.compile(disk, &limits, terms.proposal, committee.n);
         }
         let results = Results::load(disk, &identity);
-        let heir = Heir::new(&identity);
+        let heir = Heir::new(&identity, disk);
+        let start = Start::of(&identity.roster);
         Self {
             shared: EngineState {
                 identity,
@@ -164,6 +167,7 @@ impl Engine {
                 swept: None,
             },
             serving: Serving::new(committee.n),
+            start,
             review: Review::default(),
             snapshots: Vec::new(),
             carried: None,
@@ -403,6 +407,55 @@ impl Engine {
         }
     }
 
+    fn start_from(&mut self, clock: Clock, disk: &mut dyn Disk, ledger: Ledger) {
+        self.shared.ledger = ledger;
+        for event in self.start.take().into_iter().flat_map(|start| start.backlog) {
+            self.handle(clock, disk, Input::Log(event));
+        }
+    }
+
+    /// The whole turn of a party that has not caught up. It serves the epoch's first state all the same,
+    /// as its own log may be waiting for peers that lack that.
+    fn exchange_first_state(
+        &mut self,
+        clock: Clock,
+        disk: &mut dyn Disk,
+        links: &Links,
+        effects: &mut Effects,
+    ) {
+        let Some(start) = &mut self.start else {
+            let EngineState { identity, limits, .. } = &self.shared;
+            if Start::of(&identity.roster).is_some() {
+                self.serving.answer(
+                    clock.now,
+                    limits,
+                    links,
+                    effects,
+                    |request, _, _| match request {
+                        Request::Membership(membership::Request::State) => {
+                            Start::serve(disk, &identity.roster).into()
+                        }
+                        _ => Serve::Later,
+                    },
+                );
+            }
+            return;
+        };
+        let fetched = start.fetch(&mut self.shared.cx(clock, disk, links));
+        let EngineState { io, limits, .. } = &mut self.shared;
+        (effects.sends, effects.wake) =
+            (io.asking.flush(io.reachable, limits.list_len), io.wake.take());
+        if let Some(ledger) = fetched {
+            self.start_from(clock, disk, ledger);
+            effects.wake_at(clock.now);
+        }
+    }
+
+    /// Whether it still lacks the state that its epoch starts from.
+    pub(crate) fn awaits_first_state(&self) -> bool {
+        self.start.is_some()
+    }
+
     /// The whole turn of a party that has left.
     fn fetch_last_results(&mut self, clock: Clock, disk: &mut dyn Disk, links: &Links) -> Effects {
         let Tasks { results, proposals, desk, .. } = &mut self.tasks;
@@ -428,7 +481,18 @@ impl Engine {
 impl Conduct for Engine {
     fn handle(&mut self, clock: Clock, disk: &mut dyn Disk, input: Input) {
         match input {
-            Input::Log(event) => self.read_log(clock, disk, event),
+            Input::Log(event) => match &mut self.start {
+                Some(start) => start.backlog.push(event),
+                None => self.read_log(clock, disk, event),
+            },
+            Input::Begin(change) => {
+                let roster = &self.shared.identity.roster;
+                if let Some(ledger) =
+                    self.start.as_mut().and_then(|it| it.begin(disk, roster, *change))
+                {
+                    self.start_from(clock, disk, ledger);
+                }
+            }
             Input::Message { from, bytes } => {
                 if let Some(message) =
                     Message::decode(bytes).filter(|m| m.fits(&self.shared.limits))
@@ -450,8 +514,11 @@ impl Conduct for Engine {
                 self.tasks.results.set_past(disk, terms)
             }
             Input::Left(leavers) => self.shared.io.leavers = leavers | one(self.shared.identity.me),
-            Input::UsedNames(names) => self.tasks.desk.endings.inherit(names),
-            Input::Interrupted(names) => self.tasks.desk.endings.interrupted.extend(names),
+            Input::Inherited { listed, interrupted } => {
+                if let Some(heir) = &mut self.tasks.heir {
+                    heir.names.learn(listed, interrupted);
+                }
+            }
             Input::Carried(words) => self.carried = Some(words),
             Input::Damaged(place) => {
                 self.tasks.results.note_damage(disk, &mut self.tasks.proposals, place)
@@ -507,6 +574,9 @@ impl Conduct for Engine {
             }
             return Err(Refusal::CatchingUp);
         }
+        if let (Command::Approve(proposal), Some(heir)) = (&command, &self.tasks.heir) {
+            heir.names.refusal(self.ledger(), &proposal.name).map_or(Ok(()), Err)?;
+        }
         let links = Links::default();
         let cx = &mut self.shared.cx(clock, disk, &links);
         match command {
@@ -527,6 +597,7 @@ impl Conduct for Engine {
             return self.fetch_last_results(clock, disk, links);
         }
         if !self.shared.active {
+            self.exchange_first_state(clock, disk, links, &mut effects);
             return effects;
         }
         let mut cx = self.shared.cx(clock, disk, links);

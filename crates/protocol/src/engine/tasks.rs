@@ -9,7 +9,7 @@ use crate::{
     inheritance::Heir,
     ledger::Session,
     member::{desk::Desk, proposals::Proposals},
-    membership::{self, Membership},
+    membership::{self, Membership, Start},
     results::Results,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -149,9 +149,10 @@ impl Tasks {
                 self.receipts.serve(view, &self.results, &self.carriers, *request, asker)
             }
             Request::Membership(membership::Request::Transfer) => {
-                let transfer =
-                    Membership::transfer(&view.identity.roster, view.ledger, &self.results);
-                transfer.map(|transfer| view.sign(transfer.digest())).into()
+                self.membership.change.as_ref().map(|change| view.sign(change.digest())).into()
+            }
+            Request::Membership(membership::Request::State) => {
+                Start::serve(view.disk, &view.identity.roster).into()
             }
             Request::Inheritance => match &self.heir {
                 Some(heir) => heir.serve(view.ledger, view.identity).into(),

@@ -1,7 +1,7 @@
 //! What a bank keeps of an engine's disk when a later release takes over from it.
 
 use crate::{
-    Accusation, Attested, Bequest, Proposal, Submission,
+    Accusation, AnyTransfer, Attested, Proposal, Submission,
     context::reputation::Reputation,
     filers,
     member::{desk::Desk, filing::Filings},
@@ -29,7 +29,7 @@ pub struct Estate {
     /// Whether the bank may have voted for a next roster, which the others may then have certified.
     pub has_voted: bool,
     /// A quorum's signatures on a next roster.
-    pub succession: Option<Attested<Bequest>>,
+    pub succession: Option<Attested<AnyTransfer>>,
 }
 
 /// A session that the bank had approved, and had no result of.
@@ -59,7 +59,7 @@ impl Estate {
             accusations: Reputation::load(engine, roster.committee().n).accusations().to_vec(),
             approved: membership.approved(),
             has_voted: membership.may_have_voted(),
-            succession: membership.succession().cloned(),
+            succession: membership.succession().cloned().map(Into::into),
             ..Self::default()
         }
     }

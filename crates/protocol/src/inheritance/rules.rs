@@ -1,47 +1,69 @@
-//! The end of the inherited chain, in the ledger.
+//! The votes on what the first epoch inherits.
 
-use crate::{Certificate, Rejected, Statement, Transfer};
+use super::{Name, inherits};
+use crate::{Certificate, Ledger, Limits, MAX_NAME, Rejected, Usage};
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Party, PartySet, Roster};
+use tidewater_base::{Committee, Party, Roster};
 
-/// The last certificate that the author holds of the roster before the upgrade.
+/// The most names in one vote.
+pub(super) const BATCH: usize = 256;
+
+/// What the author brings from before the upgrade.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Vote(pub Option<Box<Certificate>>);
-
-/// What the members have brought from before the upgrade.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Heritage {
-    /// Who has voted.
-    pub voters: PartySet,
-    /// The highest valid certificate among their votes.
-    pub last: Option<Box<Certificate>>,
+pub enum Vote {
+    /// The last certificate that it holds of the old roster.
+    Last(Option<Box<Certificate>>),
+    /// Names that sessions have used.
+    Names(Vec<(Name, Usage)>),
 }
 
-impl Heritage {
-    pub(crate) fn apply(
+impl Ledger {
+    pub(crate) fn apply_inheritance(
         &mut self,
         roster: &Roster,
+        limits: &Limits,
         author: Party,
         vote: Vote,
     ) -> Result<(), Rejected> {
-        Rejected::WrongPhase.unless(roster.is_upgrade() && self.transfer(roster).is_none())?;
-        // A bad certificate uses its author's vote up, so that nobody can have many checked.
-        let is_first = self.voters.insert(author);
-        Rejected::Repeated.unless(is_first)?;
-        let height = |last: &Option<Box<Certificate>>| last.as_ref().map(|c| c.statement.sequence);
-        if let Some(offered) = vote.0.as_ref().filter(|_| height(&vote.0) > height(&self.last)) {
-            let is_valid = roster.before_upgrade().is_some_and(|old| offered.verify(&old).is_ok());
-            Rejected::Malformed.unless(is_valid)?;
-            self.last = vote.0;
+        Rejected::WrongPhase.unless(inherits(roster) && !self.is_closed())?;
+        let names = match vote {
+            Vote::Last(last) => return self.heritage.take_last(roster, author, last),
+            Vote::Names(names) => names,
+        };
+        let fits = |name: &Name| !matches!(name, Name::Plain(name) if name.len() > MAX_NAME);
+        Rejected::Malformed.unless(names.len() <= BATCH && names.iter().all(|it| fits(&it.0)))?;
+        Rejected::Rationed.unless(names.len() <= self.heritage.room(limits, author))?;
+        for (name, usage) in names {
+            if self.wants_name(author, &name) {
+                self.witness(roster.committee(), author, name, usage);
+            }
         }
+        let names = &self.names;
+        self.approvals.retain(|(terms, _)| !names.contains(&terms.name));
         Ok(())
     }
 
-    /// The transfer to the upgraded `roster`, once a quorum has voted.
-    pub fn transfer(&self, roster: &Roster) -> Option<Transfer> {
-        let old =
-            roster.predecessor().filter(|_| self.voters.len() >= roster.committee().quorum())?;
-        let last = self.last.as_ref().map_or(old, |last| last.statement.digest());
-        Some(Transfer { successor: roster.id(), last })
+    /// Whether it would be news that this member knows of this name.
+    pub(super) fn wants_name(&self, party: Party, name: &Name) -> bool {
+        let earlier = self.names.earlier();
+        let is_known = match name {
+            Name::Plain(name) => earlier.plain.contains_key(name) || self.names.has_opened(name),
+            Name::Hashed(tag) => earlier.hashed.contains_key(tag),
+        };
+        !is_known && self.heritage.names.get(&party).is_none_or(|own| !own.contains_key(name))
+    }
+
+    /// One of t+1 witnesses is honest, so liars can use no name up.
+    fn witness(&mut self, committee: Committee, author: Party, name: Name, usage: Usage) {
+        let all = &mut self.heritage.names;
+        all.entry(author).or_default().insert(name.clone(), usage);
+        if all.values().filter(|own| own.get(&name) == Some(&usage)).count() > committee.t() {
+            all.values_mut().for_each(|own| _ = own.remove(&name));
+            let earlier = self.names.earlier_mut();
+            match name {
+                Name::Plain(name) => earlier.plain.insert(name, usage),
+                Name::Hashed(tag) => earlier.hashed.insert(tag, usage),
+            };
+        }
     }
 }

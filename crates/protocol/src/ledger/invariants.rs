@@ -15,8 +15,7 @@ impl Ledger {
     /// The simulator, the fuzz targets and every engine of a debug build call it after each commit. A
     /// release does not: it visits everything, and a false alarm would stop all honest parties at once.
     pub fn check(&self, committee: Committee, limits: &Limits) -> Result<(), &'static str> {
-        ensure!(self.ended.keys().all(|name| self.names.contains(name)));
-        ensure!(self.recalls.len() <= committee.n * limits.recalls_at_once);
+        ensure!(self.heritage.names.values().all(|own| own.len() <= limits.inherited_at_once));
         for (terms, by) in &self.approvals {
             let approved = |bank| self.word_of(bank, &terms.name)?.proposal;
             ensure!(by.iter().all(|bank| approved(bank) == Some(terms.proposal)));
@@ -29,11 +28,11 @@ impl Ledger {
         ensure!(places.iter().all(|place| *place < self.record.sealed));
         ensure!(places.iter().collect::<BTreeSet<_>>().len() == places.len());
         for (id, session) in &self.sessions {
-            ensure!(session.id == *id && self.names.contains(&session.terms.name));
+            ensure!(session.id == *id && self.names.has_opened(&session.terms.name));
             ensure!(session.avss.dealings.keys().all(|id| *id < self.record.next_id));
             ensure!(session.blobs.keys().all(|id| *id < self.record.next_id));
             ensure!(session.preprocessing.lots.keys().all(|id| *id < self.record.next_id));
-            ensure!(!self.ended.contains_key(&session.terms.name));
+            ensure!(self.names.ending(&session.terms.name).is_none());
             ensure!(!session.is_parked() || session.accepted().count() < committee.quorum());
             ensure!(session.is_sealed() || session.abandoners().is_empty());
             ensure!(session.is_sealed() || session.computed.is_empty());

@@ -5,6 +5,7 @@
 //! A vote that makes no sense, from a liar or merely late, is ignored for a named reason.
 
 mod invariants;
+mod lasting;
 mod ration;
 mod record;
 mod rules;
@@ -20,6 +21,7 @@ pub use crate::{
     preprocessing::{Cut, Lot, LotPhase, LotState, LotUse, Preprocessing, Setbacks, Slice},
     session::state::{Filing, Session, SessionPhase},
 };
+pub use lasting::Lasting;
 pub use ration::Ration;
 pub(crate) use record::Env;
 pub use record::{Ended, Record};

@@ -50,10 +50,10 @@ impl Ledger {
             *allowance = allowance.saturating_sub(committee.n);
         }
         match vote {
-            Vote::Session(vote) => self.apply_session(committee, limits, author, vote),
+            Vote::Session(vote) => self.apply_session(author, vote),
             Vote::Decision(vote) => self.apply_decision(roster, author, vote),
             Vote::Membership(vote) => self.apply_membership(author, vote),
-            Vote::Inherit(vote) => self.heritage.apply(roster, author, vote),
+            Vote::Inherit(vote) => self.apply_inheritance(roster, limits, author, vote),
             Vote::Trail(name, trail) => self.post_trail(author, name, trail),
             Vote::Orders(edition) => self.take_edition(author, edition),
             Vote::CaughtUp => Rejected::Repeated.unless(self.caught_up.insert(author)),

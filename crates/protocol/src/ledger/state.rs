@@ -2,7 +2,7 @@
 
 use super::{Record, Session};
 use crate::{
-    Ending, LoggedWords, NameTag, SessionId, Terms, Usage, UsedNames,
+    LoggedWords, Names, SessionId, Terms,
     decisions::Decisions,
     inheritance::Heritage,
     membership,
@@ -10,10 +10,7 @@ use crate::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 use tidewater_base::{Committee, Digest, Party, PartySet, codec};
 
 /// The version of the snapshot format.
@@ -22,22 +19,18 @@ const FORMAT: u32 = 2;
 /// Everything that the parties agree on.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Ledger {
+    /// Every name that a session has used.
+    pub names: Names,
+    /// Each bank's last decision on each subject.
+    pub decisions: Decisions,
+
+    // Those above are the lasting state. The rest ends with the epoch.
     /// Proposals that have not opened, oldest first, with their approvers.
     pub approvals: Vec<(Terms, PartySet)>,
     /// By bank: its last approval or withdrawal of each name.
     pub words: Vec<Words>,
     /// The standing orders of each bank that has changed them under this roster.
     pub editions: BTreeMap<Party, Edition>,
-    /// Each bank's last decision on each subject.
-    pub decisions: Decisions,
-    /// The name of every session that has opened.
-    pub names: BTreeSet<String>,
-    /// Those that ended before their seals.
-    pub ended: BTreeMap<String, Ending>,
-    /// Who says that an earlier roster used a name so, until t+1 do.
-    pub recalls: BTreeMap<(NameTag, Usage), PartySet>,
-    /// The names of which t+1 have said that.
-    pub recalled: UsedNames,
     /// The sessions that a quorum has neither delivered nor cancelled.
     pub sessions: BTreeMap<SessionId, Session>,
     /// What outlives sessions.
@@ -62,10 +55,7 @@ impl Ledger {
             words: vec![Words::default(); committee.n],
             editions: BTreeMap::new(),
             decisions: Decisions::default(),
-            names: BTreeSet::new(),
-            ended: BTreeMap::new(),
-            recalls: BTreeMap::new(),
-            recalled: UsedNames::new(),
+            names: Names::default(),
             sessions: BTreeMap::new(),
             record: Record { dealers: committee.n, ..Record::default() },
             handovers: Default::default(),

@@ -7,7 +7,7 @@
 //! Only the owner checks a copy, so a liar can spoil none but its own.
 
 use crate::{
-    Certificate, Receipt, Submission, Term, Usage, Verdict,
+    Certificate, Receipt, Submission, Term, Verdict,
     context::{
         cx::{Cx, Timer, one},
         serving::Serve,
@@ -20,7 +20,7 @@ use crate::{
         Results,
         archive::{CERTIFICATES, EARLY_COPIES, EXPIRED, Listed, Place, RECEIPT_COPIES, REGAINED},
     },
-    session::{Request, names::Endings},
+    session::Request,
 };
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -125,8 +125,8 @@ impl Copies {
         copies
     }
 
-    pub fn advance(&mut self, cx: &mut Cx, results: &Results, endings: &Endings) {
-        self.follow_ledger(cx, results, endings);
+    pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
+        self.follow_ledger(cx, results);
         self.follow_listing(cx, results);
         self.fetch_theirs(cx);
         self.fetch_own(cx, results);
@@ -194,12 +194,12 @@ impl Copies {
     }
 
     /// Fetches the receipts of the inputs that the ledger has accepted. Their banks may be gone by the result.
-    fn follow_ledger(&mut self, cx: &mut Cx, results: &Results, endings: &Endings) {
+    fn follow_ledger(&mut self, cx: &mut Cx, results: &Results) {
         let ledger = cx.ledger;
         if cx.thorough {
             let has_ended = |name: &&String| {
-                ledger.ended.contains_key(*name)
-                    || endings.usage(ledger, name).is_some_and(|usage| usage != Usage::Sealed)
+                ledger.names.ending(name).is_some()
+                    || ledger.names.earlier().usage(name) == Some(crate::Usage::Interrupted)
             };
             for name in Vec::from_iter(self.early.keys().filter(has_ended).cloned()) {
                 self.take_early(cx.disk, &name);

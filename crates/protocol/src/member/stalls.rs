@@ -65,12 +65,6 @@ impl Outlook<'_> {
                 self.committee.all() - approvers,
                 times.due,
             )
-        } else if self.ledger.postpones(self.committee, terms) {
-            (
-                "it opens after the change of roster, which waits for earlier sessions",
-                nobody,
-                approved,
-            )
         } else if !self.ledger.has_place(self.committee) {
             ("every place is taken by a session with a quorum of books", nobody, approved)
         } else {
@@ -119,10 +113,6 @@ impl Outlook<'_> {
             Phase::Open if cutoff.is_some() && filed.len() < committee.quorum() => {
                 ("fewer than a quorum of banks have filed", committee.all() - filed)
             }
-            Phase::Open if cutoff.is_some() && times.makes_amends => (
-                "a change of roster held it back, so it gives the remaining books more time",
-                committee.all() - filed,
-            ),
             Phase::Open if cutoff.is_some() && session.closing.is_late => (
                 "it is late, and gives the remaining banks five minutes to file",
                 committee.all() - filed,

@@ -18,7 +18,7 @@ impl Ledger {
 
     /// Fixes them once a successor is chosen and the last session has ended.
     pub(super) fn fix_last_words(&mut self) {
-        if self.successor.is_some() && self.sessions.is_empty() && self.last_words.is_none() {
+        if self.is_closed() && self.last_words.is_none() {
             let all = (0..self.words.len()).map(|bank| self.last_words_of(bank));
             self.last_words = Some(Arc::new(all.collect()));
         }
@@ -28,16 +28,16 @@ impl Ledger {
     fn last_words_of(&self, bank: Party) -> LoggedWords {
         let words = &self.words[bank];
         let mut all = BTreeMap::<_, LoggedWord>::new();
-        for (name, word) in words.last.iter().filter(|(name, _)| !self.names.contains(*name)) {
+        for (name, word) in words.last.iter().filter(|(name, _)| !self.names.contains(name)) {
             all.insert(
                 name,
                 LoggedWord { serial: word.serial, cancels: word.proposal.is_none(), timing: None },
             );
         }
-        for name in words.opposed.iter().filter(|name| !self.names.contains(*name)) {
+        for name in words.opposed.iter().filter(|name| !self.names.contains(name)) {
             all.entry(name).or_default().cancels = true;
         }
-        for (name, own) in words.timings.iter().filter(|(name, _)| !self.names.contains(*name)) {
+        for (name, own) in words.timings.iter().filter(|(name, _)| !self.names.contains(name)) {
             all.entry(name).or_default().timing = Some(*own);
         }
         let mut all = Vec::from_iter(all.into_iter().map(|(name, word)| (NameTag::of(name), word)));

@@ -14,8 +14,8 @@
 
 mod last_words;
 mod library;
-mod postponement;
 mod rules;
+mod start;
 mod state;
 mod task;
 #[cfg(test)]
@@ -24,10 +24,12 @@ mod tests;
 pub use crate::limits::LAPSE;
 pub use library::{Library, Readers};
 pub use rules::Vote;
+pub use start::STATES;
+pub(crate) use start::Start;
 pub use state::{Approval, Approvals};
 pub(crate) use task::Membership;
 
-use crate::{Attested, Bequest};
+use crate::{Attested, EpochChange};
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Digest, PartySet};
 
@@ -36,6 +38,8 @@ use tidewater_base::{Digest, PartySet};
 pub enum Request {
     /// A signature on the transfer to the successor roster.
     Transfer,
+    /// The lasting state that this epoch starts from.
+    State,
 }
 
 /// What a bank, or its node, says about the roster.
@@ -79,5 +83,5 @@ pub enum HandoverPhase {
     /// The ledger has chosen it for good. The sealed sessions finish first.
     Chosen,
     /// A quorum has signed the change, and every result before it is delivered here.
-    Certified(Attested<Bequest>),
+    Certified(Box<Attested<EpochChange>>),
 }

@@ -55,7 +55,7 @@ impl Ledger {
         self.successor = Some(chosen);
         for (_, session) in self.sessions.extract_if(.., |_, open| !open.is_sealed()) {
             // It has promised nothing, and may open again under the successor.
-            self.names.remove(&session.terms.name);
+            self.names.release(&session.terms.name);
             for bank in session.cancels.voters().iter() {
                 self.words[bank].opposed.insert(session.terms.name.clone());
             }

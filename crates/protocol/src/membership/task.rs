@@ -1,15 +1,17 @@
 //! One party's part in a handover: its approval, its vote, and the signatures on the transfer.
 
-use super::{Approval, Command, Handover, HandoverPhase, LAPSE, Request, Vote};
+use super::{Approval, Command, Handover, HandoverPhase, LAPSE, Request, STATES, Vote};
 use crate::{
-    Attested, Bequest, Ledger, Refusal,
+    Attested, Bequest, EpochChange, Ledger, Refusal,
     context::cx::Cx,
+    ledger::Lasting,
     results::{Results, Signatures},
+    this_release,
 };
 use serde::{Deserialize, Serialize};
 use tidewater_base::{Committee, Digest, Disk, Table};
 
-const STATE: Table<(), SavedMembership> = Table::public("membership", 1);
+const STATE: Table<(), SavedMembership> = Table::public("membership", 2);
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(rename = "State")]
@@ -29,17 +31,23 @@ enum MembershipPhase {
     Voting(Approval),
     /// The approval of this roster is taken back, and the log has yet to order that.
     Withdrawing(Digest),
-    Certified(Attested<Bequest>),
+    Certified(Box<Attested<EpochChange>>),
 }
 
 pub(crate) struct Membership {
     state: SavedMembership,
     signatures: Signatures,
+    /// What this party signs. It is set only with the saving of the state that it names.
+    pub change: Option<EpochChange>,
 }
 
 impl Membership {
     pub fn load(disk: &mut dyn Disk) -> Self {
-        Self { state: STATE.get(disk, &()).unwrap_or_default(), signatures: Signatures::default() }
+        Self {
+            state: STATE.get(disk, &()).unwrap_or_default(),
+            signatures: Signatures::default(),
+            change: None,
+        }
     }
 
     /// The roster that this party has approved, until a quorum has signed for one.
@@ -57,7 +65,7 @@ impl Membership {
         !matches!(self.state.phase, MembershipPhase::Content | MembershipPhase::Certified(_))
     }
 
-    pub fn succession(&self) -> Option<&Attested<Bequest>> {
+    pub fn succession(&self) -> Option<&Attested<EpochChange>> {
         match &self.state.phase {
             MembershipPhase::Certified(succession) => Some(succession),
             MembershipPhase::Content
@@ -137,8 +145,8 @@ impl Membership {
         // of this party's below `next`. An approval has two: `serials - 2` takes any earlier one
         // back, and `serials - 1` is the vote. A renewal or a withdrawal has only the latter.
         match self.state.phase {
-            MembershipPhase::Certified(_) => {}
             _ if cx.ledger.successor.is_some() => self.certify(cx, results),
+            MembershipPhase::Certified(_) => {}
             MembershipPhase::Founding(own) | MembershipPhase::Voting(own)
                 if own.until <= cx.ledger.record.sealed =>
             {
@@ -177,32 +185,42 @@ impl Membership {
     }
 
     fn certify(&mut self, cx: &mut Cx, results: &Results) {
-        let Some(transfer) = Self::transfer(&cx.identity.roster, cx.ledger, results) else {
+        if self.change.is_none() {
+            self.change = Self::save_state(cx, results);
+        }
+        let Some(change) = self.change.clone().filter(|_| self.succession().is_none()) else {
             return;
         };
-        let succession = self.signatures.collect(cx, Request::Transfer.into(), transfer);
-        if let Some(succession) = succession {
-            self.enter(cx.disk, MembershipPhase::Certified(succession));
+        if let Some(signed) = self.signatures.collect(cx, Request::Transfer.into(), change) {
+            self.enter(cx.disk, MembershipPhase::Certified(signed.into()));
         }
     }
 
-    /// What this party signs, once nothing is left to deliver under its roster.
-    pub fn transfer(
-        roster: &tidewater_base::Roster,
-        ledger: &Ledger,
-        results: &Results,
-    ) -> Option<Bequest> {
+    /// Saves the lasting state, once the epoch is closed and all its results are delivered here.
+    fn save_state(cx: &mut Cx, results: &Results) -> Option<EpochChange> {
+        let (ledger, roster) = (cx.ledger, &cx.identity.roster);
         let successor = ledger.successor.filter(|_| results.count() == ledger.record.sealed)?;
-        let words = ledger.last_words.clone()?;
-        let names = Some(ledger.used_names().into());
-        Some(Bequest {
+        let (state, release) = (ledger.lasting()?.encode(), this_release().ok()?);
+        let last = results.last_digest();
+        let change = EpochChange {
             successor,
-            last: results.last_digest(),
-            names,
-            trails: ledger.bequeathed_trails(),
-            orders: ledger.orders_by_bank(roster).into(),
-            words,
-        })
+            release: release.number,
+            rulebook: release.rulebook,
+            last,
+            state: Lasting::digest_of(&state),
+            state_bytes: state.len() as u64,
+            carried: Bequest {
+                successor,
+                last,
+                names: Some(Default::default()),
+                trails: ledger.bequeathed_trails(),
+                orders: ledger.orders_by_bank(roster).into(),
+                words: ledger.last_words.clone()?,
+            },
+        };
+        STATES.put_bytes(cx.disk, &(roster.id(), successor), state);
+        tracing::info!(%successor, bytes = change.state_bytes, "the epoch is closed");
+        Some(change)
     }
 
     pub fn status(&self, ledger: &Ledger, committee: Committee) -> Option<Handover> {

@@ -2,7 +2,6 @@
 
 use crate::{Cutoff, LoggedWord, LoggedWords, NameTag, Proposal};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
 use tidewater_base::Digest;
 use tidewater_evidence::LoggedTiming;
 
@@ -61,14 +60,12 @@ pub(crate) struct Timing {
     pub cutoff: Option<Cutoff>,
     /// The later cut-off that it has asked for.
     pub extension: Option<u64>,
-    /// Until the time that a handover took from it has been given back.
-    pub held: Option<Held>,
 }
 
 impl Timing {
     /// Its votes, if it has any.
     pub fn votes(self) -> Option<LoggedTiming> {
-        let Self { proposal, cutoff, extension, .. } = self;
+        let Self { proposal, cutoff, extension } = self;
         let votes = LoggedTiming { proposal, cutoff, extension };
         (cutoff.is_some() || extension.is_some()).then_some(votes)
     }
@@ -82,42 +79,7 @@ impl Timing {
                 extension: extension.max(own.extension),
                 ..own
             },
-            None => Self { proposal, cutoff, extension, held: None },
+            None => Self { proposal, cutoff, extension },
         }
-    }
-}
-
-/// How a handover kept a session from opening.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Held {
-    /// In seconds since the Unix epoch.
-    pub since: u64,
-    /// When this party first saw it open, likewise.
-    pub opened: Option<u64>,
-    /// Whether its cut-off came meanwhile or found it without a quorum of books, or a book of the
-    /// bank's waited for it.
-    pub was_due: bool,
-}
-
-impl Held {
-    /// What is left, at this time since the Unix epoch, of as long as it was held or else of `most`.
-    pub fn time_left(&self, now: Duration, most: Duration) -> Duration {
-        let opened = self.opened.map_or(now, Duration::from_secs);
-        let owed = opened.saturating_sub(Duration::from_secs(self.since)).min(most);
-        owed.saturating_sub(now.saturating_sub(opened))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_later_start_owes_a_held_session_only_the_rest_of_its_time() {
-        let s = Duration::from_secs;
-        let left =
-            |opened, now| Held { since: 100, opened, was_due: false }.time_left(s(now), s(900));
-        assert_eq!([left(None, 120), left(None, 5000)], [s(20), s(900)]);
-        assert_eq!([0, 125, 190].map(|now| left(Some(120), now)), [20, 15, 0].map(s));
     }
 }

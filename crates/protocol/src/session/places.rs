@@ -11,7 +11,7 @@ use crate::{
     ledger::{Env, Ledger, Session, SessionPhase},
 };
 use std::cmp::Reverse;
-use tidewater_base::{Committee, PartySet, Roster};
+use tidewater_base::{Committee, Roster};
 
 impl Session {
     pub(crate) fn has_books(&self, committee: Committee) -> bool {
@@ -60,13 +60,12 @@ impl Ledger {
         let first_new = self.record.next_id;
         while self.has_place(committee)
             && self.successor.is_none()
-            && let Some((terms, _)) = self.approvals.iter().find(|(terms, by)| {
-                by.len() >= committee.quorum() && !self.postpones(committee, terms)
-            })
+            && let Some((terms, _)) =
+                self.approvals.iter().find(|(_, by)| by.len() >= committee.quorum())
         {
-            let mut session = Session::new(roster, &mut self.record, terms.clone());
-            session.waivers = self.wants_handover(committee).then(PartySet::default);
-            self.take_name(&session.terms.name);
+            let session = Session::new(roster, &mut self.record, terms.clone());
+            self.approvals.retain(|(terms, _)| terms.name != session.terms.name);
+            self.names.take(&session.terms.name);
             self.sessions.insert(session.id, session);
         }
         if self.record.next_id > first_new {
@@ -91,7 +90,7 @@ impl Ledger {
         for (_, session) in self.sessions.extract_if(.., is_empty).take(excess) {
             self.record.close_to_filers(&session);
             self.record.note_end(session.terms.name.clone(), session.terms.proposal);
-            self.ended.insert(session.terms.name, Ending::Lapsed);
+            self.names.end(session.terms.name, Ending::Lapsed);
         }
     }
 

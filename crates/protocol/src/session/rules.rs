@@ -5,7 +5,7 @@ use super::{
     state::{Session, SessionPhase, Terms},
 };
 use crate::{
-    Cutoff, Limits, MAX_NAME, NameTag, Rejected, Usage,
+    Cutoff, MAX_NAME, Rejected,
     ledger::{Env, Ledger},
     limits::{MAX_SECTIONS, MAX_TERMS},
 };
@@ -28,8 +28,6 @@ pub enum Vote {
     Approve(Terms, u64),
     /// Cancel the author's approval of this name, likewise. It does not end a session that has opened.
     Cancel(String, u64),
-    /// An earlier roster used this name so, and no transfer lists it.
-    Recall(NameTag, Usage),
     /// Drop the author's approval of this name to make room. That is no word of the bank's.
     Shed(String),
     /// The same as `Approve`, from a bank that has voted on this session already, as under an earlier roster.
@@ -55,8 +53,6 @@ pub enum Motion {
     Extend(u64),
     /// The author has saved the outcome with this digest, and would sign it.
     Computed(Digest),
-    /// A handover waits for the session, and later sessions should not.
-    Waive,
     /// Later sessions should give their stock up, as some member has no disk for this one beside it.
     MakeWay,
 }
@@ -94,7 +90,6 @@ impl Session {
                 self.cancels.take(author, stance)?;
             }
             Motion::Computed(outcome) => self.note_computed(env.committee, author, outcome)?,
-            Motion::Waive => self.waive(env.committee, author)?,
             Motion::MakeWay => {
                 Rejected::WrongPhase.unless(self.is_undecided())?;
                 Rejected::Repeated.unless(self.preprocessing.wants_way.insert(author))?;
@@ -135,13 +130,7 @@ impl Session {
 }
 
 impl Ledger {
-    pub(crate) fn apply_session(
-        &mut self,
-        committee: Committee,
-        limits: &Limits,
-        author: Party,
-        vote: Vote,
-    ) -> Result<(), Rejected> {
+    pub(crate) fn apply_session(&mut self, author: Party, vote: Vote) -> Result<(), Rejected> {
         match vote {
             Vote::Approve(terms, serial) => {
                 self.take_approval(author, terms, serial, Votes::default())?
@@ -154,7 +143,6 @@ impl Ledger {
                 self.withdraw(author, &name);
             }
             Vote::Shed(name) => self.withdraw(author, &name),
-            Vote::Recall(name, usage) => self.recall(committee, limits, author, name, usage)?,
         }
         self.trim_words(author);
         Ok(())
@@ -168,7 +156,6 @@ impl Ledger {
         votes: Votes,
     ) -> Result<(), Rejected> {
         Rejected::Malformed.unless(terms.fit())?;
-        Rejected::NameTaken.unless(!self.is_barred(&terms.name))?;
         self.take_word(author, &terms.name, Word { serial, proposal: Some(terms.proposal) })?;
         let words = &mut self.words[author];
         words.opposed.extend(votes.cancels.then(|| terms.name.clone()));
@@ -185,7 +172,7 @@ impl Ledger {
             if !session.is_sealed() {
                 self.record.close_to_filers(&session);
                 self.record.note_end(session.terms.name.clone(), session.terms.proposal);
-                self.ended.insert(session.terms.name, Ending::Cancelled);
+                self.names.end(session.terms.name, Ending::Cancelled);
             }
         }
     }

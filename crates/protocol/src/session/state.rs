@@ -74,9 +74,6 @@ pub struct Session {
     /// Where they stand on abandoning it, which they can from its seal until it has an outcome.
     pub abandons: Stances,
     abandoned: bool,
-    /// If it opened while a handover was waiting, later sessions wait for it until t+1 members waive
-    /// that. These have so far.
-    pub waivers: Option<PartySet>,
 }
 
 /// How far a session has come in the ledger.
@@ -127,7 +124,6 @@ impl Session {
             parked: false,
             abandons: Stances::default(),
             abandoned: false,
-            waivers: None,
         }
     }
 

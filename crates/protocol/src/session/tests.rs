@@ -166,7 +166,7 @@ fn the_latest_cut_off_gives_way_and_gets_its_place_back() {
     cast_in(&mut bench, "day-1", 0..5, Motion::Cancel(Stance(1)));
     assert!(
         parked(&bench).is_empty()
-            && Vec::from_iter(bench.ledger.ended.values()) == [&Ending::Cancelled]
+            && bench.ledger.names.ended().map(|(_, it)| it).eq([Ending::Cancelled])
     );
 }
 
@@ -180,7 +180,10 @@ fn only_sessions_that_are_overdue_with_no_book_lapse() {
         open(&mut bench, &format!("day-{day}"), Cutoff::At(0));
         cast_in(&mut bench, &format!("day-{day}"), 0..5, Motion::Seal(Cutoff::At(0)));
     }
-    assert_eq!(Vec::from_iter(bench.ledger.ended.keys()), ["day-0", "day-1"]);
+    assert_eq!(
+        Vec::from_iter(bench.ledger.names.ended().map(|(name, _)| name)),
+        ["day-0", "day-1"]
+    );
     assert!(bench.session().accepted_of(0).is_some());
 }
 
@@ -243,202 +246,7 @@ fn a_successor_waits_for_a_receipt_until_a_quorum_cancels_its_session() {
     assert_eq!(task.status(&bench.ledger, bench.committee).unwrap().sessions, ["timed"]);
     cast_in(&mut bench, "timed", 4..5, Motion::Cancel(Stance(1)));
     assert_eq!(bench.ledger.successor, Some(SUCCESSOR));
-    assert_eq!(bench.ledger.ended["timed"], Ending::Cancelled);
-}
-
-/// A handover that waits for a timed session with this many books, and a session after that.
-fn handing_over(books: usize) -> Bench {
-    let mut bench = Bench::open(0);
-    open(&mut bench, "timed", NOON);
-    file(&mut bench, "timed", 0..books);
-    vote_for_successor(&mut bench);
-    open(&mut bench, "later", Cutoff::At(13));
-    assert!(!is_open(&bench, "later"));
-    bench
-}
-
-fn is_open(bench: &Bench, name: &str) -> bool {
-    bench.ledger.session_named(name).is_some()
-}
-
-#[test]
-fn overlapping_nights_do_not_put_a_handover_off() {
-    let mut bench = handing_over(5);
-    open(&mut bench, "no-later", NOON);
-    file(&mut bench, "no-later", 0..5);
-    for name in ["timed", "no-later"] {
-        assert_eq!(bench.ledger.successor, None);
-        let approval = Some(Approval { successor: SUCCESSOR, until: 3 });
-        let renewal = membership::Vote { serial: 1, approval };
-        bench.commit((0..5).map(|author| (author, renewal.clone().into())));
-        cast_in(&mut bench, name, 0..5, Motion::Seal(NOON));
-    }
-    assert_eq!(bench.ledger.successor, Some(SUCCESSOR));
-    assert!(!bench.ledger.names.contains("later"));
-}
-
-fn open_with_filers(bench: &mut Bench, name: &str, cutoff: Cutoff) {
-    let filers = crate::filers::FilerTerms {
-        seats: 1,
-        sections: Vec::new(),
-        totals: Vec::new(),
-        method: Default::default(),
-    };
-    let plain = bench.session().terms.clone();
-    let terms = Terms { name: name.into(), cutoff, filers: Some(filers.into()), ..plain };
-    bench.commit((0..5).map(|author| (author, Vote::Approve(terms.clone(), 0).into())));
-}
-
-#[test]
-fn a_night_with_filers_opens_in_time_although_a_handover_waits() {
-    let mut bench = handing_over(5);
-    open_with_filers(&mut bench, "market", Cutoff::At(13));
-    assert!(is_open(&bench, "market") && !is_open(&bench, "later"));
-}
-
-fn vote_for_successor_for_long(bench: &mut Bench) {
-    let approval = Some(Approval { successor: SUCCESSOR, until: membership::LAPSE });
-    bench.commit((0..5).map(|author| (author, membership::Vote { serial: 0, approval }.into())));
-}
-
-/// Each night gets a receipt as soon as it opens, and its other books only after the next is approved.
-#[test]
-fn no_receipts_put_a_handover_off_from_night_to_night() {
-    for approve in [open, open_with_filers] {
-        for (is_manual, is_late) in [(true, false), (true, true), (false, false), (false, true)] {
-            let cutoff = |day| if is_manual { Cutoff::Manual } else { Cutoff::At(day) };
-            let mut bench = Bench::open(0);
-            approve(&mut bench, "day-0", cutoff(0));
-            file(&mut bench, "day-0", 6..7);
-            vote_for_successor_for_long(&mut bench);
-            for day in 0..2 {
-                let [today, next] = [day, day + 1].map(|day| format!("day-{day}"));
-                if bench.ledger.successor.is_some() {
-                    break;
-                }
-                if is_late {
-                    cast_in(&mut bench, &today, 0..5, Motion::Seal(cutoff(day)));
-                }
-                approve(&mut bench, &next, cutoff(day + 1));
-                if is_open(&bench, &next) {
-                    file(&mut bench, &next, 6..7);
-                }
-                file(&mut bench, &today, 0..4);
-                cast_in(&mut bench, &today, 0..5, Motion::Close(cutoff(day)));
-                cast_in(&mut bench, &today, 0..5, Motion::Seal(cutoff(day)));
-                assert_eq!(bench.ledger.session_named(&today).unwrap().accepted().count(), 5);
-            }
-            assert_eq!(bench.ledger.successor, Some(SUCCESSOR), "{is_manual} {is_late}");
-            assert!(bench.ledger.ended.is_empty());
-        }
-    }
-}
-
-/// A handover that was put off by "stuck", which has one book and is past this cut-off.
-fn put_off(cutoff: Cutoff) -> Bench {
-    let mut bench = Bench::open(0);
-    open(&mut bench, "first", Cutoff::Manual);
-    file(&mut bench, "first", 0..5);
-    vote_for_successor_for_long(&mut bench);
-    open(&mut bench, "stuck", cutoff);
-    file(&mut bench, "stuck", 6..7);
-    cast_in(&mut bench, "stuck", 0..5, Motion::Seal(cutoff));
-    cast_in(&mut bench, "first", 0..5, Motion::Seal(Cutoff::Manual));
-    bench
-}
-
-#[test]
-fn it_takes_t_plus_one_to_let_a_night_pass_one_that_put_a_handover_off() {
-    let mut bench = put_off(NOON);
-    open(&mut bench, "earlier", Cutoff::At(11));
-    open(&mut bench, "later", Cutoff::At(13));
-    assert!(is_open(&bench, "earlier"));
-    cast_in(&mut bench, "stuck", 5..7, Motion::Waive);
-    assert!(!is_open(&bench, "later"));
-    cast_in(&mut bench, "stuck", 0..1, Motion::Waive);
-    assert!(is_open(&bench, "later") && bench.ledger.successor.is_none());
-}
-
-#[test]
-fn a_member_waives_the_wait_at_the_nights_own_cut_off_or_after_half_a_day() {
-    for (cutoff, limit) in [(100, 100), (86_400, 12 + 43_200)] {
-        let mut bench = put_off(NOON);
-        bench.limits.tuning.grace = std::time::Duration::from_secs(1);
-        open(&mut bench, "later", Cutoff::At(cutoff));
-        let station = &mut Station::new(&bench, 0);
-        let mut desk = Desk::load(&mut station.disk);
-        let terms = bench.ledger.approvals[0].0.clone();
-        desk.orders.approvals.insert(terms.name.clone(), terms);
-        for now in [limit - 1, limit] {
-            station.turn(&bench, |cx, _| {
-                cx.clock.unix = std::time::Duration::from_secs(now);
-                desk.follow_held(cx);
-            });
-            assert_eq!(station.order(&mut bench).len(), usize::from(now == limit));
-        }
-        assert_eq!(bench.ledger.session_named("stuck").unwrap().waivers, Some(set([0])));
-    }
-}
-
-/// It is held from 98 s to 101 s, and gets a quorum of books at 300 s.
-fn held_night_seals_at(cutoff: u64, books: usize, sealed_at: u64) {
-    let mut bench = put_off(NOON);
-    bench.limits.tuning.grace = std::time::Duration::from_secs(1);
-    open(&mut bench, "later", Cutoff::At(cutoff));
-    let station = &mut Station::new(&bench, 0);
-    let mut desk = Desk::load(&mut station.disk);
-    let terms = bench.ledger.approvals[0].0.clone();
-    desk.orders.approvals.insert(terms.name.clone(), terms);
-    // The start that follows gives the approval its place for books.
-    station.turn(&bench, |cx, _| {
-        cx.clock.unix = std::time::Duration::from_secs(98);
-        desk.follow_held(cx);
-    });
-    desk = Desk::load(&mut station.disk);
-    for now in [98, 100, 101, 102, 103, 299, 300, 599, 600] {
-        match now {
-            101 => cast_in(&mut bench, "stuck", 1..3, Motion::Waive),
-            300 => file(&mut bench, "later", 0..books),
-            _ => {}
-        }
-        station.now = std::time::Duration::from_secs(now);
-        station.turn(&bench, |cx, _| {
-            cx.clock.unix = cx.clock.now;
-            desk.follow_cutoffs(cx);
-            desk.follow_held(cx);
-        });
-        station.order(&mut bench);
-        let later = bench.ledger.session_named("later");
-        let has_voted = later.is_some_and(|session| session.closing.seals.contains(0));
-        assert_eq!(has_voted, now >= sealed_at, "{books} books at {now} s");
-    }
-}
-
-#[test]
-fn a_night_that_was_held_until_its_cut_off_waits_for_the_last_members_as_a_late_one_does() {
-    held_night_seals_at(100, 5, 600);
-    held_night_seals_at(100, 7, 300);
-}
-
-#[test]
-fn so_does_one_whose_cut_off_comes_while_it_gets_its_time_back() {
-    held_night_seals_at(103, 5, 600);
-}
-
-#[test]
-fn no_night_waits_for_a_handover_that_has_no_end_in_sight() {
-    let mut bench = handing_over(1);
-    cast_in(&mut bench, "timed", 0..5, Motion::Seal(NOON));
-    assert!(is_open(&bench, "later"), "it waits for an overdue session");
-
-    bench = handing_over(1);
-    file(&mut bench, "night", 0..1);
-    bench.commit([]);
-    assert!(is_open(&bench, "later"), "it waits for a manual cut-off");
-
-    bench = handing_over(1);
-    bench.commit([(0, membership::Vote { serial: 1, approval: None }.into())]);
-    assert!(is_open(&bench, "later"), "it has lost its quorum");
+    assert_eq!(bench.ledger.names.ending("timed"), Some(Ending::Cancelled));
 }
 
 /// Party 0's desk, as it is after a start.

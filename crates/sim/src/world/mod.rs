@@ -211,7 +211,7 @@ impl World {
                 && self.clients[party].is_settled()
         };
         self.plots.is_empty()
-            && self.ledger().names.len() == self.scenario.nights.len()
+            && self.ledger().names.opened().len() == self.scenario.nights.len()
             && self.ledger().sessions.is_empty()
             && !self.queue.values().any(|event| matches!(event, Event::Restart(_)))
             && self.present().iter().all(has_all)

@@ -66,7 +66,7 @@ fn a_session_without_a_receipt_does_not_hold_a_handover_up_and_keeps_its_name_fr
     approve(&mut world, 0..3);
     world.run_for(seconds(10))?;
     assert!(matches!(stage(&world, 3), Some(HandoverPhase::Certified(_))));
-    assert!(world.ledger().sessions.is_empty() && world.ledger().names.is_empty());
+    assert!(world.ledger().sessions.is_empty() && world.ledger().names.opened().len() == 0);
     Ok(())
 }
 
@@ -131,7 +131,7 @@ fn a_liars_book_holds_a_handover_up_until_a_quorum_cancels_its_night() -> Outcom
         }
         world.play([Step::Wait(seconds(5))])?;
         assert_eq!(world.ledger().successor, Some(NEXT));
-        assert_eq!(world.ledger().ended[&Scenario::name(0)], Ending::Cancelled);
+        assert_eq!(world.ledger().names.ending(&Scenario::name(0)), Some(Ending::Cancelled));
     }
     Ok(())
 }

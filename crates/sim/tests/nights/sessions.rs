@@ -42,7 +42,7 @@ fn twenty_nights_without_books_do_not_hold_up_the_next() -> Outcome {
     let mut world = World::new(holidays(20));
     world.run_until(|world| (0..4).all(|party| world.delivery(party, 20).is_some()))?;
     let status = world.status(0).unwrap();
-    assert_eq!(status.ended.len(), 21 - MAX_SESSIONS);
+    assert_eq!(status.names.ended().count(), 21 - MAX_SESSIONS);
     assert_eq!(status.sessions.len(), MAX_SESSIONS - 1);
     assert!(status.sessions.iter().all(|session| session.parked && session.lots == 0));
     world.run_for(seconds(30))?;

@@ -56,7 +56,7 @@ pub fn estate(engine: &mut dyn Disk, archive: &mut dyn Disk, roster: &Roster) ->
             estate.has_voted = true;
         }
         Some(Phase::Withdrawing(_)) => estate.has_voted = true,
-        Some(Phase::Certified(succession)) => estate.succession = Some(succession),
+        Some(Phase::Certified(succession)) => estate.succession = Some(succession.into()),
     }
     estate
 }

@@ -72,7 +72,7 @@ impl Desk {
             filings.advance(cx, results);
         }
         self.lost_receipts.advance(cx, results);
-        self.copies.advance(cx, results, &self.endings);
+        self.copies.advance(cx, results);
         // A restored node may not approve a session again before its secret changes.
         for (name, trails) in &cx.ledger.record.trails {
             if cx.thorough && trails.contains_key(&cx.me) && !self.filings.contains_key(name) {

@@ -59,9 +59,7 @@ impl Desk {
         for Carried { tag, name, approval, timing, cancels } in all {
             let Some(name) = name else {
                 let words = Carried { tag, name, approval, timing, cancels };
-                self.orders
-                    .nameless
-                    .extend((!self.endings.earlier.contains_key(&tag)).then_some(words));
+                self.orders.nameless.push(words);
                 continue;
             };
             if may_have_spoken(cx, &name) || self.closure(cx, &name).is_some() {

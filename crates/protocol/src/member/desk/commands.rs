@@ -2,8 +2,7 @@
 
 use super::{Desk, ORDERS};
 use crate::{
-    Command, Cutoff, MAX_APPROVALS, MAX_DOCUMENT, MAX_NAME, MAX_NAMES, Means, Proposal, Refusal,
-    Reply, Terms,
+    Command, Cutoff, MAX_APPROVALS, MAX_DOCUMENT, MAX_NAME, Means, Proposal, Refusal, Reply, Terms,
     context::cx::Cx,
     filers::FilerTerms,
     member::{
@@ -107,11 +106,6 @@ impl Desk {
             }
             Some(_) => {}
             None if let Some(refusal) = self.closure(cx, name) => return Err(refusal),
-            None if cx.ledger.successor.is_none() && !cx.ledger.has_room_for_a_name() => {
-                return Err(Refusal::Invalid(format!(
-                    "a roster runs at most {MAX_NAMES} sessions; change it, such as by rotating a key"
-                )));
-            }
             None => {}
         }
         Ok((terms, encoded))

@@ -28,7 +28,7 @@ impl Desk {
     pub(super) fn timing(&self, terms: &Terms) -> Timing {
         let proposal = terms.proposal;
         let said = self.orders.timings.get(&terms.name).filter(|own| own.proposal == proposal);
-        said.copied().unwrap_or(Timing { proposal, cutoff: None, extension: None, held: None })
+        said.copied().unwrap_or(Timing { proposal, cutoff: None, extension: None })
     }
 
     /// Takes up the bank's words on a cut-off that the log has and this disk has lost, since a change
@@ -115,9 +115,7 @@ impl Desk {
         let has_voted = closing.seals.contains(cx.me);
         let is_due = self.has_come(cx, &session.terms, closing.cutoff);
         let mut times = self.times(name).next(cx.now(), is_due);
-        times.makes_amends = !has_voted && self.owes_time(cx, session, &mut times);
         match (is_due, has_voted) {
-            (true, false) if times.makes_amends => {}
             (true, false) => cx.motion(session, Motion::Seal(closing.cutoff)),
             // A wrong clock cast it. Passing errors at different banks must not add up to a quorum.
             (false, true) => cx.motion(session, Motion::Unseal(closing.cutoff)),

@@ -4,7 +4,6 @@ mod books;
 mod carried;
 mod commands;
 mod cutoffs;
-mod held;
 mod times;
 mod votes;
 mod weighing;
@@ -14,7 +13,7 @@ pub(crate) use cutoffs::has_reached_cutoff;
 
 use super::{copies::Copies, filing::Filings, lost_receipts::LostReceipts, room::Room};
 use crate::{
-    Ending, Means, Refusal, SessionId, Terms,
+    Means, Refusal, SessionId, Terms,
     avss::EarlierTrails,
     context::cx::Cx,
     ledger::Session,
@@ -22,7 +21,6 @@ use crate::{
     session::{
         Stance, Word,
         carried::{Carried, Timing},
-        names::Endings,
     },
 };
 use serde::{Deserialize, Serialize};
@@ -61,7 +59,6 @@ impl Orders {
 
 pub(crate) struct Desk {
     pub orders: Orders,
-    pub endings: Endings,
     filings: BTreeMap<String, Filings>,
     pub earlier_trails: EarlierTrails,
     pub lost_receipts: LostReceipts,
@@ -83,7 +80,6 @@ impl Desk {
             orders.approvals.keys().map(|name| (name.clone(), Filings::load(disk, name))).collect();
         Self {
             orders,
-            endings: Endings::load(disk),
             filings,
             earlier_trails: EarlierTrails::default(),
             lost_receipts: LostReceipts::default(),
@@ -120,10 +116,9 @@ impl Desk {
         if let Some(session) = cx.ledger.session_named(name) {
             return session.is_sealed().then(closed);
         }
-        let usage = self.endings.usage(cx.ledger, name);
-        match usage.and_then(Ending::of) {
+        match cx.ledger.names.ending(name) {
             Some(ending) => Some(Refusal::Ended(name.to_owned(), ending)),
-            None => (usage.is_some() || cx.ledger.names.contains(name)).then(closed),
+            None => cx.ledger.names.contains(name).then(closed),
         }
     }
 

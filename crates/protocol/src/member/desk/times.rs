@@ -12,13 +12,6 @@ pub(crate) struct Times {
     pub due: Option<Duration>,
     /// Runs while it is late, and has a quorum of books.
     pub(super) latecomers: Timer,
-    /// Runs from its opening, if a handover held it back.
-    pub(super) amends: Timer,
-    /// These run while such a session lacks a quorum of books, and once it has one.
-    pub(super) first_books: Timer,
-    pub(super) last_books: Timer,
-    /// Whether it stays open for one of those three.
-    pub makes_amends: bool,
 }
 
 impl Times {

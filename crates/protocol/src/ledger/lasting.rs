@@ -1,0 +1,74 @@
+//! The part of the ledger that outlives its epoch.
+//!
+//! It is fixed in the commit that closes the epoch. A quorum signs its digest, and the next epoch's
+//! ledger starts from it. It never names a [`Party`](tidewater_base::Party), which is only a position
+//! in one roster. Shares, lots and convictions are bound to the epoch's keys, and stay behind.
+
+use super::Ledger;
+use crate::{
+    decisions::Decisions,
+    session::{EarlierNames, Names},
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_base::{Digest, Roster, codec};
+
+/// The version of the encoding. A later release reads this one's, so any change of a type within
+/// needs a higher version, and a reader for the old one.
+const FORMAT: u32 = 1;
+
+/// All that one epoch's ledger leaves to the next.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Lasting {
+    /// Every name that a session has used, with what became of it.
+    pub names: EarlierNames,
+    /// Each bank's decisions, by its name.
+    pub decisions: Decisions,
+}
+
+impl Lasting {
+    /// The hash domain of its encoding.
+    pub const DOMAIN: &'static str = "tidewater 1 lasting state";
+
+    /// The bytes whose digest a quorum signs. Equal states give equal bytes.
+    pub fn encode(&self) -> Bytes {
+        codec::encode(&(FORMAT, self)).into()
+    }
+
+    /// Reads those, unless they are in an unknown format.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (format, rest) = codec::decode_prefix::<u32>(bytes)?;
+        (format == FORMAT).then(|| codec::decode(rest))?
+    }
+
+    /// The digest of an encoded state.
+    pub fn digest_of(encoded: &[u8]) -> Digest {
+        Digest::of_bytes(Self::DOMAIN, encoded)
+    }
+}
+
+impl Ledger {
+    /// Whether the epoch is over: a successor is chosen, and the last session has ended. No vote
+    /// changes the lasting state from then on.
+    pub fn is_closed(&self) -> bool {
+        self.successor.is_some() && self.sessions.is_empty()
+    }
+
+    /// What it leaves to the next epoch, once it is closed.
+    pub fn lasting(&self) -> Option<Lasting> {
+        self.is_closed().then(|| {
+            let mut decisions = self.decisions.clone();
+            decisions.end_epoch();
+            Lasting { names: self.names.all(), decisions }
+        })
+    }
+
+    /// The ledger of an empty log, in the epoch of `roster`.
+    pub fn starting_from(roster: &Roster, Lasting { names, mut decisions }: Lasting) -> Self {
+        decisions.keep_members(roster);
+        Self { names: Names::after(names), decisions, ..Self::new(roster.committee()) }
+    }
+}
+
+#[cfg(test)]
+tidewater_golden::pin!(format::<Lasting>("lasting-state"));
