@@ -4,7 +4,7 @@
 - **How it showed.** `25,500,ADJ-1` under `amount,trade_id,comment` was read as 25, although the other ids had six digits. A quantity of 120 beside 7 and 9 was refused if its row had the only comment. `--where` left out the wanted moment beside `GMT-8 2030`.
 - **Cause.** A row of usual shapes was not compared by length at all, and one with a new shape was compared in both directions. Only an offset of two digits after a space was known as one.
 - **Fix.** A row of usual shapes is refused if its number is two digits shorter than a column of one length. After a clock that comes before the year, any signed number that does not go on with the date is passed over as an offset. So `+03`, `GMT+8` and `-0800` there are now understood as well, and `--where` no longer drops such a row of the wanted day at another time.
-- **Tests.** `a_piece_of_an_amount_does_not_pass_for_a_longer_id`, `a_row_with_the_only_comment_and_a_far_longer_number_may_be_split`, `no_offset_is_taken_for_a_part_of_the_date`, and the last three in `tests/known_issues/test_books.py`.
+- **Tests.** `a_piece_of_an_amount_does_not_pass_for_a_longer_id`, `a_row_with_the_only_comment_and_a_far_longer_number_may_be_split`, `no_offset_is_taken_for_a_part_of_the_date`, and the last three in `tests/processes/test_books.py`.
 
 ## What we undid
 

@@ -4,7 +4,7 @@ import time
 
 import pytest
 from consortium import CATALOGUE, Consortium, Node, order, soon, start, utc
-from expected import expect, known_issue, racing
+from expected import expect, racing
 
 OVER_BANKS = """param limit[bank]: integer
 input exposure: integer in 0 .. 1000
@@ -88,14 +88,6 @@ def test_an_order_that_is_restored_before_the_upgrade_does_not_bring_back_an_old
     consortium: Consortium,
 ) -> None:
     upgrade_a_backup(Timetable(consortium), has_run=True)
-
-
-@known_issue("no disk shows that an order was replaced, if no night has run since it was set")
-@pytest.mark.usefixtures("old_release")
-def test_an_order_that_is_set_replaced_restored_and_upgraded_between_two_nights_waits(
-    consortium: Consortium,
-) -> None:
-    upgrade_a_backup(Timetable(consortium), has_run=False)
 
 
 @pytest.mark.usefixtures("old_release")

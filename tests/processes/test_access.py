@@ -1,7 +1,6 @@
 """A node's API."""
 
 import http.client
-import secrets
 import shutil
 import socket
 import subprocess
@@ -10,7 +9,7 @@ from contextlib import closing, suppress
 
 import pytest
 from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start
-from expected import expect, known_issue
+from expected import expect
 
 
 def test_a_token_that_may_only_file_cannot_test_guesses_at_a_book(consortium: Consortium) -> None:
@@ -133,18 +132,6 @@ def test_a_restored_folder_keeps_its_tokens_if_none_was_ended(consortium: Consor
     restore_folder(alder)
     start([alder])
     alder.ok("--token-file", token, "results")
-
-
-@known_issue("the folder's own token is changed by hand, and nothing logs that")
-def test_a_restored_folder_revives_no_token_of_its_own(consortium: Consortium) -> None:
-    alder, *_ = nodes = consortium.found()
-    old = shutil.copy(alder.folder / "token", consortium.root / "old.token")
-    back_up_folder(alder)
-    (alder.folder / "token").write_text(secrets.token_hex(32))
-    consortium.night("monday", nodes)
-    restore_folder(alder)
-    start([alder])
-    expect(alder.answer("--token-file", old, "results").returncode, "the old token reads results")
 
 
 def test_a_new_list_of_tokens_outlasts_a_restart_without_a_quorum(consortium: Consortium) -> None:

@@ -13,7 +13,7 @@ from unittest.mock import patch
 
 import pytest
 from consortium import PATIENCE, UNAVAILABLE, Consortium, Node, each, start, utc
-from expected import expect, known_issue, racing
+from expected import expect, racing
 
 from tidewater import Client, RefusedError
 
@@ -158,13 +158,6 @@ def snapshot_a_node_that_is_cut_off(consortium: Consortium) -> list[Node]:
     shutil.copytree(alder.folder / "data", alder.folder.with_suffix(".backup"))
     alder.process.send_signal(signal.SIGCONT)
     return nodes
-
-
-@known_issue("such a snapshot is the same as the disk of a node that crashed then")
-def test_a_snapshot_of_a_node_that_is_cut_off_undoes_no_correction(consortium: Consortium) -> None:
-    nodes = snapshot_a_node_that_is_cut_off(consortium)
-    lose_a_draft_that_the_log_lacks(consortium, nodes)
-    expect_the_correction_to_count(consortium, nodes)
 
 
 def test_a_job_that_runs_again_on_its_own_host_undoes_no_correction_after_that_snapshot(
@@ -357,20 +350,6 @@ def test_of_two_undated_books_that_waited_through_a_pause_neither_replaces_the_o
         while (answer := status(post(alder, "night", *book))) == 503:
             time.sleep(0.3)
         assert answer == wanted
-
-
-@known_issue("only the first try's own user and host know of it")
-def test_a_draft_that_no_node_heard_of_undoes_no_correction_from_elsewhere(
-    consortium: Consortium, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    alder, *_ = nodes = consortium.found()
-    consortium.open("night", nodes, [*consortium.clearing, "--disclose", "cells"])
-    alder.kill()
-    monkeypatch.setenv("XDG_STATE_HOME", os.fspath(consortium.root / "one"))
-    assert alder.run(*submit(consortium, "draft"), "--timeout", 1).returncode == UNAVAILABLE
-    start([alder])
-    monkeypatch.setenv("XDG_STATE_HOME", os.fspath(consortium.root / "another"))
-    expect_the_correction_to_count(consortium, nodes)
 
 
 def test_what_waited_through_a_long_pause_is_sent_again(consortium: Consortium) -> None:

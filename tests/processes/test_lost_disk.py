@@ -1,0 +1,52 @@
+"""What a bank lacks after it has lost `data/`."""
+
+from consortium import Consortium, Node, soon, start
+from expected import expect
+
+
+def has_receipt(node: Node, night: str) -> bool:
+    return node.answer("receipt", night).returncode == 0
+
+
+def test_receipts_outlast_lost_disks_in_turn(consortium: Consortium) -> None:
+    nodes = consortium.found()
+    nights = ["monday", "tuesday"]
+    for night in nights:
+        consortium.night(night, nodes)
+
+    for node in nodes:
+        before = [node.json("receipt", night)["receipt"]["statement"] for night in nights]
+        node.lose_disk()
+        start([node])
+        assert soon(lambda it=node: all(has_receipt(it, night) for night in nights), 60)
+        assert [node.json("receipt", night)["receipt"]["statement"] for night in nights] == before
+        node.ok("receipt", "monday", "--out", consortium.root / "receipt.json")
+        node.ok("verify", consortium.root / "receipt.json")
+
+
+def test_a_receipt_outlasts_a_change_of_roster_and_a_lost_disk(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    consortium.rotate(birch, nodes)
+    assert has_receipt(alder, "monday")
+
+    alder.lose_disk()
+    start([alder])
+    alder.ok("result", "monday", "--wait")
+    expect(soon(lambda: has_receipt(alder, "monday"), 10), "the receipt is lost")
+
+
+def test_a_slip_of_units_is_refused_after_a_lost_disk(consortium: Consortium) -> None:
+    alder, *_ = nodes = consortium.found()
+    consortium.night("monday", nodes)
+    consortium.open("tuesday", nodes)
+    slip = consortium.book("300000.00")
+    assert "as large" in alder.answer("submit", "tuesday", slip).stderr
+
+    alder.lose_disk()
+    start([alder])
+    alder.ok("result", "monday", "--wait")
+    consortium.open("tuesday", [alder])
+    filed = alder.answer("submit", "tuesday", slip)
+    expect("as large" in filed.stderr, "a book 1,000 times too large is not refused")
+    alder.ok("submit", "tuesday", consortium.book("3000.00"))
