@@ -1,12 +1,16 @@
-//! Tokens, and the audit log of what their holders did.
+//! Tokens, the status page, and the audit log of who did what.
 
 use crate::context::{Context, aligned, listed, word_parser};
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
 use serde_json::json;
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
 use tidewater_node::{
-    ClientError,
+    ClientError, Page,
     api::{AuditEntry, Grant, NewToken, Right, word},
 };
 use tidewater_tables::{DraftFile, Readers};
@@ -55,7 +59,7 @@ impl TokenCommand {
                     let rights = ["status".into()].into_iter().chain(rights.iter().map(word));
                     vec![name.clone(), listed(&rights.collect::<Vec<_>>())]
                 };
-                let owner = vec!["owner".into(), "everything; it is the file `token`".into()];
+                let owner = vec!["owner".into(), "everything; it is the node's own user".into()];
                 let rows: Vec<_> = [owner].into_iter().chain(grants.iter().map(row)).collect();
                 context.print(&grants, aligned(&rows))
             }
@@ -89,6 +93,24 @@ fn save_new_token(context: &Context, new: &NewToken, path: &Path) -> Result<()> 
         )),
         None => failure,
     })
+}
+
+/// Serves the status page until the process is ended.
+pub fn serve_page(context: &Context) -> Result<()> {
+    // The page outlasts a node that is away, but nothing mends a wrong token or certificate.
+    let node = context.client()?;
+    if let Err(error) = node.clone().within(Duration::from_secs(10)).status()
+        && !error.is_transient()
+    {
+        return Err(error.into());
+    }
+    let page = Page::serve(node)?;
+    let url = page.url();
+    let text = format!("Open {url}\nShow that address to nobody. It works until you press Ctrl-C.");
+    context.print(&json!({ "url": url }), text)?;
+    loop {
+        thread::park();
+    }
 }
 
 /// The arguments of `audit`.

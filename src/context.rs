@@ -37,7 +37,7 @@ pub struct Context {
     /// Reach the node at this address, such as `https://node.example:7401`, not through its folder
     #[arg(long, global = true, env = "TIDEWATER_URL")]
     url: Option<String>,
-    /// The file with the token to use [default: `token` in the bank's folder]
+    /// The file with the token to use [default: none, as the owner; with --url, the folder's `token`]
     #[arg(long, global = true, value_name = "FILE", env = "TIDEWATER_TOKEN_FILE")]
     token_file: Option<PathBuf>,
     /// Trust the certificates in this PEM file for --url or --via [default: the system's]
@@ -230,21 +230,18 @@ impl Context {
         }
     }
 
-    /// Made anew for each request, since a restarted node may listen elsewhere.
-    fn client(&self) -> Result<Client> {
+    /// Made anew for each request, since a token's file may change.
+    pub fn client(&self) -> Result<Client> {
         let folder = self.folder();
-        if self.url.is_none() {
-            folder.config().context("name the bank's folder with --folder")?;
-            folder.endpoint().map_err(|error| Kind::Unavailable.because(error))?;
-        }
-        let token = match &self.token_file {
-            Some(path) => Source::open(path)?.text()?.trim().to_owned(),
-            None => folder.token().context("name a token's file with --token-file")?,
-        };
+        let read = |path: &PathBuf| anyhow::Ok(Source::open(path)?.text()?.trim().to_owned());
+        let token = self.token_file.as_ref().map(read).transpose()?;
         let Some(url) = &self.url else {
-            return Ok(Client::for_folder(&folder)?.with_token(&token));
+            folder.config().context("name the bank's folder with --folder")?;
+            let owner = || Client::for_folder(&folder);
+            return Ok(token.map_or_else(owner, |token| Client::for_token(&folder, &token)));
         };
-        Ok(Client::remote(url, &token, self.authorities()?.as_deref())?)
+        let own = || folder.token().context("name a token's file with --token-file");
+        Ok(Client::remote(url, &token.map_or_else(own, Ok)?, self.authorities()?.as_deref())?)
     }
 
     /// The certificates to trust, unless they are the system's.

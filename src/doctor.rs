@@ -102,8 +102,9 @@ impl Findings {
         let entries = fs::read_dir(folder.path())?.flatten().map(|entry| entry.path());
         for path in entries.chain([folder.path().to_owned()]) {
             let is_public = |own: fs::Metadata| own.permissions().mode() & 0o002 != 0;
-            // The socket is for whoever can enter the folder, and asks for a token.
-            if path != folder.socket_path() && fs::metadata(&path).is_ok_and(is_public) {
+            // The sockets ask for a token, or check the caller's user.
+            let is_socket = [folder.socket_path(), folder.admin_socket_path()].contains(&path);
+            if !is_socket && fs::metadata(&path).is_ok_and(is_public) {
                 let advice = format!("every user can change this; chmod o-w {}", path.display());
                 self.add(Severity::Problem, "folder", advice);
             }
@@ -113,8 +114,9 @@ impl Findings {
             let advice = format!("[addresses] names {name:?}, which is no member, so it is unused");
             self.add(Severity::Warning, "folder", advice);
         }
-        if !config.api.ip().is_loopback() && config.tls.is_none() {
-            let advice = "is plain HTTP and not on loopback; set [tls] in node.toml";
+        if config.plain {
+            let advice =
+                "is plain HTTP, so any user who takes its port is sent tokens; remove `plain`";
             self.add(Severity::Warning, "api", advice);
         }
         Ok(())

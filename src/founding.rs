@@ -23,9 +23,12 @@ pub struct Init {
     /// The UDP socket to listen on [default: every interface, at the port of --address]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
-    /// The TCP socket of the HTTP API and the status page
-    #[arg(long, value_name = "IP:PORT", default_value_t = Config::default().api)]
-    api: SocketAddr,
+    /// Also serve the API on this TCP port, with TLS [default: only on the folder's Unix sockets]
+    #[arg(long, value_name = "IP:PORT")]
+    api: Option<SocketAddr>,
+    /// Speak plain HTTP on that port, which must be on loopback of a host with no other users
+    #[arg(long, requires = "api")]
+    plain: bool,
     /// A shell command that prints the bank's key, which then is never written to the folder
     #[arg(long, value_name = "COMMAND")]
     key_command: Option<String>,
@@ -39,8 +42,8 @@ impl Init {
             false => Ipv4Addr::UNSPECIFIED.into(),
         };
         let listen = self.listen.unwrap_or(SocketAddr::new(anywhere, self.address.port));
-        let config =
-            Config { listen, api: self.api, key_command: self.key_command, ..Config::default() };
+        let Self { api, plain, key_command, .. } = self;
+        let config = Config { listen, api, plain, key_command, ..Config::default() };
         let folder =
             Folder::create(context.folder().path(), &self.name, &self.address.text, &config)?;
         print_card(

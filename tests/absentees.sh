@@ -26,7 +26,7 @@ printf 'cell,group,limit\nfx,acme,100\n' > catalogue.csv
 printf 'cell,amount\nfx,3\n' > book.csv
 port=0
 for bank in alder birch cedar dogwood elm fir gum hazel; do
-    tidewater -C $bank init --name $bank --address ${addresses[port++]} --listen ${addresses[port - 1]} --api 127.0.0.1:0
+    tidewater -C $bank init --name $bank --address ${addresses[port++]} --listen ${addresses[port - 1]}
 done
 tidewater roster new {alder,birch,cedar,dogwood,elm,fir,gum}/card.json --name harbour --out 1.json
 for bank in alder birch cedar dogwood elm fir gum; do

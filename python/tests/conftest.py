@@ -25,7 +25,7 @@ def folders(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Path]]:
             port.bind(("127.0.0.1", 0))
             address = f"127.0.0.1:{port.getsockname()[1]}"
             sockets = ("--address", address, "--listen", address, "--api", "127.0.0.1:0")
-            tidewater(folder, "init", "--name", folder.name, *sockets)
+            tidewater(folder, "init", "--name", folder.name, *sockets, "--plain")
     roster, cards = root / "roster.json", [folder / "card.json" for folder in folders]
     tidewater(root, "roster", "new", "--name", "test", "--out", roster, *cards)
     fingerprint = tidewater(root, "roster", "fingerprint", roster)

@@ -194,7 +194,7 @@ def test_whoever_has_a_stopped_nodes_port_is_sent_nothing(tmp_path: Path) -> Non
         other.setblocking(False)
         api = f"127.0.0.1:{other.getsockname()[1]}"
         tidewater(tmp_path / "elm", "init", "--name", "elm", "--address", api, "--api", api)
-        with pytest.raises(UnavailableError, match=r"api\.sock"):
+        with pytest.raises(UnavailableError, match=r"admin\.sock"):
             Client.from_folder(tmp_path / "elm").status()
         with pytest.raises(BlockingIOError):
             other.accept()

@@ -171,7 +171,7 @@ def test_a_job_that_met_no_node_undoes_no_correction_when_it_runs_again(
     nodes = [Client.from_folder(folder) for folder in folders]
     for node in nodes:
         node.approve("missed", catalogue=CATALOGUE)
-    socket = folders[0] / "api.sock"
+    socket = folders[0] / "admin.sock"
     away = socket.rename(folders[0] / "away.sock")
     try:
         with pytest.raises(UnavailableError):

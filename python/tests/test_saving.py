@@ -93,6 +93,7 @@ def test_a_waiting_command_outlasts_a_node_that_goes_away_between_two_files(
             answer = reply.read()
             link.close()
             self.send_response(reply.status)
+            self.send_header("Content-Type", reply.headers["Content-Type"])
             self.send_header("Content-Length", str(len(answer)))
             self.end_headers()
             self.wfile.write(answer)
@@ -130,9 +131,9 @@ def test_a_timeout_is_kept_when_a_hung_nodes_backlog_is_full(
         shutil.copy(folders[0] / name, tmp_path)
     monkeypatch.chdir(tmp_path)
     with socket.socket(socket.AF_UNIX) as hung, socket.socket(socket.AF_UNIX) as earlier:
-        hung.bind("api.sock")
+        hung.bind("admin.sock")
         hung.listen(0)
-        earlier.connect("api.sock")
+        earlier.connect("admin.sock")
         wait = "import tidewater; tidewater.Client.from_folder('.').result('night', timeout=1)"
         commands = [
             ["tidewater", "result", "night", "--wait", "--timeout", "1"],

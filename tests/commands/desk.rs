@@ -33,7 +33,7 @@ impl Desk {
         for (bank, socket) in BANKS.iter().zip(&sockets) {
             let at = socket.local_addr().unwrap();
             desk.ok(&format!(
-                "-C {bank} init --name {bank} --address {at} --listen {at} --api 127.0.0.1:0"
+                "-C {bank} init --name {bank} --address {at} --listen {at} --api 127.0.0.1:0 --plain"
             ));
         }
         desk.ok("roster new --name test --out roster.json a/card.json b/card.json c/card.json d/card.json");

@@ -225,7 +225,7 @@ fn whoever_has_a_stopped_nodes_port_is_sent_nothing() {
     let other = TcpListener::bind("127.0.0.1:0").unwrap();
     desk.ok(&format!("-C a init --name a --address a:1 --api {}", other.local_addr().unwrap()));
     other.set_nonblocking(true).unwrap();
-    desk.fails("-C a submit night book.csv --timeout 1", 3, "check that it is running");
+    desk.fails("-C a submit night book.csv --timeout 1", 3, "a/admin.sock: ");
     assert!(other.accept().is_err());
 }
 

@@ -1,38 +1,155 @@
-"""The port of a node that is down."""
+"""A node's sockets and port, and the status page."""
 
 import http.client
+import json
 import os
+import socket
+import ssl
 import subprocess
 import sys
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+from urllib.parse import SplitResult, urlsplit
 
 import pytest
-from consortium import PATIENCE, Consortium
-from expected import expect, known_issue
+from consortium import PATIENCE, Consortium, Node, soon
 
-STRANGER = """
-import encodings.idna, os, socket, sys
+from tidewater import Client, TidewaterError
+
+AS_ANOTHER_USER = """
+import os, socket, sys
+folder = os.open(sys.argv[1], os.O_RDONLY)
+os.fchdir(folder)
 os.setuid(65534)
-with socket.create_server((sys.argv[1], int(sys.argv[2]))) as port:
-    print(flush=True)
-    sys.stdout.buffer.write(port.accept()[0].recv(65536))
+with socket.socket(socket.AF_UNIX) as line:
+    line.connect("admin.sock")
+    line.sendall(b"GET /v1/status HTTP/1.0\\r\\n\\r\\n")
+    print(line.recv(12).decode())
 """
 
 
-@known_issue("nothing holds the port, and a browser cannot ask whose it is")
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
-def test_whoever_takes_a_stopped_nodes_port_gets_no_token_of_a_browsers(
-    consortium: Consortium,
-) -> None:
-    alder = consortium.found()[0]
-    (host, port), token = alder.endpoint(), (alder.folder / "token").read_text().strip()
+def lone(consortium: Consortium, *options: object) -> Node:
+    """A running node with these options of `init`, whose peers are away."""
+    node, at = consortium.adopt("alder"), consortium.free_address()
+    node.ok("init", "--name", "alder", "--address", at, "--listen", at, *options)
+    cards = [node.card, *(consortium.add(name).card for name in ["birch", "cedar", "dogwood"])]
+    roster = consortium.root / "roster.json"
+    node.ok("roster", "new", "--name", "test", "--out", roster, *cards)
+    node.ok("join", roster, "--fingerprint", node.ok("roster", "fingerprint", roster).strip())
+    node.start()
+    node.ok("status")
+    return node
+
+
+def ask(line: http.client.HTTPConnection, path: str, method: str = "GET") -> tuple[int, str]:
+    with closing(line):
+        line.request(method, path)
+        answer = line.getresponse()
+        return answer.status, answer.read().decode()
+
+
+def status_on(path: Path) -> bytes:
+    with socket.socket(socket.AF_UNIX) as line:
+        line.connect(str(path))
+        line.sendall(b"GET /v1/status HTTP/1.0\r\n\r\n")
+        return line.recv(12)[-3:]
+
+
+def test_a_node_has_no_port_unless_it_is_given_one(consortium: Consortium) -> None:
+    alder = lone(consortium)
+    assert "api" not in (alder.folder / "node.toml").read_text()
+    assert not (alder.folder / "endpoint").exists()
+    assert Client.from_folder(alder.folder).status()["bank"] == "alder"
+    assert alder.json("--token-file", alder.folder / "token", "status")["bank"] == "alder"
+
+
+def test_plain_http_is_only_for_loopback(consortium: Consortium) -> None:
+    node = consortium.adopt("alder")
+    init = ["init", "--name", "alder", "--address", "alder.example:7400", "--plain"]
+    for done in [node.run(*init), node.run(*init, "--api", "0.0.0.0:7401")]:
+        assert done.returncode == 2, done
+    assert not node.folder.exists()
+
+
+def test_whoever_takes_a_stopped_nodes_port_gets_no_token(consortium: Consortium) -> None:
+    at = consortium.free_address()
+    alder = lone(consortium, "--api", at)
+    pinned, token = alder.folder / "api.crt", (alder.folder / "token").read_text().strip()
+    status, advice = ask(http.client.HTTPConnection(at), "/healthz")
+    assert status == 400 and "https://" in advice and "api.crt" in advice
+    by_port = ["--url", f"https://{at}", "--ca", pinned, "status"]
+    certificate = pinned.read_bytes()
+    for _ in range(2):
+        assert alder.json(*by_port)["bank"] == "alder"
+        assert Client(f"https://{at}", token, ca=pinned).status()["bank"] == "alder"
+        # This is all that `curl` and Prometheus do.
+        usual = ssl.create_default_context(cafile=pinned)
+        assert ask(http.client.HTTPSConnection(at, context=usual), "/healthz")[0] == 200
+        alder.kill()
+        alder.start()
+        alder.ok("status")
+    assert pinned.read_bytes() == certificate
+
+    # Another node takes the port, with a certificate of its own for the same address.
     alder.kill()
-    command = [sys.executable, "-c", STRANGER, host, str(port)]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as stranger:
-        assert stranger.stdout
-        # It prints nothing if it cannot have the port.
-        if stranger.stdout.readline():
-            browser = http.client.HTTPConnection(host, port, timeout=PATIENCE)
-            browser.request("GET", "/v1/status", headers={"Authorization": f"Bearer {token}"})
-            browser.close()
-        heard = stranger.communicate(timeout=PATIENCE)[0]
-    expect(token.encode() not in heard, "another user has the token")
+    (consortium.root / "other").mkdir()
+    elsewhere = Consortium(consortium.root / "other")
+    elsewhere.ports, elsewhere.nodes = consortium.ports, consortium.nodes
+    other = lone(elsewhere, "--api", at)
+    assert "cannot trust" in alder.run(*by_port).stderr
+    with pytest.raises(TidewaterError, match="cannot trust"):
+        Client(f"https://{at}", token, ca=pinned).status()
+    assert other.json("audit") == []
+
+
+def test_only_the_owners_socket_needs_no_token(consortium: Consortium) -> None:
+    alder = lone(consortium, "--api", "127.0.0.1:0", "--plain")
+    assert status_on(alder.folder / "admin.sock") == b"200"
+    assert status_on(alder.folder / "api.sock") == b"401"
+    assert ask(http.client.HTTPConnection(*alder.endpoint()), "/v1/status")[0] == 401
+    refusal = alder.run("--token-file", alder.folder / "token", "token", "list")
+    assert refusal.returncode == 4 and "only the owner" in refusal.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+def test_loose_modes_make_no_other_user_the_owner(consortium: Consortium) -> None:
+    alder = lone(consortium)
+    alder.folder.chmod(0o755)
+    (alder.folder / "admin.sock").chmod(0o666)
+    command = [sys.executable, "-c", AS_ANOTHER_USER, str(alder.folder)]
+    assert subprocess.check_output(command, text=True, timeout=PATIENCE).split()[1] == "401"
+
+
+@contextmanager
+def page(node: Node) -> Iterator[SplitResult]:
+    with subprocess.Popen(node.command("--json", "page"), stdout=subprocess.PIPE) as command:
+        assert command.stdout
+        try:
+            yield urlsplit(json.loads(command.stdout.readline())["url"])
+        finally:
+            command.terminate()
+
+
+def test_a_browser_gets_only_a_secret_that_ends_with_its_command(consortium: Consortium) -> None:
+    alder = lone(consortium, "--api", "127.0.0.1:0", "--plain")
+    status, advice = ask(http.client.HTTPConnection(*alder.endpoint()), "/")
+    assert status == 404 and "tidewater page" in advice
+
+    def browse(at: SplitResult, path: str, method: str = "GET") -> tuple[int, str]:
+        return ask(http.client.HTTPConnection(at.netloc), path, method)
+
+    with page(alder) as first:
+        status, html = browse(first, first.path)
+        assert status == 200 and "token" not in html
+        assert json.loads(browse(first, first.path + "v1/status")[1])["bank"] == "alder"
+        for path in ["/", "/v1/status", first.path[:-2] + "/v1/status"]:
+            assert browse(first, path)[0] == 401
+        assert browse(first, first.path + "v1/tokens")[0] == 404
+        assert browse(first, first.path + "v1/sessions/night/cancel", "POST")[0] == 405
+        alder.kill()
+        assert browse(first, first.path + "v1/status")[0] == 503
+        alder.start()
+        assert soon(lambda: browse(first, first.path + "v1/status")[0] == 200, PATIENCE)
+    with page(alder) as second:
+        assert browse(second, first.path + "v1/status")[0] == 401

@@ -174,7 +174,9 @@ class Consortium:
 
     def add(self, name: str) -> Node:
         node, at = self.adopt(name), self.free_address()
-        node.ok("init", "--name", name, "--address", at, "--listen", at, "--api", at)
+        # An earlier release has no such option, and no other kind of port.
+        plain = ["--plain"] if self.binary == "tidewater" else []
+        node.ok("init", "--name", name, "--address", at, "--listen", at, "--api", at, *plain)
         node.configure(compute_threads="2")
         return node
 

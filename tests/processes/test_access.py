@@ -63,7 +63,7 @@ def back_up_folder(node: Node) -> None:
 def back_up_folder_alone(node: Node) -> None:
     node.kill()
     backup = node.folder.with_suffix(".whole")
-    shutil.copytree(node.folder, backup, ignore=shutil.ignore_patterns("api.sock"))
+    shutil.copytree(node.folder, backup, ignore=shutil.ignore_patterns("*.sock"))
     node.start()
 
 

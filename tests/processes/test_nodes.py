@@ -42,7 +42,7 @@ def test_submit_gives_a_node_that_hangs_only_10_s_more(consortium: Consortium) -
 def test_both_nodes_with_one_key_are_told(consortium: Consortium) -> None:
     dogwood = consortium.found()[-1]
     twin = consortium.adopt("twin")
-    shutil.copytree(dogwood.folder, twin.folder, ignore=shutil.ignore_patterns("data", "api.sock"))
+    shutil.copytree(dogwood.folder, twin.folder, ignore=shutil.ignore_patterns("data", "*.sock"))
     address = f'"{consortium.free_address()}"'
     twin.configure(listen=address, api=address)
     twin.start()

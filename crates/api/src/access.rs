@@ -72,7 +72,7 @@ pub struct TokenRequest {
 pub struct AuditEntry {
     /// When it was answered, in UTC.
     pub time: String,
-    /// The token's name, `owner` for the folder's own, `schedule` or `keep_results`.
+    /// The token's name, `owner`, `schedule` or `keep_results`.
     /// Null for a wrong token.
     pub who: Option<String>,
     /// The caller's address, or `socket`.

@@ -1,12 +1,11 @@
 //! Sends a request over HTTP, and says why it failed. Filers' clients use this too.
 
-use super::loopback::{Stranger, Wary};
 use crate::trust::Trusting;
 use serde::{Deserialize, de::DeserializeOwned};
 use std::{net::IpAddr, time::Duration};
 use tidewater_api::{Code, Problem, VERSION};
 use ureq::{
-    http::{Request, StatusCode, Uri},
+    http::{Request, Response, StatusCode, Uri, header::CONTENT_TYPE},
     tls::{RootCerts, TlsConfig},
     unversioned::{
         resolver::DefaultResolver,
@@ -28,19 +27,13 @@ pub enum ClientError {
         cause: String,
     },
     /// TLS failed, so nothing was sent.
-    #[error("cannot trust {url}: {cause}; check the address, and name its authority with --ca")]
+    #[error(
+        "cannot trust {url}: {cause}; check the address, and give --ca the node's api.crt or its authority"
+    )]
     Untrusted {
         /// Where the client looked.
         url: String,
         /// What went wrong.
-        cause: String,
-    },
-    /// Another user has the port, or may have, so nothing was sent.
-    #[error("cannot trust {url}: {cause}")]
-    Stranger {
-        /// Where the client looked.
-        url: String,
-        /// What it found.
         cause: String,
     },
     /// The node refused.
@@ -72,12 +65,38 @@ impl ClientError {
 
 pub(super) type Result<T> = std::result::Result<T, ClientError>;
 
+/// The answer that the API describes for a request. Any other is no success, as a proxy may have given it.
+#[derive(Clone, Copy, Debug)]
+pub enum Expected {
+    /// 200, with JSON that the caller parses.
+    Json,
+    /// 200, with a file of this media type.
+    File(&'static str),
+    /// This status, with no body.
+    Bare(StatusCode),
+}
+
+impl Expected {
+    fn check(self, response: &Response<ureq::Body>) -> Result<()> {
+        let kind = response.headers().get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok());
+        let (status, kind) = (response.status(), kind.unwrap_or("no type"));
+        let is_met = match self {
+            Self::Json => status == StatusCode::OK,
+            Self::File(own) => status == StatusCode::OK && kind.starts_with(own),
+            Self::Bare(own) => status == own,
+        };
+        let cause = || format!("it is {status}, with {kind}; check any proxy in front of the node");
+        is_met.then_some(()).ok_or_else(|| ClientError::Malformed(cause()))
+    }
+}
+
 /// Sends a request, and reads an answer of at most `most` bytes. `patience` is for all of that, and
 /// `silence` for each read and write.
 pub fn exchange(
     agent: &ureq::Agent,
     url: &str,
     request: Request<impl ureq::AsSendBody>,
+    expected: Expected,
     patience: Duration,
     silence: Duration,
     most: u64,
@@ -86,9 +105,6 @@ pub fn exchange(
     let unreachable = |cause: ureq::Error| match cause {
         ureq::Error::Io(cause) if cause.kind() == std::io::ErrorKind::InvalidData => {
             ClientError::Untrusted { url: url(), cause: cause.to_string() }
-        }
-        ureq::Error::Io(cause) if cause.get_ref().is_some_and(|it| it.is::<Stranger>()) => {
-            ClientError::Stranger { url: url(), cause: cause.to_string() }
         }
         cause => ClientError::Unreachable { url: url(), cause: cause.to_string() },
     };
@@ -100,22 +116,11 @@ pub fn exchange(
     let mut response = agent.run(request.build()).map_err(unreachable)?;
     let body = response.body_mut().with_config().limit(most).read_to_vec().map_err(unreachable)?;
     if response.status().is_success() {
-        return Ok(body);
+        return expected.check(&response).map(|()| body);
     }
     let problem =
         parse(&body).or_else(|malformed| of_a_proxy(response.status()).ok_or(malformed))?;
     Err(ClientError::Refused(problem))
-}
-
-/// An agent that may be given a token and a book.
-pub(super) fn node_agent(url: &str, ca: Option<&[u8]>) -> Result<ureq::Agent> {
-    let agent = remote_agent(url, ca)?;
-    if url.parse::<Uri>().is_ok_and(|it| it.scheme_str() == Some("https")) {
-        return Ok(agent);
-    }
-    // A busy node can be slow to accept, so only the request's own time limits that.
-    let config = settings().timeout_connect(None).build();
-    Ok(ureq::Agent::with_parts(config, Wary, DefaultResolver::default()))
 }
 
 /// An agent for a server on another host. Plain HTTP is refused beyond loopback.

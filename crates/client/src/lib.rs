@@ -2,30 +2,30 @@
 
 pub mod ciphers;
 mod http;
-mod loopback;
 pub mod socket;
 mod trust;
 
 pub use http::ClientError;
-pub use http::{exchange, parse, remote_agent};
+pub use http::{Expected, exchange, parse, remote_agent};
 
 use crate::socket::Dialler;
-use http::{Result, config, node_agent};
+use http::{Result, config};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     fmt::Display,
+    path::PathBuf,
     thread,
     time::{Duration, Instant},
 };
 use tidewater_api::*;
 use tidewater_base::Revision;
-use tidewater_folder::{Error, Folder};
+use tidewater_folder::Folder;
 use tidewater_program::Outcome;
 use tidewater_protocol::Certificate;
 use tidewater_tables::Source;
 use ureq::{
-    http::{Method, Request, request::Builder},
+    http::{Method, Request, StatusCode, request::Builder},
     unversioned::resolver::DefaultResolver,
 };
 
@@ -35,6 +35,11 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const STALLS: Duration = Duration::from_secs(30);
 const LEDGER_WAIT: Duration = Duration::from_secs(DECISION_WAIT_S);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const JSON: &str = "application/json";
+const CSV: &str = "text/csv";
+const XLSX: &str = "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet";
+/// The answer to a request that only changes something.
+const DONE: Expected = Expected::Bare(StatusCode::NO_CONTENT);
 
 /// A blocking client. Every request is safe to repeat. It repeats one by itself, with its age, only if
 /// a node that was paused asks for that.
@@ -44,8 +49,12 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 #[derive(Clone)]
 pub struct Client {
     agent: ureq::Agent,
+    /// What each path is put after.
     url: String,
-    token: String,
+    /// What errors call the node's address: that URL, or a socket's path.
+    place: String,
+    /// The owner needs none.
+    token: Option<String>,
     age: Duration,
     limit: Duration,
     revision: Option<Revision>,
@@ -55,8 +64,7 @@ pub struct Client {
 
 impl Client {
     /// A client for the node at `url`, such as `https://mpc.bank.example:7401`, which trusts the
-    /// system's certificates. Plain HTTP is refused beyond loopback, and to a port of another user's than
-    /// root, the package's or the one that `TIDEWATER_NODE_UID` names.
+    /// system's certificates. Plain HTTP is refused beyond loopback.
     pub fn new(url: &str, token: &str) -> Result<Self> {
         Self::remote(url, token, None)
     }
@@ -64,21 +72,27 @@ impl Client {
     /// Like [`Client::new`], but it trusts the PEM certificates in `ca`, if there are any. One of
     /// them may be the node's own.
     pub fn remote(url: &str, token: &str, ca: Option<&[u8]>) -> Result<Self> {
-        let agent = node_agent(url, ca)?;
-        Ok(Self {
+        let url = url.trim_end_matches('/');
+        Ok(Self::over(remote_agent(url, ca)?, url, url.into()).with_token(token))
+    }
+
+    fn over(agent: ureq::Agent, url: &str, place: String) -> Self {
+        let (age, limit) = (Duration::ZERO, Duration::MAX);
+        Self {
             agent,
-            url: url.trim_end_matches('/').into(),
-            token: token.into(),
-            age: Duration::ZERO,
-            limit: Duration::MAX,
+            url: url.into(),
+            place,
+            token: None,
+            age,
+            limit,
             revision: None,
             ledger_wait: LEDGER_WAIT,
-        })
+        }
     }
 
     /// The same client with another token.
     pub fn with_token(self, token: &str) -> Self {
-        Self { token: token.into(), ..self }
+        Self { token: Some(token.into()), ..self }
     }
 
     /// The same client for a retry of a request that was first tried this long ago. A book or an order that
@@ -103,26 +117,26 @@ impl Client {
         Self { limit, ..self }
     }
 
-    /// A client for the node of a folder on this host. It uses the folder's Unix socket, where no
-    /// other user can pose as the node.
-    pub fn for_folder(folder: &Folder) -> std::result::Result<Self, Error> {
-        let dialler = Dialler(folder.socket_path());
-        let url = format!("http://{}", folder.endpoint()?);
-        let agent = ureq::Agent::with_parts(config(), dialler, DefaultResolver::default());
-        Ok(Self {
-            agent,
-            url,
-            token: folder.token()?,
-            age: Duration::ZERO,
-            limit: Duration::MAX,
-            revision: None,
-            ledger_wait: LEDGER_WAIT,
-        })
+    /// The owner's client for the node of a folder on this host. It needs no token, as the node checks
+    /// that it is of the node's own user.
+    pub fn for_folder(folder: &Folder) -> Self {
+        Self::over_socket(folder.admin_socket_path())
     }
 
-    /// The node's address, which is also that of its status page.
-    pub fn url(&self) -> &str {
-        &self.url
+    /// A token's client for the node of a folder on this host.
+    pub fn for_token(folder: &Folder, token: &str) -> Self {
+        Self::over_socket(folder.socket_path()).with_token(token)
+    }
+
+    fn over_socket(path: PathBuf) -> Self {
+        let place = path.display().to_string();
+        let agent = ureq::Agent::with_parts(config(), Dialler(path), DefaultResolver::default());
+        Self::over(agent, "http://127.0.0.1", place)
+    }
+
+    /// The body of the answer to any `GET`, for a caller that passes it on.
+    pub fn relay(&self, path: &str) -> Result<Vec<u8>> {
+        self.fetch(path, "")
     }
 
     /// The node's status.
@@ -225,7 +239,7 @@ impl Client {
     /// Votes to move a session's timed cut-off to this many seconds since the Unix epoch.
     pub fn extend(&self, name: &str, cutoff_unix_s: u64) -> Result<()> {
         let request = self.decision(Method::POST, &session(name, "/extend"));
-        self.send_as_json(request, &ExtendRequest { cutoff_unix_s }).map(drop)
+        self.send_as_json(request, &ExtendRequest { cutoff_unix_s }, DONE).map(drop)
     }
 
     /// Votes to cancel a session that is not sealed.
@@ -280,13 +294,13 @@ impl Client {
 
     /// All tables of a result, as JSON.
     pub fn tables_json(&self, name: &str) -> Result<Vec<u8>> {
-        self.send(self.request(Method::GET, &result(name, "/tables")), &[], Duration::ZERO)
+        self.fetch(&result(name, "/tables"), JSON)
     }
 
     /// One table of a result, such as `cells`, as CSV.
     pub fn table_csv(&self, name: &str, table: &str) -> Result<Vec<u8>> {
         let path = result(name, format_args!("/tables/{}", escape(table)));
-        self.send(self.request(Method::GET, &path), &[], Duration::ZERO)
+        self.fetch(&path, CSV)
     }
 
     /// This bank's report on a result, or a part of it.
@@ -296,12 +310,12 @@ impl Client {
 
     /// The report's rows, as CSV.
     pub fn report_csv(&self, name: &str, wanted: &Selection) -> Result<Vec<u8>> {
-        self.send(self.request(Method::GET, &report(name, ".csv", wanted)), &[], Duration::ZERO)
+        self.fetch(&report(name, ".csv", wanted), CSV)
     }
 
     /// The report and every table, as an xlsx workbook.
     pub fn workbook(&self, name: &str, wanted: &Selection) -> Result<Vec<u8>> {
-        self.send(self.request(Method::GET, &report(name, ".xlsx", wanted)), &[], Duration::ZERO)
+        self.fetch(&report(name, ".xlsx", wanted), XLSX)
     }
 
     /// A result as scaled integers, with this bank's private outputs in clear.
@@ -321,7 +335,7 @@ impl Client {
 
     /// The evidence, as JSON.
     pub fn evidence_json(&self, name: &str) -> Result<Vec<u8>> {
-        self.send(self.request(Method::GET, &result(name, "/evidence")), &[], Duration::ZERO)
+        self.fetch(&result(name, "/evidence"), JSON)
     }
 
     /// The node's signature on a result's private tables.
@@ -354,7 +368,7 @@ impl Client {
     pub fn set_token(&self, NewToken { grant, token }: &NewToken) -> Result<()> {
         let Grant { name, rights } = grant.clone();
         let request = TokenRequest { name, rights, token: Some(token.clone()) };
-        self.send_as_json(self.decision(Method::POST, "/v1/tokens"), &request).map(drop)
+        self.send_json::<NewToken>(self.decision(Method::POST, "/v1/tokens"), &request).map(drop)
     }
 
     /// Ends a named token.
@@ -374,15 +388,14 @@ impl Client {
 
     /// The metrics, in the text format of Prometheus.
     pub fn metrics(&self) -> Result<String> {
-        let body = self.send(self.request(Method::GET, "/metrics"), &[], Duration::ZERO)?;
+        let body = self.fetch("/metrics", "text/plain")?;
         String::from_utf8(body).map_err(|cause| ClientError::Malformed(cause.to_string()))
     }
 
     fn request(&self, method: Method, path: &str) -> Builder {
-        Request::builder()
-            .method(method)
-            .uri(format!("{}{path}", self.url))
-            .header("authorization", format!("Bearer {}", self.token))
+        let request = Request::builder().method(method).uri(format!("{}{path}", self.url));
+        let bearer = self.token.iter().map(|token| format!("Bearer {token}"));
+        bearer.fold(request, |request, bearer| request.header("authorization", bearer))
     }
 
     /// A request that the node answers once the ledger has it.
@@ -399,34 +412,54 @@ impl Client {
     }
 
     fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        parse(&self.send(self.request(Method::GET, path), &[], Duration::ZERO)?)
+        parse(&self.send(self.request(Method::GET, path), &[], Duration::ZERO, Expected::Json)?)
+    }
+
+    fn fetch(&self, path: &str, kind: &'static str) -> Result<Vec<u8>> {
+        self.send(self.request(Method::GET, path), &[], Duration::ZERO, Expected::File(kind))
     }
 
     /// `path` ends where a query parameter may start.
     fn poll<T: DeserializeOwned>(&self, path: &str, wait: Duration) -> Result<T> {
         let wait = wait.min(Duration::from_secs(MAX_WAIT_S));
         let path = format!("{path}wait_s={}", wait.as_secs_f64());
-        parse(&self.send(self.request(Method::GET, &path), &[], wait)?)
+        parse(&self.send(self.request(Method::GET, &path), &[], wait, Expected::Json)?)
     }
 
     fn act(&self, method: Method, path: &str) -> Result<()> {
-        self.send(self.decision(method, path), &[], Duration::ZERO).map(drop)
+        self.send(self.decision(method, path), &[], Duration::ZERO, DONE).map(drop)
     }
 
     fn send_json<T: DeserializeOwned>(&self, request: Builder, body: &impl Serialize) -> Result<T> {
-        parse(&self.send_as_json(request, body)?)
+        parse(&self.send_as_json(request, body, Expected::Json)?)
     }
 
-    fn send_as_json(&self, request: Builder, body: &impl Serialize) -> Result<Vec<u8>> {
+    fn send_as_json(
+        &self,
+        request: Builder,
+        body: &impl Serialize,
+        expected: Expected,
+    ) -> Result<Vec<u8>> {
         let body = serde_json::to_vec(body).expect("requests have text keys");
-        self.send(request.header("content-type", "application/json"), &body, Duration::ZERO)
+        self.send(request.header("content-type", JSON), &body, Duration::ZERO, expected)
     }
 
     fn send_csv<T: DeserializeOwned>(&self, request: Builder, csv: &[u8]) -> Result<T> {
-        parse(&self.send(request.header("content-type", "text/csv"), csv, Duration::ZERO)?)
+        parse(&self.send(
+            request.header("content-type", CSV),
+            csv,
+            Duration::ZERO,
+            Expected::Json,
+        )?)
     }
 
-    fn send(&self, mut request: Builder, body: &[u8], wait: Duration) -> Result<Vec<u8>> {
+    fn send(
+        &self,
+        mut request: Builder,
+        body: &[u8],
+        wait: Duration,
+        expected: Expected,
+    ) -> Result<Vec<u8>> {
         if body.len() > MAX_BODY {
             return Err(ClientError::Refused(Problem::too_large(MAX_BODY)));
         }
@@ -444,7 +477,15 @@ impl Client {
             let age = (self.age + start.elapsed()).as_millis();
             request.headers_mut().insert(AGE_HEADER, u64::try_from(age).unwrap_or(u64::MAX).into());
             let silence = self.limit.saturating_sub(start.elapsed());
-            match exchange(&self.agent, &self.url, request, wait + PATIENCE, silence, u64::MAX) {
+            match exchange(
+                &self.agent,
+                &self.place,
+                request,
+                expected,
+                wait + PATIENCE,
+                silence,
+                u64::MAX,
+            ) {
                 Err(ClientError::Refused(problem))
                     if problem == Problem::paused()
                         && refused.get_or_insert_with(Instant::now).elapsed() < STALLS

@@ -1,7 +1,7 @@
-//! The API's Unix socket in the bank's folder.
+//! The API's Unix sockets in the bank's folder.
 //!
 //! Any local user can listen on a free TCP port, while the node is down. Only
-//! the folder's owner can make this socket, so whoever answers on it is the node.
+//! the folder's owner can make these, so whoever answers on one is the node.
 
 use socket2::{Domain, SockAddr, Socket, Type};
 use std::{
@@ -64,7 +64,7 @@ pub(crate) struct SocketTransport {
 }
 
 impl SocketTransport {
-    pub fn new(stream: Socket, to: &ConnectionDetails) -> Self {
+    fn new(stream: Socket, to: &ConnectionDetails) -> Self {
         let buffers =
             LazyBuffers::new(to.config.input_buffer_size(), to.config.output_buffer_size());
         Self { stream, buffers, silence: Duration::ZERO }

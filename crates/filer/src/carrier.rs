@@ -9,7 +9,7 @@ use tidewater_api::{
     filing::{Asked, Offer, Pass, Standing},
 };
 use tidewater_base::{Digest, Secrets};
-use tidewater_client::{ClientError, exchange, parse, remote_agent};
+use tidewater_client::{ClientError, Expected, exchange, parse, remote_agent};
 use tidewater_protocol::{
     Attested, MAX_DOCUMENT,
     filers::{Agenda, Confirmation},
@@ -154,6 +154,18 @@ impl Carrier {
     fn send(&self, request: Builder, body: SendBody, bounds: Bounds) -> Result<Vec<u8>> {
         let request =
             request.body(body).map_err(|it| ClientError::Refused(Problem::invalid(it)))?;
-        exchange(&self.agent, &self.url, request, bounds.patience, Duration::MAX, bounds.bytes)
+        let expected = match request.method().is_safe() {
+            true => Expected::File(""),
+            false => Expected::Bare(ureq::http::StatusCode::ACCEPTED),
+        };
+        exchange(
+            &self.agent,
+            &self.url,
+            request,
+            expected,
+            bounds.patience,
+            Duration::MAX,
+            bounds.bytes,
+        )
     }
 }

@@ -141,7 +141,7 @@ impl Filer {
         let kept = serde_json::to_vec(&kept).expect("its keys are text");
         for (name, bytes) in [(PROPOSAL, encoded), (EVIDENCE, kept)] {
             let path = folder.join(name);
-            save(&path, &bytes, Readers::Owner).map_err(|cause| Error::file(path, cause))?;
+            save(&path, &bytes, Readers::Owner).map_err(|cause| Error::io(path, cause))?;
         }
         Ok(night)
     }

@@ -15,8 +15,16 @@ use std::{
 pub struct Config {
     /// The UDP socket for peers. The address that they dial is on the bank's card.
     pub listen: SocketAddr,
-    /// The TCP socket of the HTTP API. With port 0 the node picks one, and notes it in its folder.
-    pub api: SocketAddr,
+    /// A TCP socket for the API, beside the Unix sockets. With port 0 the node picks one, and notes it
+    /// in its folder.
+    pub api: Option<SocketAddr>,
+    /// Whether that port speaks plain HTTP, which only loopback allows.
+    ///
+    /// It spares clients the certificate. It is off because any user of the host can take the port while
+    /// the node is down, and is then sent tokens and books. So set it only on a host with no other
+    /// users. See `journal/owner-and-tokens.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub plain: bool,
     /// The rate, in Mbit/s, that this node may send to all its peers together.
     pub mbit_s: u32,
     /// The largest packet on the path, in bytes. Without it, each link discovers its own.
@@ -35,7 +43,7 @@ pub struct Config {
     /// it once the bank knows how long it must keep them. `journal/one-clock.md` says how a wrong
     /// clock is kept from discarding them early.
     pub keep_results: Option<String>,
-    /// The API's certificate. Without one, its port speaks plain HTTP.
+    /// The API's certificate. Without one, the node makes its own.
     pub tls: Option<Tls>,
     /// A shell command that prints the bank's secret keys, so that they need not lie in `keys/`.
     pub key_command: Option<String>,
@@ -95,7 +103,8 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             listen: ([0, 0, 0, 0], 7400).into(),
-            api: ([127, 0, 0, 1], 7401).into(),
+            api: None,
+            plain: false,
             mbit_s: 1000,
             mtu: None,
             compute_threads: 0,
@@ -123,6 +132,12 @@ impl Config {
         }
         if self.keep_results.is_some() && self.retention().is_none() {
             return Err("keep_results must be a length of time in days or weeks, such as \"90d\"");
+        }
+        if self.plain && !self.api.is_some_and(|api| api.ip().is_loopback()) {
+            return Err("`plain` needs an `api` on loopback, such as 127.0.0.1:7401");
+        }
+        if self.plain && self.tls.is_some() {
+            return Err("the port speaks either plain HTTP or TLS; remove `plain` or [tls]");
         }
         if let Some(filers) = self.filers.as_ref().filter(|own| !own.listen.ip().is_loopback())
             && (filers.tls.is_none() || filers.address.is_none())

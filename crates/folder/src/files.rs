@@ -39,7 +39,7 @@ pub fn write_roster(path: &Path, roster: &Roster) -> Result<(), Error> {
 
 /// Reads a text file.
 pub fn read_text(path: &Path) -> Result<String, Error> {
-    fs::read_to_string(path).map_err(|cause| Error::file(path, cause))
+    fs::read_to_string(path).map_err(|cause| Error::io(path, cause))
 }
 
 /// Reads a JSON file that names its format.
@@ -69,20 +69,20 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), Error> {
 
 /// Replaces a file atomically and durably. Only its owner may read it.
 pub fn write_text(path: &Path, text: &str) -> Result<(), Error> {
-    save(path, text.as_bytes(), Readers::Owner).map_err(|cause| Error::file(path, cause))
+    save(path, text.as_bytes(), Readers::Owner).map_err(|cause| Error::io(path, cause))
 }
 
 /// Whether something is at this path. A failure to find out is an error, and not a no.
 pub fn exists(path: &Path) -> Result<bool, Error> {
-    path.try_exists().map_err(|cause| Error::file(path, cause))
+    path.try_exists().map_err(|cause| Error::io(path, cause))
 }
 
 /// The folders in a folder, in order of their names.
 pub fn folders_in(parent: &Path) -> Result<Vec<PathBuf>, Error> {
     let mut folders = Vec::new();
-    for entry in fs::read_dir(parent).map_err(|cause| Error::file(parent, cause))? {
-        let path = entry.map_err(|cause| Error::file(parent, cause))?.path();
-        if exists(&path)? && path.metadata().map_err(|cause| Error::file(&path, cause))?.is_dir() {
+    for entry in fs::read_dir(parent).map_err(|cause| Error::io(parent, cause))? {
+        let path = entry.map_err(|cause| Error::io(parent, cause))?.path();
+        if exists(&path)? && path.metadata().map_err(|cause| Error::io(&path, cause))?.is_dir() {
             folders.push(path);
         }
     }

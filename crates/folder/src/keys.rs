@@ -79,7 +79,7 @@ impl Folder {
 
     /// The keys in `keys/`, each with its file.
     fn key_files(&self) -> Result<Vec<(PathBuf, Secrets)>, Error> {
-        let unreadable = |cause| Error::file(self.keys_path(), cause);
+        let unreadable = |cause| Error::io(self.keys_path(), cause);
         let mut keys = Vec::new();
         // With a `key_command` the folder is empty, so a backup may well lack it.
         if !files::exists(&self.keys_path())? && self.config()?.key_command.is_some() {

@@ -7,11 +7,12 @@
 //! | `card.json` | The public card of the newest key. |
 //! | `roster.json` | The roster in service. The node replaces it at a handover. |
 //! | `history.json` | The rosters that the node knows of, so that old receipts verify offline. |
-//! | `token` | The API's bearer token, which has every right. |
+//! | `token` | The token of that name, which has every right of a token. |
 //! | `tokens.json` | The names, rights and digests of other tokens. |
 //! | `audit.log` | Who did what through the API. |
-//! | `endpoint` | The address that the API last listened on. |
-//! | `api.sock` | The API's Unix socket, while the node runs. |
+//! | `admin.sock`, `api.sock` | The API's Unix sockets, for the owner and for tokens, while the node runs. |
+//! | `endpoint` | The address that the API's port last listened on, if it has one. |
+//! | `api.crt`, `api.key` | The certificate that the node has made for that port, and its key. |
 //! | `data/archive/` | The schedule, past rosters and their results. |
 //! | `data/<fingerprint>/` | The log and the engine of the roster in service, or the founding of a successor. |
 //! | `data/<fingerprint>/spool/` | The packets that filers brought, until they count. |
@@ -76,6 +77,7 @@ impl Folder {
         if files::exists(&folder.keys_path())? || files::exists(&folder.card_path())? {
             return Err(Error::file(&folder.path, "it already holds a bank; name a new folder"));
         }
+        config.check().map_err(|cause| Error::file(folder.config_path(), cause))?;
         private_folder(&folder.path)?;
         folder.set_config(config)?;
         files::write_text(&folder.token_path(), &(tidewater_api::new_token() + "\n"))?;
@@ -103,7 +105,12 @@ impl Folder {
         self.path.join("token")
     }
 
-    /// The API's Unix socket.
+    /// The Unix socket on which the node's own user is the owner, with no token.
+    pub fn admin_socket_path(&self) -> PathBuf {
+        self.path.join("admin.sock")
+    }
+
+    /// The Unix socket for tokens.
     pub fn socket_path(&self) -> PathBuf {
         self.path.join("api.sock")
     }
@@ -160,7 +167,7 @@ impl Folder {
         }
     }
 
-    /// The API's bearer token.
+    /// The secret in the file `token`.
     pub fn token(&self) -> Result<String, Error> {
         let token = read_secret(&self.token_path())?.trim().to_owned();
         if token.len() < tidewater_api::MIN_TOKEN {
@@ -169,9 +176,10 @@ impl Folder {
         Ok(token)
     }
 
-    /// Where a client on this host reaches the API.
+    /// Where a client on this host reaches the API's port.
     pub fn endpoint(&self) -> Result<SocketAddr, Error> {
-        let mut address = self.config()?.api;
+        let no_port = || Error::file(self.config_path(), "it sets no `api`, so there is no port");
+        let mut address = self.config()?.api.ok_or_else(no_port)?;
         if address.port() == 0 {
             let path = self.endpoint_path();
             let text = fs::read_to_string(&path).unwrap_or_default();
@@ -201,7 +209,8 @@ impl Folder {
         files::write_text(&self.endpoint_path(), &format!("{address}\n"))
     }
 
-    fn config_path(&self) -> PathBuf {
+    /// The file of the settings.
+    pub fn config_path(&self) -> PathBuf {
         self.path.join("node.toml")
     }
 
@@ -217,5 +226,5 @@ impl Folder {
 /// Makes a folder, and any missing parents, for its owner alone.
 pub fn private_folder(path: &Path) -> Result<(), Error> {
     let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
-    made.map_err(|cause| Error::file(path, cause))
+    made.map_err(|cause| Error::io(path, cause))
 }

@@ -46,7 +46,7 @@ pub fn withdraw(path: &Path, rights: u32) {
 /// Reads a file that only its owner can. One of root's may also be readable by its group, as that is
 /// how an administrator hands a secret to a service.
 pub fn read_secret(path: &Path) -> Result<Zeroizing<String>, Error> {
-    let metadata = || fs::metadata(path).map_err(|cause| Error::file(path, cause));
+    let metadata = || fs::metadata(path).map_err(|cause| Error::io(path, cause));
     if metadata()?.mode() & OTHERS == 0 {
         withdraw(path, GROUP);
     }
@@ -71,7 +71,7 @@ pub fn parse_key(text: &str) -> Option<Secrets> {
 
 /// Refuses a file that grants rights, if every user may change it, or if a stranger has put it there.
 pub fn check_not_public(path: &Path) -> Result<(), Error> {
-    let file = fs::metadata(path).map_err(|cause| Error::file(path, cause))?;
+    let file = fs::metadata(path).map_err(|cause| Error::io(path, cause))?;
     if file.mode() & OTHERS_WRITE != 0 {
         return Err(Error::file(
             path,
@@ -90,7 +90,7 @@ pub fn check_not_public(path: &Path) -> Result<(), Error> {
 /// Refuses to run a command from a file that another user could have written.
 pub fn check_author(settings: &Path) -> Result<(), Error> {
     withdraw(settings, GROUP_WRITE);
-    let file = fs::metadata(settings).map_err(|cause| Error::file(settings, cause))?;
+    let file = fs::metadata(settings).map_err(|cause| Error::io(settings, cause))?;
     let is_ours = [0, geteuid().as_raw()].contains(&file.uid());
     if !is_ours || file.mode() & (GROUP_WRITE | OTHERS_WRITE) != 0 {
         let cause = "another user can change it, so its key_command is not run. Run this as the \

@@ -1,38 +1,36 @@
-// Asks the node, for one reader at a time.
+// Asks the node, by way of `tidewater page`. The page's own address is all the right that it needs.
 
 const ANSWER_MS = 30_000;
 
-// Ends with its reader, and so does every request and task that was started for that reader.
-let visit = new AbortController();
-const endings = [];
+let hasEnded = false;
+let showEnd = () => {};
 
-export const token = () => sessionStorage.getItem("token");
-export const currentVisit = () => visit.signal;
-export const onSignOut = (forget) => endings.push(forget);
+export const onEnd = (show) => { showEnd = show; };
 export const sessionPath = (name) => `v1/sessions/${encodeURIComponent(name)}`;
 export const resultPath = (name) => `v1/results/${encodeURIComponent(name)}`;
 
-export function signOut(reason) {
-  visit.abort();
-  visit = new AbortController();
+// Once the command has stopped, anyone may take its port. So the page then asks and believes nothing more.
+function end(reason) {
+  if (!hasEnded) showEnd(reason);
+  hasEnded = true;
   sessionStorage.clear();
-  endings.forEach((forget) => forget(reason));
 }
 
-// An error is `lasting` if asking again would not help. Once its reader has left, a request never
-// settles, so that no code draws its answer for the next one.
+// An error is `lasting` if asking again would not help. Once the page has ended, a request never
+// settles, so that no code draws its answer.
 export async function request(path, read, timeoutMs = ANSWER_MS) {
-  const own = visit.signal;
-  const headers = { Authorization: `Bearer ${token()}` };
+  const never = new Promise(() => {});
+  if (hasEnded) return never;
   let outcome;
   try {
-    const response = await fetch(path, { headers, signal: AbortSignal.any([own, AbortSignal.timeout(timeoutMs)]) });
-    if (response.status === 401 && !own.aborted) signOut("Signed out: the token is wrong, or has been revoked.");
+    const response = await fetch(path, { signal: AbortSignal.timeout(timeoutMs) });
+    if (response.status === 401) end("This page's token is wrong, or has been revoked.");
     outcome = response.ok ? { answer: await read(response) } : { error: await refusal(response) };
   } catch (error) {
-    outcome = { error: new Error(error.name === "TimeoutError" ? "it does not answer" : "it cannot be reached") };
+    if (error.name === "TypeError") end("This page has ended. Run `tidewater page` again.");
+    outcome = { error: new Error("it does not answer") };
   }
-  if (own.aborted) return new Promise(() => {});
+  if (hasEnded) return never;
   if (outcome.error) throw outcome.error;
   return outcome.answer;
 }

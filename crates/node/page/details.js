@@ -1,13 +1,12 @@
 // What the page knows beyond the status. It is fetched on the side, so that no slow answer holds up
 // the status.
 
-import { ask, onSignOut, resultPath, sessionPath } from "./api.js";
+import { ask, resultPath, sessionPath } from "./api.js";
 
 const BOOK_MS = 5000;
 
 // By path: the last answer or lasting refusal, and whether a request is under way.
 const kept = new Map();
-onSignOut(() => kept.clear());
 
 let redraw = () => {};
 export function onFirstAnswer(draw) {

@@ -1,6 +1,6 @@
-// Signs a reader in and out, and keeps the status fresh.
+// Keeps the status fresh.
 
-import { ask, currentVisit, onSignOut, signOut, token } from "./api.js";
+import { ask, onEnd } from "./api.js";
 import { onFirstAnswer } from "./details.js";
 import { followResults } from "./report.js";
 import { byId, utc } from "./shared.js";
@@ -16,11 +16,10 @@ function showFault(fault) {
   if (byId("fault").textContent !== (fault ?? "")) byId("fault").textContent = fault;
 }
 
-// `last` is the newest status that this reader has had.
-async function refresh(visit, last) {
-  if (visit.aborted) return;
+// `last` is the newest status that the page has had.
+async function refresh(last) {
   const { status = last, error } = await ask("v1/status", SILENCE_MS).then((status) => ({ status }), (error) => ({ error }));
-  setTimeout(() => refresh(visit, status), REFRESH_MS);
+  setTimeout(() => refresh(status), REFRESH_MS);
   const age = status ? ` This page shows how things stood at ${utc(status.now_unix_ms)}.` : "";
   showFault(error && `No status from the node: ${error.message}.${age}`);
   const alarm = error ? "No answer" : owesABook(status) && "No receipt";
@@ -34,31 +33,12 @@ async function refresh(visit, last) {
   if (!error) followResults(status.results);
 }
 
-function begin() {
-  const isSignedIn = token() !== null;
-  byId("sign-in").hidden = isSignedIn;
-  byId("sign-out").hidden = !isSignedIn;
-  if (isSignedIn) refresh(currentVisit());
-  else byId("token").focus();
-}
-
-// Hiding would not do: the next reader may have fewer rights, and must find nothing of this one's.
-onSignOut((reason) => {
+// No figure stays behind, as none can be kept true.
+onEnd((reason) => {
   document.querySelectorAll("[data-filled]").forEach((part) => part.replaceChildren());
-  document.title = "Tidewater";
+  document.title = "Ended · Tidewater";
   byId("status").hidden = true;
   showFault(reason);
-  begin();
 });
 
-byId("sign-out").addEventListener("click", () => signOut());
-byId("sign-in").addEventListener("submit", (event) => {
-  event.preventDefault();
-  // A header can hold only ASCII, and so does a token.
-  sessionStorage.setItem("token", byId("token").value.replace(/[^!-~]/g, "") || "?");
-  byId("token").value = "";
-  showFault();
-  begin();
-});
-
-begin();
+refresh();

@@ -1,6 +1,6 @@
 // The member's report. The node searches and pages it, so its size does not matter here.
 
-import { ask, onSignOut, request, resultPath } from "./api.js";
+import { ask, request, resultPath } from "./api.js";
 import { findings, summary } from "./findings.js";
 import { byId, count, fill, make } from "./shared.js";
 
@@ -100,7 +100,7 @@ function restoreChoices() {
   Object.entries(CHOICES).forEach(([id, usual]) => { byId(id).value = remembered()[id] ?? usual; });
 }
 
-// A link cannot carry the token, so the file is fetched and then handed to the browser.
+// The file is fetched and then handed to the browser, so that a refusal shows on the page.
 async function download(button, kind, query) {
   const download = `${byId("night").value}-report${kind}`;
   enable(button, false);
@@ -156,15 +156,6 @@ export async function followResults(total) {
   byId("report").hidden = false;
   if (night !== shown) openNight(night);
 }
-
-onSignOut(() => {
-  [known, newest, offset, matching] = [0, null, 0, 0];
-  newestAsk++;
-  clearTimeout(typing);
-  ["report", "newer", "paging"].forEach((id) => { byId(id).hidden = true; });
-  ["csv", "workbook"].forEach((id) => enable(byId(id), true));
-  restoreChoices();
-});
 
 restoreChoices();
 byId("night").addEventListener("change", () => {

@@ -14,6 +14,7 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use std::{
+    net::SocketAddr,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering},
@@ -52,6 +53,8 @@ pub(crate) struct Bounds {
 #[derive(Clone)]
 pub(crate) struct Caller {
     pub address: String,
+    /// Whether it is of the node's own user, on the owner's socket.
+    pub is_owner: bool,
     trusted: Arc<AtomicBool>,
     kept: Arc<AtomicBool>,
     deadline: watch::Sender<Instant>,
@@ -62,6 +65,7 @@ impl Caller {
     fn new(address: String, patience: Duration) -> Self {
         Self {
             address,
+            is_owner: false,
             trusted: Arc::default(),
             kept: Arc::default(),
             deadline: watch::Sender::new(Instant::now() + patience),
@@ -113,10 +117,11 @@ struct Connection {
     task: AbortHandle,
 }
 
+/// `name` gives a caller's address, and whether it is the owner.
 pub(crate) async fn accept<L: Listener>(
     mut listener: L,
     tls: Option<&Mutex<Certified>>,
-    name: fn(&L::Addr) -> String,
+    name: fn(&L::Io, &L::Addr) -> (String, bool),
     app: &Router,
     bounds: Bounds,
 ) {
@@ -124,7 +129,8 @@ pub(crate) async fn accept<L: Listener>(
     let mut open: Vec<Connection> = Vec::new();
     while let Ok(place) = places.clone().acquire_owned().await {
         let (stream, address) = listener.accept().await;
-        let caller = Caller::new(name(&address), bounds.head_patience);
+        let (address, is_owner) = name(&stream, &address);
+        let caller = Caller { is_owner, ..Caller::new(address, bounds.head_patience) };
         open.retain(|connection| !connection.task.is_finished());
         if let Some(at) = who_makes_way(&open, &caller, bounds) {
             open.remove(at).task.abort();
@@ -166,6 +172,11 @@ fn who_makes_way(open: &[Connection], newcomer: &Caller, bounds: Bounds) -> Opti
     }
 }
 
+/// Names the caller on a TCP port, who is never the owner.
+pub(crate) fn by_address<Io>(_: &Io, address: &SocketAddr) -> (String, bool) {
+    (address.to_string(), false)
+}
+
 /// A client that speaks plain HTTP is told so, and its request is not served.
 async fn converse_securely(
     stream: impl AsyncRead + AsyncWrite + Unpin,
@@ -181,7 +192,14 @@ async fn converse_securely(
         let secured = timeout_at(deadline, tls.accept(stream)).await.ok()?.ok()?;
         converse(secured, app, caller, bounds).await;
     } else {
-        let refuse = async || Problem::invalid("this port speaks TLS; use https://");
+        let advice = match bounds.is_public {
+            true => "this port speaks TLS; use https://",
+            false => {
+                "this port speaks TLS; use https://, and trust the file api.crt in the node's folder \
+                 unless node.toml names another certificate. For the status page, run `tidewater page`"
+            }
+        };
+        let refuse = async move || Problem::invalid(advice);
         converse(stream, Router::new().fallback(refuse), caller, bounds).await;
     }
     Some(())

@@ -1,6 +1,7 @@
 //! Why a node cannot start, or had to stop.
 
 use std::{fmt::Display, path::PathBuf};
+use tidewater_store::StoreError;
 
 /// Why a node cannot start, or had to stop. Each message says what to do.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -47,5 +48,17 @@ impl Error {
 
     pub(crate) fn file(path: impl Into<PathBuf>, cause: impl Display) -> Self {
         tidewater_folder::Error::file(path, cause).into()
+    }
+
+    pub(crate) fn io(path: impl Into<PathBuf>, cause: std::io::Error) -> Self {
+        tidewater_folder::Error::io(path, cause).into()
+    }
+
+    /// A store that cannot be used is the folder's fault, unless the system refused a read.
+    pub(crate) fn store(folder: &crate::Folder, cause: StoreError) -> Self {
+        match cause {
+            StoreError::Io(..) => Self::start(cause),
+            _ => Self::file(folder.path(), cause),
+        }
     }
 }

@@ -13,7 +13,7 @@
 //! async fn main() -> Result<(), Box<dyn std::error::Error>> {
 //! #   let root = tempfile::tempdir()?;
 //! #   let anywhere = "127.0.0.1:0".parse()?;
-//! #   let config = tidewater_node::Config { listen: anywhere, api: anywhere, ..Default::default() };
+//! #   let config = tidewater_node::Config { listen: anywhere, ..Default::default() };
 //! #   let held = std::net::UdpSocket::bind(anywhere)?;
 //! #   let address = held.local_addr()?.to_string();
 //! #   let card = |name: &str| Folder::create(root.path().join(name), name, &address, &config)?.card();
@@ -24,7 +24,7 @@
 //!     let folder = Folder::at(path);
 //!     let node = Node::start(&folder)?;
 //!
-//!     let client = Client::for_folder(&folder)?;
+//!     let client = Client::for_folder(&folder);
 //!     let status = spawn_blocking(move || client.status()).await??;
 //!     assert_eq!(status.bank, "alder");
 //!
@@ -51,6 +51,7 @@ mod means;
 mod node;
 mod notice;
 mod own_books;
+mod page;
 mod proposals;
 mod report;
 mod results;
@@ -82,6 +83,7 @@ pub use hooks::{ConductFactory, Hooks, LogFilter, LogFilterFactory};
 pub use logs::{flush_logs, init_logs};
 pub use means::shared_memory;
 pub use node::{Node, run};
+pub use page::Page;
 pub use tidewater_api as api;
 pub use tidewater_client::{Client, ClientError};
 pub use tidewater_folder::Folder;

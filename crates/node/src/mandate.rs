@@ -31,7 +31,7 @@ tokio::task_local!(static CURRENT: Arc<Mandate>);
 /// The holder of a valid token.
 #[derive(Clone)]
 pub(crate) enum TokenHolder {
-    /// It has the folder's own token, and so every right.
+    /// It is the node's own user, on the owner's socket, and may do anything.
     Owner,
     Named(Grant),
     /// It has a named token, and the node has yet to learn from the log whether that is a backup's.

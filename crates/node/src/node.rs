@@ -34,13 +34,13 @@ pub fn run(folder: &Folder) -> Result<Exit, Error> {
 /// A node that runs in the background of this process. Dropping it stops it.
 pub struct Node {
     hub: Arc<Hub>,
-    api_address: SocketAddr,
+    api_address: Option<SocketAddr>,
     filers_address: Option<SocketAddr>,
     supervisor: Option<JoinHandle<Result<Exit, Error>>>,
 }
 
 impl Node {
-    /// Starts a bank's node. It returns once both sockets are open, without waiting for peers.
+    /// Starts a bank's node. It returns once its sockets are open, without waiting for peers.
     ///
     /// The node has its own threads, so async code may call this too. It blocks while the data
     /// folder opens, as [`Node::stop`] and [`Client`](crate::Client) do: see the crate's example.
@@ -61,8 +61,8 @@ impl Node {
         launched.unwrap_or(Err(Error::Panic("starting")))
     }
 
-    /// Where its API listens.
-    pub fn api_address(&self) -> SocketAddr {
+    /// Where its API's port listens, if it has one.
+    pub fn api_address(&self) -> Option<SocketAddr> {
         self.api_address
     }
 
@@ -102,12 +102,12 @@ impl Node {
             stop_on_signals(&runtime, &hub).map_err(Error::start)?;
         }
         runtime.block_on(hub.changes.audit_unfinished(&hub.audit))?;
-        let listeners = runtime.block_on(server::Listeners::open(folder, &config))?;
-        let api_address = listeners.address;
+        let listeners = runtime.block_on(server::Listeners::open(folder, &hub.config))?;
+        let api_address = listeners.address();
         let filers = config.filers.as_ref().map(|own| Listener::start(&hub, own)).transpose()?;
         let filers_address = filers.as_ref().map(|listener| listener.address);
         let rosters = Supervisor::start(&hub, config, hooks, trial, runtime.handle())?;
-        tracing::info!(api = %api_address, "listening");
+        tracing::info!(api = api_address.map(tracing::field::display), "listening");
         runtime.spawn(server::serve(listeners, hub.clone()));
         runtime.spawn(hub.clone().import());
         runtime.spawn(schedule::keep(hub.clone()));

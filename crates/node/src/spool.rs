@@ -61,9 +61,7 @@ impl Spool {
             let number = entry.file_name().to_str().and_then(|name| name.parse::<u64>().ok());
             match number {
                 Some(number) => _ = numbers.insert(number),
-                None => {
-                    fs::remove_file(entry.path()).map_err(|it| Error::file(entry.path(), it))?
-                }
+                None => fs::remove_file(entry.path()).map_err(|it| Error::io(entry.path(), it))?,
             }
         }
         let next_number = numbers.last().map_or(0, |last| last + 1);

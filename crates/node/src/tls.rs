@@ -5,10 +5,13 @@ use crate::{
     api::ApiCertificate,
     ciphers::{ciphers, validity},
     config::Tls,
+    files,
     secrets::read_secret,
 };
 use std::{
+    collections::BTreeSet,
     fs,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
     ops::RangeInclusive,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard},
@@ -18,7 +21,7 @@ use tokio_rustls::{
     TlsAcceptor,
     rustls::{
         ServerConfig,
-        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+        pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
     },
 };
 use zeroize::Zeroizing;
@@ -58,6 +61,22 @@ impl Certified {
         Ok(Self { pair: files.load(&files.read()?)?, files, refusal: None })
     }
 
+    /// The API's own certificate, which is made at the first start. Clients pin it, so it does not expire.
+    pub fn self_made(folder: &Folder, ip: IpAddr) -> Result<Self, Error> {
+        let tls = Tls { certificate: "api.crt".into(), key: "api.key".into() };
+        let path = folder.path().join(&tls.certificate);
+        if !files::exists(&path)? {
+            let made = rcgen::generate_simple_self_signed(host_names(folder, ip)?);
+            let made = made.map_err(Error::start)?;
+            // The certificate comes last, so that one which exists has its key.
+            let key = Zeroizing::new(made.signing_key.serialize_pem());
+            files::write_text(&folder.path().join(&tls.key), &key)?;
+            files::write_text(&path, &made.cert.pem())?;
+            tracing::info!(path = %path.display(), "made a certificate for the API's clients to trust");
+        }
+        Self::open(folder, &tls)
+    }
+
     pub fn acceptor(&self) -> TlsAcceptor {
         self.pair.acceptor.clone()
     }
@@ -95,6 +114,18 @@ impl Certified {
     }
 }
 
+/// What a client may call this host: loopback, the port's address, the host's name and that on the card.
+fn host_names(folder: &Folder, ip: IpAddr) -> Result<Vec<String>, Error> {
+    let ips = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into(), ip];
+    let ips = ips.into_iter().filter(|ip| !ip.is_unspecified()).map(|ip| ip.to_string());
+    let own = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let card = folder.card()?.address;
+    let dialled = card.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
+    let names = ips.chain(["localhost".into(), own, dialled.into()]);
+    let names = BTreeSet::from_iter(names.filter(|name| ServerName::try_from(&**name).is_ok()));
+    Ok(names.into_iter().collect())
+}
+
 /// What the files hold.
 struct Pem {
     certificate: Vec<u8>,
@@ -111,7 +142,7 @@ impl Pem {
 impl PemFiles {
     fn read(&self) -> Result<Pem, Error> {
         let certificate =
-            fs::read(&self.certificate).map_err(|cause| Error::file(&self.certificate, cause))?;
+            fs::read(&self.certificate).map_err(|cause| Error::io(&self.certificate, cause))?;
         Ok(Pem { certificate, key: read_secret(&self.key)? })
     }
 

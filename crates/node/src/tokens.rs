@@ -5,7 +5,7 @@
 
 use crate::{
     Error, Folder,
-    api::{FORMAT, Grant, NewToken},
+    api::{FORMAT, Grant, NewToken, Right},
     files::{self, Versioned},
     hub::Hub,
     mandate::TokenHolder,
@@ -16,7 +16,7 @@ use subtle::ConstantTimeEq;
 use tidewater_base::{Digest, fresh_entropy};
 use tidewater_protocol::{OrderTag, session::Stamped};
 
-/// What the audit log calls the folder's own token.
+/// What the audit log calls whoever opens `admin.sock`.
 pub(crate) const OWNER: &str = "owner";
 /// What it calls the node, when that approves by a standing order.
 pub(crate) const SCHEDULE: &str = "schedule";
@@ -103,7 +103,8 @@ impl<'a> Tokens<'a> {
         let is = |known: Digest| bool::from(known.0.ct_eq(&offered.0));
         let own = self.hub.folder.token();
         if own.as_ref().is_ok_and(|own| is(digest(own))) {
-            return Ok(Some(TokenHolder::Owner));
+            let rights = [Right::Read, Right::File, Right::Approve].into();
+            return Ok(Some(TokenHolder::Named(Grant { name: "token".into(), rights })));
         }
         // A backup's tokens are called ended only once that is on disk.
         let stored = self.stored()?;

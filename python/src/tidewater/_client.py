@@ -47,10 +47,12 @@ class Client:
     def from_folder(cls, folder: StrPath) -> Self:
         """The node that runs on this host from a bank's folder.
 
-        It is reached through the folder's Unix socket, where no other user can pose as it.
+        It is reached through the owner's socket, so this must run as the node's user, or as root.
         """
         path, client = Path(folder).absolute(), cls.__new__(cls)
-        client._line = Line(path / "api.sock", (path / "token").read_text("utf-8").strip())
+        # A wrong folder is not a node that is away.
+        (path / "node.toml").stat()
+        client._line = Line(path / "admin.sock")
         return client
 
     def status(self) -> Json:

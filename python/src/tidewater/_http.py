@@ -19,7 +19,6 @@ from typing import Any, TypeVar
 from urllib.parse import SplitResult, urlsplit
 
 from ._errors import InvalidError, RefusedError, TidewaterError, UnavailableError
-from ._loopback import WaryConnection
 
 _ANSWER_S = 120.0
 _POLL_S = 10.0
@@ -77,7 +76,8 @@ class Line:
     """Unlike urllib, this sends books and the token through no proxy and after no redirect."""
 
     address: SplitResult | Path
-    token: str = field(repr=False)
+    token: str | None = field(default=None, repr=False)
+    """The owner needs none."""
     trusted: ssl.SSLContext | None = None
     answer_s: float = _ANSWER_S
     age_s: float = 0
@@ -148,7 +148,9 @@ class Line:
         return persist(timed, timeout)
 
     def _send(self, method: str, path: str, body: Body, extra: Mapping[str, str]) -> bytes:
-        headers = {"Authorization": f"Bearer {self.token}", **extra}
+        headers = dict(extra)
+        if self.token is not None:
+            headers["Authorization"] = f"Bearer {self.token}"
         if isinstance(body, bytes):
             headers["Content-Type"] = "text/csv"
         elif body is not None:
@@ -183,7 +185,7 @@ class Line:
         return (
             http.client.HTTPSConnection(host, timeout=self.answer_s, context=self.trusted)
             if self.address.scheme == "https"
-            else WaryConnection(host, timeout=self.answer_s),
+            else http.client.HTTPConnection(host, timeout=self.answer_s),
             self.address.geturl(),
             self.address.path.rstrip("/"),
         )

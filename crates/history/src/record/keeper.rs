@@ -14,6 +14,7 @@ use tidewater_lab::{
     Rig, Usage,
     fault::{Kind, Restart},
 };
+use tidewater_node::Config;
 
 pub(super) struct Keeper<'a> {
     run: &'a Run<'a>,
@@ -70,6 +71,11 @@ impl<'a> Keeper<'a> {
 
     /// An old release would refuse these settings.
     fn configure(&self) -> Result<()> {
+        let folder = &self.bank.folder;
+        let config = folder.config()?;
+        if !config.plain {
+            folder.set_config(&Config { plain: true, ..config })?;
+        }
         self.follow_if_stranded()?;
         self.listen_for_filers()
     }

@@ -94,7 +94,8 @@ impl<'a> Keeper<'a> {
         let listener = || listeners::config(self.run, self.place, folder);
         let config = Config {
             listen: self.place.listen,
-            api: ([127, 0, 0, 1], 0).into(),
+            api: Some(([127, 0, 0, 1], 0).into()),
+            plain: true,
             mbit_s: link.mbit_s.map_or(unimpaired, |real| whole(real).max(least)),
             mtu: self.run.scenario.mtu,
             compute_threads: self.place.cores,

@@ -229,7 +229,7 @@ impl Child {
 
     fn start(&self, lie: Option<Lie>) -> Result<()> {
         let node = Node::start_with(&self.folder, self.hooks(lie))?;
-        notify(&Notice::Listening(node.api_address()));
+        notify(&Notice::Listening(node.api_address().context("the node has no port")?));
         if let Some(impairment) = self.impairment.clone() {
             thread::spawn(move || tell_traffic(&impairment));
         }

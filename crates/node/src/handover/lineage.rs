@@ -363,11 +363,11 @@ pub(super) fn switch(hub: &Hub, old: Digest, seat: EngineSeat, next: Term) -> Re
 
 fn erase_stores(hub: &Hub, is_spent: impl Fn(Digest) -> bool) -> Result<(), Error> {
     let data = hub.folder.data_path();
-    for entry in fs::read_dir(&data).map_err(|cause| Error::file(&data, cause))?.flatten() {
+    for entry in fs::read_dir(&data).map_err(|cause| Error::io(&data, cause))?.flatten() {
         let mut roster = Digest::default();
         let decoded = hex::decode_to_slice(entry.file_name().as_encoded_bytes(), &mut roster.0);
         if decoded.is_ok() && is_spent(roster) {
-            fs::remove_dir_all(entry.path()).map_err(|cause| Error::file(entry.path(), cause))?;
+            fs::remove_dir_all(entry.path()).map_err(|cause| Error::io(entry.path(), cause))?;
         }
     }
     Ok(())

@@ -80,7 +80,8 @@ impl Listener {
         let port = port.tap_io(|it| drop(it.set_nodelay(true)));
         let app = routes::router(desk);
         runtime.spawn(async move {
-            accept(port, tls.map(Mutex::new).as_ref(), ToString::to_string, &app, BOUNDS).await
+            accept(port, tls.map(Mutex::new).as_ref(), crate::accept::by_address, &app, BOUNDS)
+                .await
         });
         tracing::info!(%address, "listening for filers");
         Ok(Self { address, runtime: Some(runtime) })

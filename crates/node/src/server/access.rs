@@ -26,6 +26,9 @@ use serde::Deserialize;
 use std::sync::Arc;
 use utoipa::IntoParams;
 
+const AS_OWNER: &str =
+    "run the command as the node's user with no --url or --token-file, or use admin.sock";
+
 /// What a request did, for the audit log. It never holds a figure.
 #[derive(Clone)]
 pub(super) struct Detail(String);
@@ -57,6 +60,11 @@ fn needs(method: &Method, route: &str) -> Option<&'static [Right]> {
     })
 }
 
+/// Whether some token may `GET` this path, and not the owner alone.
+pub(crate) fn is_for_tokens(path: &str) -> bool {
+    needs(&Method::GET, path).is_none_or(|rights| !rights.is_empty())
+}
+
 fn admit(holder: &TokenHolder, method: &Method, route: &str) -> Result<(), Problem> {
     let (TokenHolder::Named(grant) | TokenHolder::Unconfirmed(grant)) = holder else {
         return Ok(());
@@ -65,18 +73,28 @@ fn admit(holder: &TokenHolder, method: &Method, route: &str) -> Result<(), Probl
     if rights.iter().any(|right| grant.rights.contains(right)) {
         if matches!(holder, TokenHolder::Unconfirmed(_)) {
             let message = "until this node has caught up, it cannot tell whether a named token was \
-                           ended; try again shortly, or use the token in the bank's folder";
+                           ended; try again shortly, or ask as the owner";
             return Err(Problem::new(Code::Unavailable, message));
         }
         return Ok(());
     }
-    let wanted = rights.first().map(|right| format!("a token with the right `{}`", word(right)));
-    let wanted = wanted.unwrap_or("the token in the bank's folder".into());
-    let message = format!("the token {:?} may not do this; use {wanted}", grant.name);
+    let advice = match rights.first() {
+        Some(right) => format!("use a token with the right `{}`", word(right)),
+        None => format!("only the owner may, so {AS_OWNER}"),
+    };
+    let message = format!("the token {:?} may not do this; {advice}", grant.name);
     Err(Problem::new(Code::Forbidden, message))
 }
 
-fn identify(hub: &Hub, offered: Option<&HeaderValue>) -> Result<TokenHolder, Problem> {
+/// A request that has a token is that token's, also on the owner's socket.
+fn identify(
+    hub: &Hub,
+    is_owner: bool,
+    offered: Option<&HeaderValue>,
+) -> Result<TokenHolder, Problem> {
+    if is_owner && offered.is_none() {
+        return Ok(TokenHolder::Owner);
+    }
     let offered = offered.and_then(|value| value.to_str().ok()?.split_once(' '));
     let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
     let holder = offered.map_or(Ok(None), |(_, token)| Tokens::of(hub).holder(token.trim_start()));
@@ -86,7 +104,8 @@ fn identify(hub: &Hub, offered: Option<&HeaderValue>) -> Result<TokenHolder, Pro
         Problem::new(Code::Unauthorized, "this node cannot check tokens now, and its log says why")
     })?;
     holder.ok_or_else(|| {
-        let message = "send `Authorization: Bearer <token>`, with the token in the bank's folder";
+        let message =
+            "send `Authorization: Bearer <token>`, with a token that `tidewater token list` shows";
         Problem::new(Code::Unauthorized, message)
     })
 }
@@ -97,7 +116,8 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     let caller = request.extensions().get::<Caller>();
     let route = request.extensions().get().map_or("", MatchedPath::as_str).to_owned();
     let offered = request.headers().get(header::AUTHORIZATION).cloned();
-    let holder = identify(&hub, offered.as_ref());
+    let is_owner = caller.is_some_and(|caller| caller.is_owner);
+    let holder = identify(&hub, is_owner, offered.as_ref());
     // A stranger's path could be anything, even its token.
     let path = if holder.is_ok() && !route.is_empty() { request.uri().path() } else { &route };
     // Clients escape more or less of a name, and a search for it must find them all.
@@ -127,7 +147,7 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     let is_audited = admitted.is_err() || method != Method::GET || is_secret;
     let own = hub.clone();
     let mandate = Mandate::new(hub.changes.clone(), entry.clone(), holder.ok(), move || {
-        admit(&identify(&own, offered.as_ref())?, &method, &route)
+        admit(&identify(&own, is_owner, offered.as_ref())?, &method, &route)
     });
     let answer = async move {
         let response = match admitted {

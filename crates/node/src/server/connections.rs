@@ -1,16 +1,19 @@
-//! The API's port and socket.
+//! The API's two sockets, and its port if it has one.
+//!
+//! The owner is whoever runs as the node's user, or as root, and opens `admin.sock`. So the owner has no
+//! secret for a restore to revive. `api.sock` takes only tokens, so a proxy may stand in front of it.
 //!
 //! Anyone on the host can connect to the port, so connections that have not shown a token are few,
-//! and the oldest makes way for a new one. The folder's socket has an allowance of its own.
+//! and the oldest makes way for a new one. Each socket has an allowance of its own.
 
 use crate::{
     Config, Error, Folder,
-    accept::{Bounds, accept},
+    accept::{Bounds, accept, by_address},
     hub::Hub,
     socket,
     tls::{Certified, renewed},
 };
-use axum::Router;
+use axum::{Router, serve::ListenerExt};
 use std::{
     fs,
     net::SocketAddr,
@@ -20,12 +23,12 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{
-    net::{TcpListener, UnixListener},
+    net::{TcpListener, UnixListener, UnixStream},
     time::sleep,
 };
 
-/// For the port, and again for the socket.
-const BOUNDS: Bounds = Bounds {
+/// For the port, and again for each socket.
+pub(crate) const BOUNDS: Bounds = Bounds {
     connections: 192,
     strangers: 64,
     strangers_from_one_host: 64,
@@ -35,15 +38,19 @@ const BOUNDS: Bounds = Bounds {
 /// How often the certificate's files are looked at while nobody connects.
 const RENEWAL_PERIOD: Duration = Duration::from_secs(1);
 
-/// The API's port and socket.
+/// The API's sockets and port.
 pub(crate) struct Listeners {
-    pub address: SocketAddr,
     /// No request has reached this process before then.
     pub opened: Instant,
-    port: TcpListener,
-    tls: Option<Certified>,
-    socket: UnixListener,
-    file: SocketFile,
+    admin: (UnixListener, SocketFile),
+    tokens: (UnixListener, SocketFile),
+    port: Option<Port>,
+}
+
+struct Port {
+    address: SocketAddr,
+    listener: TcpListener,
+    tls: Option<Mutex<Certified>>,
 }
 
 /// Removes the socket when the node stops, since not every backup tool can copy one.
@@ -58,40 +65,68 @@ impl Drop for SocketFile {
 impl Listeners {
     /// The caller holds the data folder's lock, so an existing socket is a dead node's.
     pub async fn open(folder: &Folder, config: &Config) -> Result<Self, Error> {
-        let api = config.api;
-        let path = folder.socket_path();
-        let tls = config.tls.as_ref().map(|tls| Certified::open(folder, tls)).transpose()?;
-        if !api.ip().is_loopback() && tls.is_none() {
-            tracing::warn!(%api, "the API is plain HTTP beyond loopback; set [tls] in node.toml");
-        }
-        let refuse = |cause| {
-            Error::Start(format!("cannot listen on TCP {api}: {cause}; change `api` in node.toml"))
-        };
         let opened = Instant::now();
-        let port = TcpListener::bind(api).await.map_err(refuse)?;
-        let address = port.local_addr().map_err(refuse)?;
-        folder.set_endpoint(address)?;
-        drop(fs::remove_file(&path));
-        let socket = socket::reach(&path, |path| UnixListener::bind(path))
-            .and_then(|socket| {
-                fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).map(|()| socket)
-            })
-            .map_err(|cause| Error::file(&path, cause))?;
-        Ok(Self { address, opened, port, tls, socket, file: SocketFile(path) })
+        let port = match config.api {
+            Some(api) => Some(Port::open(folder, config, api).await?),
+            None => None,
+        };
+        let (admin, tokens) = (bind(folder.admin_socket_path())?, bind(folder.socket_path())?);
+        Ok(Self { opened, admin, tokens, port })
+    }
+
+    /// Where the port listens.
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.port.as_ref().map(|port| port.address)
     }
 
     /// Serves for as long as the runtime lives.
     pub(super) async fn serve(self, app: Router, hub: &Hub) {
-        use axum::serve::ListenerExt;
-        let _file = self.file;
-        let port = self.port.tap_io(|stream| drop(stream.set_nodelay(true)));
-        let tls = self.tls.map(Mutex::new);
+        let Self { admin: (admin, _admin_file), tokens: (tokens, _tokens_file), port, .. } = self;
+        let port = async {
+            let Some(Port { listener, tls, .. }) = port else { return };
+            let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+            tokio::join!(
+                watch_certificate(tls.as_ref(), hub),
+                accept(listener, tls.as_ref(), by_address, &app, BOUNDS)
+            );
+        };
         tokio::join!(
-            watch_certificate(tls.as_ref(), hub),
-            accept(port, tls.as_ref(), ToString::to_string, &app, BOUNDS),
-            accept(self.socket, None, |_| "socket".into(), &app, BOUNDS)
+            port,
+            accept(admin, None, |peer, _| ("socket".into(), is_owner(peer)), &app, BOUNDS),
+            accept(tokens, None, |_, _| ("socket".into(), false), &app, BOUNDS)
         );
     }
+}
+
+impl Port {
+    async fn open(folder: &Folder, config: &Config, api: SocketAddr) -> Result<Self, Error> {
+        let tls = match &config.tls {
+            _ if config.plain => None,
+            Some(given) => Some(Certified::open(folder, given)?),
+            None => Some(Certified::self_made(folder, api.ip())?),
+        };
+        let refuse = |cause| {
+            Error::Start(format!("cannot listen on TCP {api}: {cause}; change `api` in node.toml"))
+        };
+        let listener = TcpListener::bind(api).await.map_err(refuse)?;
+        let address = listener.local_addr().map_err(refuse)?;
+        folder.set_endpoint(address)?;
+        Ok(Self { address, listener, tls: tls.map(Mutex::new) })
+    }
+}
+
+fn bind(path: PathBuf) -> Result<(UnixListener, SocketFile), Error> {
+    drop(fs::remove_file(&path));
+    let failed = |cause| Error::io(&path, cause);
+    let socket = socket::reach(&path, |path| UnixListener::bind(path)).map_err(failed)?;
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).map_err(failed)?;
+    Ok((socket, SocketFile(path)))
+}
+
+/// The kernel names the peer, so no change of the socket's mode makes another user the owner.
+fn is_owner(peer: &UnixStream) -> bool {
+    let own = rustix::process::geteuid().as_raw();
+    peer.peer_cred().is_ok_and(|peer| [0, own].contains(&peer.uid()))
 }
 
 /// Keeps the status true of the certificate in service.

@@ -8,7 +8,6 @@ mod connections;
 mod description;
 mod guesses;
 mod metrics;
-mod page;
 mod pauses;
 mod readers;
 mod reports;
@@ -20,9 +19,16 @@ mod turns;
 #[allow(dead_code)]
 mod wire;
 
-pub(crate) use self::connections::Listeners;
+pub(crate) use self::{
+    access::is_for_tokens,
+    connections::{BOUNDS, Listeners},
+    wire::finish,
+};
 
-use crate::hub::Hub;
+use crate::{
+    api::{Code, Problem},
+    hub::Hub,
+};
 use axum::{
     Json, Router,
     extract::DefaultBodyLimit,
@@ -48,13 +54,17 @@ pub(crate) async fn serve(listeners: Listeners, hub: Arc<Hub>) {
         .layer(from_fn_with_state(hub.clone(), access::guard))
         .layer(from_fn_with_state(turns::Turns::since(listeners.opened), turns::number))
         // These hold nothing about the consortium, so they need no token.
-        .merge(page::routes())
+        .route("/", get(no_page))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(status::ready))
         .route("/v1/openapi.json", get(Json(Arc::new(description))))
         .layer(map_response(wire::finish))
         .with_state(hub.clone());
     tokio::join!(listeners.serve(app, &hub), arrivals.pauses.watch());
+}
+
+async fn no_page() -> Problem {
+    Problem::new(Code::NotFound, "for the status page, run `tidewater page`")
 }
 
 fn endpoints() -> (Router<Arc<Hub>>, serde_json::Value) {

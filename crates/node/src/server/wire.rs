@@ -21,7 +21,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
     require-trusted-types-for 'script'; trusted-types 'none'";
 
 /// Gives the framework's own refusals our form, and every answer its protective headers.
-pub(super) async fn finish(mut response: Response) -> Response {
+pub(crate) async fn finish(mut response: Response) -> Response {
     let kind = response.headers().get(header::CONTENT_TYPE);
     if response.status().is_client_error() && kind.is_none_or(|kind| kind != "application/json") {
         let (mut head, body) = response.into_parts();

@@ -54,7 +54,7 @@ fn name_keeper(folder: &Folder, new: &mut dyn Disk) -> Result<(), Error> {
     for term in lineage(folder, new)?.iter().rev() {
         let roster = term.roster.roster().map_err(DiskError)?;
         let owner = Owner::of(&folder.store_path(roster.id()));
-        let owner = owner.map_err(|cause| Error::file(folder.path(), cause))?;
+        let owner = owner.map_err(|cause| Error::store(folder, cause))?;
         if let Some(card) = owner.and_then(|owner| roster.cards().get(owner.me)) {
             BANK.put(new, &(), &card.name);
             break;

@@ -13,7 +13,7 @@ use std::{
 };
 use tidewater_base::{Digest, Disk, DiskError, Release, Table};
 use tidewater_store::{
-    Owner, StoreError,
+    Owner,
     released::{self, Borrowed},
 };
 
@@ -145,8 +145,7 @@ impl Trial {
 /// The number of the release that owns the data folder, if it is an earlier one. This only reads.
 pub(super) fn earlier_release(folder: &Folder, own: Release) -> Result<Option<u32>, Error> {
     let path = folder.archive_path();
-    // As a fault of the folder, so that a service manager does not start the node again and again.
-    let refusal = |cause: StoreError| Error::file(folder.path(), cause);
+    let refusal = |cause| Error::store(folder, cause);
     match Owner::of(&path).map_err(refusal)? {
         Some(found) if found.release.number < own.number => Ok(Some(found.release.number)),
         Some(found) => found.admit(&path, archive::owner(own)).map(|()| None).map_err(refusal),
@@ -157,7 +156,7 @@ pub(super) fn earlier_release(folder: &Folder, own: Release) -> Result<Option<u3
 /// A store's `owner` goes last, so that one whose erasing was cut short is still known for old.
 fn erase_store(store: PathBuf) -> Result<(), Error> {
     for folder in folders_in(&store)?.into_iter().chain([store]) {
-        fs::remove_dir_all(&folder).map_err(|cause| Error::file(&folder, cause))?;
+        fs::remove_dir_all(&folder).map_err(|cause| Error::io(&folder, cause))?;
     }
     Ok(())
 }

@@ -49,7 +49,7 @@ fn each_token_has_only_its_rights_and_the_audit_log_says_who_did_what() {
 
     bank.client().revoke_token("w").unwrap();
     assert_eq!(code(watcher.status()), Code::Unauthorized);
-    let old = bank.client();
+    let old = bank.client().with_token(&bank.folder.token().unwrap());
     save(&bank.folder.token_path(), &[b'x'; 40], Readers::Owner).unwrap();
     assert_eq!(code(old.status()), Code::Unauthorized);
     assert_eq!(bank.client().tokens().unwrap().len(), 3);
@@ -130,7 +130,9 @@ fn the_port_speaks_tls_and_takes_a_renewed_certificate() {
     };
     let first = renew();
     let tls = Tls { certificate: "api.crt".into(), key: "api.key".into() };
-    folder.set_config(&Config { tls: Some(tls), ..folder.config().unwrap() }).unwrap();
+    folder
+        .set_config(&Config { tls: Some(tls), plain: false, ..folder.config().unwrap() })
+        .unwrap();
     bank.start();
     let address = folder.endpoint().unwrap();
     let status = |ca: &str| {
@@ -164,7 +166,7 @@ fn a_proxys_own_refusals_are_understood() {
 fn probes_need_no_token() {
     let mut consortium = Consortium::create(4);
     consortium.banks[0].start();
-    let url = consortium.banks[0].client().url().to_owned();
+    let url = consortium.banks[0].url();
     let probe = |path| agent().get(format!("{url}/{path}")).call().unwrap().status().as_u16();
     assert_eq!(["healthz", "readyz"].map(probe), [200, 503]);
     consortium.banks[1..].iter_mut().for_each(Bank::start);

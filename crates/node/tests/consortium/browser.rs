@@ -4,6 +4,7 @@ use crate::harness::*;
 use base64::{Engine as _, prelude::BASE64_STANDARD};
 use serde_json::{Value, json};
 use std::{
+    cell::Cell,
     fs,
     net::TcpListener,
     os::unix::fs::MetadataExt,
@@ -11,12 +12,14 @@ use std::{
     process::{Child, Command, Stdio},
 };
 use tempfile::TempDir;
+use tidewater_node::{Client, Page};
 
 /// Headless Chromium, driven through WebDriver.
 pub struct Browser {
     driver: Child,
     url: String,
     pub profile: TempDir,
+    page: Cell<Option<Page>>,
 }
 
 impl Browser {
@@ -26,7 +29,7 @@ impl Browser {
         let driver = driver.arg(format!("--port={port}")).stdout(Stdio::null()).spawn().unwrap();
         let url = format!("http://127.0.0.1:{port}");
         let profile = TempDir::new().unwrap();
-        let mut browser = Self { driver, url, profile };
+        let mut browser = Self { driver, url, profile, page: Cell::default() };
         eventually("the driver starts", || {
             agent().get(format!("{}/status", browser.url)).call().is_ok()
         });
@@ -71,10 +74,6 @@ impl Browser {
         self.act(selector, "click", "");
     }
 
-    pub fn sign_in(&self, token: &str) {
-        self.act("#token", "value", &format!("{token}\n"));
-    }
-
     pub fn text(&self, selector: &str) -> String {
         let text = self.script(&format!("return document.querySelector('{selector}')?.innerText"));
         text.as_str().unwrap_or_default().to_owned()
@@ -84,10 +83,25 @@ impl Browser {
         eventually(&format!("{selector} shows {text:?}"), || self.text(selector).contains(text));
     }
 
-    /// Opens a bank's page, and signs in.
-    pub fn visit(&self, bank: &Bank, token: &str) {
-        self.post("url", json!({"url": bank.client().url()}));
-        self.sign_in(token);
+    /// Opens a bank's page as its owner.
+    pub fn visit(&self, bank: &Bank) {
+        self.open_page(bank.client());
+    }
+
+    /// Opens it with a token's rights.
+    pub fn visit_as(&self, bank: &Bank, token: &str) {
+        self.open_page(bank.client().with_token(token));
+    }
+
+    fn open_page(&self, node: Client) {
+        let page = Page::serve(node).unwrap();
+        self.post("url", json!({"url": page.url()}));
+        self.page.set(Some(page));
+    }
+
+    /// Stops serving the page, as the end of its command does.
+    pub fn end_page(&self) {
+        self.page.take();
     }
 
     /// Sets the size of the page itself, which may be less than any window's.

@@ -79,7 +79,9 @@ fn settings_have_safe_defaults_and_no_room_for_faults() {
         fs::write(folder.path().join("node.toml"), text).unwrap();
         folder.config().map_err(|error| error.to_string())
     };
-    assert!(read("format = 1").unwrap().api.ip().is_loopback());
+    assert_eq!(read("format = 1").unwrap().api, None);
+    assert!(!read("format = 1\napi = '127.0.0.1:1'").unwrap().plain);
+    assert!(read("format = 1\napi = '0.0.0.0:1'\nplain = true").unwrap_err().contains("loopback"));
     assert!(read("format = 1\nimpairment = 5").unwrap_err().contains("unknown field `impairment`"));
     assert!(read("format = 2\nnovelty = 1").unwrap_err().contains("format 2"));
     assert!(read("format = 1\nmbit_s = 0").is_err() && read("").is_err());

@@ -21,7 +21,7 @@ fn lone_node() -> Consortium {
 fn call(bank: &Bank, method: &str, path: &str, token: &str, body: &str) -> (u16, Value) {
     let request = ureq::http::Request::builder()
         .method(method)
-        .uri(format!("{}{path}", bank.client().url()))
+        .uri(format!("{}{path}", bank.url()))
         .header("authorization", format!("Bearer {token}"));
     let mut response = agent().run(request.body(body).unwrap()).unwrap();
     assert!(response.headers().contains_key("content-security-policy"));

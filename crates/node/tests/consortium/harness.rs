@@ -72,7 +72,8 @@ impl Bank {
         let listen = free_address();
         let config = Config {
             listen,
-            api: "127.0.0.1:0".parse().unwrap(),
+            api: "127.0.0.1:0".parse().ok(),
+            plain: true,
             compute_threads: 1,
             ..Config::default()
         };
@@ -115,7 +116,12 @@ impl Bank {
     }
 
     pub fn client(&self) -> Client {
-        Client::for_folder(&self.folder).unwrap()
+        Client::for_folder(&self.folder)
+    }
+
+    /// The address of its port, for plain HTTP.
+    pub fn url(&self) -> String {
+        format!("http://{}", self.folder.endpoint().unwrap())
     }
 
     pub fn ready(&self) {

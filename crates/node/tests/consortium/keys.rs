@@ -162,7 +162,7 @@ pub fn certify(folder: &Folder, host: &str, years: [i32; 2]) -> String {
 
 pub fn with_tls(bank: &mut Bank) -> impl Fn(&str) -> Result<Status, ClientError> + use<> {
     let tls = Some(Tls { certificate: "api.crt".into(), key: "api.key".into() });
-    bank.folder.set_config(&Config { tls, ..bank.folder.config().unwrap() }).unwrap();
+    bank.folder.set_config(&Config { tls, plain: false, ..bank.folder.config().unwrap() }).unwrap();
     bank.start();
     let url = format!("https://{}", bank.folder.endpoint().unwrap());
     let token = bank.folder.token().unwrap();

@@ -46,11 +46,10 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
     consortium.banks[0].reach("clearing-tuesday", Milestone::Stocked);
 
     let browser = Browser::open();
-    browser.post("url", json!({"url": consortium.banks[0].client().url()}));
-    browser.sign_in("wrong");
-    browser.shows("#fault", "the token is wrong");
+    browser.visit_as(&consortium.banks[0], "wrong");
+    browser.shows("#fault", "token is wrong");
     assert!(!browser.text("body").contains("bank-000"));
-    browser.sign_in(&consortium.banks[0].folder.token().unwrap());
+    browser.visit(&consortium.banks[0]);
     browser.shows("#sessions", "4 of 7");
     let demand = json!(consortium.banks[0].client().status().unwrap().sessions[0].demand);
     let (kind, _) = demand.as_object().unwrap().iter().find(|(_, count)| **count != 0).unwrap();
@@ -82,7 +81,7 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
         "const real = window.fetch;
         window.fetch = async (path, options) => {
           const response = await real(path, options);
-          if (path !== 'v1/status') return response;
+          if (path !== 'v1/status' || !response.ok) return response;
           const status = { ...await response.json(), interrupted: ['old'], damaged: ['worn'] };
           status.twin_seen_by = ['bank-003'];
           Object.assign(status.sessions[0], { parked: true, abandoning: ['bank-002'] });
@@ -130,8 +129,7 @@ fn a_report_on_200_000_cells_is_searched_paged_and_downloaded() {
     let report =
         client.report("night-2", &Selection { limit: Some(0), ..Selection::default() }).unwrap();
     assert!(report.matching > 50_000);
-    browser.post("url", json!({"url": client.url()}));
-    browser.sign_in(&client.new_token(&grant).unwrap().token);
+    browser.visit_as(&consortium.banks[0], &client.new_token(&grant).unwrap().token);
     browser.shows("#rows", "1 to 15 of");
     browser.shows("#notes", "bank-003 counted in night-1 and not here");
     browser.click("#later");
@@ -164,7 +162,7 @@ fn the_page_counts_the_filers_that_have_filed() {
     let market = Market::open();
     let browser = Browser::open();
     let bank = &market.consortium.banks[0];
-    browser.visit(bank, &bank.folder.token().unwrap());
+    browser.visit(bank);
     browser.shows("#sessions", "Filers");
     browser.shows("#sessions", "0 of 3");
     market.file(0, 1, [500, 0, 1], false).unwrap();
@@ -196,18 +194,20 @@ fn nothing_outlives_a_reader_and_a_silent_node_is_noticed() {
     let holds = |text: &str| {
         browser.script(&format!("return document.body.textContent.includes('{text}')")) == true
     };
-    browser.visit(&consortium.banks[0], &token("analyst", &[Right::Read]));
+    browser.visit_as(&consortium.banks[0], &token("analyst", &[Right::Read]));
     browser.shows("#findings", "8,765.00");
 
     client.revoke_token("analyst").unwrap();
     browser.shows("#fault", "revoked");
     assert!(!holds("8,765") && !holds("night-2"));
-    assert_eq!(browser.script("return document.activeElement.id"), "token");
-    browser.sign_in(&token("wall", &[]));
+    assert_eq!(
+        browser.script("return document.querySelector('form, [type=password]')"),
+        json!(null)
+    );
+    browser.visit_as(&consortium.banks[0], &token("wall", &[]));
     browser.shows("#result", "may not do this");
     assert!(!holds("8,765"));
-    browser.click("#sign-out");
-    browser.sign_in(&token("analyst", &[Right::Read]));
+    browser.visit(&consortium.banks[0]);
     browser.shows("#findings", "8,765.00");
     browser.shows("#result", "Counted: 4 of 4");
 
@@ -223,6 +223,10 @@ fn nothing_outlives_a_reader_and_a_silent_node_is_noticed() {
     browser.screenshot("silent.png");
     freeze(&browser, "^$");
     browser.shows("#tiles", "Ready");
+
+    browser.end_page();
+    browser.shows("#fault", "Run `tidewater page` again");
+    assert!(!holds("night-2"));
 }
 
 #[test]
@@ -232,7 +236,7 @@ fn tonight_is_on_the_first_screen_from_approval_to_a_late_correction() {
     consortium.night(&clearing("night-1", CATALOGUE), "bolt-fx,3\n");
     let browser = Browser::open();
     browser.resize(390, 700);
-    browser.visit(&consortium.banks[0], &consortium.banks[0].folder.token().unwrap());
+    browser.visit(&consortium.banks[0]);
     browser.shows("#tonight", "No night is open");
 
     let cutoff_unix_s = Some(tidewater_clock::unix_ms() / 1000 + 1800);
@@ -273,7 +277,7 @@ fn tonight_is_on_the_first_screen_from_approval_to_a_late_correction() {
     consortium.running().for_each(Bank::ready);
     consortium.finish("night-2");
     consortium.banks[0].start();
-    browser.visit(&consortium.banks[0], &consortium.banks[0].folder.token().unwrap());
+    browser.visit(&consortium.banks[0]);
     browser.shows("#tiles", "Version 1 of the book for night-2 counts; version 2 came too late");
 }
 
@@ -295,7 +299,7 @@ fn a_report_claims_nothing_unknown_and_fits_any_name_and_screen() {
     consortium.approve(&clearing(&"w".repeat(64), CATALOGUE));
 
     let browser = Browser::open();
-    browser.visit(&consortium.banks[0], &consortium.banks[0].folder.token().unwrap());
+    browser.visit(&consortium.banks[0]);
     browser.shows("#findings", "-20,000,000,000,000.25");
     for width in [1280, 800, 390, 320] {
         browser.resize(width, 2400);
@@ -320,7 +324,7 @@ fn a_report_claims_nothing_unknown_and_fits_any_name_and_screen() {
     browser.shows("#summary", "This session has no report");
     assert!(!browser.text("#report").contains("in breach"));
 
-    browser.visit(&consortium.banks[1], &consortium.banks[1].folder.token().unwrap());
+    browser.visit(&consortium.banks[1]);
     browser.shows("#summary", "positions in them are unknown");
 }
 
@@ -362,7 +366,7 @@ fn a_correction_is_not_shown_as_accepted_by_a_node_that_cannot_tell() {
     bank.stop();
     bank.start();
     let browser = Browser::open();
-    browser.visit(bank, &bank.folder.token().unwrap());
+    browser.visit(bank);
     assert_tonight_is_unknown(&browser, "the node cannot say which");
 }
 
@@ -372,7 +376,7 @@ fn a_token_without_rights_sees_no_correction_as_accepted_or_counted() {
     let mut consortium = with_a_pending_correction();
     let token = token_with(&consortium.banks[0], &[]);
     let browser = Browser::open();
-    browser.visit(&consortium.banks[0], &token);
+    browser.visit_as(&consortium.banks[0], &token);
     assert_tonight_is_unknown(&browser, "this token may not ask");
 
     consortium.banks[0].stop();
@@ -380,7 +384,7 @@ fn a_token_without_rights_sees_no_correction_as_accepted_or_counted() {
     consortium.running().for_each(Bank::ready);
     consortium.finish("night");
     consortium.banks[0].start();
-    browser.visit(&consortium.banks[0], &token);
+    browser.visit_as(&consortium.banks[0], &token);
     browser.shows("#tiles", "in night; this token may not ask");
     assert!(!is_green(&browser, "#tiles", "ounted"));
 }
@@ -391,7 +395,7 @@ fn a_reload_with_a_search_tells_of_a_newer_night() {
     let consortium = Consortium::found(4);
     consortium.night(&clearing("night-1", CATALOGUE), "bolt-fx,4321\n");
     let browser = Browser::open();
-    browser.visit(&consortium.banks[0], &consortium.banks[0].folder.token().unwrap());
+    browser.visit(&consortium.banks[0]);
     browser.shows("#findings", "4,321.00");
     browser.act("#search", "value", "bolt");
     consortium.night(&clearing("night-2", CATALOGUE), "bolt-fx,8765\n");
@@ -436,7 +440,7 @@ fn tells_of_a_cancelled_night(earlier: &str) {
     let browser = Browser::open();
     // The second voted to cancel it.
     for bank in &consortium.banks[..2] {
-        browser.visit(bank, &bank.folder.token().unwrap());
+        browser.visit(bank);
         browser.shows(
             "#notices",
             &format!("{name} has ended without a result: a quorum cancelled it"),
@@ -455,7 +459,7 @@ fn the_time_left_is_never_rounded_up() {
     let cutoff_unix_s = Some(tidewater_clock::unix().as_secs() + 2 * 3600 + 40 * 60 - 1);
     consortium.approve(&SessionRequest { cutoff_unix_s, ..clearing("timed", CATALOGUE) });
     let browser = Browser::open();
-    browser.visit(&consortium.banks[0], &consortium.banks[0].folder.token().unwrap());
+    browser.visit(&consortium.banks[0]);
     browser.shows("#tonight", "In 2 h 3");
 }
 
@@ -471,7 +475,7 @@ fn a_book_that_a_lost_disk_filed_is_shown_in_one_state() {
     bank.start();
     bank.ready();
     let browser = Browser::open();
-    browser.visit(bank, &bank.folder.token().unwrap());
+    browser.visit(bank);
     browser.shows("#tonight", "its receipt is lost");
     let tonight = browser.text("#tonight");
     assert!(tonight.contains("An earlier one counts") && !tonight.contains("cannot file"));
@@ -488,7 +492,7 @@ fn next_stays_within_the_rows_of_a_search_just_typed() {
     let consortium = Consortium::found(4);
     consortium.night(&clearing("night", &catalogue), &rows(|at| format!("c{at},5\n")));
     let browser = Browser::open();
-    browser.visit(&consortium.banks[0], &consortium.banks[0].folder.token().unwrap());
+    browser.visit(&consortium.banks[0]);
     browser.shows("#rows", "1 to 15 of 80");
     // Next is clicked while the search's own answer is on its way.
     browser.script(
@@ -514,7 +518,7 @@ fn an_idle_session_is_stalled_only_since_its_quorum_went() {
     consortium.banks[0].reach("night", Milestone::Stocked);
     let idle = Instant::now();
     let browser = Browser::open();
-    browser.visit(&consortium.banks[0], &consortium.banks[0].folder.token().unwrap());
+    browser.visit(&consortium.banks[0]);
     eventually("a spell in which nothing happens", || idle.elapsed().as_secs() >= 12);
     let lost = Instant::now();
     consortium.banks[2..].iter_mut().for_each(Bank::stop);
@@ -535,7 +539,7 @@ fn a_cut_off_beyond_the_calendar_does_not_stop_the_page() {
     consortium.banks[1].client().approve(&request).unwrap();
     let browser = Browser::open();
     let bank = &consortium.banks[0];
-    browser.visit(bank, &bank.folder.token().unwrap());
+    browser.visit(bank);
     browser.shows("#sessions", "night");
     browser.script(
         r#"const real = window.fetch;

@@ -30,10 +30,10 @@ fn a_request_that_began_before_the_revocation_changes_nothing() {
     assert_eq!(code(client.session("other")), Code::NotFound);
 
     let owner = bank.folder.token().unwrap();
-    let held = Held::begin(bank, &owner, "POST /v1/tokens", "", r#"{"name": "back-door"}"#);
+    let held = Held::begin(bank, &owner, "POST /v1/sessions", "", &request);
     std::fs::write(bank.folder.path().join("token"), "0".repeat(owner.len())).unwrap();
     held.ends_with(401, "unauthorized");
-    assert_eq!(bank.client().tokens().unwrap().len(), 1);
+    assert_eq!(code(client.session("other")), Code::NotFound);
 }
 
 #[test]

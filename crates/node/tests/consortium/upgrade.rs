@@ -29,7 +29,8 @@ pub fn unpack(case: &str) -> Consortium {
     let banks = sockets.map(|(name, listen)| {
         let folder = Folder::at(root.path().join(name));
         let old = folder.config().unwrap();
-        let config = Config { listen, addresses: addresses.clone(), compute_threads: 1, ..old };
+        let config =
+            Config { listen, addresses: addresses.clone(), compute_threads: 1, plain: true, ..old };
         folder.set_config(&config).unwrap();
         Bank { folder, node: None }
     });
@@ -60,10 +61,8 @@ pub fn start(consortium: &mut Consortium, banks: &[usize]) {
 }
 
 pub fn get(bank: &Bank, path: &str) -> String {
-    let request = agent().get(format!("http://{}{path}", bank.folder.endpoint().unwrap()));
-    let request =
-        request.header("authorization", format!("Bearer {}", bank.folder.token().unwrap()));
-    request.call().unwrap().body_mut().read_to_string().unwrap()
+    let answer = bank.client().relay(path).map(|body| String::from_utf8(body).unwrap());
+    answer.unwrap_or_else(|error| serde_json::json!(refusal::<()>(Err(error))).to_string())
 }
 
 /// The figures that an earlier release had saved for a session.

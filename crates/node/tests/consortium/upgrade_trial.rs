@@ -62,8 +62,9 @@ fn a_folder_of_the_first_release_keeps_its_open_book_over_a_restart() {
             .status()
     };
     assert_eq!(status(&token), 403);
+    assert_eq!(status(&consortium.banks[0].folder.token().unwrap()), 403);
     alder.cancel("open").unwrap();
-    assert_eq!(status(&consortium.banks[0].folder.token().unwrap()), 404);
+    assert_eq!(code(alder.relay("/v1/sessions/open/saved")), Code::NotFound);
 }
 
 /// A pipe stands in for a file that a busy node changes under the first reading.
