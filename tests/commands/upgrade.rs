@@ -33,9 +33,10 @@ pub fn unpack(case: &str) -> Desk {
     let sockets = BANKS.map(|_| UdpSocket::bind("127.0.0.1:0").unwrap());
     let places = || BANKS.iter().zip(sockets.iter().map(|socket| socket.local_addr().unwrap()));
     let addresses: String = places().map(|(bank, at)| format!("{bank} = \"{at}\"\n")).collect();
-    for ((bank, at), port) in places().zip(19410..) {
+    for (bank, at) in places() {
         let old = desk.read(&format!("{bank}/node.toml"));
-        let new = old.replace(&format!("127.0.0.1:{port}"), &at.to_string());
+        let listen = old.lines().find(|line| line.starts_with("listen = ")).unwrap();
+        let new = old.replace(listen, &format!("listen = \"{at}\""));
         desk.write(&format!("{bank}/node.toml"), &format!("{new}[addresses]\n{addresses}"));
     }
     desk
@@ -62,7 +63,9 @@ pub fn recorded(desk: &Desk, path: &str) -> Value {
 
 #[test]
 fn an_operator_checks_upgrades_verifies_old_receipts_and_runs_an_open_night_again() {
-    ["midnight", "second-midnight", "third-midnight"].into_iter().for_each(upgrade_in_mid_night);
+    ["midnight", "second-midnight", "third-midnight", "fourth-midnight"]
+        .into_iter()
+        .for_each(upgrade_in_mid_night);
 }
 
 fn upgrade_in_mid_night(case: &str) {
@@ -190,11 +193,16 @@ fn an_upgrade_from_the_third_release_that_is_killed_again_and_again_loses_nothin
     upgrade_under_kills("third-settled", "release-3");
 }
 
+#[test]
+fn an_upgrade_from_the_fourth_release_that_is_killed_again_and_again_loses_nothing() {
+    upgrade_under_kills("fourth-settled", "release-4");
+}
+
 fn upgrade_under_kills(case: &str, old_disk: &str) {
     let mut desk = unpack(case);
     let alder = desk.path("alder");
-    if case == "settled" {
-        // Alder alone has approved a roster, which under the first release was a vote.
+    if ["settled", "fourth-settled"].contains(&case) {
+        // Alder alone has approved a roster, which under these releases may have been a vote.
         let roster = desk.ok("roster fingerprint alder/roster.json");
         let settings = desk.read("alder/node.toml");
         desk.write(
@@ -235,7 +243,7 @@ fn upgrade_under_kills(case: &str, old_disk: &str) {
         desk.ok(&format!("-C alder receipt {name} --out receipt-{name}.json"));
         desk.ok(&format!("-C alder verify receipt-{name}.json"));
     }
-    assert!(desk.ok("-C alder schedule show").contains("nightly"));
+    assert!(desk.ok("-C alder schedule show nightly").contains("nightly"));
 
     desk.write("next.csv", "cell,amount\nacme/fx,100.25\n");
     let approve = "approve next --catalogue catalogue.csv --disclose cells --yes";
@@ -248,7 +256,7 @@ fn upgrade_under_kills(case: &str, old_disk: &str) {
 
 #[test]
 fn a_folder_that_has_lost_its_engine_is_not_upgraded() {
-    for case in ["midnight", "second-midnight", "third-midnight"] {
+    for case in ["midnight", "second-midnight", "third-midnight", "fourth-midnight"] {
         let desk = unpack(case);
         let roster = desk.ok("roster fingerprint alder/roster.json");
         let engine = desk.path(&format!("alder/data/{}/engine", roster.trim()));
