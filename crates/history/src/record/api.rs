@@ -2,7 +2,6 @@
 
 use crate::event::{Acceptance, Signed, Transfer};
 use serde::Deserialize;
-use serde_json::Value;
 use std::collections::BTreeMap;
 use tidewater_node::api::{FilerCounts, Phase, Readiness, Stall};
 
@@ -90,7 +89,7 @@ pub(super) struct Outcome {
 pub(super) struct Output {
     pub name: String,
     pub private: bool,
-    pub values: Vec<Option<Value>>,
+    pub values: Vec<Option<String>>,
 }
 
 #[derive(Deserialize)]
