@@ -44,7 +44,7 @@ def own_network() -> Iterator[None]:
 
 @pytest.fixture
 def old_release(consortium: Consortium) -> None:
-    """The nodes run version 0.2.0 until they are upgraded."""
-    if not (binary := shutil.which("tidewater-0.2.0")):
-        pytest.skip("it needs that release's binary on PATH, as tidewater-0.2.0")
+    """The nodes run version 0.3.0 until they are upgraded."""
+    binary = shutil.which("tidewater-0.3.0")
+    assert binary, "tidewater-0.3.0 is not on PATH; `.ci/last-release` builds it, and prints where"
     consortium.binary = binary

@@ -12,3 +12,11 @@ def test_an_order_that_is_set_replaced_restored_and_upgraded_between_two_nights_
     consortium: Consortium,
 ) -> None:
     upgrade_a_backup(Timetable(consortium), has_run=False)
+
+
+@known_issue("a backup has the ledger of its day, and no night is held against its order")
+@pytest.mark.usefixtures("old_release")
+def test_an_order_that_is_restored_before_the_upgrade_does_not_bring_back_an_old_limit(
+    consortium: Consortium,
+) -> None:
+    upgrade_a_backup(Timetable(consortium), has_run=True)

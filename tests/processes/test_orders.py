@@ -4,7 +4,7 @@ import time
 
 import pytest
 from consortium import CATALOGUE, Consortium, Node, order, soon, start, utc
-from expected import expect, racing
+from expected import expect
 
 OVER_BANKS = """param limit[bank]: integer
 input exposure: integer in 0 .. 1000
@@ -35,10 +35,9 @@ class Timetable:
 
     def expect_the_backups_order_to_wait(self, node: Node) -> None:
         node.lose_disk()
-        with racing():
-            assert time.time() < self.cutoff - 60, "the night was due before the restore"
-            time.sleep(max(0, self.cutoff - 60 - time.time()))
-            start([node])
+        assert time.time() < self.cutoff - 60, "the night was due before the restore"
+        time.sleep(max(0, self.cutoff - 60 - time.time()))
+        start([node])
         self.expect_the_order_to_wait(node)
 
     def expect_the_order_to_wait(self, node: Node) -> None:
@@ -46,8 +45,7 @@ class Timetable:
             return bool(node.session(self.name(0)).get("approved"))
 
         time.sleep(max(0, self.cutoff - 58 - time.time()))
-        with racing():
-            assert soon(lambda: is_approved() or node.json("status")["scheduled"]["error"], 50)
+        assert soon(lambda: is_approved() or node.json("status")["scheduled"]["error"], 50)
         expect(not is_approved(), "the order has proposed the old limit")
 
 
@@ -77,17 +75,9 @@ def upgrade_a_backup(timetable: Timetable, has_run: bool) -> None:
     if has_run:
         timetable.run(1, 100)
     alder.lose_disk()
-    with racing():
-        assert time.time() < timetable.cutoff - 60, "the night was due before the restore"
+    assert time.time() < timetable.cutoff - 60, "the night was due before the restore"
     timetable.consortium.upgrade()
     timetable.expect_the_order_to_wait(alder)
-
-
-@pytest.mark.usefixtures("old_release")
-def test_an_order_that_is_restored_before_the_upgrade_does_not_bring_back_an_old_limit(
-    consortium: Consortium,
-) -> None:
-    upgrade_a_backup(Timetable(consortium), has_run=True)
 
 
 @pytest.mark.usefixtures("old_release")

@@ -1,4 +1,4 @@
-"""Running a night again that the upgrade from version 0.2.0 interrupted."""
+"""Running a night again that the upgrade from version 0.3.0 interrupted."""
 
 import time
 

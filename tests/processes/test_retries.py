@@ -13,7 +13,7 @@ from unittest.mock import patch
 
 import pytest
 from consortium import PATIENCE, UNAVAILABLE, Consortium, Node, each, start, utc
-from expected import expect, racing
+from expected import expect
 
 from tidewater import Client, RefusedError
 
@@ -240,19 +240,18 @@ def test_a_filers_repeat_stays_out_of_the_night_after_a_long_extension(
     (fund,), register, file = consortium.admit_filers(1, alder)
     job = [*consortium.clearing, *register, "--cutoff"]
 
-    with racing():
-        cutoff = time.time() + 45
-        consortium.open("night-monday", nodes, [*job, utc("%FT%TZ", cutoff)])
-        fund.ok(*file)
-        cutoff += 13 * 3600
-        each(lambda node: node.ok("extend", "night-monday", "--to", utc("%FT%TZ", cutoff)), nodes)
-        consortium.file("night-monday", nodes)
-        each(Node.kill, nodes)
-        monkeypatch.setenv("LD_PRELOAD", os.fspath(clock))
-        start(nodes)
-        consortium.open("night-tuesday", nodes, [*job, utc("%FT%TZ", cutoff + 3600)])
-        alder.ok("result", "night-monday", "--wait")
-        fund.answer(*file)
+    cutoff = time.time() + 45
+    consortium.open("night-monday", nodes, [*job, utc("%FT%TZ", cutoff)])
+    fund.ok(*file)
+    cutoff += 13 * 3600
+    each(lambda node: node.ok("extend", "night-monday", "--to", utc("%FT%TZ", cutoff)), nodes)
+    consortium.file("night-monday", nodes)
+    each(Node.kill, nodes)
+    monkeypatch.setenv("LD_PRELOAD", os.fspath(clock))
+    start(nodes)
+    consortium.open("night-tuesday", nodes, [*job, utc("%FT%TZ", cutoff + 3600)])
+    alder.ok("result", "night-monday", "--wait")
+    fund.answer(*file)
     strayed = (fund.folder / "nights" / "night-tuesday" / "receipt.json").exists()
     expect(not strayed, "Monday's book has a receipt for Tuesday")
 

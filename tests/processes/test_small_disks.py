@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 import pytest
 from consortium import CATALOGUE, Consortium, Node, each, soon, start, utc
-from expected import expect, racing
+from expected import expect
 
 LARGE = """axis lane = 100000
 input x: field
@@ -50,12 +50,11 @@ def test_a_carrier_with_free_disk_takes_a_crowds_books(consortium: Consortium) -
         return fund.run(*file, "--session", "night-0", "--timeout", 80).returncode
 
     with disk_for(2.5, job, alder):
-        with racing():
-            for night in range(3):
-                cutoff = ["--cutoff", utc("%FT%TZ", time.time() + 3600 * (night + 1))]
-                consortium.open(f"night-{night}", nodes[night // 2 :], [*job, *cutoff])
-            time.sleep(15)
-            statuses = each(submit, funds)
+        for night in range(3):
+            cutoff = ["--cutoff", utc("%FT%TZ", time.time() + 3600 * (night + 1))]
+            consortium.open(f"night-{night}", nodes[night // 2 :], [*job, *cutoff])
+        time.sleep(15)
+        statuses = each(submit, funds)
         print(statuses)
         expect(not any(statuses), f"{statuses.count(0)} of 16 have a receipt after 80 s")
 
