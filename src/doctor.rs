@@ -87,7 +87,7 @@ impl Findings {
     fn folder(&mut self, folder: &Folder) -> Result<()> {
         let config = folder.config()?;
         let identity = folder.identity().or_else(|error| folder.former_identity()?.ok_or(error))?;
-        folder.token()?;
+        folder.token_if_any()?;
         let bank = &identity.roster.cards()[identity.me].name;
         let roster = identity.roster.id();
         self.add(Severity::Ok, "folder", format!("holds the key of {bank} in roster {roster}"));

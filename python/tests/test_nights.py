@@ -132,7 +132,7 @@ def test_a_reading_token_cannot_approve(folders: list[Path]) -> None:
     assert refusal.value.code == "forbidden"
     assert (reader.audit(1)[0]["who"], reader.audit(1)[0]["status"]) == ("reader", 403)
     owner.revoke_token("reader")
-    assert owner.tokens() == []
+    assert [token["name"] for token in owner.tokens()] == ["token"]
 
 
 def test_a_proxys_502_is_waited_out() -> None:

@@ -88,10 +88,11 @@ class Node:
     def json(self, *arguments: object) -> Any:
         return json.loads(self.ok("--json", *arguments).splitlines()[-1])
 
-    def token(self, *rights: str) -> Path:
+    def token(self, *rights: str, revision: int | None = None) -> Path:
         """The file of a new token with only these rights."""
         path = self.folder.with_suffix(".token")
-        self.ok("token", "new", "weak", *(f"--allow={right}" for right in rights), "--out", path)
+        options = [*(f"--allow={right}" for right in rights), "--out", path]
+        self.ok("token", "new", "weak", *options, *(["--revision", revision] if revision else []))
         return path
 
     def endpoint(self) -> tuple[str, int]:

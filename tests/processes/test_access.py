@@ -1,15 +1,22 @@
 """A node's API."""
 
 import http.client
+import secrets
 import shutil
 import socket
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from pathlib import Path
 
 import pytest
-from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start
+from consortium import CATALOGUE, PATIENCE, Consortium, Node, each, order, soon, start, switch
 from expected import expect
+
+from tidewater import Client, RefusedError
+
+TIMEOUT = 5
 
 
 def test_a_token_that_may_only_file_cannot_test_guesses_at_a_book(consortium: Consortium) -> None:
@@ -82,7 +89,7 @@ def test_a_restore_revives_no_only_token_that_was_revoked_before_the_upgrade(
     back_up_folder(alder)
     alder.ok("token", "revoke", "weak")
     consortium.upgrade()
-    consortium.night("night", nodes)  # So that the log has the stamp.
+    consortium.night("night", nodes)
     restore_folder(alder)
     start([alder])
     assert "Bearer" in alder.answer("--token-file", token, "results").stderr
@@ -101,7 +108,7 @@ def test_a_restored_folder_revives_no_revoked_token(
     restore_folder(alder)
     roster = consortium.rotate(birch, nodes[1:]) if changes_roster else None
 
-    # Without the others the node cannot know yet. A token that is made now is no backup's.
+    # Without the others the node cannot know yet. Nor can it make a token.
     each(Node.kill, nodes[1:])
     alder.start()
     alder.ok("--token-file", token, "status")
@@ -110,11 +117,13 @@ def test_a_restored_folder_revives_no_revoked_token(
         api.request("GET", "/v1/results", headers=bearer)
         expect(api.getresponse().status == 503, "the token reads results meanwhile")
     fresh = consortium.root / "fresh.token"
-    alder.ok("token", "new", "fresh", "--allow", "read", "--out", fresh)
+    new = ["token", "new", "fresh", "--allow", "read", "--out", fresh]
+    assert alder.run(*new, "--timeout", 1).returncode == TIMEOUT
 
     start(nodes[1:])
     if roster:
         alder.ok("roster", "wait", roster)
+    alder.ok(*new)
     for _ in range(2):
         alder.ready()
         refusal = alder.answer("--token-file", token, "results").stderr
@@ -134,37 +143,139 @@ def test_a_restored_folder_keeps_its_tokens_if_none_was_ended(consortium: Consor
     alder.ok("--token-file", token, "results")
 
 
-def test_a_new_list_of_tokens_outlasts_a_restart_without_a_quorum(consortium: Consortium) -> None:
+@pytest.mark.parametrize("ending", [["revoke", "token"], ["new", "token", "--revision", "1"]])
+def test_a_restored_folder_revives_no_token_of_its_own(
+    consortium: Consortium, ending: list[str]
+) -> None:
+    alder = consortium.found()[0]
+    old = shutil.copy(alder.folder / "token", consortium.root / "old.token")
+    alder.ok("--token-file", old, "results")
+    back_up_folder(alder)
+    alder.ok("token", *ending)
+    assert "Bearer" in alder.answer("--token-file", old, "results").stderr
+    restore_folder(alder)
+    start([alder])
+    assert "Bearer" in alder.answer("--token-file", old, "results").stderr
+    alder.ok("results")
+    alder.ok("token", "new", "token", "--revision", 2)
+    alder.ok("--token-file", alder.folder / "token", "results")
+
+
+def test_writing_to_the_file_only_stops_its_token(consortium: Consortium) -> None:
+    alder = consortium.found()[0]
+    path = alder.folder / "token"
+    old = shutil.copy(path, consortium.root / "old.token")
+    alder.ok("--token-file", old, "results")
+    path.write_text(secrets.token_hex(32))
+    for _ in range(2):
+        assert "Bearer" in alder.answer("--token-file", old, "results").stderr
+        assert "token new token" in alder.answer("--token-file", path, "results").stderr
+        alder.lose_disk()
+        start([alder])
+    path.write_text("")
+    alder.kill()
+    start([alder])
+    assert alder.json("token", "list") == []
+
+
+def test_a_banks_second_folder_has_a_token_once_it_is_made(consortium: Consortium) -> None:
+    alder, *others = consortium.found()
+    alder.ok("--token-file", alder.folder / "token", "results")
+    moved, at = consortium.adopt("moved"), consortium.free_address()
+    moved.ok("init", "--name", "alder", "--address", at, "--listen", at)
+    roster = consortium.propose(alder, "--replace", moved.card)
+    moved.ok("join", *roster)
+    moved.start()
+    switch(roster, others, [moved, *others])
+    as_job = ["--token-file", moved.folder / "token", "results"]
+    assert "token new token" in moved.answer(*as_job).stderr
+    moved.ok("token", "new", "token")
+    moved.ok(*as_job)
+
+
+def test_a_lost_list_of_tokens_is_made_again_and_its_backup_is_one(consortium: Consortium) -> None:
     alder, *others = nodes = consortium.found()
     alder.token("read")
-    consortium.night("monday", nodes)
     each(Node.kill, nodes)
     (alder.folder / "tokens.json").unlink()
-    alder.start()
-    token = alder.token("read")
+    start(nodes)
+    token = alder.token("read", revision=2)
+    each(Node.kill, others)
     back_up_folder_alone(alder)
     start(others)
     alder.ready()
     assert alder.answer("--token-file", token, "results").returncode == 0
 
-    # A backup from that time is still one.
     alder.ok("token", "revoke", "weak")
     restore_folder(alder)
     start([alder])
     assert "Bearer" in alder.answer("--token-file", token, "results").stderr
 
 
-def test_a_restored_leaver_ends_its_backups_tokens(consortium: Consortium) -> None:
+def test_a_leavers_tokens_end_with_its_process_and_its_owner_reads_on(
+    consortium: Consortium,
+) -> None:
     alder, *_ = nodes = consortium.found()
     token = alder.token("read")
     consortium.night("monday", nodes)
     old = (alder.folder / "tokens.json").read_bytes()
     alder.ok("token", "revoke", "weak")
     consortium.replace(alder, "elm", nodes)
-    alder.kill()
+    assert soon(lambda: "has left" in alder.run("doctor").stdout, PATIENCE)
     (alder.folder / "tokens.json").write_bytes(old)
+    alder.ok("--token-file", alder.folder / "token", "result", "monday")
+    assert "Bearer" in alder.answer("--token-file", token, "status").stderr
+
+    alder.kill()
     alder.start()
-    assert soon(lambda: "Bearer" in alder.run("--token-file", token, "status").stderr, 30)
+    assert "has left" in alder.answer("--token-file", token, "result", "monday").stderr
+    alder.ok("result", "monday")
+    alder.ok("token", "revoke", "weak")
+    assert "Bearer" in alder.answer("--token-file", token, "status").stderr
+
+
+def test_a_revocation_acts_at_once_and_succeeds_only_once_no_restore_undoes_it(
+    consortium: Consortium,
+) -> None:
+    alder, *others = consortium.found()
+    token = alder.token("read")
+    back_up_folder(alder)
+    each(Node.kill, others)
+    with subprocess.Popen(alder.command("token", "revoke", "weak")) as job:
+        try:
+            assert soon(lambda: "Bearer" in alder.run("--token-file", token, "status").stderr, 60)
+            assert not soon(lambda: job.poll() is not None, 15), "it ends without a quorum"
+            assert alder.run("token", "revoke", "weak", "--timeout", 1).returncode == TIMEOUT
+            start(others)
+            assert job.wait(PATIENCE) == 0
+        finally:
+            job.kill()
+    restore_folder(alder)
+    start([alder])
+    assert "Bearer" in alder.answer("--token-file", token, "results").stderr
+
+
+def test_no_token_that_is_revoked_during_a_change_of_roster_returns(consortium: Consortium) -> None:
+    alder, birch, *_ = nodes = consortium.found()
+    owner = Client.from_folder(alder.folder)
+    tokens = [owner.new_token(f"job-{number}", "read") for number in range(200)]
+    back_up_folder(alder)
+    with ThreadPoolExecutor(1) as pool:
+        birch.ok("rotate-key")
+        roster = consortium.propose(birch, "--replace", birch.card)
+        change, ended = pool.submit(switch, roster, nodes, nodes), 0
+        # One follows another, so that some are on their way at each commit of the change.
+        while not change.done() and ended < len(tokens) - 1:
+            owner.revoke_token(f"job-{ended}")
+            ended += 1
+        change.result()
+    restore_folder(alder)
+    start([alder])
+    url = "http://{}:{}".format(*alder.endpoint())
+    for token in tokens[:ended]:
+        with pytest.raises(RefusedError, match="Bearer"):
+            Client(url, token).results()
+    assert ended and Client(url, tokens[ended]).results() == []
 
 
 def test_a_replaced_token_is_in_its_file_at_once_and_a_later_revocation_stands(
@@ -172,12 +283,17 @@ def test_a_replaced_token_is_in_its_file_at_once_and_a_later_revocation_stands(
 ) -> None:
     alder, *others = consortium.found()
     token = alder.token("read")
+    old = shutil.copy(token, consortium.root / "old.token")
     each(Node.kill, others)
-    replace = alder.command("token", "new", "weak", "--allow", "read", "--out", token)
-    with subprocess.Popen(replace) as job:
-        # A wait for the log would last 10 s.
-        time.sleep(5)
-        assert alder.run("--token-file", token, "status").returncode == 0
-        alder.ok("token", "revoke", "weak")
-        assert job.wait(PATIENCE) == 0
+    replace = ["token", "new", "weak", "--revision", 2, "--allow", "read", "--out", token]
+    with subprocess.Popen(alder.command(*replace)) as job:
+        try:
+            assert soon(lambda: token.read_text() != Path(old).read_text(), PATIENCE)
+            assert alder.run("--token-file", token, "status").returncode == 0
+            assert "Bearer" in alder.run("--token-file", old, "status").stderr
+            assert alder.run("token", "revoke", "weak", "--timeout", 1).returncode == TIMEOUT
+            start(others)
+            assert job.wait(PATIENCE) == 4
+        finally:
+            job.kill()
     assert "Bearer" in alder.run("--token-file", token, "status").stderr

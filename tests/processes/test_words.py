@@ -108,17 +108,6 @@ def is_overruled(node: Node, method: str, path: str, body: object, later: list[o
                 return b"overruled" in text
 
 
-def test_a_token_does_not_outlast_the_revocation_that_followed_it(consortium: Consortium) -> None:
-    alder, *_ = consortium.found()
-    new: list[object] = ["token", "new", "job", "--allow=file"]
-    alder.ok(*new)
-    grant = {"name": "job", "rights": ["file"]}
-    assert is_overruled(alder, "POST", "/v1/tokens", grant, ["token", "revoke", "job"])
-    assert is_overruled(alder, "DELETE", "/v1/tokens/job", None, new)
-    during_a_pause(alder, new, ["token", "revoke", "job"])
-    assert alder.json("token", "list") == []
-
-
 def seal_a_night_that_is_held(consortium: Consortium) -> list[Node]:
     alder, *_ = nodes = consortium.found()
     consortium.open("night", nodes)

@@ -9,6 +9,9 @@ const TOKEN_PREFIX: &str = "tw1_";
 /// The fewest characters of a token.
 pub const MIN_TOKEN: usize = 32;
 
+/// The name of the token in the file `token`, which has every right.
+pub const FOLDER_TOKEN: &str = "token";
+
 /// A random token.
 pub fn new_token() -> String {
     format!("{TOKEN_PREFIX}{}", hex::encode(tidewater_base::fresh_entropy()))
@@ -24,6 +27,23 @@ pub enum Right {
     File,
     /// Approve, close and cancel sessions, set the schedule and change the roster.
     Approve,
+}
+
+impl Right {
+    /// Each of them.
+    pub const ALL: [Self; 3] = [Self::Read, Self::File, Self::Approve];
+}
+
+/// A token that has not ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ListedToken {
+    /// What the audit log calls it.
+    pub name: String,
+    /// What it may do.
+    pub rights: BTreeSet<Right>,
+    /// Its revision in the ledger. Null until the node has seen it there, and the token then gets only
+    /// the status and the metrics.
+    pub revision: Option<u64>,
 }
 
 /// A named token's rights.
@@ -62,7 +82,8 @@ pub struct TokenRequest {
     /// What it may do.
     #[serde(default)]
     pub rights: BTreeSet<Right>,
-    /// Its secret, if the client has made that up and saved it: at least 32 random characters.
+    /// Its secret, if the client has made that up: at least 32 random characters. Only then can the
+    /// request be repeated.
     #[serde(default)]
     pub token: Option<String>,
 }

@@ -354,21 +354,21 @@ impl Client {
         self.send_json(self.decision(Method::POST, "/v1/rosters"), next)
     }
 
-    /// The named tokens.
-    pub fn tokens(&self) -> Result<Vec<Grant>> {
+    /// The tokens that have not ended.
+    pub fn tokens(&self) -> Result<Vec<ListedToken>> {
         self.get("/v1/tokens")
     }
 
-    /// Makes a token, in place of any with that name.
+    /// Makes a random token, in place of one with that name and a lower revision.
     pub fn new_token(&self, grant: &Grant) -> Result<NewToken> {
-        self.send_json(self.decision(Method::POST, "/v1/tokens"), grant)
+        self.set_token(&NewToken::fresh(grant.clone()))
     }
 
-    /// Gives the node a token that the caller has made, in place of any with that name.
-    pub fn set_token(&self, NewToken { grant, token }: &NewToken) -> Result<()> {
+    /// The same with the caller's secret, so that the request can be repeated.
+    pub fn set_token(&self, NewToken { grant, token }: &NewToken) -> Result<NewToken> {
         let Grant { name, rights } = grant.clone();
         let request = TokenRequest { name, rights, token: Some(token.clone()) };
-        self.send_json::<NewToken>(self.decision(Method::POST, "/v1/tokens"), &request).map(drop)
+        self.send_json(self.decision(Method::POST, "/v1/tokens"), &request)
     }
 
     /// Ends a named token.

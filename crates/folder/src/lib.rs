@@ -169,11 +169,17 @@ impl Folder {
 
     /// The secret in the file `token`.
     pub fn token(&self) -> Result<String, Error> {
-        let token = read_secret(&self.token_path())?.trim().to_owned();
-        if token.len() < tidewater_api::MIN_TOKEN {
-            return Err(Error::file(self.token_path(), "a token needs at least 32 characters"));
+        let missing = "it is missing, or has fewer than 32 characters";
+        self.token_if_any()?.ok_or_else(|| Error::file(self.token_path(), missing))
+    }
+
+    /// The same, unless the file has been removed or emptied.
+    pub fn token_if_any(&self) -> Result<Option<String>, Error> {
+        if !files::exists(&self.token_path())? {
+            return Ok(None);
         }
-        Ok(token)
+        let token = read_secret(&self.token_path())?.trim().to_owned();
+        Ok(Some(token).filter(|token| token.len() >= tidewater_api::MIN_TOKEN))
     }
 
     /// Where a client on this host reaches the API's port.

@@ -34,7 +34,7 @@ pub(crate) enum TokenHolder {
     /// It is the node's own user, on the owner's socket, and may do anything.
     Owner,
     Named(Grant),
-    /// It has a named token, and the node has yet to learn from the log whether that is a backup's.
+    /// It has a token that is on the disk, and that the node has yet to see in the ledger.
     Unconfirmed(Grant),
 }
 

@@ -86,7 +86,7 @@ impl Node {
     fn launch(folder: &Folder, hooks: Hooks, obey_signals: bool) -> Result<Self, Error> {
         tidewater_net::seed_tls();
         let config = folder.config()?;
-        folder.token()?;
+        folder.token_if_any()?;
         let release = hooks.release.map_or_else(this_release, Ok)?;
         private_folder(&folder.data_path())?;
         let (trial, archive) = Trial::open(folder, release)?;

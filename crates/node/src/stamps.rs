@@ -6,7 +6,6 @@
 use crate::{
     api::Problem,
     hub::{Hub, View, blocking, unix_ms},
-    tokens::Tokens,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -20,8 +19,6 @@ const DOUBT_MS: u64 = 24 * 3600 * 1000;
 /// The stamps that may wait for the log before only a start adds another.
 const MAX_WAITING: usize = 16;
 const RETRY: Duration = Duration::from_millis(250);
-/// How long a revocation waits for the log.
-const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct DiskStamps {
@@ -56,10 +53,6 @@ pub(crate) async fn keep(hub: Arc<Hub>) {
         let stamped = blocking(move || {
             if !has_left {
                 stamp_disk(&hub, None)?;
-            }
-            let _writing = hub.writing();
-            if let Err(cause) = Tokens::of(&hub).settle() {
-                tracing::warn!(%cause, "the tokens cannot be held against the log");
             }
             Ok(())
         });
@@ -122,15 +115,6 @@ fn stamp_disk(hub: &Hub, session: Option<Digest>) -> Result<BTreeSet<Digest>, Pr
     })?;
     hub.post_stamp(Stamped::Disk, own.stamps.last().copied());
     Ok(own.doubted)
-}
-
-/// Gives the log some time to take the tokens' newest stamp. Without a quorum it does so later.
-pub(crate) async fn await_tokens(hub: &Hub) {
-    let is_over = |view: &View| {
-        let own = view.orders.stamps.get(&Stamped::Tokens).copied();
-        !view.engine.active || view.logged_stamp(Stamped::Tokens) == own
-    };
-    hub.view_when(PATIENCE, is_over).await;
 }
 
 #[cfg(test)]

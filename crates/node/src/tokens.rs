@@ -1,20 +1,25 @@
-//! The API's tokens. Their files are read for each request, so a change needs no restart.
+//! The API's tokens.
 //!
-//! A restored `tokens.json` may have tokens that were ended since. So each end gives it a new
-//! [stamp](crate::stamps), and a file that lacks the log's has no token from before the node started.
+//! A token needs both the disk and the ledger. The disk has its rights and its secret's digest, in
+//! `tokens.json`, or for the one named `token` in the file of that name. The ledger has a digest of both,
+//! as the bank's decision on that name. A backup brings back only the disk's half, so it revives no token.
+//!
+//! The files are read for each request, so one that is changed stops its tokens at once.
 
 use crate::{
     Error, Folder,
-    api::{FORMAT, Grant, NewToken, Right},
+    api::{Code, FOLDER_TOKEN, FORMAT, Grant, ListedToken, NewToken, Problem, Right},
     files::{self, Versioned},
-    hub::Hub,
-    mandate::TokenHolder,
+    hub::{Hub, View, blocking},
+    mandate::{self, TokenHolder},
 };
 use serde::{Deserialize, Serialize};
-use std::{path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 use subtle::ConstantTimeEq;
-use tidewater_base::{Digest, fresh_entropy};
-use tidewater_protocol::{OrderTag, session::Stamped};
+use tidewater_base::{Digest, Revision, Table};
+use tidewater_protocol::decisions::{Command, OwnDecisions, Subject, Value};
+use tidewater_tables::{DraftFile, Readers};
+use tokio::time::{Instant, timeout_at};
 
 /// What the audit log calls whoever opens `admin.sock`.
 pub(crate) const OWNER: &str = "owner";
@@ -25,205 +30,270 @@ pub(crate) const KEEP_RESULTS: &str = "keep_results";
 /// No token may take these names, or its holder could pass for them in the audit log.
 pub(crate) const RESERVED: [&str; 3] = [OWNER, SCHEDULE, KEEP_RESULTS];
 
+/// The digests of the secrets in `tokens.json` that the bank's one import lists.
+pub(crate) const TO_IMPORT: Table<(), BTreeSet<Digest>> = Table::public("tokens-to-import", 1);
+
+/// How long a request waits for a node that has caught up to show what its ledger is about to list.
+const SETTLING: Duration = Duration::from_secs(5);
+
 #[derive(Default, Serialize, Deserialize)]
-struct NamedTokens {
-    tokens: Vec<NamedToken>,
-    /// Oldest first.
-    #[serde(default)]
-    stamps: Vec<OrderTag>,
-    /// Whether this file was begun from nothing, and has not been held against the log since.
-    #[serde(default)]
-    is_untried: bool,
+struct File {
+    tokens: Vec<Token>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct NamedToken {
+/// The disk's half of a token.
+#[derive(Clone, Serialize, Deserialize)]
+struct Token {
     grant: Grant,
+    /// Of its secret, so that a comparison takes the same time whatever the lengths.
     digest: Digest,
 }
 
-/// A token's hash, so that a comparison takes the same time whatever the lengths.
-fn digest(token: &str) -> Digest {
-    Digest::of("tidewater 1 api token", token)
+/// What the ledger says of a token that is on the disk.
+#[derive(PartialEq)]
+enum Listing {
+    InForce(Revision),
+    /// The node has not caught up, or the ledger has yet to take it.
+    Unknown,
+    Ended,
 }
 
-fn path_in(folder: &Folder) -> PathBuf {
+impl Token {
+    fn new(grant: Grant, secret: &str) -> Self {
+        Self { grant, digest: digest(secret) }
+    }
+
+    fn subject(&self) -> Subject {
+        Subject::Token(self.grant.name.clone())
+    }
+
+    /// The ledger's half. It depends on no key, so a rotation ends no token.
+    fn value(&self) -> Digest {
+        Digest::of("tidewater 5 token", &(&self.grant, self.digest))
+    }
+
+    fn listing(&self, decisions: Option<&OwnDecisions>) -> Listing {
+        let (Some(decisions), subject) = (decisions, self.subject()) else {
+            return Listing::Unknown;
+        };
+        // An ending or a replacement acts before the ledger has it, and a grant only after.
+        match decisions.latest(&subject) {
+            _ if decisions.has_ended(&subject) => Listing::Ended,
+            None if !decisions.has_imported() => Listing::Unknown,
+            Some(latest) if latest.in_force() == Some(self.value()) => {
+                match decisions.logged(&subject) == Some(latest) {
+                    true => Listing::InForce(latest.revision),
+                    false => Listing::Unknown,
+                }
+            }
+            _ => Listing::Ended,
+        }
+    }
+}
+
+fn digest(secret: &str) -> Digest {
+    Digest::of("tidewater 1 api token", secret)
+}
+
+pub(crate) fn path_in(folder: &Folder) -> PathBuf {
     folder.path().join("tokens.json")
 }
 
-/// Fails if the node could not read the named tokens, and so would take none of them.
+/// Fails if the node could not read some tokens, and so would not take them.
 pub fn check_tokens(folder: &Folder) -> Result<(), Error> {
-    NamedTokens::read(folder).map(drop)
+    on_disk(folder).map(drop)
 }
 
-impl NamedTokens {
-    fn read(folder: &Folder) -> Result<Self, Error> {
-        let path = path_in(folder);
-        if !files::exists(&path)? {
-            return Ok(Self { is_untried: true, ..Self::default() });
-        }
-        crate::secrets::check_not_public(&path)?;
-        Ok(files::read_json::<Versioned<Self>>(&path)?.body)
-    }
+fn folder_token(folder: &Folder) -> Result<Option<Token>, Error> {
+    let grant = Grant { name: FOLDER_TOKEN.into(), rights: Right::ALL.into() };
+    Ok(folder.token_if_any()?.map(|secret| Token::new(grant, &secret)))
+}
 
-    fn stamp(&mut self) {
-        let stamp = OrderTag::of(&fresh_entropy());
-        self.stamps.push(self.stamps.first().map_or(stamp, |first| stamp.in_line_of(*first)));
+fn others(folder: &Folder) -> Result<Vec<Token>, Error> {
+    let path = path_in(folder);
+    if !files::exists(&path)? {
+        return Ok(Vec::new());
     }
+    crate::secrets::check_not_public(&path)?;
+    Ok(files::read_json::<Versioned<File>>(&path)?.body.tokens)
+}
 
-    /// Whether a stamp is from the file that this one took the place of, as in a bank's old folder.
-    fn has_replaced(&self, stamp: OrderTag) -> bool {
-        self.is_untried && self.stamps.first().is_none_or(|first| stamp.in_line_of(*first) != stamp)
+fn on_disk(folder: &Folder) -> Result<Vec<Token>, Error> {
+    Ok(folder_token(folder)?.into_iter().chain(others(folder)?).collect())
+}
+
+fn text_of(tokens: Vec<Token>) -> String {
+    let file = Versioned { format: FORMAT, body: File { tokens } };
+    serde_json::to_string_pretty(&file).expect("it has text keys") + "\n"
+}
+
+fn unusable(cause: impl ToString) -> Problem {
+    Problem::new(Code::Conflict, cause)
+}
+
+/// Whose secret this is.
+pub(crate) fn holder(hub: &Hub, secret: Option<&str>) -> Result<TokenHolder, Problem> {
+    let wrong = |advice: &str| {
+        Problem::new(
+            Code::Unauthorized,
+            format_args!("send `Authorization: Bearer <token>`{advice}"),
+        )
+    };
+    let found = secret.map_or(Ok(None), |secret| find(&hub.folder, digest(secret)));
+    let found = found.map_err(|cause| {
+        tracing::warn!(%cause, "a token cannot be checked");
+        Problem::new(Code::Unauthorized, "this node cannot check tokens now, and its log says why")
+    })?;
+    let token = found.ok_or_else(|| wrong(", with a token that `tidewater token list` shows"))?;
+    match token.listing(hub.view().confirmed.as_ref()) {
+        Listing::InForce(_) => Ok(TokenHolder::Named(token.grant)),
+        Listing::Unknown => Ok(TokenHolder::Unconfirmed(token.grant)),
+        Listing::Ended => Err(wrong(&format!(
+            " with another token, as the ledger does not list this one; the owner can make one with \
+             `tidewater token new {} --revision N`",
+            token.grant.name
+        ))),
     }
 }
 
-/// A node's tokens. Hold [`Hub::writing`] to change them.
-pub(crate) struct Tokens<'a> {
-    hub: &'a Hub,
-    /// Whether the node has learnt the log's stamp since it started.
-    is_confirmed: bool,
-    logged: Option<OrderTag>,
-}
-
-impl<'a> Tokens<'a> {
-    pub fn of(hub: &'a Hub) -> Self {
-        let view = hub.view();
-        let is_current = view.engine.active || view.has_left();
-        let is_confirmed = is_current || view.orders.stamps.contains_key(&Stamped::Tokens);
-        Self {
-            hub,
-            is_confirmed,
-            logged: view.logged_stamp(Stamped::Tokens).filter(|_| is_current),
-        }
-    }
-
-    /// Whose token this is, if anyone's.
-    pub fn holder(&self, token: &str) -> Result<Option<TokenHolder>, Error> {
-        let offered = digest(token);
-        let is = |known: Digest| bool::from(known.0.ct_eq(&offered.0));
-        let own = self.hub.folder.token();
-        if own.as_ref().is_ok_and(|own| is(digest(own))) {
-            let rights = [Right::Read, Right::File, Right::Approve].into();
-            return Ok(Some(TokenHolder::Named(Grant { name: "token".into(), rights })));
-        }
-        // A backup's tokens are called ended only once that is on disk.
-        let stored = self.stored()?;
-        let is_sure = self.is_confirmed && self.lacked_by(&stored).is_none();
-        match stored.tokens.into_iter().find(|entry| is(entry.digest)) {
-            Some(entry) if is_sure || self.is_new(&entry) => {
-                Ok(Some(TokenHolder::Named(entry.grant)))
-            }
-            Some(entry) => Ok(Some(TokenHolder::Unconfirmed(entry.grant))),
-            None => Ok(own.map(|_| None)?),
-        }
-    }
-
-    pub fn grants(&self) -> Result<Vec<Grant>, Error> {
-        Ok(self.named()?.tokens.into_iter().map(|entry| entry.grant).collect())
-    }
-
-    /// Takes a token, in place of any with that name.
-    pub fn grant(&self, NewToken { grant, token }: &NewToken) -> Result<(), Error> {
-        let mut named = self.named()?;
-        let new = digest(token);
-        let ended = self.end(&mut named, &grant.name);
-        let own = self.hub.folder.token().ok().map(|own| digest(&own));
-        if named.tokens.iter().map(|entry| entry.digest).chain(own).any(|other| other == new) {
-            return Err(Error::file(self.path(), "another token has that secret"));
-        }
-        named.tokens.push(NamedToken { grant: grant.clone(), digest: new });
-        self.hub.update(|view| {
-            let made = Arc::make_mut(&mut view.new_tokens);
-            made.retain(|it| !ended.contains(it));
-            made.insert(new);
-        });
-        self.save(named)
-    }
-
-    /// Ends a token, and says whether there was one.
-    pub fn revoke(&self, name: &str) -> Result<bool, Error> {
-        let mut named = self.named()?;
-        let ended = self.end(&mut named, name);
-        self.save(named)?;
-        self.hub
-            .update(|view| Arc::make_mut(&mut view.new_tokens).retain(|it| !ended.contains(it)));
-        Ok(!ended.is_empty())
-    }
-
-    fn end(&self, named: &mut NamedTokens, name: &str) -> Vec<Digest> {
-        let ended = named.tokens.extract_if(.., |entry| entry.grant.name == name);
-        let ended = Vec::from_iter(ended.map(|entry| entry.digest));
-        if !ended.is_empty() {
-            named.stamp();
-        }
-        ended
-    }
-
-    /// Saves what the log's stamp means for the file, and has the log list the file's.
-    pub fn settle(&self) -> Result<(), Error> {
-        let stored = self.stored()?;
-        let named = self.named()?;
-        // An earlier release's file needs a stamp even if it is empty, as its backups may not be.
-        let is_unsaved =
-            if stored.is_untried { !named.tokens.is_empty() } else { named.stamps.is_empty() };
-        if named.stamps == stored.stamps && !is_unsaved {
-            self.post(named.stamps.last().copied());
-            return Ok(());
-        }
-        if named.tokens.len() < stored.tokens.len() {
-            tracing::warn!("tokens.json is a backup, so its tokens have ended; make them again");
-        }
-        self.save(named)
-    }
-
-    /// The log's stamp, if the file lacks it.
-    fn lacked_by(&self, named: &NamedTokens) -> Option<OrderTag> {
-        self.logged.filter(|it| !named.stamps.contains(it))
-    }
-
-    fn is_new(&self, entry: &NamedToken) -> bool {
-        self.hub.view().new_tokens.contains(&entry.digest)
-    }
-
-    /// The file, less what a backup has brought back.
-    fn named(&self) -> Result<NamedTokens, Error> {
-        let mut named = self.stored()?;
-        if let Some(logged) = self.lacked_by(&named) {
-            if !named.has_replaced(logged) {
-                named.tokens.retain(|entry| self.is_new(entry));
-            }
-            // Its own line comes first, also in a file that has none yet.
-            named.stamp();
-            named.stamps.push(logged);
-            named.stamp();
-        }
-        named.is_untried &= !self.is_confirmed;
-        Ok(named)
-    }
-
-    fn stored(&self) -> Result<NamedTokens, Error> {
-        NamedTokens::read(&self.hub.folder)
-    }
-
-    fn save(&self, mut body: NamedTokens) -> Result<(), Error> {
-        // An earlier release stamped no end, so any backup from its time is outdated.
-        if body.stamps.is_empty() {
-            body.stamp();
-        }
-        let newest = body.stamps.last().copied();
-        files::write_json(&self.path(), &Versioned { format: FORMAT, body })?;
-        self.post(newest);
-        Ok(())
-    }
-
-    /// A backup's stamp must not take the place of the log's before the node has seen that.
-    fn post(&self, stamp: Option<OrderTag>) {
-        if self.is_confirmed {
-            self.hub.post_stamp(Stamped::Tokens, stamp);
-        }
-    }
-
-    fn path(&self) -> PathBuf {
-        path_in(&self.hub.folder)
+/// A file that cannot be read keeps out only its own tokens.
+fn find(folder: &Folder, offered: Digest) -> Result<Option<Token>, Error> {
+    let is_offered = |token: &Token| bool::from(token.digest.0.ct_eq(&offered.0));
+    match folder_token(folder) {
+        Ok(Some(own)) if is_offered(&own) => Ok(Some(own)),
+        own => match others(folder)?.into_iter().find(is_offered) {
+            None => own.map(|_| None),
+            found => Ok(found),
+        },
     }
 }
+
+/// Gives the import a moment, which follows a founding or an upgrade as soon as the node has caught up.
+pub(crate) async fn await_import(hub: &Hub) {
+    let is_settled = |view: &View| !view.engine.active || view.engine.decisions.has_imported();
+    hub.view_when(SETTLING, is_settled).await;
+}
+
+/// The tokens that have not ended.
+pub(crate) fn list(hub: &Hub) -> Result<Vec<ListedToken>, Problem> {
+    let decisions = hub.view().confirmed;
+    let listed = |token: Token| {
+        let revision = match token.listing(decisions.as_ref()) {
+            Listing::InForce(revision) => Some(revision.get()),
+            Listing::Unknown => None,
+            Listing::Ended => return None,
+        };
+        Some(ListedToken { name: token.grant.name, rights: token.grant.rights, revision })
+    };
+    Ok(on_disk(&hub.folder).map_err(unusable)?.into_iter().filter_map(listed).collect())
+}
+
+/// What the bank's one import lists: the file `token`, and the tokens that an upgrade found in force.
+/// To list that file at any later time would revive whatever a backup had put there.
+pub(crate) fn imports(hub: &Hub) -> Result<Vec<(Subject, Digest)>, Problem> {
+    let kept = hub.transact(|disk| TO_IMPORT.get(disk, &()))?.unwrap_or_default();
+    let mut tokens = Vec::from_iter(folder_token(&hub.folder).map_err(unusable)?);
+    if !kept.is_empty() {
+        let others = others(&hub.folder).map_err(unusable)?;
+        tokens.extend(others.into_iter().filter(|token| kept.contains(&token.digest)));
+    }
+    Ok(tokens.iter().map(|token| (token.subject(), token.value())).collect())
+}
+
+/// Makes a token in place of any with that name, and waits for the ledger to list it.
+pub(crate) async fn grant(
+    hub: &Arc<Hub>,
+    new: NewToken,
+    revision: Revision,
+    wait: Duration,
+) -> Result<(), Problem> {
+    let deadline = Instant::now() + wait;
+    let token = Token::new(new.grant, &new.token);
+    let start = Command::Start(token.subject(), revision, Value::Digest(token.value()));
+    {
+        // The engine says whether the revision is free, and the files must change in its order. They are
+        // drafted first, so that one which cannot be written ends no token.
+        let _alone = hub.changing_tokens.lock().await;
+        let (folder, own) = (hub.folder.clone(), token.clone());
+        let mut draft = blocking(move || draft(&folder, own, &new.token).map_err(unusable)).await?;
+        hub.view().service()?.command(start.clone().into()).await?;
+        blocking(move || draft.commit().map_err(unusable)).await?;
+    }
+    await_changes(hub, &token.grant.name, deadline).await?;
+    hub.decide(start, deadline.saturating_duration_since(Instant::now())).await?;
+    let is_shown =
+        |view: &View| matches!(token.listing(view.confirmed.as_ref()), Listing::InForce(_));
+    hub.view_when(SETTLING, is_shown).await;
+    Ok(())
+}
+
+fn draft(folder: &Folder, new: Token, secret: &str) -> Result<DraftFile, Error> {
+    let mut tokens = others(folder)?;
+    tokens.retain(|token| token.grant.name != new.grant.name);
+    let is_own = new.grant.name == FOLDER_TOKEN;
+    let own = folder_token(folder).ok().flatten().filter(|_| !is_own);
+    if tokens.iter().chain(&own).any(|other| other.digest == new.digest) {
+        return Err(Error::file(path_in(folder), "another token has that secret"));
+    }
+    tokens.push(new);
+    let (path, text) = match is_own {
+        true => (folder.token_path(), format!("{secret}\n")),
+        false => (path_in(folder), text_of(tokens)),
+    };
+    DraftFile::write(&path, text.as_bytes(), Readers::Owner).map_err(|cause| Error::io(path, cause))
+}
+
+/// Ends a token at once, and waits for the ledger to have that.
+pub(crate) async fn revoke(hub: &Arc<Hub>, name: &str, wait: Duration) -> Result<(), Problem> {
+    let deadline = Instant::now() + wait;
+    let (view, subject) = (hub.view(), Subject::Token(name.to_owned()));
+    let end = Command::End(subject.clone());
+    mandate::exercise().await?;
+    let erased = {
+        let _alone = hub.changing_tokens.lock().await;
+        // The ledger's half is the one that a backup cannot bring back, so it ends even if the file fails.
+        let (folder, name) = (hub.folder.clone(), name.to_owned());
+        let erased = blocking(move || erase(&folder, &name).map_err(unusable)).await;
+        drop(hub.decide(end.clone(), Duration::ZERO).await);
+        erased
+    };
+    await_changes(hub, name, deadline).await?;
+    let is_unlisted = view.confirmed.as_ref().is_some_and(|own| own.latest(&subject).is_none());
+    // A mistyped name must not pass for a revocation.
+    if erased == Ok(false) && (is_unlisted || view.has_left()) {
+        return Err(Problem::new(Code::NotFound, format_args!("no token is named {name:?}")));
+    }
+    // A bank that has left has no ledger, and no token keeps its rights beyond this process.
+    if view.has_left() {
+        return erased.map(drop);
+    }
+    hub.decide(end, deadline.saturating_duration_since(Instant::now())).await
+}
+
+/// Removes the disk's half of a token, and says whether there was one.
+fn erase(folder: &Folder, name: &str) -> Result<bool, Error> {
+    if name == FOLDER_TOKEN {
+        let path = folder.token_path();
+        let exists = files::exists(&path)?;
+        if exists {
+            std::fs::remove_file(&path).map_err(|cause| Error::io(path, cause))?;
+        }
+        return Ok(exists);
+    }
+    let mut tokens = others(folder)?;
+    let exists = tokens.extract_if(.., |token| token.grant.name == name).count() > 0;
+    if exists {
+        files::write_text(&path_in(folder), &text_of(tokens))?;
+    }
+    Ok(exists)
+}
+
+/// An ending is answered only once the changes that the token had begun are over.
+async fn await_changes(hub: &Hub, name: &str, deadline: Instant) -> Result<(), Problem> {
+    timeout_at(deadline, hub.changes.ended(Some(name))).await.map_err(|_| {
+        Problem::new(Code::Pending, "a change that the old token had begun is not over yet")
+    })
+}
+
+#[cfg(test)]
+tidewater_golden::pin!(table(TO_IMPORT));

@@ -182,6 +182,9 @@ impl EngineSeat {
                 view.opened = opened;
                 view.declined = declined;
                 view.taking_back = taking_back;
+                if status.active {
+                    view.confirmed = Some(status.decisions.clone());
+                }
                 view.engine = status.into();
                 view.plans = Arc::new(plans);
             });

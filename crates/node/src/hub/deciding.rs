@@ -91,9 +91,12 @@ impl Hub {
         loop {
             let is_due = |view: &View| view.engine.active && !view.engine.decisions.has_imported();
             let view = self.view_when(Duration::MAX, is_due).await;
-            if let Some(service) = &view.service {
+            let hub = self.clone();
+            let tokens = super::blocking(move || crate::tokens::imports(&hub)).await;
+            let tokens = tokens.inspect_err(|cause| tracing::warn!(%cause, "the import waits"));
+            if let (Some(service), Ok(tokens)) = (&view.service, tokens) {
                 // It is offered until the ledger shows it, so no refusal matters.
-                drop(service.command(decisions::Command::Import(Vec::new()).into()).await);
+                drop(service.command(decisions::Command::Import(tokens).into()).await);
             }
             self.view_when(10 * RETRY, |view| !is_due(view)).await;
         }

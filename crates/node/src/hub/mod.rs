@@ -37,6 +37,7 @@ pub(crate) struct Hub {
     pub audit: Arc<AuditLog>,
     pub changes: Arc<Changes>,
     pub recent: Recent,
+    pub changing_tokens: tokio::sync::Mutex<()>,
     writing: Mutex<()>,
     view: watch::Sender<View>,
     /// Set once, when the node must stop.
@@ -64,6 +65,7 @@ impl Hub {
             audit: AuditLog::new(&folder),
             changes: Changes::new(archive.clone(), on_failure).into(),
             recent: Recent::default(),
+            changing_tokens: Default::default(),
             folder,
             archive,
             writing: Mutex::default(),

@@ -50,8 +50,9 @@ pub(crate) struct View {
     /// Whether the roster in service lacks the proof that its predecessor handed over.
     pub awaits_transfer: bool,
     pub api_certificate: Option<ApiCertificate>,
-    /// The digests of the named tokens that were made since the node started, and so are no backup's.
-    pub new_tokens: Arc<BTreeSet<Digest>>,
+    /// The bank's decisions when this process last had caught up. Only this node changes them, so they
+    /// hold during a switch, and after the bank has left.
+    pub confirmed: Option<tidewater_protocol::decisions::OwnDecisions>,
     /// What has become of the sessions that an upgrade interrupted.
     pub fates: Arc<Fates>,
     /// The lies that earlier releases had proven of this roster's members.

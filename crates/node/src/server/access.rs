@@ -1,9 +1,6 @@
 //! Admits requests by their tokens, audits them, and manages the tokens.
 
-use super::{
-    turns::{Subject, Turn, word_of},
-    wire::parse,
-};
+use super::wire::{LedgerWait, Numbered, parse};
 use crate::{
     accept::Caller,
     api::MIN_TOKEN,
@@ -11,8 +8,7 @@ use crate::{
     hub::{Hub, blocking, parsing},
     mandate::{self, Mandate, TokenHolder},
     names::is_plain_name,
-    stamps,
-    tokens::{OWNER, RESERVED, Tokens},
+    tokens::{self, OWNER, RESERVED},
 };
 use axum::{
     Extension, Json,
@@ -65,18 +61,23 @@ pub(crate) fn is_for_tokens(path: &str) -> bool {
     needs(&Method::GET, path).is_none_or(|rights| !rights.is_empty())
 }
 
-fn admit(holder: &TokenHolder, method: &Method, route: &str) -> Result<(), Problem> {
+fn admit(hub: &Hub, holder: &TokenHolder, method: &Method, route: &str) -> Result<(), Problem> {
     let (TokenHolder::Named(grant) | TokenHolder::Unconfirmed(grant)) = holder else {
         return Ok(());
     };
     let Some(rights) = needs(method, route) else { return Ok(()) };
     if rights.iter().any(|right| grant.rights.contains(right)) {
-        if matches!(holder, TokenHolder::Unconfirmed(_)) {
-            let message = "until this node has caught up, it cannot tell whether a named token was \
-                           ended; try again shortly, or ask as the owner";
-            return Err(Problem::new(Code::Unavailable, message));
-        }
-        return Ok(());
+        let (code, cause) = match holder {
+            TokenHolder::Unconfirmed(_) if hub.view().has_left() => {
+                (Code::Forbidden, "this bank has left the roster, so no ledger lists its tokens;")
+            }
+            TokenHolder::Unconfirmed(_) => (
+                Code::Unavailable,
+                "this node has yet to see this token in the ledger; try again shortly, or",
+            ),
+            _ => return Ok(()),
+        };
+        return Err(Problem::new(code, format_args!("{cause} {AS_OWNER}")));
     }
     let advice = match rights.first() {
         Some(right) => format!("use a token with the right `{}`", word(right)),
@@ -97,17 +98,7 @@ fn identify(
     }
     let offered = offered.and_then(|value| value.to_str().ok()?.split_once(' '));
     let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    let holder = offered.map_or(Ok(None), |(_, token)| Tokens::of(hub).holder(token.trim_start()));
-    let holder = holder.map_err(|cause| {
-        tracing::warn!(%cause, "a token cannot be checked");
-        // Not `unavailable`: a draft that is sent again would be dated by that later try.
-        Problem::new(Code::Unauthorized, "this node cannot check tokens now, and its log says why")
-    })?;
-    holder.ok_or_else(|| {
-        let message =
-            "send `Authorization: Bearer <token>`, with a token that `tidewater token list` shows";
-        Problem::new(Code::Unauthorized, message)
-    })
+    tokens::holder(hub, offered.map(|(_, token)| token.trim_start()))
 }
 
 /// Refuses a stranger before the body is read, and notes what others do.
@@ -117,7 +108,11 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     let route = request.extensions().get().map_or("", MatchedPath::as_str).to_owned();
     let offered = request.headers().get(header::AUTHORIZATION).cloned();
     let is_owner = caller.is_some_and(|caller| caller.is_owner);
-    let holder = identify(&hub, is_owner, offered.as_ref());
+    let mut holder = identify(&hub, is_owner, offered.as_ref());
+    if matches!(holder, Ok(TokenHolder::Unconfirmed(_))) && needs(&method, &route).is_some() {
+        tokens::await_import(&hub).await;
+        holder = identify(&hub, is_owner, offered.as_ref());
+    }
     // A stranger's path could be anything, even its token.
     let path = if holder.is_ok() && !route.is_empty() { request.uri().path() } else { &route };
     // Clients escape more or less of a name, and a search for it must find them all.
@@ -137,7 +132,7 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     {
         caller.trust();
     }
-    let admitted = holder.clone().and_then(|holder| admit(&holder, &method, &route));
+    let admitted = holder.clone().and_then(|holder| admit(&hub, &holder, &method, &route));
     // A book keeps its place in time even so. `confirm` refuses it once that is noted.
     let is_book = method == Method::POST && route.ends_with("/submissions");
     let admitted = admitted
@@ -147,7 +142,7 @@ pub(super) async fn guard(State(hub): State<Arc<Hub>>, request: Request, next: N
     let is_audited = admitted.is_err() || method != Method::GET || is_secret;
     let own = hub.clone();
     let mandate = Mandate::new(hub.changes.clone(), entry.clone(), holder.ok(), move || {
-        admit(&identify(&own, is_owner, offered.as_ref())?, &method, &route)
+        admit(&own, &identify(&own, is_owner, offered.as_ref())?, &method, &route)
     });
     let answer = async move {
         let response = match admitted {
@@ -183,89 +178,59 @@ pub(super) async fn confirm(request: Request, next: Next) -> Result<Response, Pr
     Ok(next.run(request).await)
 }
 
-fn unusable(cause: impl ToString) -> Problem {
-    Problem::new(Code::Conflict, cause)
-}
-
-/// List the named tokens.
+/// List the tokens that have not ended.
 #[utoipa::path(get, path = "/v1/tokens",
-    responses((status = OK, body = Vec<Grant>, description = "Without their secrets.")))]
-pub(super) async fn tokens(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Grant>>, Problem> {
-    Tokens::of(&hub).grants().map(Json).map_err(unusable)
+    responses((status = OK, body = Vec<ListedToken>, description = "Without their secrets.")))]
+pub(super) async fn tokens(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<ListedToken>>, Problem> {
+    tokens::await_import(&hub).await;
+    tokens::list(&hub).map(Json)
 }
 
-/// Make a token, in place of any with that name.
-#[utoipa::path(post, path = "/v1/tokens", request_body = TokenRequest,
-    responses((status = OK, body = NewToken, description = "Its secret is shown only this once.")))]
+/// Make a token, in place of one with that name and a lower revision.
+#[utoipa::path(post, path = "/v1/tokens", request_body = TokenRequest, params(Numbered, LedgerWait),
+    responses((status = OK, body = NewToken, description = "The ledger lists it. The node keeps no secret.")))]
 pub(super) async fn new_token(
     State(hub): State<Arc<Hub>>,
-    Extension(turn): Extension<Turn>,
+    Query(numbered): Query<Numbered>,
+    Query(wait): Query<LedgerWait>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<NewToken>), Problem> {
-    let turn = turn.since_first_try(word_of(&&body[..]));
-    let TokenRequest { name, rights, token } = blocking(move || parse(&body)).await?;
-    let grant = Grant { name, rights };
-    if token
-        .as_ref()
-        .is_some_and(|it| it.len() < MIN_TOKEN || !it.bytes().all(|b| b.is_ascii_graphic()))
-    {
+    let TokenRequest { name, mut rights, token } = blocking(move || parse(&body)).await?;
+    let token = token.unwrap_or_else(crate::api::new_token);
+    if token.len() < MIN_TOKEN || !token.bytes().all(|b| b.is_ascii_graphic()) {
         let cause = format!("a token is at least {MIN_TOKEN} ASCII characters, without spaces");
         return Err(Problem::invalid(cause));
     }
-    if !is_plain_name(&grant.name) || RESERVED.contains(&&*grant.name) {
-        return Err(Problem::invalid(
-            "a token's name is 1 to 64 letters, digits, dots, dashes and underscores, \
-             and not `owner`, `schedule` or `keep_results`",
-        ));
+    check_name(&name)?;
+    if name == FOLDER_TOKEN {
+        if (1..Right::ALL.len()).contains(&rights.len()) {
+            return Err(Problem::invalid("the token `token` has every right; choose another name"));
+        }
+        rights = Right::ALL.into();
     }
-    let rights: Vec<_> = grant.rights.iter().map(word).collect();
-    let note = detail(format_args!("{} may [{}]", grant.name, rights.join(", ")));
-    let name = grant.name.clone();
-    let new = NewToken { grant, token: token.unwrap_or_else(crate::api::new_token) };
-    let own = new.clone();
-    // This does not wait for the log, as the client has only a dead token until it has the answer.
-    end_token(&hub, turn, &name, move |hub| Tokens::of(hub).grant(&own).map_err(unusable)).await?;
+    let (revision, words) = (numbered.revision()?, Vec::from_iter(rights.iter().map(word)));
+    let note = detail(format_args!("{name} may [{}], revision {revision}", words.join(", ")));
+    let new = NewToken { grant: Grant { name, rights }, token };
+    tokens::grant(&hub, new.clone(), revision, wait.duration()?).await?;
     Ok((note, Json(new)))
 }
 
-/// Makes a change after which no token that had this name has any effect.
-async fn end_token<T: Send + 'static>(
-    hub: &Arc<Hub>,
-    turn: Turn,
-    name: &str,
-    change: impl FnOnce(&Hub) -> Result<T, Problem> + Send + 'static,
-) -> Result<T, Problem> {
-    let turn = turn.take(Subject::Token(name.to_owned())).await?;
-    mandate::exercise().await?;
-    let own = hub.clone();
-    let changed = blocking(move || {
-        let _writing = own.writing();
-        change(&own)
-    });
-    let changed = changed.await?;
-    drop(turn);
-    hub.changes.ended(Some(name)).await;
-    Ok(changed)
+fn check_name(name: &str) -> Result<(), Problem> {
+    let rule = "a token's name is 1 to 64 letters, digits, dots, dashes and underscores, \
+                and not `owner`, `schedule` or `keep_results`";
+    let is_free = is_plain_name(name) && !RESERVED.contains(&name);
+    is_free.then_some(()).ok_or_else(|| Problem::invalid(rule))
 }
 
-/// End a named token.
-#[utoipa::path(delete, path = "/v1/tokens/{name}", params(("name" = String, Path)),
-    responses((status = NO_CONTENT, description = "It is refused from now on.")))]
+/// End a token. It is refused from now on, even if the answer is `pending`.
+#[utoipa::path(delete, path = "/v1/tokens/{name}", params(("name" = String, Path), LedgerWait),
+    responses((status = NO_CONTENT, description = "The ledger has the ending, so no restore undoes it.")))]
 pub(super) async fn revoke_token(
     State(hub): State<Arc<Hub>>,
-    Extension(turn): Extension<Turn>,
     Path(name): Path<String>,
+    Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
-    let turn = turn.since_first_try(word_of(&"revoke"));
-    let missing = Problem::new(Code::NotFound, format_args!("no token is named {name:?}"));
-    let revoked = name.clone();
-    let revoke = move |hub: &Hub| match Tokens::of(hub).revoke(&revoked).map_err(unusable)? {
-        true => Ok(StatusCode::NO_CONTENT),
-        false => Err(missing),
-    };
-    let status = end_token(&hub, turn, &name, revoke).await?;
-    stamps::await_tokens(&hub).await;
-    Ok(status)
+    tokens::revoke(&hub, &name, wait.duration()?).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -282,5 +247,6 @@ pub(super) async fn audit(
     State(hub): State<Arc<Hub>>,
     Query(Last { last }): Query<Last>,
 ) -> Result<Json<Vec<AuditEntry>>, Problem> {
+    let unusable = |cause| Problem::new(Code::Conflict, cause);
     parsing(move || hub.audit.last(last.unwrap_or(100)).map(Json).map_err(unusable)).await
 }

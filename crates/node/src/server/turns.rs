@@ -31,8 +31,6 @@ pub(super) enum Subject {
     Terms(String),
     /// The bank's vote to abandon a session.
     Abandonment(String),
-    /// The token of a name.
-    Token(String),
     /// The standing order of a prefix, or without one the bank's only order.
     Order(Option<String>),
     /// The holidays of a prefix's order. Changes of those merge, unless they differ on a date.

@@ -46,6 +46,7 @@ pub(super) fn convert(
     }
     bequeath(folder, estate, Upgrade { from, to }, new)?;
     archive::share_receipts(new);
+    super::access::mend_files(folder)?;
     new.failure().map_or(Ok(()), |cause| Err(cause.into()))
 }
 

@@ -9,6 +9,7 @@
 //! No vote of an earlier release is replayed, and its shares are of no use. So a session that was
 //! open stays interrupted until it is run again.
 
+mod access;
 mod check;
 mod convert;
 mod first;

@@ -5,14 +5,23 @@ use std::{
     fs,
     io::{BufRead, BufReader, Write},
     net::TcpListener,
+    sync::atomic::{AtomicU64, Ordering},
     thread,
 };
+use tidewater_base::Revision;
 use tidewater_node::{Client, ClientError, Config, Tls, api::*};
 use tidewater_tables::{Readers, save};
 
-pub fn with_rights(bank: &Bank, name: &str, rights: &[Right]) -> Client {
+/// Makes a token, in place of any with that name.
+pub fn secret_with(bank: &Bank, name: &str, rights: &[Right]) -> String {
+    static MADE: AtomicU64 = AtomicU64::new(1);
+    let revision = Revision::new(MADE.fetch_add(1, Ordering::Relaxed)).unwrap();
     let grant = Grant { name: name.into(), rights: rights.iter().copied().collect() };
-    bank.client().with_token(&bank.client().new_token(&grant).unwrap().token)
+    bank.client().with_revision(revision).new_token(&grant).unwrap().token
+}
+
+pub fn with_rights(bank: &Bank, name: &str, rights: &[Right]) -> Client {
+    Client::for_token(&bank.folder, &secret_with(bank, name, rights))
 }
 
 #[test]
@@ -84,7 +93,7 @@ fn no_token_may_take_a_name_that_the_audit_log_has_for_the_node_itself() {
         let grant = Grant { name: name.into(), rights: [].into() };
         assert_eq!(code(client.new_token(&grant)), Code::Invalid, "{name}");
     }
-    assert!(client.tokens().unwrap().is_empty());
+    assert_eq!(Vec::from_iter(client.tokens().unwrap().into_iter().map(|it| it.name)), ["token"]);
 }
 
 /// The node refuses before it reads the body, and this one is more than any socket holds.

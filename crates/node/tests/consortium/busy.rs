@@ -10,8 +10,7 @@ use tidewater_node::api::*;
 /// Sends the head of a request with a new token, and leaves the connection open.
 fn begin(bank: &Bank, rights: &[Right], request: &str, rest: &str) -> TcpStream {
     let name = format!("weak-{}", rights.len());
-    let grant = Grant { name, rights: rights.iter().copied().collect() };
-    let token = bank.client().new_token(&grant).unwrap().token;
+    let token = crate::access::secret_with(bank, &name, rights);
     let mut stream = TcpStream::connect(bank.folder.endpoint().unwrap()).unwrap();
     stream.set_read_timeout(Some(WAIT)).unwrap();
     write!(stream, "{request} HTTP/1.1\r\nhost: node\r\nauthorization: Bearer {token}\r\n{rest}")

@@ -121,19 +121,17 @@ fn an_upgrade_stops_at_an_engine_that_it_cannot_look_at_and_later_keeps_its_rece
 
 #[test]
 fn a_new_token_is_refused_while_the_others_cannot_be_read() {
-    let mut consortium = Consortium::create(4);
-    consortium.banks[0].start();
+    let consortium = Consortium::found(4);
     let bank = &consortium.banks[0];
     grant(bank, "accounts").unwrap();
     let tokens = bank.folder.path().join("tokens.json");
     assert!(while_unreadable(&tokens, || grant(bank, "risk")).is_err());
-    assert_eq!(bank.client().tokens().unwrap()[0].name, "accounts");
+    assert_eq!(bank.client().tokens().unwrap()[1].name, "accounts");
 }
 
 #[test]
 fn a_torn_line_of_the_audit_log_does_not_hide_the_next_change() {
-    let mut consortium = Consortium::create(4);
-    consortium.banks[0].start();
+    let consortium = Consortium::found(4);
     let bank = &consortium.banks[0];
     let log =
         fs::File::options().append(true).create(true).open(bank.folder.path().join("audit.log"));
@@ -156,8 +154,7 @@ fn a_start_leaves_a_folder_that_the_operator_put_beside_the_archives_disk() {
 
 #[test]
 fn tokens_that_every_user_could_have_written_open_nothing() {
-    let mut consortium = Consortium::create(4);
-    consortium.banks[0].start();
+    let consortium = Consortium::found(4);
     let bank = &consortium.banks[0];
     let named = bank.client().with_token(&grant(bank, "accounts").unwrap().token);
     named.status().unwrap();

@@ -66,7 +66,7 @@ fn every_endpoint_is_described_in_full_and_needs_the_token() {
 
 #[test]
 fn every_refusal_is_json() {
-    let consortium = lone_node();
+    let mut consortium = Consortium::found(4);
     let bank = &consortium.banks[0];
     let token = consortium.banks[0].folder.token().unwrap();
     for (method, path, body, status, code) in [
@@ -77,7 +77,6 @@ fn every_refusal_is_json() {
         ("GET", "/v1/results?wait_s=301", "", 400, "invalid"),
         ("GET", "/v1/sessions/a/submissions/x", "", 400, "invalid"),
         ("POST", "/v1/sessions", "{", 400, "invalid"),
-        ("POST", "/v1/sessions/a/cutoff", "", 503, "unavailable"),
     ] {
         let (got, problem) = call(bank, method, path, &token, body);
         assert_eq!((got, problem["code"].as_str()), (status, Some(code)), "{method} {path}");
@@ -90,6 +89,12 @@ fn every_refusal_is_json() {
     let mut answer = [0; 12];
     stream.read_exact(&mut answer).unwrap();
     assert_eq!(&answer, b"HTTP/1.1 413");
+
+    consortium.banks.iter_mut().for_each(Bank::stop);
+    let bank = &mut consortium.banks[0];
+    bank.start();
+    let (got, problem) = call(bank, "POST", "/v1/sessions/a/cutoff", &token, "");
+    assert_eq!((got, problem["code"].as_str()), (503, Some("unavailable")));
 }
 
 #[test]

@@ -40,6 +40,7 @@ mod stale;
 mod stale_books;
 mod stops;
 mod terms;
+mod tokens;
 mod unusual;
 mod upgrade;
 mod upgrade_trial;

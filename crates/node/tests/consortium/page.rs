@@ -343,8 +343,7 @@ fn is_green(browser: &Browser, part: &str, words: &str) -> bool {
 }
 
 /// The first bank has a receipt for `night`, and a correction that no quorum can accept.
-fn with_a_pending_correction() -> Consortium {
-    let mut consortium = Consortium::found(4);
+fn with_a_pending_correction(mut consortium: Consortium) -> Consortium {
     consortium.approve(&clearing("night", CATALOGUE));
     consortium.banks.iter().for_each(|bank| drop(bank.file("night", "bolt-fx,950\n")));
     consortium.banks[1..].iter_mut().for_each(Bank::stop);
@@ -361,7 +360,7 @@ fn assert_tonight_is_unknown(browser: &Browser, why: &str) {
 #[test]
 #[ignore = "needs Chromium and chromedriver on PATH"]
 fn a_correction_is_not_shown_as_accepted_by_a_node_that_cannot_tell() {
-    let mut consortium = with_a_pending_correction();
+    let mut consortium = with_a_pending_correction(Consortium::found(4));
     let bank = &mut consortium.banks[0];
     bank.stop();
     bank.start();
@@ -373,8 +372,9 @@ fn a_correction_is_not_shown_as_accepted_by_a_node_that_cannot_tell() {
 #[test]
 #[ignore = "needs Chromium and chromedriver on PATH"]
 fn a_token_without_rights_sees_no_correction_as_accepted_or_counted() {
-    let mut consortium = with_a_pending_correction();
+    let consortium = Consortium::found(4);
     let token = token_with(&consortium.banks[0], &[]);
+    let mut consortium = with_a_pending_correction(consortium);
     let browser = Browser::open();
     browser.visit_as(&consortium.banks[0], &token);
     assert_tonight_is_unknown(&browser, "this token may not ask");

@@ -35,8 +35,7 @@ fn a_books_proof_takes_the_right_to_read_and_head_takes_what_get_does() {
     let bank = &consortium.banks[0];
     bank.file("night", "acme-fx,317\n");
     let statuses = |right: Right| {
-        let grant = Grant { name: "job".into(), rights: [right].into() };
-        let bearer = format!("Bearer {}", bank.client().new_token(&grant).unwrap().token);
+        let bearer = format!("Bearer {}", crate::access::secret_with(bank, "job", &[right]));
         ["proof", "book", "submissions", "submissions/1"].map(|part| {
             let url =
                 format!("http://{}/v1/sessions/night/{part}", bank.folder.endpoint().unwrap());

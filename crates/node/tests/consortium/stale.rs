@@ -18,14 +18,10 @@ fn a_restored_node_names_no_latest_result_and_no_accepted_book_until_it_has_caug
     std::fs::remove_dir_all(bank.folder.data_path()).unwrap();
     copy_folder(&backup.path().join("data"), &bank.folder.data_path());
     bank.start();
-    let status = |bank: &Bank, path: &str| {
-        let request = agent().get(format!("http://{}/v1/{path}", bank.folder.endpoint().unwrap()));
-        let token = format!("Bearer {}", bank.folder.token().unwrap());
-        request.header("authorization", token).call().unwrap().status().as_u16()
-    };
-    eventually("its named results", || status(bank, "results/monday") == 200);
+    let get = |path: &str| bank.client().relay(&format!("/v1/{path}"));
+    eventually("its named results", || get("results/monday").is_ok());
     for path in ["sessions/latest", "results/latest", "sessions/wednesday/submissions/1"] {
-        assert_eq!(status(bank, path), 503, "{path}");
+        assert_eq!(code(get(path)), Code::Unavailable, "{path}");
     }
 
     consortium.banks[1..].iter_mut().for_each(Bank::start);
