@@ -114,7 +114,11 @@ fn describe_status(status: &Status) -> String {
     facts.extend(status.handover.iter().map(|handover| {
         let awaited = handover.waiting_for.join(", ");
         let waiting = if awaited.is_empty() { awaited } else { format!(", waiting for {awaited}") };
-        ("Handover", format!("{} to {}{waiting}", word(handover.stage), handover.successor))
+        let time = handover
+            .at_unix_s
+            .map(|at| format!(" at {}", crate::context::utc(at)))
+            .unwrap_or_default();
+        ("Handover", format!("{} to {}{time}{waiting}", word(handover.stage), handover.successor))
     }));
     let awaited = status.handover.iter().flat_map(|handover| &handover.sessions);
     facts.extend(awaited.map(|session| ("Handover", crate::roster::in_the_way(session))));

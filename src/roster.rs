@@ -1,7 +1,8 @@
 //! Making rosters, and changing the one in service.
 
 use crate::{
-    context::{Context, Patience, aligned, listed, parse_json, write_json},
+    approve::moment,
+    context::{Context, Numbered, Patience, aligned, listed, parse_json, utc, write_json},
     failure::Kind,
     founding,
 };
@@ -14,11 +15,11 @@ use std::{
 };
 use tidewater_base::{Card, Digest, Roster};
 use tidewater_node::{
-    RosterFile,
-    api::{HandoverStage, Readiness, Status, Term, check_stayers, upgrading, verify_lineage},
-    read_card, read_roster, write_roster,
+    Client, RosterFile,
+    api::{Readiness, RosterChange, Status, Term, check_stayers, upgrading, verify_lineage},
+    read_card, read_roster,
 };
-use tidewater_protocol::membership::LAPSE;
+use tidewater_protocol::membership::{LAPSE, PATIENCE_S};
 use tidewater_tables::Source;
 
 /// The `roster` commands.
@@ -49,6 +50,11 @@ pub enum RosterCommand {
         /// Its fingerprint, as the other banks have confirmed it over another channel
         #[arg(long)]
         fingerprint: String,
+        /// Take a time that is near a cut-off of one of this bank's series
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        numbered: Numbered,
     },
     /// Take back this bank's approval of the next roster
     Withdraw {
@@ -94,6 +100,9 @@ pub struct ChangeRoster {
     /// The new card of a member that stays
     #[arg(long, value_name = "CARD")]
     replace: Vec<PathBuf>,
+    /// When to change, such as 2030-03-02T10:00Z. Later nights wait for it [default: when no night is in the way]
+    #[arg(long, value_name = "TIME", value_parser = moment)]
+    at: Option<u64>,
     /// The roster file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -103,18 +112,26 @@ impl RosterCommand {
     /// Runs the command.
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
-            Self::New { cards, name, out } => save(context, &name, None, read_cards(&cards)?, &out),
-            Self::Show(which) => show(context, &read_or_own(context, which.roster.as_deref())?),
+            Self::New { cards, name, out } => {
+                save(context, &name, None, read_cards(&cards)?, None, &out)
+            }
+            Self::Show(WhichRoster { roster }) => {
+                let time = roster.as_deref().map(read_time).transpose()?.flatten();
+                show(context, &read_or_own(context, roster.as_deref())?, time)
+            }
             Self::Fingerprint(which) => {
                 let id = read_or_own(context, which.roster.as_deref())?.id();
                 context.print(&json!({ "fingerprint": id }), id.to_string())
             }
             Self::Change(change) => change.run(context),
-            Self::Approve { roster, fingerprint } => {
-                approve(context, &read_confirmed(&roster, &fingerprint)?)
+            Self::Approve { roster: path, fingerprint, force, numbered } => {
+                let roster = read_confirmed(&path, &fingerprint)?;
+                approve(context, &roster, read_time(&path)?, force, &numbered)
             }
             Self::Withdraw { patience } => withdraw(context, &patience),
-            Self::Wait { roster, patience } => wait(context, &read_roster(&roster)?, &patience),
+            Self::Wait { roster, patience } => {
+                wait(context, &read_roster(&roster)?, read_time(&roster)?, &patience)
+            }
             Self::History { out } => {
                 let terms = context.ask(|node| node.rosters())?;
                 let ids = verify_lineage(&terms).map_err(|cause| Kind::Unsound.because(cause))?;
@@ -135,7 +152,8 @@ impl RosterCommand {
                 let next = terms.iter().find(|term| term.roster.predecessor == Some(own));
                 let current =
                     || Kind::Refused.because("this node serves that history's last roster");
-                hand_over(context, next.ok_or_else(current)?)
+                let next = next.ok_or_else(current)?;
+                describe(context, next, context.ask(|node| node.hand_over(next))?)
             }
         }
     }
@@ -155,7 +173,7 @@ impl ChangeRoster {
         if cards.len() == old.cards().len() && cards.iter().all(|card| old.cards().contains(card)) {
             return Err(Kind::Invalid.because("nothing changes; give --add, --remove or --replace"));
         }
-        save(context, old.name(), Some(&old), cards, &self.out)
+        save(context, old.name(), Some(&old), cards, self.at, &self.out)
     }
 }
 
@@ -175,6 +193,7 @@ fn save(
     name: &str,
     predecessor: Option<&Roster>,
     mut cards: Vec<Card>,
+    at_unix_s: Option<u64>,
     out: &Path,
 ) -> Result<()> {
     cards.sort_by(|a, b| a.name.cmp(&b.name));
@@ -188,16 +207,17 @@ fn save(
         // It could be the roster in service, or the only copy of an old one.
         return Err(Kind::Invalid.because(format!("{} exists; name a new file", out.display())));
     }
-    write_roster(out, &roster)?;
-    show(context, &roster)
+    write_json(out, &RosterFile { at_unix_s, ..RosterFile::from(&roster) })?;
+    show(context, &roster, at_unix_s)
 }
 
-fn show(context: &Context, roster: &Roster) -> Result<()> {
+fn show(context: &Context, roster: &Roster, at_unix_s: Option<u64>) -> Result<()> {
     let committee = roster.committee();
     let id = roster.id();
     let row = |card: &Card| vec![format!("  {}", card.name), card.address.clone()];
     let members = aligned(&roster.cards().iter().map(row).collect::<Vec<_>>());
     let follows = roster.predecessor().map(|id| format!("Follows      {id}\n")).unwrap_or_default();
+    let time = at_unix_s.map(|at| format!("Takes over   {}\n", utc(at))).unwrap_or_default();
     let name = roster.name();
     let n = committee.n;
     let t = committee.t();
@@ -207,17 +227,30 @@ fn show(context: &Context, roster: &Roster) -> Result<()> {
             "fingerprint": id,
             "tolerates": t,
             "quorum": quorum,
-            "roster": RosterFile::from(roster),
+            "roster": RosterFile { at_unix_s, ..RosterFile::from(roster) },
         }),
         format!(
             "{name}: {n} members, of which {t} may fail or lie; a quorum is {quorum}\n\
-             {members}{follows}Fingerprint  {id}"
+             {members}{follows}{time}Fingerprint  {id}"
         ),
     )
 }
 
-fn approve(context: &Context, roster: &Roster) -> Result<()> {
-    let approved = hand_over(context, &Term { roster: roster.into(), succession: None });
+/// The time that a roster's file names.
+fn read_time(path: &Path) -> Result<Option<u64>> {
+    Ok(parse_json::<RosterFile>(&Source::open(path)?, "a roster")?.at_unix_s)
+}
+
+fn approve(
+    context: &Context,
+    roster: &Roster,
+    at_unix_s: Option<u64>,
+    force: bool,
+    numbered: &Numbered,
+) -> Result<()> {
+    let next = Term { roster: RosterFile { at_unix_s, ..roster.into() }, succession: None };
+    let request = if force { Client::force_hand_over } else { Client::hand_over };
+    let approved = numbered.decide(context, |node| request(node, &next));
     // A quorum may have been quicker, and a node that is not in the new roster then takes no command.
     let folder = context.folder();
     let id = roster.id();
@@ -228,28 +261,26 @@ fn approve(context: &Context, roster: &Roster) -> Result<()> {
         let text = format!("A quorum has handed over to roster {id}, which this bank is not in.");
         return context.print(&json!({ "successor": id, "stays": false }), text);
     }
-    approved
+    describe(context, &next, approved?)
 }
 
 fn withdraw(context: &Context, patience: &Patience) -> Result<()> {
     let serving = context.ask(|node| node.status())?.roster;
-    context.ask(|node| node.withdraw_roster())?;
-    context.wait(patience, "the log to order the withdrawal", |node, wait| {
-        let status = node.status()?;
-        match status.handover.map(|handover| handover.stage) {
-            None if status.roster == serving => Ok(Some(())),
-            Some(HandoverStage::Withdrawing) => {
-                thread::sleep(wait / 4);
-                Ok(None)
-            }
-            _ => Err(Kind::Refused.because("a quorum chose the new roster before the withdrawal")),
-        }
-    })?;
+    context.decide(patience, |node| node.withdraw_roster())?;
+    // A retry that came after the switch has ended an approval of the roster after that.
+    if context.ask(|node| node.status())?.roster != serving {
+        return Err(Kind::Refused.because("a quorum chose the new roster before the withdrawal"));
+    }
     context.print(&json!({ "fingerprint": serving }), "This bank approves no change of roster.")
 }
 
-fn hand_over(context: &Context, next: &Term) -> Result<()> {
-    let change = context.ask(|node| node.hand_over(next))?;
+fn describe(context: &Context, next: &Term, change: RosterChange) -> Result<()> {
+    let (when, lapse) = match next.roster.at_unix_s {
+        Some(at) => {
+            (format!(" at {},", utc(at)), format!("{} minutes after that time", PATIENCE_S / 60))
+        }
+        None => (String::new(), format!("after {LAPSE} sessions")),
+    };
     let then =
         if change.stays { "switches to it" } else { "turns read-only, as it holds no key in it," };
     let (verb, outlook) = match next.succession {
@@ -257,8 +288,8 @@ fn hand_over(context: &Context, next: &Term) -> Result<()> {
         None => (
             "Approved",
             format!(
-                "This node {then} once a quorum of each roster is ready and no open session holds \
-                 a receipt or was extended.\n{}The approval lapses after {LAPSE} sessions; \
+                "This node {then}{when} once a quorum of each roster is ready and no open session holds \
+                 a receipt or was extended.\n{}The approval lapses {lapse}; \
                  `tidewater roster withdraw` takes it back.",
                 String::from_iter(change.sessions.iter().map(|name| in_the_way(name) + ".\n"))
             ),
@@ -291,7 +322,7 @@ pub fn refuse_leaver(status: &Status) -> Result<()> {
 }
 
 /// Waits until the node serves a roster or one of its successors, unless it never will.
-fn wait(context: &Context, roster: &Roster, patience: &Patience) -> Result<()> {
+fn wait(context: &Context, roster: &Roster, at: Option<u64>, patience: &Patience) -> Result<()> {
     let id = roster.id();
     let serving = context.wait(patience, "the handover", |node, wait| {
         let status = node.status()?;
@@ -309,6 +340,17 @@ fn wait(context: &Context, roster: &Roster, patience: &Patience) -> Result<()> {
         let mut reached = lineage.iter().map(Roster::id).skip_while(|other| *other != id);
         let is_done =
             reached.any(|it| it == status.roster) && status.readiness >= Readiness::Active;
+        let is_over =
+            at.is_some_and(|at| at.saturating_add(PATIENCE_S) <= tidewater_clock::unix().as_secs());
+        if is_over && !is_done && status.handover.is_none() && status.readiness >= Readiness::Active
+        {
+            let open = status.sessions.iter().filter(|session| !session.filed.is_empty());
+            let open = listed(&Vec::from_iter(open.map(|session| session.name.clone())));
+            let cause = format!(
+                "the change has lapsed, as its time is over. Open sessions with books: {open}"
+            );
+            return Err(Kind::Refused.because(cause));
+        }
         if !is_done {
             thread::sleep(wait / 4);
         }

@@ -39,6 +39,10 @@ pub struct RosterFile {
     #[serde(default)]
     #[schema(value_type = Option<UpgradeForm>)]
     pub upgrade: Option<Upgrade>,
+    /// When it is to take over, in seconds since the Unix epoch. Later nights then wait for it. The
+    /// fingerprint does not cover this, so a change that has lapsed can be given a new time.
+    #[serde(default)]
+    pub at_unix_s: Option<u64>,
 }
 
 impl RosterFile {
@@ -85,6 +89,7 @@ impl From<&Roster> for RosterFile {
             predecessor: roster.predecessor(),
             members: roster.cards().to_vec(),
             upgrade: roster.upgrade().filter(|_| format == UPGRADE_FORMAT),
+            at_unix_s: None,
         }
     }
 }

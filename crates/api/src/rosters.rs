@@ -23,6 +23,8 @@ pub struct HandoverStatus {
     /// The fingerprint of the new roster.
     #[schema(value_type = String)]
     pub successor: Digest,
+    /// The time that its file names, in seconds since the Unix epoch.
+    pub at_unix_s: Option<u64>,
     /// How far the change has come.
     pub stage: HandoverStage,
     /// The members that it waits for: of the new roster while `founding`, and then of the old.
@@ -38,13 +40,13 @@ pub enum HandoverStage {
     /// This bank has approved it, and a quorum of its members has yet to run and make its key.
     /// Or a member has yet to fetch old results, of whose holders too few would stay.
     Founding,
-    /// This bank has voted for it, and awaits a quorum or the open sessions.
+    /// This bank has voted for it, and awaits a quorum, the time or the open sessions.
     Proposed,
     /// This bank has withdrawn its approval, and the log has yet to order that.
     Withdrawing,
     /// It can no longer be called off. The sealed sessions finish first.
     Chosen,
-    /// A quorum has signed it, and no peer has sent this node the new roster. Approve it here.
+    /// This node lacks the file of a roster that its bank has approved or a quorum has signed. Approve it here.
     NeedsRoster,
     /// A quorum has signed it. Those that leave get its last results, and those that stay learn of it.
     Certified,

@@ -354,6 +354,11 @@ impl Client {
         self.send_json(self.decision(Method::POST, "/v1/rosters"), next)
     }
 
+    /// The same, although its time is near a cut-off.
+    pub fn force_hand_over(&self, next: &Term) -> Result<RosterChange> {
+        self.send_json(self.decision(Method::POST, "/v1/rosters?force=true"), next)
+    }
+
     /// The tokens that have not ended.
     pub fn tokens(&self) -> Result<Vec<ListedToken>> {
         self.get("/v1/tokens")

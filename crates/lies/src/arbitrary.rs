@@ -86,11 +86,9 @@ impl<'a> Arbitrary<'a> {
                 )])),
                 _ if self.identity.roster.predecessor().is_some() && self.flip() => Vote::CaughtUp,
                 _ => Vote::Membership(membership::Vote {
-                    serial: 0,
-                    approval: Some(membership::Approval {
-                        successor: self.digest(),
-                        until: membership::LAPSE,
-                    }),
+                    revision: Default::default(),
+                    serial: self.number(),
+                    stage: membership::Stage::Ready,
                 }),
             },
         }

@@ -18,7 +18,7 @@ const HANDOVER = {
   "proposed": "This bank has approved it, and awaits a quorum and the sessions with receipts or an extension.",
   "withdrawing": "This bank is withdrawing its approval.",
   "chosen": "A quorum has chosen it. The sealed sessions finish first.",
-  "needs-roster": "A quorum has signed it. Approve that roster here, so that this node can follow.",
+  "needs-roster": "This node lacks that roster. Approve it here, so that this node can follow.",
   "certified": "A quorum has signed it. This node leaves the old roster once no member needs it there.",
   "left": "This bank is not in that roster. Its node only serves the results that it has.",
   "incoming": "This node waits for the old roster to hand over.",

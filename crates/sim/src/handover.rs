@@ -6,10 +6,11 @@
 
 use crate::{Breach, Milestone, Promise, Report, Scenario, World, ms};
 use std::time::Duration;
-use tidewater_base::{Digest, Party, PartySet};
+use tidewater_base::{Digest, Party, PartySet, Revision};
 use tidewater_protocol::{
     Statement,
-    membership::{Command, HandoverPhase},
+    decisions::{self, Subject},
+    membership::{Change, Command, HandoverPhase, Stage},
 };
 
 const SUCCESSOR: Digest = Digest([7; 32]);
@@ -32,7 +33,9 @@ pub fn term(mut scenario: Scenario) -> Result<Report, Breach> {
         None => Milestone::Over.is_reached(world.ledger(), night),
     };
     while !(0..nights).all(|night| is_safe(&world, night)) {
-        let logged = |party: &Party| world.ledger().handovers.of(*party).1.is_some();
+        let logged = |party: &Party| {
+            world.ledger().handovers.of(*party).is_some_and(|own| own.stage == Stage::Ready)
+        };
         let counted: PartySet = honest.iter().filter(logged).collect();
         // A restored disk may hold an approval that was taken back, so parties with plots of their
         // own to lose one are left out.
@@ -64,6 +67,14 @@ impl World {
         Some(self.status(party)?.handover?.stage)
     }
 
+    /// Has a party's operator approve a change anew, under the next revision, unless its node refuses.
+    pub fn approve_change(&mut self, party: Party, change: Change) {
+        let last = self.status(party).and_then(|own| own.decisions.latest(&Subject::Roster));
+        let revision = last.and_then(|last| last.revision.next()).unwrap_or(Revision::FIRST);
+        let start = decisions::Command::Start(Subject::Roster, revision, change.into());
+        drop(self.command(party, start.into()));
+    }
+
     fn keeps_disk(&self, party: Party) -> bool {
         let mut steps = self.scenario.plots.iter().flatten();
         !steps.any(|step| matches!(step, crate::Step::Lose(whose, _) if *whose == party))
@@ -72,16 +83,19 @@ impl World {
     /// Has these parties approve the successor, and the others withdraw, and then waits a little.
     fn operate(&mut self, willing: PartySet) -> Result<(), Breach> {
         for party in self.scenario.committee.all().iter() {
-            let command = match (willing.contains(party), self.stage(party)) {
-                (true, None | Some(HandoverPhase::Withdrawing)) => Command::Approve(SUCCESSOR),
-                (true, Some(HandoverPhase::Founding)) => Command::Founded(SUCCESSOR),
-                (false, Some(HandoverPhase::Founding | HandoverPhase::Proposed)) => {
-                    Command::Withdraw
-                }
-                _ => continue,
-            };
             // A node that is down or catching up is asked again.
-            drop(self.command(party, command.into()));
+            match (willing.contains(party), self.stage(party)) {
+                (true, None) => {
+                    self.approve_change(party, Change { successor: SUCCESSOR, at: None })
+                }
+                (true, Some(HandoverPhase::Founding)) => {
+                    drop(self.command(party, Command::Founded(SUCCESSOR).into()))
+                }
+                (false, Some(HandoverPhase::Founding | HandoverPhase::Proposed)) => {
+                    drop(self.command(party, decisions::Command::End(Subject::Roster).into()))
+                }
+                _ => {}
+            }
         }
         self.run_for(POLL)
     }

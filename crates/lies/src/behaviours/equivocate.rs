@@ -30,9 +30,7 @@ pub(crate) fn contradiction(committee: Committee, vote: &Vote) -> Option<Vote> {
         Vote::Session(session::Vote::Approve(terms, serial)) => {
             (terms.proposal, *serial) = (Digest::default(), serial.saturating_sub(1))
         }
-        Vote::Membership(membership::Vote { approval: Some(own), .. }) => {
-            own.successor = Digest::default()
-        }
+        Vote::Membership(own) => own.stage = membership::Stage::Approved,
         Vote::In(_, Motion::Avss(avss::Motion::Judge { fault, .. })) => {
             *fault = if *fault == avss::Fault::Nobody {
                 avss::Fault::Dealer

@@ -18,5 +18,5 @@ mod state;
 mod supervisor;
 
 pub(crate) use lineage::proven_terms;
-pub(crate) use orders::{approve, status, withdraw};
+pub(crate) use orders::{Approving, approve, status, withdraw};
 pub(crate) use supervisor::Supervisor;

@@ -6,17 +6,40 @@ use crate::{
         Code, HandoverStage, HandoverStatus, Problem, RosterChange, Term, check_stayers, upgrading,
         verify_lineage,
     },
-    hub::{Approved, Hub, View, blocking},
+    hub::{Approved, Hub, View, blocking, unix_ms},
 };
 use std::{sync::Arc, time::Duration};
-use tidewater_base::{Card, PartySet, Roster};
-use tidewater_protocol::membership::{Command, HandoverPhase};
+use tidewater_base::{Card, Digest, PartySet, Revision, Roster};
+use tidewater_protocol::{
+    decisions::{self, Subject},
+    membership::{Change, Handover, HandoverPhase, PATIENCE_S},
+};
 
 /// Far longer than a node takes to save a term.
 const FOLLOWING: Duration = Duration::from_secs(10);
 
+/// The start of the year 9000, well within what a calendar can count to.
+const LAST_TIME_S: u64 = 221_845_392_000;
+/// A change keeps this far from a series' last cut-off, whose night must have ended, and from its next,
+/// whose night must still get its books if the change lapses.
+const CLEARANCE_S: [u64; 2] = [3600, 2 * 3600];
+
+/// How an operator approves a roster.
+pub(crate) struct Approving {
+    pub revision: Revision,
+    /// How long to wait for the ledger.
+    pub wait: Duration,
+    /// Whether its time may be near a cut-off.
+    pub force: bool,
+}
+
 /// Approves the next roster. If `next` holds its succession, the change is already a fact.
-pub(crate) async fn approve(hub: &Arc<Hub>, next: Term) -> Result<RosterChange, Problem> {
+pub(crate) async fn approve(
+    hub: &Arc<Hub>,
+    mut next: Term,
+    how: Approving,
+) -> Result<RosterChange, Problem> {
+    let at = next.roster.at_unix_s.take();
     let view = hub.view();
     let service = view.service()?;
     let terms = hub.with_archive(|hub| hub.archive.terms()).await?;
@@ -30,24 +53,95 @@ pub(crate) async fn approve(hub: &Arc<Hub>, next: Term) -> Result<RosterChange, 
     let current = service.identity.roster.clone();
     let term = next.clone();
     let (roster, mut change) = blocking(move || examine(&shared, &current, &term)).await?;
-    let successor = change.successor;
-    if successor == service.identity.roster.id() {
+    let (serving, successor) = (service.identity.roster.id(), change.successor);
+    if successor == serving {
         return Ok(change);
     }
-    if next.succession.is_none() {
-        service.command(Command::Approve(successor).into()).await?;
-        let handover = hub.view().engine.handover.clone();
-        change.sessions = handover.map(|own| own.sessions).unwrap_or_default();
+    let approved = Arc::new(Approved { roster, term: next });
+    if approved.term.succession.is_some() || chosen(&view, serving) == Some(successor) {
+        return keep(hub, approved).await.map(|()| change);
     }
-    hub.with_archive(move |hub| {
-        let _writing = hub.writing();
-        hub.archive.set_approved_term(&next)?;
-        hub.update(|view| view.successor = Some(Arc::new(Approved { roster, term: next })));
-        Ok(())
-    })
-    .await?;
+    at.map_or(Ok(()), |at| check_time(&view, at, how.force))?;
+    let start =
+        decisions::Command::Start(Subject::Roster, how.revision, Change { successor, at }.into());
+    // The file is kept only for an approval that stands, or a stale one would displace it.
+    let posted = service.command(start.clone().into()).await;
+    let decided = match posted {
+        Ok(_) => {
+            keep(hub, approved.clone()).await?;
+            decide(hub, serving, start, how.wait).await
+        }
+        Err(problem) => Err(problem),
+    };
+    match (decided, chosen(&hub.view(), serving)) {
+        (Err(_), Some(chosen)) if chosen == successor => keep(hub, approved).await?,
+        (Err(_), Some(chosen)) => return Err(too_late(chosen)),
+        (decided, _) => decided?,
+    }
+    change.sessions =
+        hub.view().engine.handover.clone().map(|own| own.sessions).unwrap_or_default();
     tracing::info!(%successor, "roster approved");
     Ok(change)
+}
+
+/// Saves the next roster's file, from which the node founds it.
+async fn keep(hub: &Arc<Hub>, approved: Arc<Approved>) -> Result<(), Problem> {
+    hub.with_archive(move |hub| {
+        let _writing = hub.writing();
+        hub.archive.set_approved_term(&approved.term)?;
+        hub.update(|view| view.successor = Some(approved));
+        Ok(())
+    })
+    .await
+}
+
+/// Waits for the ledger of the roster `serving` to take a decision on its successor. No later one may get it.
+async fn decide(
+    hub: &Hub,
+    serving: Digest,
+    command: decisions::Command,
+    wait: Duration,
+) -> Result<(), Problem> {
+    tokio::select! {
+        biased;
+        view = hub.view_when(Duration::MAX, |view| chosen(view, serving).is_some()) => {
+            Err(chosen(&view, serving).map_or_else(Problem::interrupted, too_late))
+        }
+        decided = hub.decide(command, wait) => decided,
+    }
+}
+
+/// The roster that a quorum has chosen to follow this one, as far as this node knows.
+fn chosen(view: &View, serving: Digest) -> Option<Digest> {
+    let is_final =
+        |own: &&Handover| matches!(own.stage, HandoverPhase::Chosen | HandoverPhase::Certified(_));
+    let followed = view.rosters.iter().skip_while(|id| **id != serving).nth(1).copied();
+    followed.or(view.engine.handover.as_ref().filter(is_final).map(|own| own.successor))
+}
+
+fn too_late(chosen: Digest) -> Problem {
+    let message =
+        format!("a quorum has already chosen roster {chosen}; change that once it serves");
+    Problem::new(Code::Conflict, message)
+}
+
+/// Refuses a time that is over, or that is near a cut-off of one of this bank's series.
+fn check_time(view: &View, at: u64, force: bool) -> Result<(), Problem> {
+    if at.saturating_add(PATIENCE_S) <= unix_ms() / 1000 || at > LAST_TIME_S {
+        return Err(Problem::invalid(
+            "the time in this roster's file is over, or no date; make the file again with a new `--at`",
+        ));
+    }
+    let [before, after] = CLEARANCE_S;
+    let mut nights = view.orders.all.values().map(|order| order.next(at.saturating_sub(before)));
+    match nights.find(|night| night.cutoff_unix_s < at + after && !force) {
+        Some(night) => Err(Problem::invalid(format_args!(
+            "the cut-off of {:?} is less than an hour before this roster's time, or two hours after it, so \
+             that night could hold the change up or miss its books; choose another time, or give --force",
+            night.name
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// Takes the proof of what followed the roster that this node has upgraded. Without that no later change
@@ -79,8 +173,9 @@ async fn follow_upgrade(
 }
 
 /// Takes this bank's approval back. The roster stays on file, in case a quorum was quicker.
-pub(crate) async fn withdraw(hub: &Hub) -> Result<(), Problem> {
-    hub.view().service()?.command(Command::Withdraw.into()).await?;
+pub(crate) async fn withdraw(hub: &Hub, wait: Duration) -> Result<(), Problem> {
+    let serving = hub.view().service()?.identity.roster.id();
+    decide(hub, serving, decisions::Command::End(Subject::Roster), wait).await?;
     tracing::info!("approval of a roster withdrawn");
     Ok(())
 }
@@ -141,6 +236,7 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
     let current = &service.identity.roster;
     let mut status = HandoverStatus {
         successor: current.id(),
+        at_unix_s: None,
         stage: HandoverStage::Incoming,
         waiting_for: Vec::new(),
         sessions: Vec::new(),
@@ -156,8 +252,11 @@ pub(crate) fn status(view: &View) -> Option<HandoverStatus> {
     let names = |roster: &Roster, parties: PartySet| -> Vec<String> {
         parties.iter().map(|party| roster.cards()[party].name.clone()).collect()
     };
-    status.successor = handover.successor;
+    (status.successor, status.at_unix_s) = (handover.successor, handover.at);
     status.stage = match &handover.stage {
+        HandoverPhase::Founding if view.approved(handover.successor).is_none() => {
+            HandoverStage::NeedsRoster
+        }
         HandoverPhase::Founding => {
             let candidate = view.candidate.as_ref();
             let absent = candidate.map(|next| {

@@ -2,8 +2,7 @@
 
 use super::{
     access::{Detail, detail},
-    turns::{Subject, Turn, word_of},
-    wire::{Wait, parse},
+    wire::{LedgerWait, Numbered, Wait, parse},
 };
 use crate::{
     api::*,
@@ -53,30 +52,40 @@ pub(super) async fn rosters(State(hub): State<Arc<Hub>>) -> Result<Json<Vec<Term
     Ok(Json(if has_left { handover::proven_terms(&terms).to_vec() } else { terms }))
 }
 
+/// Whether to overrule the check of a roster's time.
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Force {
+    /// Take a time that is near a cut-off of one of this bank's series.
+    #[serde(default)]
+    force: bool,
+}
+
 /// Approve the next roster. With its succession, a node that missed the handover follows it.
-#[utoipa::path(post, path = "/v1/rosters", request_body = Term,
-    responses((status = OK, body = RosterChange, description = "The approval is on disk.")))]
+#[utoipa::path(post, path = "/v1/rosters", request_body = Term, params(Numbered, LedgerWait, Force),
+    responses((status = OK, body = RosterChange, description = "The ledger has the approval.")))]
 pub(super) async fn hand_over(
     State(hub): State<Arc<Hub>>,
-    Extension(turn): Extension<Turn>,
+    Query(numbered): Query<Numbered>,
+    Query(wait): Query<LedgerWait>,
+    Query(Force { force }): Query<Force>,
     body: Bytes,
 ) -> Result<(Extension<Detail>, Json<RosterChange>), Problem> {
     let next: Term = blocking(move || parse(&body)).await?;
-    let _turn = turn.since_first_try(word_of(&next.roster)).take(Subject::Roster).await?;
+    let how = handover::Approving { revision: numbered.revision()?, wait: wait.duration()?, force };
     crate::mandate::exercise().await?;
-    let change = handover::approve(&hub, next).await?;
+    let change = handover::approve(&hub, next, how).await?;
     Ok((detail(format_args!("the roster {}", change.successor)), Json(change)))
 }
 
-/// Withdraw this bank's approval of the next roster. It stands until `handover` leaves the status.
-#[utoipa::path(delete, path = "/v1/rosters/next",
-    responses((status = NO_CONTENT, description = "The withdrawal is on disk.")))]
+/// Withdraw this bank's approval of the next roster. A later approval needs a higher revision.
+#[utoipa::path(delete, path = "/v1/rosters/next", params(LedgerWait),
+    responses((status = NO_CONTENT, description = "The ledger has the withdrawal.")))]
 pub(super) async fn withdraw(
     State(hub): State<Arc<Hub>>,
-    Extension(turn): Extension<Turn>,
+    Query(wait): Query<LedgerWait>,
 ) -> Result<StatusCode, Problem> {
-    let _turn = turn.since_first_try(word_of(&"withdraw")).take(Subject::Roster).await?;
-    handover::withdraw(&hub).await.map(|()| StatusCode::NO_CONTENT)
+    handover::withdraw(&hub, wait.duration()?).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Answers a probe that has no token.

@@ -37,7 +37,6 @@ pub(super) enum Subject {
     Holidays(String),
     /// That a date is, or is not, among the holidays of a prefix's order.
     Holiday(String, String, bool),
-    Roster,
 }
 
 /// The last request that has spoken on a subject.
@@ -174,10 +173,10 @@ mod tests {
     async fn a_retry_gives_way_to_a_later_request_but_not_to_its_own_first_try() {
         let turn = desk();
         let word = Digest::default();
-        assert!(turn(10, 0).since_first_try(word).take(Subject::Roster).await.is_ok());
-        assert!(turn(12, 3).since_first_try(word).take(Subject::Roster).await.is_ok());
-        assert!(turn(13, 0).take(Subject::Roster).await.is_ok());
-        assert!(turn(14, 4).since_first_try(word).take(Subject::Roster).await.is_err());
+        assert!(turn(10, 0).since_first_try(word).take(Subject::Order(None)).await.is_ok());
+        assert!(turn(12, 3).since_first_try(word).take(Subject::Order(None)).await.is_ok());
+        assert!(turn(13, 0).take(Subject::Order(None)).await.is_ok());
+        assert!(turn(14, 4).since_first_try(word).take(Subject::Order(None)).await.is_err());
     }
 
     #[tokio::test]

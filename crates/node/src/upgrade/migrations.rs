@@ -11,7 +11,7 @@ use crate::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::ops::RangeInclusive;
-use tidewater_base::{Disk, DiskError, Table};
+use tidewater_base::{Card, Digest, Disk, DiskError, Table, Upgrade};
 use tidewater_protocol::archive::{NEEDS_KEY, OUTCOMES, OWN_ROWS};
 use tidewater_protocol::{AnyTransfer, Attested, Bequest, Proposal, Succession};
 use tidewater_upgrade::fourth::Logged;
@@ -72,10 +72,14 @@ fn take_any_transfer<S>(disk: &mut dyn Disk, version: u32) -> Result<(), Error>
 where
     S: Serialize + DeserializeOwned + Into<Attested<AnyTransfer>>,
 {
-    let old_terms = Table::<(), Vec<(RosterFile, Option<S>)>>::public("terms", version);
-    let old_approved = Table::<(), (RosterFile, Option<S>)>::public("approved", version);
+    type OldRoster = (u32, String, Option<Digest>, Vec<Card>, Option<Upgrade>);
+    let old_terms = Table::<(), Vec<(OldRoster, Option<S>)>>::public("terms", version);
+    let old_approved = Table::<(), (OldRoster, Option<S>)>::public("approved", version);
     let today =
-        |(roster, signed): (_, Option<S>)| Term { roster, succession: signed.map(Into::into) };
+        |((format, name, predecessor, members, upgrade), signed): (OldRoster, Option<S>)| Term {
+            roster: RosterFile { format, name, predecessor, members, upgrade, at_unix_s: None },
+            succession: signed.map(Into::into),
+        };
     if let Some(terms) = old_terms.get(disk, &()) {
         TERMS.put(disk, &(), &terms.into_iter().map(today).collect());
     }

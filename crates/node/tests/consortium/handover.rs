@@ -4,7 +4,7 @@ use crate::harness::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{fs, thread::sleep, time::Duration};
-use tidewater_base::{Card, Roster};
+use tidewater_base::{Card, Revision, Roster};
 use tidewater_node::{Exit, api::*};
 
 fn term(roster: &Roster) -> Term {
@@ -485,8 +485,11 @@ fn the_old_roster_serves_while_its_successor_cannot_and_the_plan_can_be_changed(
     // Four of these five suffice. The open session keeps the choice from being made.
     consortium.approve(&clearing("open", CATALOGUE));
     consortium.running().for_each(|bank| drop(bank.file("open", "bolt-fx,1\n")));
-    assert_eq!(consortium.banks[0].client().hand_over(&term(&fifth)).unwrap().sessions, ["open"]);
-    (1..4).for_each(|bank| consortium.approve_at(bank, &fifth));
+    assert_eq!(code(consortium.banks[0].client().hand_over(&term(&fifth))), Code::Taken);
+    for bank in consortium.running().take(4) {
+        let client = bank.client().with_revision(Revision::SECOND);
+        assert_eq!(client.hand_over(&term(&fifth)).unwrap().sessions, ["open"]);
+    }
     eventually("a quorum votes", || {
         handover(&consortium.banks[0]).is_some_and(|own| own.sessions == ["open"])
     });
@@ -498,7 +501,12 @@ fn the_old_roster_serves_while_its_successor_cannot_and_the_plan_can_be_changed(
     consortium.night(&clearing("still", CATALOGUE), "acme-fx,1\n");
     assert_eq!(handover(&consortium.banks[3]).unwrap().waiting_for, ["bank-000", "bank-001"]);
 
-    consortium.approve_at(1, &fifth);
+    let again = |revision| {
+        let client = consortium.banks[1].client().with_revision(Revision::new(revision).unwrap());
+        client.hand_over(&term(&fifth))
+    };
+    assert_eq!(code(again(2)), Code::Taken, "a retry has undone the withdrawal");
+    again(3).unwrap();
     consortium.await_switch(&fifth);
     consortium.night(&clearing("after", CATALOGUE), "acme-fx,1\n");
     let data = consortium.banks[0].folder.data_path();
@@ -607,6 +615,32 @@ fn nights_that_keep_lacking_books_do_not_put_a_change_off() {
         consortium.finish(&today);
     }
     assert!(is_chosen_soon(&consortium, &new), "the change is put off");
+}
+
+/// Each night gets a book before the one before it has its last.
+#[test]
+fn a_change_that_names_a_time_holds_later_nights_back_until_the_next_roster_serves() {
+    let mut consortium = Consortium::found(4);
+    consortium.approve(&clearing("today", CATALOGUE));
+    consortium.banks[0].file("today", "acme-fx,1\n");
+    let new = consortium.successor(consortium.rotated(&[0]));
+    let now = tidewater_clock::unix().as_secs();
+    let at =
+        |at| Term { roster: RosterFile { at_unix_s: Some(at), ..(&new).into() }, succession: None };
+    assert_eq!(code(consortium.banks[0].client().hand_over(&at(now - 1800))), Code::Invalid);
+    consortium.running().for_each(|bank| drop(bank.client().hand_over(&at(now)).unwrap()));
+    for bank in consortium.running() {
+        eventually("a quorum's votes", || {
+            handover(bank).is_some_and(|own| own.sessions == ["today"])
+        });
+    }
+    consortium.approve(&clearing("next", CATALOGUE));
+    consortium.banks[1..].iter().for_each(|bank| drop(bank.file("today", "acme-fx,1\n")));
+    assert!(!consortium.banks[0].client().session("next").unwrap().has_reached(Milestone::Open));
+    consortium.finish("today");
+    consortium.await_switch(&new);
+    consortium.running().for_each(|bank| drop(bank.file("next", "acme-fx,1\n")));
+    consortium.finish("next");
 }
 
 #[test]

@@ -72,6 +72,7 @@ impl Ledger {
         new: Decision,
     ) -> Result<(), Rejected> {
         Rejected::Malformed.unless(subject.name().len() <= MAX_NAME)?;
+        Rejected::WrongPhase.unless(*subject != Subject::Roster || self.successor.is_none())?;
         let row = self.decisions.of(bank);
         Rejected::Repeated.unless(new.replaces(row.get(subject)))?;
         let Some(cap) = subject.cap() else { return Ok(()) };

@@ -513,7 +513,10 @@ impl Conduct for Engine {
                 self.tasks.desk.earlier_trails = crate::avss::EarlierTrails::of(&terms);
                 self.tasks.results.set_past(disk, terms)
             }
-            Input::Left(leavers) => self.shared.io.leavers = leavers | one(self.shared.identity.me),
+            Input::Left(leavers) => {
+                self.shared.io.leavers = leavers | one(self.shared.identity.me);
+                self.shared.ledger.names = membership::Endings::load(disk);
+            }
             Input::Inherited { listed, interrupted } => {
                 if let Some(heir) = &mut self.tasks.heir {
                     heir.names.learn(listed, interrupted);
@@ -582,7 +585,8 @@ impl Conduct for Engine {
         match command {
             Command::Decide(own) => cx.decide(own),
             Command::Membership(own) => {
-                self.tasks.membership.command(cx, own).map(|()| Reply::Done)
+                self.tasks.membership.command(own);
+                Ok(Reply::Done)
             }
             command => {
                 self.tasks.desk.command(cx, &mut self.tasks.proposals, &self.tasks.results, command)

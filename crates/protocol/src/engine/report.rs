@@ -58,7 +58,12 @@ impl Engine {
             debts: ledger.overdue_debts(self.shared.identity.committee()),
             lag_ms: lag.iter().map(|lag| lag.as_millis() as u64).collect(),
             rejected_votes: self.rejected.clone(),
-            handover: tasks.membership.status(ledger, self.shared.identity.committee()),
+            handover: tasks.membership.status(
+                ledger,
+                self.shared.identity.committee(),
+                self.shared.identity.me,
+                &self.shared.io.outbox.own(ledger),
+            ),
         }
     }
 

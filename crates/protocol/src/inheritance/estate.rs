@@ -51,15 +51,12 @@ impl Estate {
             Some(saved.values.to_vec())
         };
         let unfinished = Unfinished::among(archive, roster, proposals, figures);
-        let membership = Membership::load(engine);
         Self {
             submissions: Filings::report_all(engine),
             unfinished,
             with_filers: filers::unfinished::load(engine),
             accusations: Reputation::load(engine, roster.committee().n).accusations().to_vec(),
-            approved: membership.approved(),
-            has_voted: membership.may_have_voted(),
-            succession: membership.succession().cloned().map(Into::into),
+            succession: Membership::load(engine).certified.map(Into::into),
             ..Self::default()
         }
     }

@@ -22,6 +22,7 @@ impl Ledger {
             }
         }
         self.end_sessions(committee);
+        self.follow_roster_decisions(roster);
         self.open_sessions(roster);
         let with_books = self.sessions.values().filter(|session| session.has_receipts()).count();
         let mut env = Env { committee, limits, record: &mut self.record };

@@ -65,6 +65,12 @@ impl Outlook<'_> {
                 self.committee.all() - approvers,
                 times.due,
             )
+        } else if self.ledger.holds_back(self.committee, terms) {
+            (
+                "it opens after the change of roster, at the time that the roster names",
+                nobody,
+                times.due,
+            )
         } else if !self.ledger.has_place(self.committee) {
             ("every place is taken by a session with a quorum of books", nobody, approved)
         } else {

@@ -1,17 +1,17 @@
-//! Membership: handing the consortium over to another roster.
+//! Membership: ending an epoch, and starting the next under another roster.
 //!
 //! **Guarantee.** At most one successor is chosen, and only while a quorum's approvals of it stand,
 //! it is founded, and no open session holds a receipt. Until then sessions go on. The old roster
-//! opens no session once it has chosen, and signs the transfer only after its last result.
+//! opens no session once it has chosen, and signs the change only after its last result. The next
+//! ledger starts from the [`Lasting`](crate::ledger::Lasting) state that this names. No timer voids a receipt.
 //!
 //! **Source.** Reconfiguration by stopping one replicated state machine and starting another.
 //!
 //! **Departures.** The next machine is made ready before this one stops. The ledger does not check
 //! that: a member votes only once its node has seen the successor's charter, and one that stays only
-//! while it is linked to a quorum of the successor. A quorum of votes includes an honest one that
-//! stays. The transfer holds only the digest of the last verdict, the used names, the trails, the
-//! tags of the banks' standing orders and the numbers of their last words.
+//! while it is linked to a quorum of the successor. A quorum of votes includes an honest one that stays.
 
+mod endings;
 mod last_words;
 mod library;
 mod rules;
@@ -22,12 +22,14 @@ mod task;
 mod tests;
 
 pub use crate::limits::LAPSE;
+pub(crate) use endings::Endings;
 pub use library::{Library, Readers};
 pub use rules::Vote;
 pub use start::STATES;
 pub(crate) use start::Start;
-pub use state::{Approval, Approvals};
+pub use state::{Approval, Approvals, Change, Stage};
 pub(crate) use task::Membership;
+pub use task::{LEAD_S, PATIENCE_S};
 
 use crate::{Attested, EpochChange};
 use serde::{Deserialize, Serialize};
@@ -42,18 +44,14 @@ pub enum Request {
     State,
 }
 
-/// What a bank, or its node, says about the roster.
+/// What the driver says of the roster that the bank approves.
 #[derive(Clone, Copy, Debug)]
 pub enum Command {
-    /// Approve the roster with this fingerprint, in place of any other, for [`LAPSE`] sessions.
-    Approve(Digest),
     /// The node has checked this roster's charter, and sees no sign that it lacks a running quorum. An
-    /// approval is cast as a vote only after that.
+    /// approval counts only after that.
     Founded(Digest),
     /// Fewer than a quorum of this roster run. The vote is taken back until it is `Founded` again.
     Unready(Digest),
-    /// Take the approval back.
-    Withdraw,
 }
 
 /// A change of roster, as one party sees it.
@@ -61,6 +59,8 @@ pub enum Command {
 pub struct Handover {
     /// The fingerprint of the new roster.
     pub successor: Digest,
+    /// The time that the change names, in seconds since the Unix epoch.
+    pub at: Option<u64>,
     /// How far the change has come.
     pub stage: HandoverPhase,
     /// The parties whose votes for it stand.
@@ -76,7 +76,7 @@ pub struct Handover {
 pub enum HandoverPhase {
     /// This bank has approved it, and its node has seen no charter of it, or no running quorum.
     Founding,
-    /// This bank votes for it, and awaits a quorum or the open sessions.
+    /// This bank votes for it, and awaits a quorum, the time or the open sessions.
     Proposed,
     /// This bank has taken its approval back, and the log has yet to order that.
     Withdrawing,

@@ -1,34 +1,82 @@
-//! The choice of a successor roster in the ledger.
+//! The choice of a successor roster in the ledger, and which sessions wait for it.
 
-use super::Approval;
-use crate::{Ledger, Rejected, ledger::Session, limits::LAPSE};
+use super::{Approval, Change, Stage};
+use crate::{
+    Cutoff, Ledger, Rejected, Terms,
+    decisions::{Decision, Subject, Value},
+    ledger::Session,
+    limits::LAPSE,
+};
 use serde::{Deserialize, Serialize};
-use tidewater_base::{Committee, Party};
+use tidewater_base::{Committee, Party, Revision, Roster};
 
-/// A party's word on the roster, which replaces its last.
+/// A node's word on how far it has come with its bank's approval.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Vote {
-    /// Rises with each of the party's words. The highest counts, so a vote that is ordered late or
-    /// twice undoes no withdrawal.
+    /// The revision of that approval.
+    pub revision: Revision,
+    /// How many such words the ledger had taken. So one that is ordered late or twice undoes no other.
     pub serial: u64,
-    /// What it approves, if anything.
-    pub approval: Option<Approval>,
+    /// How far it has come.
+    pub stage: Stage,
+}
+
+impl Change {
+    /// The change that a decision on the roster approves, unless it has ended.
+    pub fn of(decision: Decision) -> Option<Self> {
+        match decision.value {
+            Value::Roster { successor, at } if !decision.ended => Some(Self { successor, at }),
+            _ => None,
+        }
+    }
+}
+
+impl From<Change> for Value {
+    fn from(Change { successor, at }: Change) -> Self {
+        Self::Roster { successor, at }
+    }
 }
 
 impl Ledger {
     pub(crate) fn apply_membership(&mut self, author: Party, vote: Vote) -> Result<(), Rejected> {
         Rejected::WrongPhase.unless(self.successor.is_none())?;
-        Rejected::Repeated.unless(vote.serial >= self.handovers.of(author).0)?;
-        Rejected::Malformed
-            .unless(vote.approval.is_none_or(|own| own.until <= self.record.sealed + LAPSE))?;
-        let next = vote.serial.checked_add(1).ok_or(Rejected::Malformed)?;
-        self.handovers.0.insert(author, (next, vote.approval));
+        let own = self.handovers.0.get_mut(&author);
+        let own =
+            own.filter(|own| !own.has_lapsed(self.record.sealed)).ok_or(Rejected::WrongPhase)?;
+        Rejected::Repeated.unless((vote.revision, vote.serial) == (own.revision, own.serial))?;
+        (own.stage, own.serial) = (vote.stage, own.serial + 1);
         Ok(())
     }
 
+    /// Makes the approvals follow the banks' decisions. A new one starts at the first stage.
+    pub(crate) fn follow_roster_decisions(&mut self, roster: &Roster) {
+        for (party, card) in roster.cards().iter().enumerate() {
+            let decision = self.decisions.get(&card.name, &Subject::Roster);
+            let decided = decision.and_then(|it| Some((it.revision, Change::of(it)?)));
+            if decided != self.handovers.of(party).map(|own| (own.revision, own.change)) {
+                let until = self.record.sealed + LAPSE;
+                self.handovers.0.remove(&party);
+                self.handovers.0.extend(decided.map(|(revision, change)| {
+                    (party, Approval { revision, change, until, stage: Stage::Approved, serial: 0 })
+                }));
+            }
+        }
+    }
+
+    /// Whether a session on these terms must wait for the next epoch. An open session takes every book, so
+    /// nights that overlap would otherwise put the change off for ever.
+    pub(crate) fn holds_back(&self, committee: Committee, terms: &Terms) -> bool {
+        let time = |stage| self.handovers.of_quorum(committee, stage).and_then(|change| change.at);
+        self.successor.is_some()
+            || match terms.cutoff {
+                Cutoff::At(cutoff) => time(Stage::Founded).is_some_and(|at| cutoff > at),
+                Cutoff::Manual => time(Stage::Near).is_some(),
+            }
+    }
+
     /// The sessions that a handover waits for. One with a receipt ends only by its seal or by a
-    /// quorum's votes to cancel it. An extension is waited for too, as the next roster would open the
-    /// session with the cut-off of its terms.
+    /// quorum's votes to cancel it. An extension is waited for too, as the next roster may have no
+    /// quorum for it.
     pub(crate) fn sessions_awaited(&self, committee: Committee) -> impl Iterator<Item = &Session> {
         let open = self.sessions.values().filter(|session| !session.is_sealed());
         open.filter(move |session| {
@@ -45,14 +93,14 @@ impl Ledger {
 
     /// Lets approvals lapse, and chooses the successor if it is time to.
     fn choose(&mut self, committee: Committee) {
-        for (_, approval) in self.handovers.0.values_mut() {
-            approval.take_if(|own| own.until <= self.record.sealed);
+        for own in self.handovers.0.values_mut().filter(|own| own.has_lapsed(self.record.sealed)) {
+            own.stage = Stage::Approved;
         }
-        let Some(chosen) = self.handovers.choice(committee) else { return };
+        let Some(chosen) = self.handovers.of_quorum(committee, Stage::Ready) else { return };
         if self.sessions_awaited(committee).next().is_some() {
             return;
         }
-        self.successor = Some(chosen);
+        self.successor = Some(chosen.successor);
         for (_, session) in self.sessions.extract_if(.., |_, open| !open.is_sealed()) {
             // It has promised nothing, and may open again under the successor.
             self.names.release(&session.terms.name);

@@ -1,198 +1,124 @@
-//! One party's part in a handover: its approval, its vote, and the signatures on the transfer.
+//! One party's part in a change of roster: its votes, the saving of the lasting state, and the
+//! signatures on that.
 
-use super::{Approval, Command, Handover, HandoverPhase, LAPSE, Request, STATES, Vote};
+use super::{
+    Approval, Change, Command, Endings, Handover, HandoverPhase, Request, STATES, Stage, Vote,
+};
 use crate::{
-    Attested, Bequest, EpochChange, Ledger, Refusal,
+    Attested, Bequest, EpochChange, Ledger,
     context::cx::Cx,
+    decisions::{self, OwnDecisions, Subject},
     ledger::Lasting,
     results::{Results, Signatures},
     this_release,
 };
-use serde::{Deserialize, Serialize};
-use tidewater_base::{Committee, Digest, Disk, Table};
+use std::time::Duration;
+use tidewater_base::{Committee, Digest, Disk, Party, Table};
 
-const STATE: Table<(), SavedMembership> = Table::public("membership", 2);
+/// The certified end of this epoch, until the driver has switched.
+const CERTIFIED: Table<(), Attested<EpochChange>> = Table::public("membership", 2);
 
-#[derive(Default, Serialize, Deserialize)]
-#[serde(rename = "State")]
-struct SavedMembership {
-    phase: MembershipPhase,
-    /// Every serial number that this party has used or set aside is below this. Each of the bank's
-    /// commands takes its numbers at once, so one from a backup never overtakes a later one.
-    serials: u64,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-#[serde(rename = "Phase")]
-enum MembershipPhase {
-    #[default]
-    Content,
-    Founding(Approval),
-    Voting(Approval),
-    /// The approval of this roster is taken back, and the log has yet to order that.
-    Withdrawing(Digest),
-    Certified(Box<Attested<EpochChange>>),
-}
+/// Sessions with a manual cut-off wait from this long before the time of a change. It is a standing
+/// order's usual lead, and so as long as a night is open.
+pub const LEAD_S: u64 = 12 * 3600;
+/// A node withdraws its approval this long after that time, so that the nights which wait can open.
+pub const PATIENCE_S: u64 = 30 * 60;
 
 pub(crate) struct Membership {
-    state: SavedMembership,
-    signatures: Signatures,
+    /// What the driver last said of a successor: whether it could serve.
+    told: Option<(Digest, bool)>,
     /// What this party signs. It is set only with the saving of the state that it names.
     pub change: Option<EpochChange>,
+    signatures: Signatures,
+    endings: Endings,
+    pub certified: Option<Attested<EpochChange>>,
 }
 
 impl Membership {
     pub fn load(disk: &mut dyn Disk) -> Self {
+        let certified = CERTIFIED.get(disk, &());
         Self {
-            state: STATE.get(disk, &()).unwrap_or_default(),
-            signatures: Signatures::default(),
+            told: None,
             change: None,
+            signatures: Signatures::default(),
+            endings: Endings::default(),
+            certified,
         }
     }
 
-    /// The roster that this party has approved, until a quorum has signed for one.
-    pub fn approved(&self) -> Option<Digest> {
-        match &self.state.phase {
-            MembershipPhase::Founding(own) | MembershipPhase::Voting(own) => Some(own.successor),
-            MembershipPhase::Content
-            | MembershipPhase::Withdrawing(_)
-            | MembershipPhase::Certified(_) => None,
+    pub fn command(&mut self, command: Command) {
+        self.told = Some(match command {
+            Command::Founded(roster) => (roster, true),
+            Command::Unready(roster) => (roster, false),
+        });
+    }
+
+    /// Whether the successor could serve. After a start, the ledger has what the driver last said.
+    fn is_founded(&self, change: Change, logged: Option<Approval>) -> bool {
+        match self.told {
+            Some((roster, is_founded)) if roster == change.successor => is_founded,
+            _ => logged.is_some_and(|own| own.change == change && own.stage > Stage::Approved),
         }
-    }
-
-    /// Whether a vote of this party's may stand. One that it takes back does until that is ordered.
-    pub fn may_have_voted(&self) -> bool {
-        !matches!(self.state.phase, MembershipPhase::Content | MembershipPhase::Certified(_))
-    }
-
-    pub fn succession(&self) -> Option<&Attested<EpochChange>> {
-        match &self.state.phase {
-            MembershipPhase::Certified(succession) => Some(succession),
-            MembershipPhase::Content
-            | MembershipPhase::Founding(_)
-            | MembershipPhase::Voting(_)
-            | MembershipPhase::Withdrawing(_) => None,
-        }
-    }
-
-    fn enter(&mut self, disk: &mut dyn Disk, phase: MembershipPhase) {
-        self.state.phase = phase;
-        STATE.put(disk, &(), &self.state);
-    }
-
-    /// Enters a phase that casts this many new votes, one after the other.
-    fn begin(&mut self, cx: &mut Cx, phase: MembershipPhase, votes: u64) {
-        let (next, _) = cx.ledger.handovers.of(cx.me);
-        self.state.serials = self.state.serials.max(next).saturating_add(votes);
-        self.enter(cx.disk, phase);
-    }
-
-    pub fn command(&mut self, cx: &mut Cx, command: Command) -> Result<(), Refusal> {
-        let certified = self.succession().map(|succession| succession.statement.successor);
-        if let Some(chosen) = certified.or(cx.ledger.successor) {
-            return match command {
-                Command::Approve(successor) if successor == chosen => Ok(()),
-                Command::Founded(_) | Command::Unready(_) => Ok(()),
-                Command::Approve(_) | Command::Withdraw => Err(Refusal::Conflict(format!(
-                    "a quorum has already chosen roster {chosen}; change that once it serves"
-                ))),
-            };
-        }
-        let until = cx.ledger.record.sealed + LAPSE;
-        match (command, &self.state.phase) {
-            (Command::Approve(successor), MembershipPhase::Voting(own))
-                if own.successor == successor =>
-            {
-                self.begin(cx, MembershipPhase::Voting(Approval { successor, until }), 1);
-            }
-            // The first vote takes any earlier approval back, and the second waits for the charter.
-            (Command::Approve(successor), _) => {
-                self.begin(cx, MembershipPhase::Founding(Approval { successor, until }), 2);
-            }
-            (Command::Founded(roster), &MembershipPhase::Founding(own))
-                if own.successor == roster =>
-            {
-                self.enter(cx.disk, MembershipPhase::Voting(own));
-            }
-            (Command::Unready(roster), &MembershipPhase::Voting(own))
-                if own.successor == roster =>
-            {
-                self.begin(cx, MembershipPhase::Founding(own), 2);
-            }
-            // The approval may be on its way, so the withdrawal is cast whatever the ledger shows.
-            (
-                Command::Withdraw,
-                &(MembershipPhase::Founding(own) | MembershipPhase::Voting(own)),
-            ) => {
-                self.begin(cx, MembershipPhase::Withdrawing(own.successor), 1);
-            }
-            (Command::Founded(_) | Command::Unready(_) | Command::Withdraw, _) => {}
-        }
-        Ok(())
     }
 
     pub fn advance(&mut self, cx: &mut Cx, results: &Results) {
+        self.endings.save(cx);
+        let own = cx.ledger.handovers.of(cx.me);
         // One that waits for a dead holder must be able to have that replaced.
         if cx.identity.roster.predecessor().is_some()
             && !cx.ledger.caught_up.contains(cx.me)
-            && (results.awaited().is_empty() || self.approved().is_some())
+            && (results.awaited().is_empty() || own.is_some())
         {
             cx.vote(crate::Vote::CaughtUp);
         }
-        let (next, logged) = cx.ledger.handovers.of(cx.me);
-        let serials = self.state.serials;
-        // The last command set aside the numbers just below `serials`, and the ledger has taken all
-        // of this party's below `next`. An approval has two: `serials - 2` takes any earlier one
-        // back, and `serials - 1` is the vote. A renewal or a withdrawal has only the latter.
-        match self.state.phase {
-            _ if cx.ledger.successor.is_some() => self.certify(cx, results),
-            MembershipPhase::Certified(_) => {}
-            MembershipPhase::Founding(own) | MembershipPhase::Voting(own)
-                if own.until <= cx.ledger.record.sealed =>
-            {
-                tracing::warn!(successor = %own.successor, "the approval of a roster has lapsed");
-                self.give_up(cx);
-            }
-            MembershipPhase::Founding(_) if next + 1 < serials => {
-                cx.vote(Vote { serial: serials - 2, approval: None });
-            }
-            MembershipPhase::Founding(_) if next < serials => {}
-            MembershipPhase::Voting(own) if next < serials => {
-                cx.vote(Vote { serial: serials - 1, approval: Some(own) });
-            }
-            MembershipPhase::Founding(own) | MembershipPhase::Voting(own) => {
-                if logged.is_none_or(|logged| logged.successor != own.successor) {
-                    tracing::warn!(successor = %own.successor, "the log has a later word of this bank's on the roster, so the approval is dropped");
-                    self.give_up(cx);
-                }
-            }
-            MembershipPhase::Withdrawing(_) if next < serials => {
-                cx.vote(Vote { serial: serials - 1, approval: None });
-            }
-            MembershipPhase::Withdrawing(_) => self.give_up(cx),
-            MembershipPhase::Content if logged.is_some() => self.give_up(cx),
-            MembershipPhase::Content => {}
+        if cx.ledger.successor.is_some() {
+            return self.certify(cx, results);
+        }
+        // What the driver said of an earlier approval is no word on the next.
+        self.told.take_if(|_| own.is_none() && cx.decisions().pending(&Subject::Roster).is_none());
+        if let Some(own) = own.filter(|_| cx.decisions().pending(&Subject::Roster).is_none()) {
+            self.follow(cx, own);
         }
     }
 
-    /// Approves nothing, and takes back any approval of this party's that the ledger has.
-    fn give_up(&mut self, cx: &mut Cx) {
-        match cx.ledger.handovers.of(cx.me) {
-            (_, Some(logged)) => self.begin(cx, MembershipPhase::Withdrawing(logged.successor), 1),
-            (_, None) => self.enter(cx.disk, MembershipPhase::Content),
+    /// Keeps the ledger's stage of the bank's approval up to date, and ends one whose time is over.
+    fn follow(&mut self, cx: &mut Cx, own: Approval) {
+        let has_come = |cx: &mut Cx, time: u64| {
+            let left = Duration::from_secs(time).saturating_sub(cx.clock.unix);
+            if !left.is_zero() {
+                cx.wake_at(cx.now().saturating_add(left));
+            }
+            left.is_zero()
+        };
+        let is_over = own.change.at.is_some_and(|at| has_come(cx, at.saturating_add(PATIENCE_S)));
+        if is_over || own.has_lapsed(cx.ledger.record.sealed) {
+            let in_the_way = cx.ledger.sessions_awaited(cx.committee).map(|it| &it.terms.name);
+            let (successor, in_the_way) = (own.change.successor, Vec::from_iter(in_the_way));
+            tracing::warn!(%successor, ?in_the_way, "the approval of a roster has lapsed");
+            cx.decide(decisions::Command::End(Subject::Roster)).expect("no ending is refused");
+            return cx.again();
         }
-        cx.again();
+        let stage = match own.change.at {
+            _ if !self.is_founded(own.change, Some(own)) => Stage::Approved,
+            Some(at) if !has_come(cx, at.saturating_sub(LEAD_S)) => Stage::Founded,
+            Some(at) if !has_come(cx, at) => Stage::Near,
+            Some(_) | None => Stage::Ready,
+        };
+        if stage != own.stage {
+            cx.vote(Vote { revision: own.revision, serial: own.serial, stage });
+        }
     }
 
     fn certify(&mut self, cx: &mut Cx, results: &Results) {
         if self.change.is_none() {
             self.change = Self::save_state(cx, results);
         }
-        let Some(change) = self.change.clone().filter(|_| self.succession().is_none()) else {
+        let Some(change) = self.change.clone().filter(|_| self.certified.is_none()) else {
             return;
         };
         if let Some(signed) = self.signatures.collect(cx, Request::Transfer.into(), change) {
-            self.enter(cx.disk, MembershipPhase::Certified(signed.into()));
+            CERTIFIED.put(cx.disk, &(), &signed);
+            self.certified = Some(signed);
         }
     }
 
@@ -223,25 +149,47 @@ impl Membership {
         Some(change)
     }
 
-    pub fn status(&self, ledger: &Ledger, committee: Committee) -> Option<Handover> {
-        let (successor, stage) = match (&self.state.phase, ledger.successor) {
-            (MembershipPhase::Certified(signed), _) => {
-                (signed.statement.successor, HandoverPhase::Certified(signed.clone()))
-            }
-            (_, Some(chosen)) => (chosen, HandoverPhase::Chosen),
-            (MembershipPhase::Founding(own), None) => (own.successor, HandoverPhase::Founding),
-            (MembershipPhase::Voting(own), None) => (own.successor, HandoverPhase::Proposed),
-            (MembershipPhase::Withdrawing(successor), None) => {
-                (*successor, HandoverPhase::Withdrawing)
-            }
-            (MembershipPhase::Content, None) => return None,
+    pub fn status(
+        &self,
+        ledger: &Ledger,
+        committee: Committee,
+        me: Party,
+        own: &OwnDecisions,
+    ) -> Option<Handover> {
+        let logged = ledger.handovers.of(me);
+        let chosen = |successor| {
+            let approved = ledger.handovers.of_quorum(committee, Stage::Ready);
+            approved.unwrap_or(Change { successor, at: None })
         };
-        let sessions = ledger.sessions_awaited(committee).map(|it| it.terms.name.clone()).collect();
-        let votes = ledger.handovers.voters(successor);
-        let behind = committee.all() - ledger.caught_up;
-        Some(Handover { successor, stage, votes, behind, sessions })
+        let latest = own.latest(&Subject::Roster).filter(|_| !own.has_ended(&Subject::Roster));
+        let (change, stage) = match (&self.certified, ledger.successor, latest.and_then(Change::of))
+        {
+            (Some(signed), ..) => (
+                chosen(signed.statement.successor),
+                HandoverPhase::Certified(signed.clone().into()),
+            ),
+            (None, Some(successor), _) => (chosen(successor), HandoverPhase::Chosen),
+            (None, None, Some(change)) => {
+                let is_founded = self.is_founded(change, logged);
+                (change, if is_founded { HandoverPhase::Proposed } else { HandoverPhase::Founding })
+            }
+            // The approval may be on its way too, and then nothing says what it was of.
+            (None, None, None) if logged.is_some() || own.pending(&Subject::Roster).is_some() => {
+                let unknown = Change { successor: Digest::default(), at: None };
+                (logged.map_or(unknown, |it| it.change), HandoverPhase::Withdrawing)
+            }
+            (None, None, None) => return None,
+        };
+        Some(Handover {
+            successor: change.successor,
+            at: change.at,
+            stage,
+            votes: ledger.handovers.voters(change, Stage::Founded),
+            behind: committee.all() - ledger.caught_up,
+            sessions: ledger.sessions_awaited(committee).map(|it| it.terms.name.clone()).collect(),
+        })
     }
 }
 
 #[cfg(test)]
-tidewater_golden::pin!(table(STATE));
+tidewater_golden::pin!(table(CERTIFIED));

@@ -1,67 +1,271 @@
-//! The rules, with seven parties: t is 2 and a quorum is 5.
+//! The rules and the task, on a [`Bench`] of seven parties: t is 2 and a quorum is 5.
 
-use super::{Approval, LAPSE, Vote};
-use crate::{Ledger, Limits, Rejected};
-use std::ops::Range;
-use tidewater_base::{Digest, Identity, Party};
+use super::{Change, Command, LAPSE, LEAD_S, Membership, PATIENCE_S, STATES, Stage, Start, Vote};
+use crate::{
+    Cutoff, Ending, Ledger, Offence, Rejected, Usage,
+    bench::{Bench, SUCCESSOR, Station, set},
+    decisions::{self, Decision, Subject, Value},
+    ledger::Lasting,
+    results::Results,
+    session::Motion,
+};
+use std::{ops::Range, sync::Arc, time::Duration};
+use tidewater_base::{Digest, Identity, Party, Revision, Roster, Upgrade};
 
-const NEXT: Digest = Digest([7; 32]);
-const APPROVAL: Option<Approval> = Some(Approval { successor: NEXT, until: LAPSE });
+const UNTIMED: Change = Change { successor: SUCCESSOR, at: None };
+const AT: u64 = 1_000_000;
+const TIMED: Change = Change { successor: SUCCESSOR, at: Some(AT) };
 
-struct Bench(Identity, Ledger);
+fn decide(bench: &mut Bench, banks: Range<Party>, subject: Subject, it: Decision) -> Vec<Rejected> {
+    let vote = crate::Vote::from(decisions::Vote::Decide(subject, it));
+    bench.commit(banks.map(|bank| (bank, vote.clone())))
+}
 
-impl Bench {
-    fn new() -> Self {
-        let member = Identity::for_tests(7, 1).remove(0);
-        let ledger = Ledger::new(member.committee());
-        Self(member, ledger)
+fn withdraw(bench: &mut Bench, banks: Range<Party>) -> Vec<Rejected> {
+    decide(bench, banks, Subject::Roster, Decision::end(Revision::FIRST))
+}
+
+fn agree(bench: &mut Bench, banks: Range<Party>, change: Change, stage: Stage) {
+    bench.approve_change(banks.clone(), 1, change);
+    assert_eq!(bench.reach(banks, stage), []);
+}
+
+fn is_open(bench: &Bench, name: &str) -> bool {
+    bench.ledger.session_named(name).is_some()
+}
+
+/// One party's task, whose driver has said that the successor is founded.
+struct Member(Station, Membership, Results);
+
+impl Member {
+    fn start(bench: &Bench, me: Party) -> Self {
+        let mut station = Station::new(bench, me);
+        let results = Results::load(&mut station.disk, &bench.members[me]);
+        let mut task = Membership::load(&mut station.disk);
+        task.command(Command::Founded(SUCCESSOR));
+        Self(station, task, results)
     }
 
-    fn vote(
-        &mut self,
-        authors: Range<Party>,
-        serial: u64,
-        approval: Option<Approval>,
-    ) -> Vec<Rejected> {
-        let vote = crate::Vote::from(Vote { serial, approval }).encode();
-        let votes: Vec<_> = authors.map(|author| (author, vote.clone())).collect();
-        let rejected = self.1.apply(&self.0.roster, &Limits::tiny(), &votes);
-        rejected.into_iter().map(|(_, why)| why).collect()
+    /// Takes a turn at this time since the Unix epoch, and has its votes ordered.
+    fn turn(&mut self, bench: &mut Bench, unix_s: u64) {
+        let Self(station, task, results) = self;
+        station.bare_turn(bench, |cx| {
+            cx.clock.unix = Duration::from_secs(unix_s);
+            task.advance(cx, results);
+            cx.io.outbox.due(cx.disk, cx.ledger).into_iter().for_each(|vote| cx.vote(vote));
+        });
+        station.order(bench);
     }
 }
 
 #[test]
 fn a_quorum_chooses_for_good() {
-    let mut bench = Bench::new();
-    bench.vote(0..2, 0, Some(Approval { successor: Digest::default(), until: 1 }));
-    bench.vote(2..6, 0, APPROVAL);
-    assert_eq!(bench.1.successor, None);
-    bench.vote(6..7, 0, APPROVAL);
-    assert_eq!(bench.vote(6..7, 1, None), [Rejected::WrongPhase]);
-    assert_eq!(bench.1.successor, Some(NEXT));
+    let mut bench = Bench::open(0);
+    agree(&mut bench, 0..1, Change { successor: Digest::default(), at: None }, Stage::Ready);
+    agree(&mut bench, 1..2, TIMED, Stage::Ready);
+    agree(&mut bench, 2..6, UNTIMED, Stage::Ready);
+    assert_eq!(bench.ledger.successor, None);
+    agree(&mut bench, 6..7, UNTIMED, Stage::Ready);
+    assert_eq!(withdraw(&mut bench, 6..7), [Rejected::WrongPhase]);
+    assert_eq!(bench.ledger.successor, Some(SUCCESSOR));
 }
 
 #[test]
 fn a_withdrawn_approval_does_not_count_even_if_it_is_ordered_again() {
-    let mut bench = Bench::new();
-    bench.vote(0..3, 0, APPROVAL);
-    bench.vote(0..1, 1, None);
-    assert_eq!(bench.vote(0..1, 0, APPROVAL), [Rejected::Repeated]);
-    bench.vote(5..7, 0, APPROVAL);
-    assert_eq!(bench.1.successor, None);
-    bench.vote(0..1, 2, APPROVAL);
-    assert_eq!(bench.1.successor, Some(NEXT));
+    let mut bench = Bench::open(0);
+    agree(&mut bench, 0..3, UNTIMED, Stage::Ready);
+    withdraw(&mut bench, 0..1);
+    assert_eq!(bench.approve_change(0..1, 1, UNTIMED), [Rejected::Repeated]);
+    agree(&mut bench, 5..7, UNTIMED, Stage::Ready);
+    bench.approve_change(0..1, 2, UNTIMED);
+    let late = Vote { revision: Revision::FIRST, serial: 0, stage: Stage::Ready };
+    assert_eq!(bench.commit([(0, late.into())]), [Rejected::Repeated]);
+    assert_eq!(bench.ledger.successor, None);
+    bench.reach(0..1, Stage::Ready);
+    assert_eq!(bench.ledger.successor, Some(SUCCESSOR));
+}
+
+#[test]
+fn a_late_copy_of_a_vote_does_not_undo_the_word_that_the_successor_has_stopped() {
+    let mut bench = Bench::open(0);
+    agree(&mut bench, 0..4, UNTIMED, Stage::Ready);
+    bench.reach(0..1, Stage::Approved);
+    let late = Vote { revision: Revision::FIRST, serial: 0, stage: Stage::Ready };
+    assert_eq!(bench.commit([(0, late.into())]), [Rejected::Repeated]);
+    agree(&mut bench, 4..5, UNTIMED, Stage::Ready);
+    assert_eq!(bench.ledger.successor, None);
 }
 
 #[test]
 fn liars_cannot_complete_a_quorum_once_its_approvals_have_lapsed() {
-    for (sealed, successor) in [(LAPSE - 1, Some(NEXT)), (LAPSE, None)] {
-        let mut bench = Bench::new();
-        bench.vote(0..3, 0, APPROVAL);
-        bench.1.record.sealed = sealed;
-        let lasting = |until| Some(Approval { successor: NEXT, until });
-        assert_eq!(bench.vote(5..6, 0, lasting(sealed + LAPSE + 1)), [Rejected::Malformed]);
-        bench.vote(5..7, 0, lasting(sealed + LAPSE));
-        assert_eq!(bench.1.successor, successor);
+    for (change, sealed, is_chosen) in
+        [(UNTIMED, LAPSE - 1, true), (UNTIMED, LAPSE, false), (TIMED, LAPSE, true)]
+    {
+        let mut bench = Bench::open(0);
+        agree(&mut bench, 0..3, change, Stage::Ready);
+        bench.ledger.record.sealed = sealed;
+        agree(&mut bench, 5..7, change, Stage::Ready);
+        assert_eq!(bench.ledger.successor.is_some(), is_chosen);
+    }
+}
+
+#[test]
+fn a_successor_waits_for_a_receipt_until_a_quorum_cancels_its_session() {
+    let mut bench = Bench::open(0);
+    bench.file("night", 0..1);
+    agree(&mut bench, 0..5, UNTIMED, Stage::Ready);
+    let mut member = Member::start(&bench, 0);
+    (0..3).for_each(|day| member.turn(&mut bench, day * 86_400));
+    bench.cancel("night", 0..4);
+    assert_eq!(bench.ledger.successor, None);
+    let own = member.0.io.outbox.own(&bench.ledger);
+    assert_eq!(
+        member.1.status(&bench.ledger, bench.committee, 0, &own).unwrap().sessions,
+        ["night"]
+    );
+    bench.cancel("night", 4..5);
+    assert_eq!(bench.ledger.successor, Some(SUCCESSOR));
+    assert_eq!(bench.ledger.names.ending("night"), Some(Ending::Cancelled));
+}
+
+#[test]
+fn without_a_time_no_night_waits_for_a_change() {
+    let mut bench = Bench::open(0);
+    bench.file("night", 0..1);
+    agree(&mut bench, 0..5, UNTIMED, Stage::Ready);
+    bench.approve_until("timed", Cutoff::At(u64::MAX), 0..5);
+    bench.approve("manual", 0..5);
+    assert!(is_open(&bench, "timed") && is_open(&bench, "manual"));
+}
+
+/// Each night gets a receipt as soon as it opens, and its other books only after the next is approved.
+#[test]
+fn nights_that_overlap_do_not_put_off_a_change_that_names_a_time() {
+    let mut bench = Bench::open(0);
+    agree(&mut bench, 0..5, TIMED, Stage::Founded);
+    let day = |day: u64| (format!("day-{day}"), Cutoff::At(AT - 2 + day));
+    bench.approve_until(&day(0).0, day(0).1, 0..5);
+    bench.file(&day(0).0, 6..7);
+    for ((today, cutoff), (next, later)) in (0..3).map(|at| (day(at), day(at + 1))) {
+        bench.approve_until(&next, later, 0..5);
+        assert_eq!(is_open(&bench, &next), next != "day-3");
+        if is_open(&bench, &next) {
+            bench.file(&next, 6..7);
+        }
+        bench.file(&today, 0..4);
+        bench.cast_in(&today, 0..5, Motion::Seal(cutoff));
+    }
+    assert_eq!(bench.ledger.successor, None, "its time has not come");
+    bench.reach(0..5, Stage::Ready);
+    assert_eq!(bench.ledger.successor, Some(SUCCESSOR));
+    assert!(!bench.ledger.names.contains("day-3") && bench.ledger.names.ended().count() == 0);
+}
+
+#[test]
+fn an_early_approval_holds_no_query_back_and_no_night_waits_for_an_unfounded_roster() {
+    let mut bench = Bench::open(0);
+    agree(&mut bench, 0..5, TIMED, Stage::Approved);
+    bench.approve_until("unfounded", Cutoff::At(AT + 1), 0..5);
+    let mut members = Vec::from_iter((0..5).map(|me| Member::start(&bench, me)));
+    members.iter_mut().for_each(|member| member.turn(&mut bench, AT - LEAD_S - 1));
+    bench.approve("early", 0..5);
+    members.iter_mut().for_each(|member| member.turn(&mut bench, AT - LEAD_S));
+    bench.approve("near", 0..5);
+    assert!(is_open(&bench, "unfounded") && is_open(&bench, "early") && !is_open(&bench, "near"));
+    members.iter_mut().for_each(|member| member.turn(&mut bench, AT - 1));
+    assert_eq!(bench.ledger.successor, None);
+    members.iter_mut().for_each(|member| member.turn(&mut bench, AT));
+    assert_eq!(bench.ledger.successor, Some(SUCCESSOR));
+}
+
+/// A liar has given the only book to a night that the others have forgotten. Two liars never withdraw.
+#[test]
+fn a_night_in_the_way_keeps_its_receipt_and_those_that_waited_open_half_an_hour_later() {
+    let mut bench = Bench::open(0);
+    bench.file("night", 6..7);
+    agree(&mut bench, 0..7, TIMED, Stage::Ready);
+    bench.approve_until("later", Cutoff::At(AT + 7200), 0..5);
+    let mut members = Vec::from_iter((0..3).map(|me| Member::start(&bench, me)));
+    members.iter_mut().for_each(|member| member.turn(&mut bench, AT + PATIENCE_S - 1));
+    assert!(!is_open(&bench, "later"));
+    members.iter_mut().for_each(|member| member.turn(&mut bench, AT + PATIENCE_S));
+    assert!(is_open(&bench, "later") && bench.session().has_receipts());
+    assert_eq!(bench.ledger.handovers.voters(TIMED, Stage::Approved), set(3..7));
+    assert_eq!(bench.ledger.successor, None);
+}
+
+/// The first member leaves, and the others' positions move.
+fn successor_of(bench: &Bench) -> Arc<Roster> {
+    let old = &bench.members[0].roster;
+    Roster::new(old.name(), Some(old.id()), old.cards()[1..].to_vec()).unwrap().into()
+}
+
+fn token() -> (Subject, Decision) {
+    (Subject::Token("job".into()), Decision::start(Revision::SECOND, Value::Digest(SUCCESSOR)))
+}
+
+#[test]
+fn the_next_ledger_has_the_names_and_the_decisions_of_those_that_stay_and_no_later_ones() {
+    let mut bench = Bench::open(0);
+    bench.approve("cancelled", 0..5);
+    bench.cancel("cancelled", 0..5);
+    let (subject, granted) = token();
+    decide(&mut bench, 0..2, subject.clone(), granted);
+    bench.choose_successor();
+    let revoked = Decision::end(granted.revision);
+    assert_eq!(decide(&mut bench, 1..2, subject.clone(), revoked), [Rejected::WrongPhase]);
+
+    let state = Lasting::decode(&bench.ledger.lasting().unwrap().encode()).unwrap();
+    let next = Ledger::starting_from(&successor_of(&bench), state);
+    assert_eq!(next.names.earlier().usage("cancelled"), Some(Usage::Cancelled));
+    assert!(!next.names.contains("night"), "it had no receipt, and may open again");
+    assert_eq!(next.decisions.get("bank-000", &subject), None);
+    assert_eq!(next.decisions.get("bank-001", &subject), Some(granted));
+    assert_eq!(next.decisions.get("bank-001", &Subject::Roster), None);
+}
+
+#[test]
+fn a_member_signs_only_what_it_has_saved_and_a_newcomer_takes_no_other_state() {
+    let mut bench = Bench::open(0);
+    let (old, new) = (bench.members[0].roster.id(), successor_of(&bench));
+    let (subject, granted) = token();
+    decide(&mut bench, 1..2, subject.clone(), granted);
+    agree(&mut bench, 0..5, Change { successor: new.id(), at: None }, Stage::Ready);
+    let mut signer = Member::start(&bench, 1);
+    assert!(signer.1.change.is_none());
+    signer.turn(&mut bench, 0);
+    let change = signer.1.change.clone().unwrap();
+    let state = STATES.get_bytes(&mut signer.0.disk, &(old, new.id())).unwrap();
+    // A restart in the old epoch must not erase it.
+    let started = crate::EpochChange { successor: old, ..change.clone() };
+    Start::default().begin(&mut signer.0.disk, &bench.members[1].roster, started);
+    assert_eq!(Start::serve(&mut signer.0.disk, &new), Some(state.clone()));
+
+    let members = bench.members.iter().map(|own| Identity::new(new.clone(), own.secrets.clone()));
+    (bench.members, bench.committee) = (members.flatten().collect(), new.committee());
+    let (mut station, mut start) = (Station::new(&bench, 0), Start::of(&new).unwrap());
+    assert!(start.begin(&mut station.disk, &new, change).is_none());
+    assert!(station.bare_turn(&bench, |cx| start.fetch(cx)).is_none());
+    station.hear_on(1, super::Request::State, Lasting::default().encode());
+    for _ in 0..2 {
+        assert!(station.bare_turn(&bench, |cx| start.fetch(cx)).is_none());
+        station.now += Duration::from_secs(60);
+    }
+    assert_eq!(station.io.reputation.guilty_of(Offence::WrongData), set([1]));
+    station.hear_on(2, super::Request::State, state.clone());
+    let ledger = station.bare_turn(&bench, |cx| start.fetch(cx)).unwrap();
+    assert_eq!(ledger.decisions.get("bank-001", &subject), Some(granted));
+    assert_eq!(Start::serve(&mut station.disk, &new), Some(state));
+}
+
+/// A dropped night reopens with the same ids, and an audit may have published the seeds of its lots.
+#[test]
+fn a_night_that_reopens_with_the_same_cards_has_other_keys() {
+    let bench = Bench::open(0);
+    let (old, session) = (&bench.members[0].roster, bench.session());
+    let same = Roster::new(old.name(), Some(old.id()), old.cards().to_vec()).unwrap();
+    for next in [same, old.upgraded(Upgrade { from: 5, to: 6 })] {
+        let context = crate::ledger::Session::context_of(&next, session.terms.proposal, session.id);
+        assert_ne!(context, session.context);
     }
 }

@@ -39,8 +39,7 @@ pub const EARLY_COPIES: Table<(Digest, u64), (String, Digest, Vec<u8>)> =
 /// This bank's receipts that are with no submission, by the digests of their inputs: those that the
 /// others have given back after a lost disk, and those of earlier releases.
 pub const REGAINED: Table<Digest, Receipt> = Table::public("archive/regained", 1);
-/// The sessions that earlier releases saw end before their seals, by the digests of their names. The
-/// first epoch takes them into its ledger.
+/// The sessions that ended before their seals, by the digests of their names.
 pub const ENDED: Table<Digest, (String, Ending)> = Table::public("archive/ended", 1);
 
 /// An input with the secrets behind its label.

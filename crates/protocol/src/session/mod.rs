@@ -23,7 +23,7 @@ pub(crate) mod rules;
 mod stance;
 pub(crate) mod state;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod words;
 
 pub use closing::Closing;

@@ -59,9 +59,9 @@ impl Ledger {
         let committee = roster.committee();
         let first_new = self.record.next_id;
         while self.has_place(committee)
-            && self.successor.is_none()
-            && let Some((terms, _)) =
-                self.approvals.iter().find(|(_, by)| by.len() >= committee.quorum())
+            && let Some((terms, _)) = self.approvals.iter().find(|(terms, by)| {
+                by.len() >= committee.quorum() && !self.holds_back(committee, terms)
+            })
         {
             let session = Session::new(roster, &mut self.record, terms.clone());
             self.approvals.retain(|(terms, _)| terms.name != session.terms.name);

@@ -4,10 +4,9 @@ use super::{Ending, Motion, Request, Stance, Vote, Votes};
 use crate::{
     Command, Cutoff, MAX_APPROVALS, MAX_SESSIONS, NameTag, Proposal, Purpose, Refusal, Rejected,
     Terms, Verdict, avss,
-    bench::{Bench, Station, set},
+    bench::{Bench, SUCCESSOR, Station, set},
     context::{cx::Cx, serving::Serve},
     member::{desk::Desk, proposals::Proposals},
-    membership::{self, Approval, Membership},
     results::Results,
 };
 use std::ops::Range;
@@ -25,7 +24,7 @@ fn cast_in(bench: &mut Bench, name: &str, authors: Range<Party>, motion: impl In
     assert_eq!(bench.commit(authors.map(|author| (author, vote.clone()))), []);
 }
 
-fn file(bench: &mut Bench, name: &str, banks: Range<Party>) {
+pub(crate) fn file(bench: &mut Bench, name: &str, banks: Range<Party>) {
     for bank in banks {
         let purpose = Purpose::Input { version: 1 };
         let [header, label] = [Digest::default(); 2];
@@ -209,44 +208,14 @@ fn a_late_copy_of_a_withdrawn_approval_or_of_a_cancellation_cancels_nothing() {
     assert_eq!(bench.session().cancels.voters(), set(3..7));
 }
 
-const SUCCESSOR: Digest = Digest([7; 32]);
-
-fn vote_for_successor(bench: &mut Bench) {
-    let approval = Some(Approval { successor: SUCCESSOR, until: 1 });
-    bench.commit((0..5).map(|author| (author, membership::Vote { serial: 0, approval }.into())));
-}
-
 #[test]
 fn a_successor_waits_for_an_extended_session_without_a_book_until_its_new_cut_off() {
     let mut bench = timed(0);
     cast_in(&mut bench, "timed", 0..5, Motion::Extend(20));
-    vote_for_successor(&mut bench);
+    bench.choose_successor();
     assert_eq!(bench.ledger.successor, None);
     cast_in(&mut bench, "timed", 0..5, Motion::Seal(Cutoff::At(20)));
     assert_eq!(bench.ledger.successor, Some(SUCCESSOR));
-}
-
-#[test]
-fn a_successor_waits_for_a_receipt_until_a_quorum_cancels_its_session() {
-    let mut bench = timed(1);
-    let station = &mut Station::new(&bench, 0);
-    let results = Results::load(&mut station.disk, &bench.members[0]);
-    let mut task = Membership::load(&mut station.disk);
-    for command in [membership::Command::Approve, membership::Command::Founded] {
-        station.turn(&bench, |cx, _| task.command(cx, command(SUCCESSOR))).unwrap();
-    }
-    vote_for_successor(&mut bench);
-    for _ in 0..3 {
-        station.turn(&bench, |cx, _| task.advance(cx, &results));
-        assert!(station.order(&mut bench).is_empty(), "its vote is about no session");
-        station.now += std::time::Duration::from_secs(86_400);
-    }
-    cast_in(&mut bench, "timed", 0..4, Motion::Cancel(Stance(1)));
-    assert_eq!(bench.ledger.successor, None);
-    assert_eq!(task.status(&bench.ledger, bench.committee).unwrap().sessions, ["timed"]);
-    cast_in(&mut bench, "timed", 4..5, Motion::Cancel(Stance(1)));
-    assert_eq!(bench.ledger.successor, Some(SUCCESSOR));
-    assert_eq!(bench.ledger.names.ending("timed"), Some(Ending::Cancelled));
 }
 
 /// Party 0's desk, as it is after a start.
@@ -329,7 +298,7 @@ fn no_vote_is_taken_back_once_the_transfer_could_not_show_that() {
     let station = &mut Station::new(&bench, 0);
     let mut clerk = Clerk::start(&bench, station);
     station.turn(&bench, |cx, _| clerk.0.heed_log(cx.disk, cx.ledger, 0));
-    vote_for_successor(&mut bench);
+    bench.choose_successor();
     assert!(bench.ledger.last_words.as_ref().unwrap()[0].last[&NameTag::of("night")].cancels);
     let mut approve = |name: &str| {
         let source = "input x: integer in 0 .. 9\noutput total: integer = sum(x)".into();
@@ -498,7 +467,7 @@ fn transfer_has_a_vote_beside(later_words: u64) -> bool {
     // As if that many nights were open.
     let word = |serial| (format!("night-{serial}"), super::Word { serial, proposal: None });
     bench.ledger.words[0].last.extend((1..=later_words).map(word));
-    vote_for_successor(&mut bench);
+    bench.choose_successor();
     let logged = &bench.ledger.last_words.as_ref().unwrap()[0];
     logged.last.get(&NameTag::of("night")).is_some_and(|word| word.cancels)
 }

@@ -4,18 +4,23 @@ use crate::*;
 use tidewater_base::Digest;
 use tidewater_protocol::{
     Ending,
-    membership::{Command, HandoverPhase, LAPSE},
+    decisions::{self, Subject},
+    membership::{Change, Command, HandoverPhase, LAPSE, Stage},
 };
 use tidewater_sim::{Milestone, Mix, Traffic, campaign, handover::term};
 
 const NEXT: Digest = Digest([7; 32]);
+const CHANGE: Change = Change { successor: NEXT, at: None };
 
 fn approve(world: &mut World, parties: impl Iterator<Item = usize>) {
     for party in parties {
-        for command in [Command::Approve(NEXT), Command::Founded(NEXT)] {
-            world.command(party, command.into()).unwrap();
-        }
+        world.approve_change(party, CHANGE);
+        world.command(party, Command::Founded(NEXT).into()).unwrap();
     }
+}
+
+fn withdraw(world: &mut World, party: usize) {
+    world.command(party, decisions::Command::End(Subject::Roster).into()).unwrap();
 }
 
 fn stage(world: &World, party: usize) -> Option<HandoverPhase> {
@@ -45,14 +50,14 @@ fn a_handover_waits_for_the_open_night_and_survives_a_lost_disk() -> Outcome {
 fn nights_go_on_while_the_successor_is_not_founded_until_the_approvals_lapse() -> Outcome {
     let mut world = World::new(Scenario::calm(4, 1, &[SUMS; LAPSE as usize]));
     world.reach(0, Milestone::Filed(4))?;
-    (0..2).for_each(|party| _ = world.command(party, Command::Approve(NEXT).into()).unwrap());
+    (0..2).for_each(|party| world.approve_change(party, CHANGE));
     approve(&mut world, 2..4);
     world.reach(LAPSE as usize - 2, Milestone::Over)?;
     assert_eq!(stage(&world, 0), Some(HandoverPhase::Founding));
-    assert_eq!(world.ledger().handovers.voters(NEXT), set(2..4));
+    assert_eq!(world.ledger().handovers.voters(CHANGE, Stage::Ready), set(2..4));
     world.finish()?;
     assert!((0..4).all(|party| stage(&world, party).is_none()));
-    assert!(world.ledger().handovers.voters(NEXT).is_empty());
+    assert!(world.ledger().handovers.voters(CHANGE, Stage::Ready).is_empty());
     Ok(())
 }
 
@@ -77,13 +82,13 @@ fn a_withdrawal_shows_until_it_is_ordered_although_the_approval_is_still_on_its_
     world.play([Step::Starve(set([0]), Traffic::All)])?;
     approve(&mut world, 0..3);
     world.run_for(seconds(2))?;
-    world.command(0, Command::Withdraw.into()).unwrap();
+    withdraw(&mut world, 0);
     world.run_for(seconds(5))?;
     assert_eq!(stage(&world, 0), Some(HandoverPhase::Withdrawing));
     world.play([Step::Feed(set([0]))])?;
     world.run_until(|world| stage(world, 0).is_none())?;
     world.finish()?;
-    assert_eq!(world.ledger().handovers.voters(NEXT), set(1..3));
+    assert_eq!(world.ledger().handovers.voters(CHANGE, Stage::Ready), set(1..3));
     Ok(())
 }
 
@@ -93,14 +98,14 @@ fn a_backup_does_not_bring_a_withdrawn_approval_back() -> Outcome {
     for is_founded in [false, true] {
         let mut world = World::new(Scenario::calm(4, 1, &[SUMS]));
         world.finish()?;
-        world.command(0, Command::Approve(NEXT).into()).unwrap();
+        world.approve_change(0, CHANGE);
         if is_founded {
             world.command(0, Command::Founded(NEXT).into()).unwrap();
         }
         world.play([Step::Wait(seconds(2)), Step::Backup(0)])?;
         world.command(0, Command::Founded(NEXT).into()).unwrap();
         world.run_for(seconds(2))?;
-        world.command(0, Command::Withdraw.into()).unwrap();
+        withdraw(&mut world, 0);
         world.run_until(|world| stage(world, 0).is_none())?;
         world.play(replace(0, Loss::Old).into_iter().chain([Step::CaughtUp(0)]))?;
         world.command(0, Command::Founded(NEXT).into()).unwrap();

@@ -369,9 +369,7 @@ fn an_open_night_takes_filers_books_while_a_handover_waits_for_another() {
     rig.bench
         .commit((0..5).map(|author| (author, session::Vote::Approve(terms.clone(), 0).into())));
     let next = rig.bench.ledger.session_named("next").unwrap().id;
-    let approval = Some(crate::membership::Approval { successor: Digest([7; 32]), until: 1 });
-    let vote = crate::membership::Vote { serial: 0, approval };
-    rig.bench.commit((0..5).map(|author| (author, vote.clone().into())));
+    rig.bench.choose_successor();
     let motion = Motion::Carry(rig.book(1, 1).docket.posted().into(), None);
     assert_eq!(rig.bench.commit([(0, crate::Vote::In(next, motion.into()))]), []);
     assert_eq!(rig.bench.ledger.sessions[&next].filers.books.len(), 1);
