@@ -26,7 +26,7 @@ use tidewater_tables::{Readers, Source, Totals, read_book};
 /// A book's files, and how to read them.
 #[derive(Args)]
 struct BookArgs {
-    /// The book. The rows of several files add up, and each input is found by its columns
+    /// The book, or - for standard input. The rows of several files add up, and each input is found by its columns
     #[arg(required = true, value_name = "BOOK")]
     files: Vec<PathBuf>,
     #[command(flatten)]
@@ -34,9 +34,6 @@ struct BookArgs {
     /// Save the rows that are set aside in this CSV file
     #[arg(long, value_name = "FILE", requires = "unknown", help_heading = READING)]
     rejects: Option<PathBuf>,
-    /// Take the book although it is very unlike this bank's last counted one
-    #[arg(long, help_heading = READING)]
-    unusual: bool,
 }
 
 impl BookArgs {
@@ -49,7 +46,6 @@ impl BookArgs {
         }
         for file in &mut files {
             file.reading.rejects = self.rejects.is_some();
-            file.reading.unusual = self.unusual;
         }
         Ok(files)
     }
@@ -68,7 +64,7 @@ pub struct Check {
     #[command(flatten)]
     book: BookArgs,
     /// Check against a session that the node has approved
-    #[arg(long, group = "job", conflicts_with_all = ["disclose", "tables", "banks"])]
+    #[arg(long, group = "job", conflicts_with_all = ["disclose", "tables", "banks", "currency"])]
     session: Option<String>,
     #[command(flatten)]
     job: JobArgs,

@@ -11,7 +11,8 @@ use tidewater_base::{MAX_PARTIES, MIN_PARTIES};
 use tidewater_node::api::{Program, TextFile};
 use tidewater_program::{Allowance, Plan, admit, library::Disclosure};
 use tidewater_tables::{
-    DecimalMark, Reading, Rounding, Source, Unknown, lookalikes, plan_program, read_clearing,
+    DecimalMark, Footer, Layout, Reading, Rounding, Source, Subtotals, Unknown, lookalikes,
+    plan_program, read_clearing,
 };
 
 /// The clearing job over a catalogue, or any program with its tables.
@@ -27,6 +28,9 @@ pub struct JobArgs {
     /// The clearing job's filers, who run no node, with the columns filer,key
     #[arg(long, value_name = "FILE", requires = "catalogue")]
     register: Option<PathBuf>,
+    /// The currency of the clearing job's limits and books, such as USD. A new series needs one
+    #[arg(long, value_name = "CODE")]
+    pub currency: Option<String>,
     /// A program to run instead of the clearing job
     #[arg(long, value_name = "FILE", group = "job")]
     program: Option<PathBuf>,
@@ -36,6 +40,11 @@ pub struct JobArgs {
 }
 
 impl JobArgs {
+    /// Whether a catalogue or a program is named.
+    pub fn is_given(&self) -> bool {
+        self.catalogue.is_some() || self.program.is_some()
+    }
+
     /// The job's files, for the node to read.
     pub fn program(&self, format: &Format) -> Result<Option<Program>> {
         let send = |path: &PathBuf| anyhow::Ok(TextFile::from(&format.open(path)?));
@@ -46,7 +55,13 @@ impl JobArgs {
                     catalogue: send(path)?,
                     disclose: self.disclose,
                     register,
+                    currency: self.currency.clone(),
                 })
+            }
+            (None, Some(_)) if self.currency.is_some() => {
+                let cause =
+                    "a program names its own currency, in a first line such as `currency USD`";
+                return Err(Kind::Invalid.because(cause));
             }
             (None, Some(path)) => Some(Program::Custom {
                 source: TextFile::from(&Source::open(path)?),
@@ -56,7 +71,7 @@ impl JobArgs {
         })
     }
 
-    /// The options for reading a file are the catalogue's, so only `--ignore` applies to this one.
+    /// The options for reading a file are the catalogue's, so few apply to this one.
     fn register(&self, format: &Format) -> Result<Option<Source>> {
         self.register.as_deref().map(|path| format.for_another(None).open(path)).transpose()
     }
@@ -69,6 +84,7 @@ impl JobArgs {
                     &format.open(path)?,
                     self.register(format)?.as_ref(),
                     self.disclose,
+                    self.currency.as_deref(),
                 )?;
                 // The program is ours, so only the catalogue can be at fault.
                 admit(job.into(), banks, Allowance::default()).map_err(|error| {
@@ -98,13 +114,14 @@ pub const READING: &str = "Reading a file";
 /// How a command reads its files.
 #[derive(Args, Default)]
 pub struct Format {
-    /// Take a column from another, as in amount=AmountUSD; cell=A+B joins two with /
+    /// Take a column from another, as in amount=AmountUSD; cell=A+B joins two with /, and
+    /// amount=Debit-Credit subtracts
     #[arg(long, value_name = "NAME=COLUMN", help_heading = READING)]
     column: Vec<String>,
     /// Keep only the rows with this value, as in as_of=2030-01-31
     #[arg(long, value_name = "COLUMN=VALUE", help_heading = READING)]
     r#where: Vec<String>,
-    /// Read the file although this column makes it doubtful, as several currencies, dates or sides do
+    /// Say that this column has no bearing on the sums; '' names one without a name
     #[arg(long, value_name = "COLUMN", help_heading = READING)]
     ignore: Vec<String>,
     /// Allow exponents and extra places, and round each entry: half_even, half_up, floor or ceiling
@@ -119,31 +136,43 @@ pub struct Format {
     /// The sheet of a workbook, if several have the columns
     #[arg(long, value_name = "NAME", help_heading = READING)]
     sheet: Option<String>,
+    /// The currency's sign or code that amounts may carry, such as '$'
+    #[arg(long, value_name = "SIGN", help_heading = READING)]
+    symbol: Option<String>,
+    /// What becomes of the lines after the table's last row: refuse or skip [default: refuse]
+    #[arg(long, value_name = "WAY", help_heading = READING)]
+    footer: Option<Footer>,
+    /// With none, a row that says Total or All is a row like any other [default: refuse]
+    #[arg(long, value_name = "WAY", help_heading = READING)]
+    subtotals: Option<Subtotals>,
 }
 
 impl Format {
-    /// For another file than the one that these options describe. A column that is to be ignored is so in
-    /// all, since that is the way out of their refusals too.
+    /// For another file than the one that these options describe. The ways out of a refusal hold for
+    /// all files.
     fn for_another(&self, sheet: Option<String>) -> Self {
-        Self { sheet, ignore: self.ignore.clone(), ..Self::default() }
+        let Self { footer, subtotals, .. } = *self;
+        Self { sheet, ignore: self.ignore.clone(), footer, subtotals, ..Self::default() }
     }
 
-    /// Loads a file.
-    pub fn open(&self, path: &Path) -> Result<Source> {
-        let mut reading = Reading {
+    fn reading(&self) -> Result<Reading> {
+        let reading = Reading {
             decimal: self.decimal,
             ignore: self.ignore.clone(),
             round: self.round,
             encoding: self.encoding.clone(),
             sheet: self.sheet.clone(),
+            symbol: self.symbol.clone(),
+            footer: self.footer,
+            subtotals: self.subtotals,
             ..Reading::default()
         };
-        for (option, values) in [("column", &self.column), ("where", &self.r#where)] {
-            for value in values {
-                reading.set(option, value).map_err(|cause| Kind::Invalid.because(cause))?;
-            }
-        }
-        Ok(Source { reading, ..Source::open(path)? })
+        with_pairs(reading, &[("column", &self.column), ("where", &self.r#where)])
+    }
+
+    /// Loads a file.
+    pub fn open(&self, path: &Path) -> Result<Source> {
+        Ok(Source { reading: self.reading()?, ..Source::open(path)? })
     }
 
     /// Loads files.
@@ -152,14 +181,40 @@ impl Format {
     }
 }
 
+fn with_pairs(mut reading: Reading, options: &[(&str, &Vec<String>)]) -> Result<Reading> {
+    for (option, values) in options {
+        for value in *values {
+            reading.set(option, value).map_err(|cause| Kind::Invalid.because(cause))?;
+        }
+    }
+    Ok(reading)
+}
+
+/// Loads a layout's file, and refuses a faulty one.
+pub fn open_layout(path: &Path) -> Result<Layout> {
+    Ok(Layout::read(&Source::open(path)?)?)
+}
+
 /// How a command reads a book.
 #[derive(Args)]
 pub struct BookFormat {
     #[command(flatten)]
     format: Format,
-    /// Reverse the sign of the rows with this value, as in side=Short
+    /// Take these options, and the book's currency and size, from a file that `layout new` made
+    #[arg(long, value_name = "FILE", help_heading = READING)]
+    layout: Option<PathBuf>,
+    /// Reverse the sign of the rows with this value, as in side=Short; may be repeated
     #[arg(long, value_name = "COLUMN=VALUE", help_heading = READING)]
-    negate: Option<String>,
+    negate: Vec<String>,
+    /// Name another value that this column may have, as in side=Long; may be repeated
+    #[arg(long, value_name = "COLUMN=VALUE", help_heading = READING)]
+    keep_sign: Vec<String>,
+    /// Refuse the book unless every row has this value, as in currency=USD
+    #[arg(long, value_name = "COLUMN=VALUE", help_heading = READING)]
+    constant: Vec<String>,
+    /// Refuse the book unless every row has the night's date in this column
+    #[arg(long, value_name = "COLUMN", help_heading = READING)]
+    date: Option<String>,
     /// What becomes of a row whose cell the catalogue lacks: refuse or set-aside [default: refuse]
     #[arg(long, value_name = "WAY", help_heading = READING)]
     unknown: Option<Unknown>,
@@ -169,6 +224,15 @@ pub struct BookFormat {
     /// Refuse the book unless its amounts add up to this
     #[arg(long, value_name = "X", allow_negative_numbers = true, help_heading = READING)]
     expect_net: Option<String>,
+    /// Refuse the book unless the sizes of its cells add up to this
+    #[arg(long, value_name = "X", help_heading = READING)]
+    expect_gross: Option<String>,
+    /// The book's date, if it is not the one in the session's name
+    #[arg(long, value_name = "DATE", help_heading = READING)]
+    expect_date: Option<String>,
+    /// Take the book although its gross is outside its layout's range
+    #[arg(long, help_heading = READING)]
+    unusual: bool,
 }
 
 impl BookFormat {
@@ -179,16 +243,27 @@ impl BookFormat {
 
     /// Loads a book's files.
     pub fn open_all(&self, paths: &[PathBuf]) -> Result<Vec<Source>> {
-        let mut files = self.format.open_all(paths)?;
-        for Source { reading, .. } in &mut files {
-            if let Some(side) = &self.negate {
-                reading.set("negate", side).map_err(|cause| Kind::Invalid.because(cause))?;
-            }
-            reading.unknown = self.unknown;
-            reading.expect_rows = self.expect_rows;
-            reading.expect_net = self.expect_net.clone();
-        }
-        Ok(files)
+        let reading = Reading {
+            layout: self.layout.as_deref().map(open_layout).transpose()?.map(|it| it.to_string()),
+            date: self.date.clone(),
+            unknown: self.unknown,
+            expect_rows: self.expect_rows,
+            expect_net: self.expect_net.clone(),
+            expect_gross: self.expect_gross.clone(),
+            expect_date: self.expect_date.clone(),
+            unusual: self.unusual,
+            ..self.format.reading()?
+        };
+        let pairs = [
+            ("negate", &self.negate),
+            ("keep-sign", &self.keep_sign),
+            ("constant", &self.constant),
+        ];
+        let reading = with_pairs(reading, &pairs)?;
+        paths
+            .iter()
+            .map(|path| Ok(Source { reading: reading.clone(), ..Source::open(path)? }))
+            .collect()
     }
 }
 

@@ -81,8 +81,8 @@ def test_every_exact_type_adds_up(node: Client) -> None:
 @pytest.mark.parametrize(
     ("amounts", "cause"),
     [
-        ((1.0, 2.5), "'amount' holds float"),
-        ((Decimal(1), 2.5), "'amount' holds float"),
+        ((1.0, 2.505), "line 3: the amount has more than 2 decimal places"),
+        ((Decimal(1), 8e13 + 0.02), "line 3: the amount has an exponent"),
         ((Decimal(1), None), "line 3: the amount is blank"),
         ((Decimal("0.001"),), "line 2: the amount has more than 2 decimal places"),
         ((Decimal("1.5E+500"),), "line 2: the amount has an exponent"),
@@ -110,7 +110,8 @@ def test_an_export_is_read_with_the_command_lines_options(node: Client, tmp_path
     path.write_bytes(gzip.compress(rows.encode("cp1252")))
     reading: Reading = {"columns": {"cell": "Key", "amount": "USD"}, "encoding": "windows-1252"}
     reading["round"] = "half_even"
-    with pytest.raises(InvalidError, match="several dates"):
+    reading["ignore"] = ["Desk"]
+    with pytest.raises(InvalidError, match="no role"):
         node.check("draft", path, **reading)
     reading["where"] = {"Day": "mon"}
     (totals,) = node.check("draft", path, **reading)
@@ -151,7 +152,7 @@ def test_an_output_that_is_no_aggregate_gives_a_warning_before_the_approval(
 def test_a_frames_columns_are_not_taken_for_a_split_number(node: Client) -> None:
     node.approve("priced", CATALOGUE)
     frame = pandas.DataFrame({"cell": ["b"], "amount": [1], "price": ["234.50"]})
-    assert node.check("priced", frame)[0].net == 1
+    assert node.check("priced", frame, ignore=["price"])[0].net == 1
 
 
 def test_a_cutoff_needs_its_time_zone(node: Client) -> None:
@@ -210,29 +211,23 @@ def test_a_book_of_several_tables_sets_unknown_rows_aside(node: Client, tmp_path
         (totals,) = node.check("draft", *tables, rejects=rejects, **options)
         assert (totals.net, totals.set_aside) == (Decimal(7), SetAside(1, Decimal(-7), Decimal(7)))
         assert rejects.read_text().startswith("cell,amount,file,line\nnew,-7.00,the frame,")
-    with pytest.raises(InvalidError, match="net differs"):
+    with pytest.raises(InvalidError, match=r"differ from .*--expect-net"):
         node.check("draft", desk[1:], **options)
-    with pytest.raises(InvalidError, match="rows differs"):
+    with pytest.raises(InvalidError, match="differ from --expect-rows"):
         node.submit("draft", book(1), expect_rows=0)
 
 
-def test_a_book_in_other_units_needs_unusual(folders: list[Path]) -> None:
-    banks = [Client.from_folder(folder) for folder in folders]
+def test_a_book_in_other_units_needs_unusual(folders: list[Path], tmp_path: Path) -> None:
+    bank, layout = Client.from_folder(folders[0]), tmp_path / "layout.txt"
+    layout.write_text("currency = USD\ngross = 1..99\n")
     catalogue = pandas.DataFrame({"cell": ["b"], "group": ["g"], "limit": [1]})
-    for night in ("units-1", "units-2"):
-        for bank in banks:
-            bank.approve(night, catalogue)
-    for bank in banks[:3]:
-        bank.submit("units-1", book(5), timeout=60)
-    for bank in banks[:3]:
-        bank.cut_off("units-1")
-    banks[0].wait("units-1", timeout=120)
+    assert "All amounts are in USD" in bank.approve("units", catalogue, currency="USD")
+    assert bank.check("units", book(5), layout=layout)[0].net == 5
     for tables in [(book(5000),), (book(2000), book(3000))]:
-        with pytest.raises(InvalidError, match="unlike the one that counted in units-1"):
-            banks[0].submit("units-2", *tables)
-        assert banks[0].check("units-2", *tables, unusual=True)[0].net == 5000
-    for bank in banks[:3]:
-        bank.cancel("units-2")
+        with pytest.raises(InvalidError, match="above its layout's range"):
+            bank.submit("units", *tables, layout=layout)
+        assert bank.check("units", *tables, layout=layout, unusual=True)[0].net == 5000
+    bank.cancel("units")
 
 
 def test_a_register_gives_the_clearing_job_filers(folders: list[Path], tmp_path: Path) -> None:

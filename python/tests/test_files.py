@@ -1,19 +1,24 @@
-"""A file gives the same figure or refusal through the command, the API and the client."""
+"""Frames, rows and open files. `test_exports.py` has the files themselves."""
 
+import io
 import os
 import subprocess
+from collections.abc import Callable
+from datetime import date, datetime
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
+from zoneinfo import ZoneInfo
 
 import pandas
+import polars
+import pyarrow
+import pyarrow.parquet
 import pytest
 
 from tidewater import Client, InvalidError
 
 CATALOGUE = "cell,group,limit\na,g,1\nb,g,1\n1.1,g,1\n"
-DAY = {"where": {"as_of": "2030-01-31"}}
-SHORT = {"negate": {"side": "Short"}}
 
 
 @pytest.fixture(scope="module")
@@ -31,56 +36,95 @@ def node(folders: list[Path], catalogue: Path) -> Client:
     return client
 
 
+COLUMNS: dict[str, list[Any]] = {
+    "cell": ["a", "b", "a"],
+    "amount": [Decimal("900.25"), Decimal("-400.10"), Decimal("0.05")],
+    "price": [1 / 3, float("nan"), 1e300],
+    "legs": [[1, 2], [], [3]],
+    "as_of": [date(2030, 1, 31)] * 3,
+}
+ROWS = list(zip(*COLUMNS.values(), strict=True))
+
+
 @pytest.mark.parametrize(
-    ("text", "options", "outcome"),
+    "make",
     [
-        ("cell,amount,note\na,1,234.50,\nb,400,\n", {}, "put quotes around"),
-        ("cell,amount,note\na,1,234.50\nb,400,\n", {}, "may have split"),
-        ("cell,amount\na,123.45\na,678.91\na,802.36\n", {}, "row of totals"),
-        ("cell,amount,London,USD\na,1,b,900\n", {}, "a second table"),
-        (",,cell,amount\na,0,a,9\nb,1,b,4\n", {}, Decimal(13)),
-        ("cell,is_long,amount\na,Si,9\nb,No,-4\n", {}, Decimal(5)),
-        (
-            "cell,at,amount\na,2030-01-31 22:00:00 UTC,9\nb,2030-02-01 07:00:00 +0900,4\n",
-            {"where": {"at": "2030-01-31 22:00:00 UTC"}},
-            Decimal(13),
-        ),
-        ("cell,amount,ccya,900,USDb,400,USD", {}, "no rows follow"),
-        ("cell,amount,ccy\x85a,900,USD\x85", {}, Decimal(900)),
-        ("as_of,cell,amount\nJan 31 2030  9:59PM,a,9\n31/01/2030,b,4\n", DAY, Decimal(13)),
-        ("as_of,cell,amount\n2030-01-31,a,9\nNULL,b,4\n", DAY, "cannot tell"),
-        ("as_of,cell,amount\n2030-01-31,a,9\ncell,amount,as_of\n", DAY, "second header"),
-        ("cell,side,amount\na,Long,-1\na,Short,-9\n", SHORT, "negative already"),
-        ("cell,side,amount\na,Long,1\na,Short,9\na,Flat,4\n", SHORT, "third value"),
-        ("cell,Buy/Sell,amount\na,N/A,1\na,Buy,9\na,Sell,9\n", {}, "gives sides"),
-        ("cell,side,amount\na,Long,9\na,Short,9\na,Long,-1\n", {}, "gives sides"),
-        ("cell,x,amount\na,2030-01-30,9\na,2030-01-31,9\n", {}, "several dates"),
-        ('"x","cell","amount"\n"y","a","9"\n\n"z";"b";"4"\n', {}, "only 1 of the header's"),
-        ("cell,trade,amount\na,T1,4\na,T2,2\na,Subtotal,6\n", {}, "row of totals"),
-        ('"cell","amount"\n"a","1,234', {}, "cut short"),
-        ('cell, amount,"Trade\nid"\r\na, 900, "7, 8"\r\n\x1a', {}, Decimal(900)),
+        lambda: pandas.DataFrame(COLUMNS),
+        lambda: pandas.DataFrame(COLUMNS).astype({"amount": float, "as_of": "datetime64[ns]"}),
+        lambda: pyarrow.table(COLUMNS).to_pandas(types_mapper=pandas.ArrowDtype),
+        lambda: polars.DataFrame(COLUMNS),
+        lambda: polars.DataFrame(COLUMNS).cast({"amount": float, "cell": polars.Categorical}),
+        lambda: pyarrow.table(COLUMNS),
+        lambda: pyarrow.table(COLUMNS).to_reader(),
+        lambda: COLUMNS,
+        lambda: [list(COLUMNS), *ROWS],
+        lambda: (dict(zip(COLUMNS, row, strict=True)) for row in ROWS),
+        lambda: pandas.DataFrame(COLUMNS).itertuples(index=False),
     ],
 )
-def test_each_way_in_reads_a_file_alike(
-    node: Client,
-    catalogue: Path,
-    tmp_path: Path,
-    text: str,
-    options: dict[str, Any],
-    outcome: Decimal | str,
+def test_any_frame_or_rows_are_read_whatever_their_other_columns_hold(
+    node: Client, make: Callable[[], Any]
 ) -> None:
-    path = tmp_path / "book.csv"
-    path.write_bytes(text.encode())
-    flags = [f"--{name}={k}={v}" for name, pairs in options.items() for k, v in pairs.items()]
-    command = ["tidewater", "check", str(path), "--catalogue", str(catalogue), *flags]
-    done = subprocess.run(command, capture_output=True, text=True, check=False)
-    if isinstance(outcome, Decimal):
-        assert f"net {outcome:.2f}," in done.stdout
-        assert node.check("files", path, **options)[0].net == outcome
+    with pytest.raises(InvalidError, match=r'(?s)no role.*"price".*"legs".*"as_of"'):
+        node.check("files", make())
+    options: Any = {"ignore": ["price", "legs"], "date": "as_of"}
+    (totals,) = node.check("files", make(), expect_date=date(2030, 1, 31), **options)
+    assert (totals.rows, totals.net, totals.gross) == (3, Decimal("500.20"), Decimal("1300.40"))
+    with pytest.raises(InvalidError, match="old export"):
+        node.check("files", make(), expect_date=date(2030, 2, 1), **options)
+
+
+def test_a_plain_book_needs_no_header_or_path(node: Client) -> None:
+    text = "cell,amount\na,9\nb,-4.5\n"
+    pairs = [("a", 9), ("b", Decimal("-4.5"))]
+    books: list[Any] = [text.encode(), io.BytesIO(text.encode()), io.StringIO(text), pairs]
+    for book in [*books, dict(pairs), pandas.Series(dict(pairs))]:
+        assert node.check("files", book)[0].net == Decimal("4.5")
+
+
+@pytest.mark.parametrize("frame", [pandas.DataFrame, polars.DataFrame, dict])
+def test_a_float_counts_only_if_it_is_exact_to_the_cent(node: Client, frame: Any) -> None:
+    assert node.check("files", frame({"cell": ["a"], "amount": [0.1]}))[0].net == Decimal("0.1")
+    for amount, cause in [(1 / 3, "decimal places"), (8e13 + 0.02, "exponent")]:
+        with pytest.raises(InvalidError, match=cause):
+            node.check("files", frame({"cell": ["a"], "amount": [amount]}))
+
+
+def test_an_arrow_frames_day_is_that_of_its_own_zone(node: Client) -> None:
+    days = [datetime(2030, 1, day, tzinfo=ZoneInfo("Asia/Tokyo")) for day in (30, 31)]
+    frame = polars.DataFrame({"cell": "a", "as_of": days, "amount": [900, 800]})
+    assert node.check("files", frame, where={"as_of": "2030-01-30"})[0].net == 900
+
+
+@pytest.mark.parametrize("writer", ["pandas", "polars"])
+def test_the_command_reads_parquet_and_standard_input(
+    catalogue: Path, tmp_path: Path, writer: str
+) -> None:
+    path, columns = tmp_path / "book.parquet", {key: COLUMNS[key] for key in ("cell", "amount")}
+    if writer == "pandas":
+        pandas.DataFrame(columns).to_parquet(path)
     else:
-        assert (done.returncode, outcome in done.stderr) == (2, True)
-        with pytest.raises(InvalidError, match=outcome):
-            node.check("files", path, **options)
+        polars.DataFrame(columns).write_parquet(path)
+    whole = path.read_bytes()
+    for book, piped, is_sound in [(path, b"", True), ("-", whole, True), ("-", whole[:-9], False)]:
+        check = ["tidewater", "check", str(book), f"--catalogue={catalogue}"]
+        done = subprocess.run(check, input=piped, capture_output=True, check=False)
+        assert (done.returncode, b"net 500.20," in done.stdout) == (0 if is_sound else 2, is_sound)
+
+
+def test_no_damaged_parquet_file_ends_the_node(node: Client) -> None:
+    content = io.BytesIO()
+    pyarrow.parquet.write_table(
+        pyarrow.table({"cell": ["a"], "amount": [9]}), content, compression=None
+    )
+    whole, refusals = content.getvalue(), 0
+    for at in range(4, 200):
+        for byte in (0, 0x7F):
+            try:
+                node.check("files", whole[:at] + bytes([byte]) + whole[at + 1 :])
+            except InvalidError:
+                refusals += 1
+    assert refusals > 50 and node.check("files", whole)[0].net == 9
 
 
 def test_ignore_settles_a_doubt_in_a_catalogue_or_register(node: Client, tmp_path: Path) -> None:
@@ -91,7 +135,7 @@ def test_ignore_settles_a_doubt_in_a_catalogue_or_register(node: Client, tmp_pat
 
     limits, register, book = (tmp_path / name for name in ["limits", "register", "book"])
     limits.write_text("cell,group,limit,code\na,g,100,250\n")
-    register.write_text(f"filer,key,old,old_key\n{seat('new')},{seat('old')}\n")
+    register.write_text(f"filer,key,old_key\n{seat('new')},{seat('old').split(',')[1]}\n")
     book.write_text("cell,amount\na,9\n")
     check = ["tidewater", "check", str(book), f"--catalogue={limits}", f"--register={register}"]
     ignored: list[str] = []

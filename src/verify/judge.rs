@@ -18,7 +18,7 @@ use tidewater_base::{Digest, Roster};
 use tidewater_node::api::{BookProof, Evidence, PrivateProof};
 use tidewater_program::{Status, compile};
 use tidewater_protocol::{Attested, Certificate, Receipt, Statement, Verdict};
-use tidewater_tables::{Source, read_book, tabulate};
+use tidewater_tables::{Occasion, Source, read_book_for, tabulate};
 
 /// Enough of a file to tell which kind it is.
 #[derive(Deserialize)]
@@ -116,7 +116,9 @@ impl FileJudge<'_> {
         let text = self.accepted(&proof.receipt)?;
         let banks = names(self.signers(&proof.receipt)?);
         let plan = compile(proof.proposal.job.clone(), banks.len())?;
-        if !proof.is_for(&read_book(&plan, &banks, book)?.figures) {
+        let occasion =
+            Occasion { session: Some(&proof.proposal.name), layout: None, was_filed: true };
+        if !proof.is_for(&read_book_for(&plan, &banks, book.to_vec(), occasion)?.figures) {
             return Err(self.unsound("the receipt is for other figures than this book has"));
         }
         Ok(Proven::of(

@@ -67,19 +67,13 @@ def test_a_file_that_cannot_be_looked_at_is_not_taken_for_absent(consortium: Con
     assert f"cannot read {alder.folder}:" in chain.stderr
 
 
-def test_a_split_amount_before_longer_ids_is_refused(consortium: Consortium) -> None:
-    rows = "acme/fx,5,880001,\nacme/fx,7,880002,late\n"
-    book = f"cell,amount,trade_id,comment\n{rows}"
-    assert check(consortium, book).returncode == 0
-    done = check(consortium, book + "acme/fx,25,500,ADJ-1\n")
-    assert done.returncode != 0, "25,500 is read as 25"
-
-
-def test_a_row_that_may_be_sound_or_split_is_refused(consortium: Consortium) -> None:
+def test_a_row_that_may_be_sound_or_split_is_told_by_its_totals(consortium: Consortium) -> None:
     book = "cell,amount,qty,comment\nacme/fx,5,7,\nacme/fx,6,9,\nacme/fx,900,120,late\n"
-    assert check(consortium, book, *consortium.clearing, "--ignore", "qty").returncode == 0
-    for either in (book, book.replace("900,120,late", "25,500,ADJ-1")):
-        assert "a comma may have split" in check(consortium, either).stderr
+    split = book.replace("900,120,late", "25,500,ADJ-1")
+    job = [*consortium.clearing, "--ignore", "qty", "--ignore", "comment", "--expect-net"]
+    assert all("no role" in check(consortium, either).stderr for either in (book, split))
+    assert check(consortium, book, *job, 911).returncode == 0
+    assert "differ" in check(consortium, split, *job, 25511).stderr, "25,500 is read as 25"
 
 
 def test_where_drops_no_row_of_the_wanted_moment(consortium: Consortium) -> None:

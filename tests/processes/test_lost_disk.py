@@ -34,19 +34,3 @@ def test_a_receipt_outlasts_a_change_of_roster_and_a_lost_disk(consortium: Conso
     start([alder])
     alder.ok("result", "monday", "--wait")
     expect(soon(lambda: has_receipt(alder, "monday"), 10), "the receipt is lost")
-
-
-def test_a_slip_of_units_is_refused_after_a_lost_disk(consortium: Consortium) -> None:
-    alder, *_ = nodes = consortium.found()
-    consortium.night("monday", nodes)
-    consortium.open("tuesday", nodes)
-    slip = consortium.book("300000.00")
-    assert "as large" in alder.answer("submit", "tuesday", slip).stderr
-
-    alder.lose_disk()
-    start([alder])
-    alder.ok("result", "monday", "--wait")
-    consortium.open("tuesday", [alder])
-    filed = alder.answer("submit", "tuesday", slip)
-    expect("as large" in filed.stderr, "a book 1,000 times too large is not refused")
-    alder.ok("submit", "tuesday", consortium.book("3000.00"))

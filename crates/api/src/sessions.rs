@@ -25,6 +25,9 @@ pub enum Program {
         /// The filers, who run no node, with columns `filer,key`.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         register: Option<TextFile>,
+        /// The currency of its limits and of every book, such as `USD`. A new series needs one.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        currency: Option<String>,
     },
     /// Any program.
     Custom {

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `filer.key` | Its secret key. |
 //! | `filer.json` | Its [`Pins`]. |
+//! | `layout.txt` | The layout of its books. |
 //! | `rosters/` | Each roster that it has followed the pinned one to. |
 //! | `nights/<session>/` | The night's terms, each packet that it made with its label's salt, and its receipt. |
 //! | `receipted/` | A note of each night that gave it a receipt, which outlasts that night's folder. |
@@ -45,9 +46,12 @@ pub struct Pins {
 }
 
 impl Pins {
-    /// The digest of a program's text.
+    /// The digest of a program's text without its currency, which the layout is held to.
     pub fn program(source: &str) -> Digest {
-        Digest::of("tidewater 1 pinned program", source)
+        Digest::of(
+            "tidewater 1 pinned program",
+            tidewater_program::library::split_currency(source).1,
+        )
     }
 
     /// Whether a night may have this name.
@@ -115,6 +119,11 @@ impl Filer {
     /// Changes that.
     pub fn set_pins(&self, pins: &Pins) -> Result<(), Error> {
         write_json(&self.path.join(PINS), &Versioned { format: FORMAT, body: pins })
+    }
+
+    /// Where it keeps the layout of its books.
+    pub fn layout_path(&self) -> PathBuf {
+        self.path.join("layout.txt")
     }
 
     /// Where it keeps its newest receipt for a session.

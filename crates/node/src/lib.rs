@@ -68,7 +68,6 @@ mod terms;
 mod tls;
 mod tokens;
 mod upgrade;
-mod usual;
 
 use api::{filing, names};
 use tidewater_client::{ciphers, socket};

@@ -19,9 +19,9 @@ use tidewater_tables::{
 /// Reads a program's tables.
 pub(crate) fn job(program: Program, banks: &[String]) -> Result<Arc<Job>, Problem> {
     let job = match program {
-        Program::Clearing { catalogue, disclose, register } => {
+        Program::Clearing { catalogue, disclose, register, currency } => {
             let register = register.map(Source::try_from).transpose()?;
-            read_clearing(&catalogue.try_into()?, register.as_ref(), disclose)
+            read_clearing(&catalogue.try_into()?, register.as_ref(), disclose, currency.as_deref())
         }
         Program::Custom { source, tables } => {
             let tables: Vec<_> =

@@ -9,9 +9,16 @@ pub fn declarations(source: &str) -> Result<Declarations, Error> {
     Ok(Declarations::of(&parse(source).map_err(|error| error.quoting(source))?))
 }
 
+/// Whether text has the form of a currency's code, as `USD` has.
+pub fn is_currency_code(text: &str) -> bool {
+    text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_uppercase())
+}
+
 /// A program's declarations, each list in the order of the source.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Declarations {
+    /// The currency of every amount, if the program names one. A layout must name the same.
+    pub currency: Option<String>,
     /// The declared axes. The built-in `bank` and `peer`, with one position per bank, are left out.
     pub axes: Vec<AxisDeclaration>,
     /// The public maps from one axis to another.
@@ -44,6 +51,7 @@ impl Declarations {
                     let len = twin.map_or(axis.len, |twin| twin.len);
                     all.axes.push(AxisDeclaration { len, ..axis.clone() });
                 }
+                StatementKind::Currency(code) => all.currency = Some(code.clone()),
                 StatementKind::Map(map) => all.maps.push(map.clone()),
                 StatementKind::Param(param) => all.params.push(param.clone()),
                 StatementKind::Input(input) => {

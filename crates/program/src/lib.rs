@@ -61,7 +61,7 @@ pub use admission::{
 pub use bundles::Allowance;
 pub use declarations::{
     ArrayDeclaration, AxisDeclaration, Declarations, InputDeclaration, MapDeclaration,
-    OutputDeclaration, RowRules, declarations,
+    OutputDeclaration, RowRules, declarations, is_currency_code,
 };
 pub use error::Error;
 pub use footprint::Footprint;

@@ -79,10 +79,21 @@ pub fn level(job: &Job) -> Option<Disclosure> {
 /// The clearing program that fits a job's tables.
 pub fn source_at(level: Disclosure, job: &Job) -> String {
     let has_group_limit = job.params.contains_key("group_limit");
-    match job.axes.contains_key(crate::FILER_AXIS) {
-        true => clearing_source_with_filers(level, has_group_limit),
-        false => clearing_source(level, has_group_limit),
-    }
+    let source = clearing_text(level, has_group_limit, job.axes.contains_key(FILER_AXIS));
+    with_currency(&source, split_currency(&job.source).0)
+}
+
+/// A program's text with this currency, in place of any that this function gave it.
+pub fn with_currency(source: &str, currency: Option<&str>) -> String {
+    let statement = currency.map(|code| format!("currency {code}\n\n"));
+    statement.unwrap_or_default() + split_currency(source).1
+}
+
+/// Undoes [`with_currency`].
+pub fn split_currency(source: &str) -> (Option<&str>, &str) {
+    let split = source.strip_prefix("currency ").and_then(|rest| rest.split_once("\n\n"));
+    let split = split.filter(|(code, _)| crate::is_currency_code(code));
+    split.map_or((None, source), |(code, rest)| (Some(code), rest))
 }
 
 fn clearing_text(disclosure: Disclosure, has_group_limit: bool, has_filers: bool) -> String {
@@ -108,6 +119,7 @@ fn clearing_text(disclosure: Disclosure, has_group_limit: bool, has_filers: bool
 
 /// What an output means, if the source is the clearing job's and the name does not say.
 pub(crate) fn meaning(source: &str, output: &str) -> Option<&'static str> {
+    let source = split_currency(source).1;
     let is_at =
         |level| [false, true].into_iter().any(|limit| source == clearing_source(level, limit));
     match output {
@@ -145,8 +157,8 @@ pub fn clearing(
 
 /// The clearing job `job`, which [`clearing`] made at this level, with a register.
 pub fn with_filers(mut job: Job, disclosure: Disclosure, register: &[Filer]) -> Job {
-    job.source = clearing_source_with_filers(disclosure, job.params.contains_key("group_limit"));
     job.axes.insert(FILER_AXIS.into(), register.iter().map(Filer::to_string).collect());
+    job.source = source_at(disclosure, &job);
     job
 }
 

@@ -1,18 +1,19 @@
 //! Reads a bank's secret figures.
 
 use crate::{
-    Error, Labels, Rejects, Source, Totals,
+    Controls, Error, Labels, Layout, Rejects, Source, Totals,
+    control::Control,
     decimal::is_number,
     entries::Entries,
+    filter::set_date,
     is_clearing,
     job::{columns, map_columns},
     keys::Keys,
-    mixture::Traits,
-    mixture::names::is_currency,
-    rows::{Rows, check_split, ends_in_quotes},
-    sheet::beside::{check_misnamed, check_second_table},
+    roles::{all_of, check_roles},
+    rows::{Rows, ends_in_quotes},
     sheet::outside::{check_above, check_unread},
     sheet::{Sheet, Text, check_filters, decode, find, find_all},
+    words::is_currency,
 };
 use std::{ptr, slice};
 use tidewater_program::{InputDeclaration, Plan};
@@ -24,23 +25,79 @@ pub struct Book {
     pub figures: Vec<i128>,
     /// The control totals of each input.
     pub totals: Vec<Totals>,
-    /// The currency and date that the files show for each input.
-    pub traits: Vec<Traits>,
     /// The rows that were set aside, if the options ask for them.
     pub rejects: Option<Rejects>,
+}
+
+/// What a book is read for.
+#[derive(Clone, Copy, Default)]
+pub struct Occasion<'a> {
+    /// The session's name, which may have the night's date.
+    pub session: Option<&'a str>,
+    /// The layout of a book whose files name none.
+    pub layout: Option<&'a Layout>,
+    /// Whether the book was filed earlier, and is only to be compared with its receipt.
+    pub was_filed: bool,
+}
+
+/// As [`read_book_for`], where no session is known.
+pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book, Error> {
+    read_book_for(plan, banks, files.to_vec(), Occasion::default())
 }
 
 /// Reads and checks a bank's input, or a filer's. Rows for one entry add up, and a missing entry is zero.
 ///
 /// Each input is found by its columns, in every file that has them. `banks` are the members'
 /// names, which label the axis `peer`.
-pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book, Error> {
+pub fn read_book_for(
+    plan: &Plan,
+    banks: &[String],
+    mut files: Vec<Source>,
+    occasion: Occasion,
+) -> Result<Book, Error> {
+    let mut layouts = Vec::new();
+    for file in &mut files {
+        let own = file.reading.layout.take().map(|text| Layout::parse("the layout", &text));
+        let layout = own.transpose()?.or_else(|| occasion.layout.cloned());
+        if let Some(layout) = &layout {
+            layout.check_terms(plan).map_err(|cause| file.error(cause))?;
+            layout.apply(&mut file.reading);
+        }
+        set_date(file, occasion.session)?;
+        layouts.push(layout.filter(|_| !occasion.was_filed));
+    }
+    read(plan, banks, &files, &layouts)
+}
+
+/// Decodes a book's files, and takes any control totals off their ends.
+pub(crate) fn decode_book<'a>(plan: &Plan, files: &'a [Source]) -> Result<Vec<Text<'a>>, Error> {
+    let inputs = inputs_as_filed(plan);
+    let names: Vec<_> = inputs.iter().flat_map(|input| columns(&input.array)).collect();
+    let mut texts = decode(files, &names)?;
+    texts.iter_mut().try_for_each(Text::take_control)?;
+    Ok(texts)
+}
+
+/// Each input's tables.
+pub(crate) fn find_inputs<'a>(
+    plan: &Plan,
+    texts: &'a [Text],
+) -> Result<Vec<Vec<Sheet<'a>>>, Error> {
+    inputs_as_filed(plan).iter().map(|input| find_all(texts, &columns(&input.array))).collect()
+}
+
+/// `layouts` has each file's, which its options have taken in.
+fn read(
+    plan: &Plan,
+    banks: &[String],
+    files: &[Source],
+    layouts: &[Option<Layout>],
+) -> Result<Book, Error> {
     let labels = Labels { job: plan.job(), declared: plan.declarations(), banks };
     let inputs = &inputs_as_filed(plan);
     let headers: Vec<_> = inputs.iter().map(|input| columns(&input.array)).collect();
-    let texts = decode(files, &headers.concat())?;
-    let parts: Vec<_> =
-        headers.iter().map(|own| find_all(&texts, own)).collect::<Result<_, _>>()?;
+    let texts = decode_book(plan, files)?;
+    let parts = find_inputs(plan, &texts)?;
     check_options(&parts)?;
     let is_read = |text: &Text| parts.iter().flatten().any(|sheet| ptr::eq(text, sheet.text));
     let unread: Vec<_> = texts.iter().filter(|text| !is_read(text)).collect();
@@ -51,38 +108,41 @@ pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book
         maps.chain(params).flatten().collect()
     };
     check_files(files, &parts, &headers)?;
-    let spare_places = |sheet: &Sheet| -> Vec<_> {
-        let tables = parts.iter().flatten().filter(|own| ptr::eq(own.text, sheet.text));
-        let mut used = public_places(sheet.text);
-        used.extend(tables.flat_map(Sheet::used_places));
-        sheet.unread().map(|(place, _)| place).filter(|place| !used.contains(place)).collect()
-    };
-    let needed_places = |sheet: &Sheet| -> Vec<_> {
-        let tables = parts.iter().flatten().filter(|own| ptr::eq(own.text, sheet.text));
-        tables.flat_map(|own| own.places.concat()).collect()
-    };
-    check_misnamed(&parts, &headers, spare_places)?;
+    let keys =
+        inputs.iter().zip(&parts).map(|(it, own)| Keys::new(&it.array.axes, &labels, &own[0], 0));
+    let keys = keys.collect::<Result<Vec<_>, _>>()?;
+    let tables =
+        || keys.iter().zip(&parts).flat_map(|(keys, own)| own.iter().map(move |it| (keys, it)));
+    all_of(tables().map(|(keys, sheet)| {
+        let beside = parts.iter().flatten().filter(|own| ptr::eq(own.text, sheet.text));
+        let mut read = public_places(sheet.text);
+        read.extend(beside.flat_map(Sheet::used_places));
+        check_roles(sheet, &read, Some(&|label| keys.has_label(label)))
+    }))?;
+    for (file, layout) in files.iter().zip(layouts) {
+        let mut own = parts.iter().flatten().filter(|sheet| ptr::eq(sheet.text.source, file));
+        layout.iter().try_for_each(|it| own.try_for_each(|sheet| check_end(it, sheet.text)))?;
+    }
 
     let wants_rejects = files.iter().any(|file| file.reading.rejects);
     let rejects = wants_rejects.then(|| Rejects::new(inputs));
     let mut book = Book { rejects, ..Book::default() };
     book.figures.reserve_exact(plan.input_len());
-    for (input, sheets) in inputs.iter().zip(&parts) {
-        let keys = Keys::new(&input.array.axes, &labels, &sheets[0], 0)?;
+    for ((input, sheets), keys) in inputs.iter().zip(&parts).zip(&keys) {
         let start = book.figures.len();
         book.figures.resize(start + keys.len(), 0);
-        let mut entries = Entries::new(input, &keys, sheets, &mut book.figures[start..]);
+        let mut entries = Entries::new(input, keys, sheets, &mut book.figures[start..]);
         let mut unread_sheets = Vec::new();
         let mut passed_over = 0;
         let axes = input.array.axes.len();
         for (part, sheet) in sheets.iter().enumerate() {
-            passed_over += check_above(sheet, |rows| may_be_entry(rows, &keys, axes))?;
+            passed_over += check_above(sheet, |rows| may_be_entry(rows, keys, axes))?;
             for other in unread.iter().filter(|other| ptr::eq(other.source, sheet.text.source)) {
                 // The job's own tables have labels and numbers too, but only in their own columns.
                 let public = public_places(other);
                 let goes_on = |rows: &Rows| {
                     let has_amount = rows.amounts().any(|at| !public.contains(&at));
-                    axes > 0 && is_entry(rows, &keys, axes) && has_amount
+                    axes > 0 && is_entry(rows, keys, axes) && has_amount
                 };
                 // Its own header may have the key's columns in other places.
                 let key = &columns(&input.array)[..axes];
@@ -99,21 +159,60 @@ pub fn read_book(plan: &Plan, banks: &[String], files: &[Source]) -> Result<Book
             }
             unread_sheets.extend_from_slice(&sheet.text.hidden);
             let read = entries.add(part, &mut book.rejects)?;
-            check_split(sheet, &needed_places(sheet), &public_places(sheet.text))?;
-            check_second_table(sheet, &keys, &spare_places(sheet))?;
             if read.rows == 0 {
-                check_nil_return(sheet, &keys, read.notices)?;
+                check_nil_return(sheet, keys, read.notices)?;
             }
             passed_over += read.notices;
         }
-        book.traits.push(entries.traits().clone());
-        book.totals.push(Totals { unread_sheets, passed_over, ..entries.finish()? });
+        let (totals, [read, aside]) = entries.finish()?;
+        book.totals.push(Totals { unread_sheets, passed_over, ..totals });
+        let refuse = |cause| Error::in_all(&texts, cause);
+        // The options' totals are those of the whole book, whichever of its files gives them.
+        for file in files.iter().filter(|file| file.reading.has_totals()) {
+            if inputs.len() > 1 {
+                return Err(refuse(
+                    "--expect-rows, -net and -gross need a program with one input".into(),
+                ));
+            }
+            let control = Control::of(&file.reading);
+            control.check(read, aside, input.array.scale, "--expect-").map_err(refuse)?;
+        }
+        // Those totals have been met, so a book that they say is empty is a nil return.
+        let is_stated =
+            |sheet: &Sheet| sheet.text.control.is_some() || sheet.reading().expect_rows.is_some();
+        let is_nil = read.rows == 0 && sheets.iter().all(is_stated);
+        if !is_nil && !files.iter().any(|file| file.reading.unusual) {
+            let ways = [read.gross, read.gross + aside.gross];
+            layouts
+                .iter()
+                .flatten()
+                .try_for_each(|it| it.check_gross(input, &ways))
+                .map_err(refuse)?;
+        }
     }
-    check_expected(files, inputs, &book.totals).map_err(|cause| Error::in_all(&texts, cause))?;
     plan.check_figures(&book.figures).map_err(|error| {
         Error::in_all(&texts, format!("{} (line {} of the program)", error.cause, error.line))
     })?;
     Ok(book)
+}
+
+/// Refuses a file that may be cut short, by what its layout says of its end.
+fn check_end(layout: &Layout, text: &Text) -> Result<(), Error> {
+    let cause = match layout.totals {
+        _ if layout.final_newline && !text.is_whole => {
+            "ends in mid-line, so it may be cut short; export it again. If such files have no last \
+             line end, put `final-newline = false` in the layout"
+        }
+        Controls::LastLine if text.control.is_none() => {
+            "lacks the last line with its control totals, such as rows=3,net=1227.50, so it may be \
+             cut short"
+        }
+        Controls::Options if !text.source.reading.has_totals() => {
+            "needs control totals, by its layout; give --expect-rows, --expect-net or --expect-gross"
+        }
+        _ => return Ok(()),
+    };
+    Err(text.refusal(cause))
 }
 
 /// In the clearing job a filer's book has the same columns as a bank's.
@@ -191,30 +290,14 @@ fn check_nil_return(sheet: &Sheet, keys: &Keys, notices: u64) -> Result<(), Erro
 /// Whether a row has one of the job's labels and a number, whichever columns they are in.
 fn is_entry(rows: &Rows, keys: &Keys, column: usize) -> bool {
     (keys.names_a_label(rows) && rows.has_number())
-        || (rows.fills_the_header() && is_number(rows.field(column)) && keys.find(rows).is_some())
+        || (rows.fills_the_header()
+            && rows.is_amount(rows.sheet.places[column][0])
+            && keys.find(rows).is_some())
 }
 
 /// Tells `new/fx,900.00` from an export's detail, such as `Rows,2`.
 fn may_be_entry(rows: &Rows, keys: &Keys, column: usize) -> bool {
-    let amount = rows.field(column);
+    let amount = &*rows.number_at(rows.sheet.places[column][0]);
     is_entry(rows, keys, column)
         || (rows.fills_the_header() && is_number(amount) && amount.contains(['.', ',']))
-}
-
-/// Control totals are those of the whole book, whichever of its files gives them.
-fn check_expected(
-    files: &[Source],
-    inputs: &[InputDeclaration],
-    totals: &[Totals],
-) -> Result<(), String> {
-    for expected in files.iter().map(|file| &file.reading) {
-        if expected.expect_rows.is_none() && expected.expect_net.is_none() {
-            continue;
-        }
-        let ([input], [totals]) = (inputs, totals) else {
-            return Err("--expect-rows and --expect-net need a program with one input".into());
-        };
-        totals.meet(expected, input.array.scale)?;
-    }
-    Ok(())
 }

@@ -1,7 +1,10 @@
 //! The cells of a workbook's sheet, each with its type.
 
-use crate::Error;
-use calamine::{DataRef, Dimensions, Style};
+use crate::{
+    Error,
+    formats::{Marks, NumberFormat},
+};
+use calamine::{DataRef, Dimensions};
 use std::{fmt::Write, ops::Range};
 
 /// From here on neighbouring floats are more than a cent apart.
@@ -21,40 +24,17 @@ pub(crate) type Coordinates = (u32, u32);
 pub(crate) enum FieldKind {
     #[default]
     Text,
-    /// A stored number. It is spelled with a point, whatever the file's decimal mark.
-    Number,
+    /// A float, with the place of its format's [`Marks`]. It is spelled with a point, whatever the
+    /// file's decimal mark.
+    Number(u8),
+    /// A stored integer or decimal, spelled likewise.
+    Exact,
     /// A number that is shown a hundred times as large as it is stored.
     Percent,
     /// A formula without a result.
     Uncalculated,
     /// A copy of the cell above, with which it is merged.
     Merged,
-}
-
-/// What a number's format changes in its meaning.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) enum NumberFormat {
-    #[default]
-    Plain,
-    Percent,
-    /// Zeros in front make up this many digits, as in the identifier `007`.
-    Padded(usize),
-}
-
-impl NumberFormat {
-    pub fn of(style: &Style) -> Self {
-        let Some(format) = &style.number_format else { return Self::Plain };
-        let code = &format.format_code;
-        // A sign in quotes or after a backslash is only printed.
-        let scales = |unquoted: &str| unquoted.replace("\\%", "").replace("_%", "").contains('%');
-        if code.split('"').step_by(2).any(scales) {
-            Self::Percent
-        } else if code.len() > 1 && code.bytes().all(|byte| byte == b'0') {
-            Self::Padded(code.len())
-        } else {
-            Self::Plain
-        }
-    }
 }
 
 #[derive(Clone)]
@@ -84,10 +64,20 @@ pub(crate) struct FieldKinds {
     rows: Vec<(u32, Range<u32>)>,
     /// Whether each column has a cell.
     pub columns: Vec<bool>,
+    /// What the workbook's formats print beside numbers.
+    pub marks: Vec<Marks>,
 }
 
 impl FieldKinds {
+    /// For a table whose rows are all alike.
+    pub fn of_columns(all: Vec<FieldKind>) -> Self {
+        Self { all, ..Self::default() }
+    }
+
     pub fn of_row(&self, row: usize) -> &[FieldKind] {
+        if self.rows.is_empty() {
+            return &self.all;
+        }
         let found = self.rows.binary_search_by_key(&row, |(own, _)| *own as usize);
         let Range { start, end } = found.map_or(0..0, |found| self.rows[found].1.clone());
         &self.all[start as usize..end as usize]
@@ -258,11 +248,11 @@ fn spell(value: &DataRef, format: NumberFormat, out: &mut String) -> Option<Fiel
     Some(FieldKind::Text)
 }
 
-fn append(out: &mut String, text: std::fmt::Arguments) {
+pub(crate) fn append(out: &mut String, text: std::fmt::Arguments) {
     out.write_fmt(text).expect("a string takes any text");
 }
 
-fn quote(text: &str, out: &mut String) {
+pub(crate) fn quote(text: &str, out: &mut String) {
     out.push('"');
     if text.bytes().any(|byte| matches!(byte, b'"' | b'\n' | b'\r')) {
         *out += &text.replace('"', "\"\"").replace(['\n', '\r'], &LINE_BREAK.to_string());
@@ -279,12 +269,16 @@ fn spell_number(number: f64, format: NumberFormat, out: &mut String) -> FieldKin
         }
         _ => spell_float(number, out),
     }
-    if matches!(format, NumberFormat::Percent) { FieldKind::Percent } else { FieldKind::Number }
+    match format {
+        NumberFormat::Percent => FieldKind::Percent,
+        NumberFormat::Marked(marks) => FieldKind::Number(marks),
+        _ => FieldKind::Number(0),
+    }
 }
 
 /// A number to the 15 digits that a spreadsheet keeps, but never without its cents. One whose cents
 /// a float cannot hold gets an exponent, which the reader refuses unless it may round.
-fn spell_float(number: f64, out: &mut String) {
+pub(crate) fn spell_float(number: f64, out: &mut String) {
     let size = number.abs();
     let holds_cents = size < COARSE || (size < SPARSE && size.fract() == 0.0);
     if !holds_cents {

@@ -2,7 +2,6 @@
 
 use crate::rounding::{EXTRA_PLACES, Unrounded};
 use serde::{Deserialize, Serialize};
-use std::{fmt, str::FromStr};
 use utoipa::ToSchema;
 
 /// What separates a number's whole part from its decimals. The other sign may group thousands.
@@ -31,24 +30,6 @@ impl DecimalMark {
             [true, false] => Some(Self::Point),
             [false, true] => Some(Self::Comma),
             _ => None,
-        }
-    }
-}
-
-impl fmt::Display for DecimalMark {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(if *self == Self::Point { "point" } else { "comma" })
-    }
-}
-
-impl FromStr for DecimalMark {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "point" => Ok(Self::Point),
-            "comma" => Ok(Self::Comma),
-            _ => Err("the decimal mark is `point` or `comma`"),
         }
     }
 }
@@ -213,9 +194,10 @@ pub(crate) fn parse_unrounded(
                 let value = 10i128.checked_pow(power as u32).and_then(|p| p.checked_mul(digit));
                 units = value.and_then(|value| units.checked_add(value)).ok_or(Flaw::TooLarge)?;
             }
+            // What lies beyond the extra places is a float's dust, as in `7.1e-46`.
             _ => {
                 let place = u32::try_from(power + i64::from(EXTRA_PLACES));
-                rest += digit * 10i128.pow(place.map_err(|_| Flaw::TooPrecise)?);
+                rest += place.map_or(0, |place| digit * 10i128.pow(place));
             }
         }
     }

@@ -1,28 +1,17 @@
 //! Adds up the rows of one input, from all the files that have it.
 
-pub(crate) mod subtotals;
-mod unmarked;
+mod subtotals;
 
 use crate::{
-    Error, MAX_ERRORS, MAX_FILE_BYTES, Rejects, Rounding, SetAside, Totals, Unknown,
-    format_decimal,
-    keys::Keys,
-    mixture::{Mixture, Traits},
-    numbers::Numbers,
-    rejects::Reject,
-    rounding::Unrounded,
-    rows::Rows,
-    sheet::Sheet,
-    sides::{Seen, Sides},
-    source::LineCounter,
-    totals::spell,
+    Error, MAX_ERRORS, MAX_FILE_BYTES, Rejects, Rounding, SetAside, Totals, Unknown, control::Sums,
+    format_decimal, keys::Keys, numbers::Numbers, rejects::Reject, roles::Constants,
+    rounding::Unrounded, rows::Rows, sheet::Sheet, source::LineCounter, totals::spell,
 };
 use ethnum::I256;
 use foldhash::quality::RandomState;
 use std::hash::BuildHasher;
-use subtotals::Subtotals;
+use subtotals::Marks;
 use tidewater_program::InputDeclaration;
-use unmarked::Unmarked;
 
 /// Where a row is. The default is no row, since a header comes first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,14 +19,6 @@ struct Origin {
     /// Which of the input's tables.
     part: u32,
     offset: u32,
-}
-
-/// The rows that were set aside.
-#[derive(Default)]
-struct Aside {
-    rows: u64,
-    net: I256,
-    gross: I256,
 }
 
 /// What one table had below its header.
@@ -51,9 +32,9 @@ pub(crate) struct Read {
 ///
 /// A later row may offset an earlier one, so bounds apply only at the end. The blame goes to an
 /// entry's last row, and to the row since which the gross has stayed over its bound.
-pub(crate) struct Entries<'a> {
+pub(crate) struct Entries<'a, 'k> {
     input: &'a InputDeclaration,
-    keys: &'a Keys<'a>,
+    keys: &'a Keys<'k>,
     sheets: &'a [Sheet<'a>],
     units: &'a mut [i128],
     /// Each entry's extra places, if it is to be rounded.
@@ -64,21 +45,21 @@ pub(crate) struct Entries<'a> {
     over_since: Option<Origin>,
     rows: u64,
     left_out: u64,
-    aside: Aside,
-    traits: Traits,
-    sides: Seen,
-    unmarked: Unmarked,
+    aside: Sums,
+    constants: Constants,
+    /// The one side that no option names.
+    other_side: Option<String>,
     /// Gives each entry its weight in those digests.
     weights: RandomState,
     /// For each table so far, a weighted sum of what it adds to the entries.
     digests: Vec<i128>,
 }
 
-impl<'a> Entries<'a> {
+impl<'a, 'k> Entries<'a, 'k> {
     /// `units` has a zero for each entry.
     pub fn new(
         input: &'a InputDeclaration,
-        keys: &'a Keys<'a>,
+        keys: &'a Keys<'k>,
         sheets: &'a [Sheet<'a>],
         units: &'a mut [i128],
     ) -> Self {
@@ -95,10 +76,9 @@ impl<'a> Entries<'a> {
             over_since: None,
             rows: 0,
             left_out: 0,
-            aside: Aside::default(),
-            traits: Traits::default(),
-            sides: Seen::default(),
-            unmarked: Unmarked::default(),
+            aside: Sums::default(),
+            constants: Constants::default(),
+            other_side: None,
             weights: RandomState::default(),
             digests: Vec::new(),
         }
@@ -114,9 +94,12 @@ impl<'a> Entries<'a> {
         }
         let numbers = Numbers::new(sheet, array.axes.len(), &array.name, array.scale);
         let sets_aside = sets_aside(sheet);
-        let mut mixture = Mixture::new(sheet);
-        let mut sides = Sides::new(sheet);
-        let mut subtotals = Subtotals::new(sheet, self.units.len());
+        let night = sheet.reading().expect_date.as_ref().and_then(|day| day.parse().ok());
+        let mut marks = Marks::new(sheet, self.units.len());
+        // A file's last line states the totals of that file alone.
+        let control = sheet.text.control.as_ref();
+        let mut own = vec![Unrounded::from(0); control.map_or(0, |_| self.units.len())];
+        let (earlier, earlier_aside) = (self.rows, self.aside);
         let mut lines = LineCounter::new(&sheet.text.content);
         let mut rows = sheet.rows();
         let (mut count, mut digest) = (0, 0i128);
@@ -126,11 +109,17 @@ impl<'a> Entries<'a> {
                 None => Some(keys.read(rows)?),
                 found => found,
             };
-            let amount = sides.signed(rows, numbers.read_unrounded(rows)?)?;
-            mixture.note(rows)?;
+            let mut amount = numbers.read_unrounded(rows)?;
+            if let Some(sides) = &sheet.sides {
+                amount = sides.signed(rows, amount, &mut self.other_side)?;
+            }
+            self.constants.check(rows, night)?;
             count += 1;
             if let Some(position) = position {
-                subtotals.note(rows, position, amount, self.entry(position));
+                marks.note(rows, position, amount);
+                if let Some(own) = own.get_mut(position) {
+                    *own = own.checked_add(amount).unwrap_or(*own);
+                }
             }
             if let Some(position) = position.filter(|_| self.sheets.len() > 1) {
                 let weight = i128::from(self.weights.hash_one(position) | 1);
@@ -144,10 +133,27 @@ impl<'a> Entries<'a> {
             }
         })?;
         self.left_out += rows.left_out;
-        subtotals.check()?;
-        sides.check(&mut self.sides)?;
-        let traits = mixture.check(&array.name)?;
-        self.traits.join(traits).map_err(|cause| sheet.text.refusal(cause))?;
+        marks.check()?;
+        if let Some(control) = control {
+            let own =
+                own.iter().map(|it| self.round.and_then(|way| it.round(way)).unwrap_or(it.units));
+            let (net, gross) = (own.clone().map(I256::from).sum(), own.map(size).sum());
+            let aside = Sums {
+                rows: self.aside.rows - earlier_aside.rows,
+                net: self.aside.net - earlier_aside.net,
+                gross: self.aside.gross - earlier_aside.gross,
+            };
+            let read = Sums { rows: self.rows - earlier, net, gross };
+            let checked = control.check(read, aside, array.scale, "its last line's ");
+            checked.map_err(|cause| sheet.text.refusal(cause))?;
+            if let Some((own, night)) = control.date.zip(night).filter(|(own, night)| own != night)
+            {
+                return Err(sheet.text.refusal(format!(
+                    "is of {own} by its last line, and not of {night}, so it may be an old export; if \
+                     that is right, give --expect-date"
+                )));
+            }
+        }
         self.check_copy(sheet, digest)?;
         Ok(Read { rows: count + rows.left_out, notices: rows.notices })
     }
@@ -162,10 +168,6 @@ impl<'a> Entries<'a> {
              rows of both in one file if they do add up",
             self.sheets[twin].text.source.name
         )))
-    }
-
-    pub fn traits(&self) -> &Traits {
-        &self.traits
     }
 
     /// What an entry holds so far.
@@ -184,8 +186,6 @@ impl<'a> Entries<'a> {
             if self.input.rows.unique {
                 return Err(self.repeated(position, origin));
             }
-            let before = (self.last_rows[position], self.entry(position));
-            self.unmarked.note(position, before, (origin, amount));
         }
         let old = self.entry(position);
         let new = old.checked_add(amount).ok_or_else(|| self.too_large(origin))?;
@@ -232,13 +232,13 @@ impl<'a> Entries<'a> {
         Ok(())
     }
 
-    /// Rounds the entries, and checks them against their bounds.
-    pub fn finish(mut self) -> Result<Totals, Error> {
+    /// Rounds the entries, and checks them against their bounds. Also gives the sums of the entries,
+    /// and of the rows that were set aside.
+    pub fn finish(mut self) -> Result<(Totals, [Sums; 2]), Error> {
         if self.rows == 0 && self.aside.rows > 0 {
             let cause = "every row is unknown, so nothing would be filed; check the columns";
             return Err(self.error(Origin::default(), cause.into()));
         }
-        self.check_unmarked()?;
         if let Some(way) = self.round {
             for position in 0..self.units.len() {
                 let entry = Unrounded { units: self.units[position], rest: self.rests[position] };
@@ -257,29 +257,20 @@ impl<'a> Entries<'a> {
             net: spell(self.aside.net, scale),
             gross: spell(self.aside.gross, scale),
         });
-        Ok(Totals {
+        let net = self.units.iter().copied().map(I256::from).sum();
+        let totals = Totals {
             input: self.input.array.name.clone(),
             rows: self.rows,
             left_out: self.left_out,
             passed_over: 0,
             entries: self.units.iter().filter(|entry| **entry != 0).count() as u64,
-            net: spell(self.units.iter().copied().map(I256::from).sum(), scale),
+            net: spell(net, scale),
             gross: spell(self.gross, scale),
             set_aside,
             sheets: self.sheets.iter().filter_map(|sheet| sheet.text.sheet.clone()).collect(),
             unread_sheets: Vec::new(),
-        })
-    }
-
-    fn check_unmarked(&self) -> Result<(), Error> {
-        let Some(origin) = self.unmarked.first_total() else { return Ok(()) };
-        let sheet = &self.sheets[origin.part as usize];
-        let name = &sheet.fields[sheet.places[self.input.array.axes.len()][0]];
-        let cause = format!(
-            "by its {name:?} this looks like a row of totals, which would count twice; remove \
-             such rows, or give --ignore '{name}' if they are positions"
-        );
-        if sheet.ignores(name) { Ok(()) } else { Err(self.error(origin, cause)) }
+        };
+        Ok((totals, [Sums { rows: self.rows, net, gross: self.gross }, self.aside]))
     }
 
     fn is_over(&self) -> bool {

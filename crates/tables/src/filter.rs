@@ -1,21 +1,47 @@
 //! The option `where`.
 
 use crate::{
-    DecimalMark, decimal,
+    DecimalMark, Error, Source,
+    days::{Moment, has_clock, is_same_day, is_same_moment, may_be_that_day, without_time},
+    decimal,
     lookalikes::look,
-    mixture::days::{
-        Moment, has_clock, is_same_day, is_same_moment, may_be_that_day, without_time,
-    },
-    mixture::names::{is_currency, is_missing, names_dates, unit},
+    words::{is_currency, is_missing, is_same_text},
 };
+use jiff::civil::Date;
+
+/// Stands for the night's date in a filter's value.
+pub(crate) const NIGHT: &str = "{date}";
+
+/// Settles the date of a book's file: the one that its options give, or else that in the session's
+/// name. Its filters then have it in place of [`NIGHT`].
+pub(crate) fn set_date(file: &mut Source, session: Option<&str>) -> Result<(), Error> {
+    let in_name = session.and_then(|name| {
+        let mut starts = name.match_indices(|c: char| c.is_ascii_digit());
+        starts.find_map(|(at, _)| Date::strptime("%F", name.get(at..at + 10)?).ok())
+    });
+    let date = match file.reading.expect_date.as_deref().map(str::parse::<Date>) {
+        Some(given) => {
+            Some(given.map_err(|_| file.error("--expect-date takes a day like 2030-01-31"))?)
+        }
+        None => in_name,
+    };
+    let date = date.map(|date| date.to_string());
+    if date.is_none() && file.reading.filters.values().any(|value| value == NIGHT) {
+        return Err(
+            file.error("is filtered by the night's date, and none is known; give --expect-date")
+        );
+    }
+    let values = file.reading.filters.values_mut().filter(|value| *value == NIGHT);
+    values.for_each(|value| *value = date.clone().unwrap_or_default());
+    file.reading.expect_date = date;
+    Ok(())
+}
 
 /// A value that a row must have to be kept.
 pub(crate) struct Filter<'a> {
     pub place: usize,
     value: &'a str,
     kind: Kind<'a>,
-    /// The column is named as dates, and the value has a number.
-    is_dated: bool,
     /// The value has a time of day.
     has_clock: bool,
     /// The options say that a row is no part of the table if the filter cannot tell.
@@ -51,34 +77,26 @@ const OTHER_ZONE: Verdict =
     Verdict::Doubts("may have the wanted day in another zone", "write all times in one zone");
 
 impl<'a> Filter<'a> {
-    pub fn new(
-        place: usize,
-        name: &str,
-        value: &'a str,
-        is_read: bool,
-        drops_doubts: bool,
-    ) -> Self {
-        let kind = match Moment::of(value).filter(|day| !day.may_be_code || names_dates(name)) {
+    pub fn new(place: usize, value: &'a str, is_read: bool, drops_doubts: bool) -> Self {
+        let kind = match Moment::of(value).filter(|day| !day.may_be_code) {
             _ if is_read => Kind::Label,
             Some(moment) => Kind::Day(moment),
             None => Kind::Word(look(value)),
         };
-        let is_dated = names_dates(name) && value.contains(char::is_numeric);
-        Self { place, value, kind, is_dated, has_clock: has_clock(value), drops_doubts }
+        Self { place, value, kind, has_clock: has_clock(value), drops_doubts }
     }
 
     pub fn keeps(&self, field: &str) -> bool {
         self.judge(field) == Verdict::Keeps
     }
 
-    /// Values are alike here if they are alike to the check for mixed currencies and dates. That
-    /// check advises this filter, which must not then drop rows that it would have added up.
+    /// A row is dropped only if its value is surely another one.
     pub fn judge(&self, field: &str) -> Verdict {
         match &self.kind {
             _ if field == self.value => Verdict::Keeps,
             _ if field.is_empty() => BLANK,
             Kind::Label => Verdict::Drops,
-            _ if is_same_text(unit(field), unit(self.value)) => Verdict::Keeps,
+            _ if is_same_text(field, self.value) => Verdict::Keeps,
             _ if is_missing(field) && !is_missing(self.value) => NO_VALUE,
             _ if self.has_clock && is_same_moment(self.value, field) => Verdict::Keeps,
             _ if self.has_clock
@@ -97,7 +115,7 @@ impl<'a> Filter<'a> {
                 }
             }
             Kind::Word(_)
-                if field.contains(':')
+                if (field.contains(':') || is_day(field))
                     && self.value.contains(char::is_numeric)
                     && is_same_day(field, self.value) =>
             {
@@ -109,7 +127,13 @@ impl<'a> Filter<'a> {
             }
             Kind::Word(wanted) if self.may_be_meant(field, wanted) => MISSPELLED,
             // A value that is not understood may be any day.
-            Kind::Word(_) if self.is_dated && Moment::of(field).is_some() => MISSPELLED,
+            Kind::Word(_)
+                if is_day(field)
+                    && self.value.contains(char::is_numeric)
+                    && Moment::of(self.value).is_none() =>
+            {
+                MISSPELLED
+            }
             Kind::Word(_) => Verdict::Drops,
         }
     }
@@ -138,17 +162,7 @@ fn is_serial(value: &str) -> bool {
     value.len() == 5 && value.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-/// Whether two values differ at most in their letter case, or as `-1` and `-1.0` do.
-pub(crate) fn is_same_word(a: &str, b: &str) -> bool {
-    is_same_text(whole(a), whole(b))
-}
-
-fn is_same_text(a: &str, b: &str) -> bool {
-    a.eq_ignore_ascii_case(b) || (!a.is_ascii() && a.to_lowercase() == b.to_lowercase())
-}
-
-/// A whole number without the zero that a column of floats gives it. Other text is as it was.
-pub(crate) fn whole(text: &str) -> &str {
-    let number = text.trim_end_matches('0').strip_suffix('.');
-    number.filter(|number| number.parse::<i64>().is_ok()).unwrap_or(text)
+/// Whether a field is a date, and could be no code.
+fn is_day(field: &str) -> bool {
+    Moment::of(field).is_some_and(|moment| !moment.may_be_code)
 }

@@ -2,7 +2,7 @@
 //!
 //! `Total` is also a firm's name, so its value must be the sum of the other rows too.
 
-use crate::{Error, entries::subtotals::is_total, rows::Rows, sheet::Sheet};
+use crate::{Error, Subtotals, rows::Rows, sheet::Sheet, words::is_total};
 
 #[derive(Default)]
 pub(crate) struct Footing {
@@ -31,11 +31,13 @@ impl Footing {
 
     pub fn check(&self, sheet: &Sheet, column: usize) -> Result<(), Error> {
         let name = &sheet.fields[sheet.places[column][0]];
-        let is_sum = self.excess == 0 && self.others > 1 && !sheet.ignores(name);
+        let is_sum = self.excess == 0
+            && self.others > 1
+            && sheet.reading().subtotals != Some(Subtotals::None);
         let Some(offset) = self.first.filter(|_| is_sum) else { return Ok(()) };
         let cause = format!(
             "by its label and its {name:?} this looks like a row of totals; remove it, or give \
-             --ignore '{name}' if it is an entry"
+             --subtotals none if it is an entry"
         );
         Err(sheet.text.error(offset, cause))
     }

@@ -19,7 +19,7 @@ use rayon::prelude::*;
 use std::slice;
 use tidewater_program::{
     Allowance, ArrayDeclaration, AxisDeclaration, Declarations, Job, MapDeclaration, Plan, admit,
-    declarations,
+    declarations, is_currency_code,
     library::{self, Disclosure},
     name_members,
 };
@@ -44,15 +44,20 @@ pub fn read_catalogue(catalogue: &Source, disclosure: Disclosure) -> Result<Job,
     read(program, &[], &texts, Purpose::Catalogue)
 }
 
-/// The same with any register, which has the columns `filer,key`.
+/// The same with any register, which has the columns `filer,key`, and any currency.
 pub fn read_clearing(
     catalogue: &Source,
     register: Option<&Source>,
     disclosure: Disclosure,
+    currency: Option<&str>,
 ) -> Result<Job, Error> {
-    let job = read_catalogue(catalogue, disclosure)?;
+    if currency.is_some_and(|code| !is_currency_code(code)) {
+        return Err(catalogue.error("its currency must be three capitals, such as USD"));
+    }
+    let mut job = read_catalogue(catalogue, disclosure)?;
+    job.source = library::with_currency(&job.source, currency);
     let Some(register) = register else { return Ok(job) };
-    let register = register::read(&decode(slice::from_ref(register), &register::COLUMNS)?)?;
+    let register = register::read(&decode(slice::from_ref(register), &register::COLUMNS)?, true)?;
     Ok(library::with_filers(job, disclosure, &register))
 }
 
@@ -103,10 +108,10 @@ fn declare(source: &str) -> Result<Declarations, Error> {
 }
 
 fn read(source: String, banks: &[String], texts: &[Text], purpose: Purpose) -> Result<Job, Error> {
-    if let Some(text) = texts.iter().find(|text| text.source.reading.is_for_a_book()) {
-        let cause =
-            "is public data, and only a book takes negate, unknown, unusual or control totals";
-        return Err(text.source.error(cause));
+    for Text { source, .. } in texts {
+        if let Some(option) = source.reading.option_for_a_book() {
+            return Err(source.error(format!("is public data, and only a book takes `{option}`")));
+        }
     }
     let declared = declare(&source)?;
     check_public(&declared, texts)?;
@@ -161,7 +166,7 @@ pub(crate) fn map_columns<'a>(map: &'a MapDeclaration, declared: &Declarations) 
 
 fn read_axis(axis: &str, declared: &Declarations, texts: &[Text]) -> Result<Vec<String>, Error> {
     if declared.is_register(axis) {
-        return Ok(register::read(texts)?.iter().map(ToString::to_string).collect());
+        return Ok(register::read(texts, false)?.iter().map(ToString::to_string).collect());
     }
     // Asking for a whole header keeps a title that merely mentions the axis from passing for one.
     let maps = || declared.maps.iter().map(|map| (map, map_columns(map, declared).to_vec()));

@@ -4,10 +4,10 @@ use crate::{
     DecimalMark, Error, Labels, MAX_ENTRIES,
     decimal::{self, Flaw},
     lookalikes::look,
-    mixture::names::is_currency,
     rounding::Unrounded,
     rows::Rows,
     sheet::Sheet,
+    words::is_currency,
 };
 use foldhash::{HashMap, HashSet};
 use std::cell::{Cell, OnceCell};
@@ -242,11 +242,6 @@ impl<'a> Keys<'a> {
     /// Whether any axis has this label.
     pub fn has_label(&self, label: &str) -> bool {
         self.axes.iter().any(|axis| axis.find(label).is_some())
-    }
-
-    /// Whether the axis in this place of the key has it.
-    pub fn has_label_on(&self, axis: usize, label: &str) -> bool {
-        self.axes[axis].find(label).is_some()
     }
 
     /// Whether a row has one of the job's own labels in a key's column, or else in any. There a

@@ -1,7 +1,7 @@
 //! Books, catalogues and results as CSV, JSON and spreadsheets.
 //!
-//! A file as a bank really saves it gives the same figures as a clean one. A file that could mean
-//! two things is refused with its name, line and cause, and no refusal quotes an amount. Numbers
+//! A file means what its sender declares: the program's columns are read in any usual spelling, and
+//! every other needs a role. A refusal has the file's name, line and cause, and no amount. Numbers
 //! are scaled integers from the first digit read to the last one written.
 //!
 //! A program's declarations name the columns. An array `limit[cell]` is read from a table with the
@@ -10,22 +10,27 @@
 mod book;
 mod breaches;
 mod cells;
+mod control;
+mod days;
 mod decimal;
 mod entries;
 mod filter;
 mod folder;
 mod footing;
+mod formats;
 mod grid;
 mod job;
 mod keys;
+mod layout;
 mod lookalikes;
-mod mixture;
 mod numbers;
 mod package;
+mod parquet;
 mod reading;
 mod register;
 mod rejects;
 mod result;
+mod roles;
 mod rounding;
 mod rows;
 mod save;
@@ -34,9 +39,11 @@ mod sides;
 mod source;
 mod terms;
 mod totals;
+mod words;
 mod workbook;
 
-pub use book::{Book, read_book};
+pub use self::parquet::is_decoding_parquet;
+pub use book::{Book, Occasion, read_book, read_book_for};
 pub use breaches::{Change, Hidden, Level, Line, Lines, Night, is_clearing, sort_lines};
 pub use decimal::{DecimalMark, format_decimal};
 pub use folder::{InputFolder, bank_name, bank_names};
@@ -44,9 +51,9 @@ pub use grid::{Field, Grid, to_csv, to_xlsx};
 pub use job::{
     MAX_ENTRIES, THE_PROGRAM, plain_lines, plan_program, read_catalogue, read_clearing, read_job,
 };
+pub use layout::{Controls, Draft, Layout, MAX_LAYOUT_BYTES, draft_layout, plan_of_sample};
 pub use lookalikes::lookalikes;
-pub use mixture::Traits;
-pub use reading::{Reading, Unknown};
+pub use reading::{Footer, Reading, Subtotals, Unknown};
 pub use register::Register;
 pub use rejects::Rejects;
 pub use result::{Table, tabulate, to_json, to_json_columns, write_tables};

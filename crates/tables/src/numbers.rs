@@ -4,16 +4,22 @@ use crate::{
     DecimalMark, Error,
     cells::FieldKind,
     decimal::{self, Flaw},
-    rounding::{EXTRA_PLACES, Unrounded},
+    formats::Marks,
+    rounding::Unrounded,
     rows::Rows,
     sheet::Sheet,
+    words::{is_currency, is_currency_sign},
 };
 use std::cell::OnceCell;
 
 /// A column of numbers, all with one decimal mark.
 pub(crate) struct Numbers<'a> {
     sheet: &'a Sheet<'a>,
-    column: usize,
+    /// Where the number is, and any other that is subtracted from it.
+    places: &'a [usize],
+    /// For each of those, the first sign and the first currency that a format has shown, each with
+    /// its row.
+    shown: [[OnceCell<(&'a str, usize)>; 2]; 2],
     name: &'a str,
     scale: u32,
     /// Looked for only once a number is text.
@@ -33,7 +39,8 @@ struct MarkEvidence {
 
 impl<'a> Numbers<'a> {
     pub fn new(sheet: &'a Sheet, column: usize, name: &'a str, scale: u32) -> Self {
-        Self { sheet, column, name, scale, evidence: OnceCell::new(), long_places: OnceCell::new() }
+        let (shown, evidence, long_places) = Default::default();
+        Self { sheet, places: &sheet.places[column], shown, name, scale, evidence, long_places }
     }
 
     fn evidence(&self) -> MarkEvidence {
@@ -48,7 +55,7 @@ impl<'a> Numbers<'a> {
         })
     }
 
-    pub fn mark(&self) -> DecimalMark {
+    fn mark(&self) -> DecimalMark {
         self.evidence().mark.unwrap_or(DecimalMark::Point)
     }
 
@@ -57,16 +64,13 @@ impl<'a> Numbers<'a> {
     fn search<T>(&self, find: impl Fn(&str, usize) -> Option<T>) -> Option<T> {
         let mut rows = self.sheet.rows();
         while let Ok(true) = rows.advance() {
-            if let Some(found) = find(self.text(&rows), rows.offset) {
+            // A stored number says nothing of the decimal mark.
+            let mut texts = self.places.iter().filter(|at| rows.kind_at(**at) == FieldKind::Text);
+            if let Some(found) = texts.find_map(|at| find(&rows.number_at(*at), rows.offset)) {
                 return Some(found);
             }
         }
         None
-    }
-
-    /// The current row's field if it is text. A stored number says nothing of the decimal mark.
-    fn text<'r>(&self, rows: &'r Rows) -> &'r str {
-        if rows.kind(self.column) == FieldKind::Text { rows.field(self.column) } else { "" }
     }
 
     /// The current row's number, rounded if the file's options say so.
@@ -77,17 +81,65 @@ impl<'a> Numbers<'a> {
     }
 
     pub fn read_unrounded(&self, rows: &Rows) -> Result<Unrounded, Error> {
-        let text = rows.field(self.column);
-        let value = match rows.kind(self.column) {
+        let value = match self.places {
+            [_] => self.read_part(rows, 0),
+            [plus, minus] if self.sheet.subtracts => {
+                // A trial balance leaves one of its two columns blank.
+                let is_blank = [plus, minus].map(|place| !rows.has_value(*place));
+                let part = |at: usize| match is_blank[at] && !is_blank[1 - at] {
+                    true => Ok(0.into()),
+                    false => self.read_part(rows, at),
+                };
+                part(0).and_then(|plus| {
+                    plus.checked_add(part(1)?.negated()).ok_or("is too large".into())
+                })
+            }
+            _ => Err("cannot be joined from several columns".into()),
+        };
+        value.map_err(|cause| rows.error(format!("the {} {cause}", self.name)))
+    }
+
+    /// Refuses a workbook's number whose format shows another currency or sign than an earlier one's.
+    fn check_marks(&self, rows: &Rows, part: usize) -> Result<(), String> {
+        let place = match rows.kind_at(self.places[part]) {
+            FieldKind::Number(place) => place.into(),
+            _ => 0,
+        };
+        let Some(Marks { currency, sign }) = self.sheet.text.kinds.marks.get(place) else {
+            return Ok(());
+        };
+        let currency = Some(currency).filter(|own| !own.is_empty());
+        let marks = [("sign", Some(sign)), ("currency", currency)];
+        for ((what, own), shown) in marks.into_iter().zip(&self.shown[part]) {
+            let Some(own) = own else { continue };
+            let (first, offset) = shown.get_or_init(|| (own, rows.offset));
+            if first != own {
+                return Err(format!(
+                    "has a format that shows another {what} than that of line {}, and only its bare \
+                     number is stored; give all amounts one format, one currency and their own signs",
+                    self.sheet.text.line(*offset)
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn read_part(&self, rows: &Rows, part: usize) -> Result<Unrounded, String> {
+        let text = &*rows.number_at(self.places[part]);
+        let value = match rows.kind_at(self.places[part]) {
             FieldKind::Text => self.read_text(text),
-            FieldKind::Number => self.read_stored(text).map_err(|flaw| self.explain(flaw, text)),
+            FieldKind::Number(_) => self.read_stored(text).map_err(|flaw| self.explain(flaw, text)),
+            FieldKind::Exact => self.parse(text, DecimalMark::Point).map_err(|flaw| self.explain(flaw, text)),
             FieldKind::Percent => Err("is formatted as a percentage, so it is stored as a hundredth of \
                                   what is shown; write the number that is meant, without that format"
                 .into()),
             FieldKind::Merged => Err("is merged with the row above; give each row its own".into()),
             FieldKind::Uncalculated => Err("is a formula that was never calculated".into()),
-        };
-        value.map_err(|cause| rows.error(format!("the {} {cause}", self.name)))
+        }?;
+        if value != 0.into() {
+            self.check_marks(rows, part)?;
+        }
+        Ok(value)
     }
 
     fn parse(&self, text: &str, mark: DecimalMark) -> Result<Unrounded, Flaw> {
@@ -150,7 +202,7 @@ impl<'a> Numbers<'a> {
                     && decimal::places(text, mark) == 3
                     && !self.has_long(mark)
             }
-            None if self.sheet.separator != b',' || self.sheet.text.sheet.is_some() => true,
+            None if self.sheet.separator != b',' || self.sheet.text.is_typed => true,
             // Where decimals take a comma, spreadsheets separate fields with something else.
             None if sign == Some(b'.') => readable && self.scale < 3,
             None => three_places,
@@ -175,6 +227,11 @@ impl<'a> Numbers<'a> {
                 };
                 format!("has a decimal {mark}, but {rival} a decimal {}; use one", mark.other())
             }
+            (Flaw::Malformed, None)
+                if text.contains(is_currency_sign) || text.split(|c: char| !c.is_alphabetic()).any(is_currency) =>
+            {
+                "is not a number; if all amounts have one currency's sign, name it, as in --symbol '$'".into()
+            }
             (Flaw::Malformed, None) => {
                 "is not a number; write only digits, a sign and a decimal mark".into()
             }
@@ -182,9 +239,6 @@ impl<'a> Numbers<'a> {
             (Flaw::Exponent, _) => format!(
                 "has an exponent, so a spreadsheet may have rounded it; write it in full, or {ROUND}"
             ),
-            (Flaw::TooPrecise, _) if self.sheet.reading().round.is_some() => {
-                format!("has more than {} decimal places", self.scale + EXTRA_PLACES)
-            }
             (Flaw::TooPrecise, _) if self.scale == 0 => "must be a whole number".into(),
             (Flaw::TooPrecise, _) => {
                 format!("has more than {} decimal places; round it, or {ROUND}", self.scale)

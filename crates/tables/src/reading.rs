@@ -1,7 +1,7 @@
 //! How a file is to be read. The command line, the API and Python all take these options.
 
-use crate::{DecimalMark, Rounding};
-use serde::{Deserialize, Serialize};
+use crate::{DecimalMark, Rounding, sheet::fold};
+use serde::{Deserialize, Deserializer, Serialize, de::IntoDeserializer};
 use std::{collections::BTreeMap, fmt, str::FromStr};
 use utoipa::ToSchema;
 
@@ -11,13 +11,14 @@ pub struct Reading {
     /// The decimal mark. Only a file whose numbers do not show it needs this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decimal: Option<DecimalMark>,
-    /// Takes a column from another, as in `{"amount": "AmountUSD"}`. `A+B` joins two with `/`.
+    /// Takes a column from another, as in `{"amount": "AmountUSD"}`. `A+B` joins two with `/`, and
+    /// `A-B` is the difference of two amounts.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub columns: BTreeMap<String, String>,
-    /// Keeps only the rows that have these values in these columns.
+    /// Keeps only the rows that have these values in these columns. `{date}` is the night's date.
     #[serde(default, rename = "where", skip_serializing_if = "BTreeMap::is_empty")]
     pub filters: BTreeMap<String, String>,
-    /// Columns that make no file doubtful, although they look like currencies, dates, sides or a table.
+    /// Columns that have no bearing on the sums. `""` stands for those without a name.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignore: Vec<String>,
     /// Allows exponents and extra places. Each entry is rounded once, after its rows are added.
@@ -29,9 +30,27 @@ pub struct Reading {
     /// The sheet of a workbook, if several have the columns.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sheet: Option<String>,
-    /// For a book, reverses the sign of the rows with this value, as in `{"side": "Short"}`.
+    /// The currency's sign or code that amounts may carry, such as `$`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub symbol: Option<String>,
+    /// What becomes of the lines after the table's last row.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub footer: Option<Footer>,
+    /// Whether a row that says `Total` or `All` may be a total.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub subtotals: Option<Subtotals>,
+    /// For a book, reverses the sign of the rows with these values, as in `{"side": ["Short"]}`.
+    #[serde(default, deserialize_with = "lists", skip_serializing_if = "BTreeMap::is_empty")]
+    pub negate: BTreeMap<String, Vec<String>>,
+    /// The other values that this column may have.
+    #[serde(default, deserialize_with = "lists", skip_serializing_if = "BTreeMap::is_empty")]
+    pub keep_sign: BTreeMap<String, Vec<String>>,
+    /// For a book, the value that every row must have in these columns, as in `{"ccy": "USD"}`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub negate: BTreeMap<String, String>,
+    pub constant: BTreeMap<String, String>,
+    /// For a book, the column in which every row must have the night's date.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub date: Option<String>,
     /// For a book, what becomes of a row whose cell the catalogue lacks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unknown: Option<Unknown>,
@@ -44,9 +63,34 @@ pub struct Reading {
     /// What the whole book's net must be, with a decimal point.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expect_net: Option<String>,
-    /// Lets a node take the book although it is very unlike the bank's last counted one.
+    /// What its gross must be, likewise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expect_gross: Option<String>,
+    /// The book's date, as in `2030-01-31`, if it is not the one in the session's name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expect_date: Option<String>,
+    /// Takes the book although its gross is outside its layout's range.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unusual: bool,
+    /// The text of the book's layout, in place of the standing order's. The other options override it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub layout: Option<String>,
+}
+
+/// A single value stands for a list of one.
+fn lists<'a, D: Deserializer<'a>>(from: D) -> Result<BTreeMap<String, Vec<String>>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "a value or a list of values")]
+    enum Given {
+        One(String),
+        Many(Vec<String>),
+    }
+    let given = BTreeMap::<String, Given>::deserialize(from)?.into_iter();
+    let list = |(name, given)| match given {
+        Given::One(value) => (name, vec![value]),
+        Given::Many(values) => (name, values),
+    };
+    Ok(given.map(list).collect())
 }
 
 /// What becomes of a book's row whose cell the catalogue lacks.
@@ -59,49 +103,90 @@ pub enum Unknown {
     SetAside,
 }
 
-impl fmt::Display for Unknown {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(if *self == Self::Refuse { "refuse" } else { "set-aside" })
-    }
+/// What becomes of the lines after a table's last row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Footer {
+    /// They are refused, but for prose below a blank line.
+    Refuse,
+    /// They are passed over, and the totals say how many.
+    Skip,
 }
 
-impl FromStr for Unknown {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut ways = [Self::Refuse, Self::SetAside].into_iter();
-        ways.find(|way| way.to_string() == text).ok_or("`unknown` is refuse or set-aside")
-    }
+/// What a row means that says `Total` or `All` beside other rows of its entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Subtotals {
+    /// It would count twice, so the file is refused.
+    Refuse,
+    /// The file has no totals, so it is a row like any other.
+    None,
 }
+
+/// Spells these options' values as JSON does.
+macro_rules! spelled {
+    ($($kind:ty),*) => {$(
+        impl std::fmt::Display for $kind {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.serialize(f)
+            }
+        }
+
+        impl FromStr for $kind {
+            type Err = String;
+
+            fn from_str(text: &str) -> Result<Self, String> {
+                let read: Result<_, serde::de::value::Error> = Self::deserialize(text.into_deserializer());
+                read.map_err(|error| error.to_string().replace("variant", "value"))
+            }
+        }
+    )*};
+}
+spelled!(Unknown, Footer, Subtotals, DecimalMark, Rounding, crate::Controls);
 
 impl Reading {
     /// Sets an option as a command line or a query spells it, such as `where` to `desk=rates`.
     pub fn set(&mut self, option: &str, value: &str) -> Result<(), String> {
-        let pair = |pairs: &mut BTreeMap<String, String>, example: &str| {
-            let (name, value) = (value.split_once('=').filter(|(name, _)| !name.is_empty()))
-                .ok_or_else(|| format!("`{option}` takes a value like {example}"))?;
-            let earlier = pairs.insert(name.to_owned(), value.to_owned());
-            match earlier {
-                Some(_) => Err(format!("`{option}` names {name:?} twice")),
-                None => Ok(()),
-            }
+        let split = |example: &str| {
+            let pair =
+                value.split_once('=').map(|(name, value)| (name.to_owned(), value.to_owned()));
+            pair.ok_or_else(|| format!("`{option}` takes a value like {example}"))
         };
-        match option {
+        let pair = |pairs: &mut BTreeMap<String, String>, example: &str| {
+            let (name, value) = split(example)?;
+            let twice = format!("`{option}` names {name:?} twice");
+            pairs.insert(name, value).map_or(Ok(()), |_| Err(twice))
+        };
+        let list = |lists: &mut BTreeMap<String, Vec<String>>, example: &str| {
+            split(example).map(|(name, value)| lists.entry(name).or_default().push(value))
+        };
+        let flag = || value.parse().map_err(|_| format!("`{option}` is true or false"));
+        let text = Some(value.to_owned());
+        match &*option.replace('-', "_") {
             "decimal" => self.decimal = Some(value.parse()?),
             "column" => pair(&mut self.columns, "amount=AmountUSD")?,
             "where" => pair(&mut self.filters, "as_of=2030-01-31")?,
-            "ignore" => self.ignore.push(value.to_owned()),
+            "ignore" => self.ignore.extend(text),
             "round" => self.round = Some(value.parse()?),
-            "encoding" => self.encoding = Some(value.to_owned()),
-            "sheet" => self.sheet = Some(value.to_owned()),
-            "negate" => pair(&mut self.negate, "side=Short")?,
+            "encoding" => self.encoding = text,
+            "sheet" => self.sheet = text,
+            "symbol" => self.symbol = text,
+            "footer" => self.footer = Some(value.parse()?),
+            "subtotals" => self.subtotals = Some(value.parse()?),
+            "negate" => list(&mut self.negate, "side=Short")?,
+            "keep_sign" => list(&mut self.keep_sign, "side=Long")?,
+            "constant" => pair(&mut self.constant, "currency=USD")?,
+            "date" => self.date = text,
             "unknown" => self.unknown = Some(value.parse()?),
-            "rejects" => self.rejects = value.parse().map_err(|_| "`rejects` is true or false")?,
-            "unusual" => self.unusual = value.parse().map_err(|_| "`unusual` is true or false")?,
-            "expect_rows" | "expect-rows" => {
+            "rejects" => self.rejects = flag()?,
+            "unusual" => self.unusual = flag()?,
+            "expect_rows" => {
                 self.expect_rows = Some(value.parse().map_err(|_| "`expect_rows` is a count")?);
             }
-            "expect_net" | "expect-net" => self.expect_net = Some(value.to_owned()),
+            "expect_net" => self.expect_net = text,
+            "expect_gross" => self.expect_gross = text,
+            "expect_date" => self.expect_date = text,
+            "layout" => self.layout = text,
             _ => return Err(format!("there is no option {option:?}")),
         }
         Ok(())
@@ -109,36 +194,96 @@ impl Reading {
 
     /// The arguments with which [`Reading::set`] makes these options.
     pub fn options(&self) -> Vec<(&'static str, String)> {
-        let pair = |(name, value)| format!("{name}={value}");
-        (self.decimal.iter().map(|mark| ("decimal", mark.to_string())))
-            .chain(self.columns.iter().map(|column| ("column", pair(column))))
-            .chain(self.filters.iter().map(|filter| ("where", pair(filter))))
+        let mut all = self.lasting();
+        all.extend(self.nightly());
+        all
+    }
+
+    /// Those that hold for every night, and so may be in a layout.
+    pub(crate) fn lasting(&self) -> Vec<(&'static str, String)> {
+        let pair = |option| move |(name, value)| (option, format!("{name}={value}"));
+        let sides = [("negate", &self.negate), ("keep-sign", &self.keep_sign)].into_iter();
+        let sides = sides.flat_map(|(option, lists)| {
+            let pairs = lists.iter().flat_map(|(name, all)| all.iter().map(move |it| (name, it)));
+            pairs.map(pair(option))
+        });
+        (spelled("encoding", &self.encoding).into_iter())
+            .chain(spelled("sheet", &self.sheet))
+            .chain(spelled("decimal", &self.decimal))
+            .chain(spelled("symbol", &self.symbol))
+            .chain(spelled("round", &self.round))
+            .chain(spelled("footer", &self.footer))
+            .chain(spelled("subtotals", &self.subtotals))
+            .chain(spelled("unknown", &self.unknown))
+            .chain(self.columns.iter().map(pair("column")))
+            .chain(self.filters.iter().map(pair("where")))
+            .chain(spelled("date", &self.date))
+            .chain(self.constant.iter().map(pair("constant")))
+            .chain(sides)
             .chain(self.ignore.iter().map(|column| ("ignore", column.clone())))
-            .chain(self.round.iter().map(|rounding| ("round", rounding.to_string())))
-            .chain(self.encoding.iter().map(|name| ("encoding", name.clone())))
-            .chain(self.sheet.iter().map(|name| ("sheet", name.clone())))
-            .chain(self.negate.iter().map(|side| ("negate", pair(side))))
-            .chain(self.unknown.iter().map(|way| ("unknown", way.to_string())))
-            .chain(self.rejects.then(|| ("rejects", "true".into())))
-            .chain(self.unusual.then(|| ("unusual", "true".into())))
-            .chain(self.expect_rows.iter().map(|rows| ("expect_rows", rows.to_string())))
-            .chain(self.expect_net.iter().map(|net| ("expect_net", net.clone())))
             .collect()
+    }
+
+    /// Those that are of one night's book.
+    pub(crate) fn nightly(&self) -> impl Iterator<Item = (&'static str, String)> {
+        (spelled("rejects", &self.rejects.then_some(true)).into_iter())
+            .chain(spelled("unusual", &self.unusual.then_some(true)))
+            .chain(spelled("expect_rows", &self.expect_rows))
+            .chain(spelled("expect_net", &self.expect_net))
+            .chain(spelled("expect_gross", &self.expect_gross))
+            .chain(spelled("expect_date", &self.expect_date))
+            .chain(spelled("layout", &self.layout))
+    }
+
+    /// Fills in what these options leave open from a layout's.
+    pub(crate) fn inherit(&mut self, saved: &Self) {
+        fn fill<T: Clone>(own: &mut BTreeMap<String, T>, saved: &BTreeMap<String, T>) {
+            for (name, value) in saved {
+                if !own.keys().any(|key| fold(key) == fold(name)) {
+                    own.insert(name.clone(), value.clone());
+                }
+            }
+        }
+        // Beside a filter, `ignore` drops the rows that it cannot place. Only one author can mean that.
+        let roles: Vec<_> = self.named_columns().map(|(_, name)| fold(name)).collect();
+        self.ignore.extend(saved.ignore.iter().filter(|it| !roles.contains(&fold(it))).cloned());
+        fill(&mut self.columns, &saved.columns);
+        fill(&mut self.filters, &saved.filters);
+        fill(&mut self.constant, &saved.constant);
+        fill(&mut self.negate, &saved.negate);
+        fill(&mut self.keep_sign, &saved.keep_sign);
+        self.decimal = self.decimal.or(saved.decimal);
+        self.round = self.round.or(saved.round);
+        self.footer = self.footer.or(saved.footer);
+        self.subtotals = self.subtotals.or(saved.subtotals);
+        self.unknown = self.unknown.or(saved.unknown);
+        self.encoding = self.encoding.take().or(saved.encoding.clone());
+        self.sheet = self.sheet.take().or(saved.sheet.clone());
+        self.symbol = self.symbol.take().or(saved.symbol.clone());
+        self.date = self.date.take().or(saved.date.clone());
     }
 
     /// The columns that a table must have for these options to do anything, each with its option.
     pub(crate) fn named_columns(&self) -> impl Iterator<Item = (&'static str, &str)> {
-        let filters = self.filters.keys().map(|name| ("where", name.as_str()));
-        filters.chain(self.negate.keys().map(|name| ("negate", name.as_str())))
+        (self.filters.keys().map(|name| ("where", &**name)))
+            .chain(self.negate.keys().map(|name| ("negate", &**name)))
+            .chain(self.keep_sign.keys().map(|name| ("keep-sign", &**name)))
+            .chain(self.constant.keys().map(|name| ("constant", &**name)))
+            .chain(self.date.iter().map(|name| ("date", &**name)))
     }
 
-    /// Whether it has an option that means nothing for public data.
-    pub(crate) fn is_for_a_book(&self) -> bool {
-        let has_totals = self.expect_rows.is_some() || self.expect_net.is_some();
-        has_totals
-            || self.unusual
-            || !self.negate.is_empty()
-            || self.unknown.is_some()
-            || self.rejects
+    /// One of its options that mean nothing for public data.
+    pub(crate) fn option_for_a_book(&self) -> Option<&'static str> {
+        let named = self.named_columns().map(|(option, _)| option).find(|it| *it != "where");
+        named.or(self.unknown.map(|_| "unknown")).or(self.nightly().next().map(|(it, _)| it))
     }
+
+    /// Whether the options state any control total.
+    pub(crate) fn has_totals(&self) -> bool {
+        self.expect_rows.is_some() || self.expect_net.is_some() || self.expect_gross.is_some()
+    }
+}
+
+fn spelled(option: &'static str, value: &Option<impl ToString>) -> Option<(&'static str, String)> {
+    value.as_ref().map(|value| (option, value.to_string()))
 }

@@ -3,8 +3,8 @@
 use crate::{
     Error, Field, Grid,
     keys::new_label,
+    roles::check_roles,
     rows::Rows,
-    sheet::beside::refusal,
     sheet::outside::{check_above, check_unread},
     sheet::{Text, find},
 };
@@ -14,9 +14,13 @@ use tidewater_program::{FILER_AXIS, Filer, Job, limits::MAX_SEATS};
 
 pub(crate) const COLUMNS: [&str; 2] = [FILER_AXIS, "key"];
 
-pub(crate) fn read(texts: &[Text]) -> Result<Vec<Filer>, Error> {
+pub(crate) fn read(texts: &[Text], is_alone: bool) -> Result<Vec<Filer>, Error> {
     const REPEATED: &str = "an earlier row has this filer's name or key";
     let sheet = find(texts, &COLUMNS)?;
+    // Beside a program's other tables, its columns were checked with theirs.
+    if is_alone {
+        check_roles(&sheet, &[], None)?;
+    }
     let has_key =
         |rows: &Rows| (0..rows.width()).any(|at| rows.at(at).parse::<PublicKey>().is_ok());
     check_above(&sheet, has_key)?;
@@ -33,10 +37,6 @@ pub(crate) fn read(texts: &[Text]) -> Result<Vec<Filer>, Error> {
                 rows.error("the key is not the 64 hexadecimal digits that `filer init` gave")
             );
         };
-        let is_other = |at: &usize| rows.at(*at).parse::<PublicKey>().is_ok_and(|own| own != key);
-        if let Some(place) = sheet.unread().map(|(place, _)| place).find(is_other) {
-            return Err(refusal(&sheet, rows.offset, place));
-        }
         if names.contains(&name) {
             return Err(rows.error(REPEATED));
         }

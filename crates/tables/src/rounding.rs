@@ -1,14 +1,13 @@
 //! Sums that keep their extra places until they are rounded.
 
 use serde::{Deserialize, Serialize};
-use std::{cmp::Ordering, fmt, str::FromStr};
 use utoipa::ToSchema;
 
-/// How many places beyond the declared ones a number may have. A float's dust has fewer.
+/// How many places beyond the declared ones count. Any further ones are dropped.
 pub(crate) const EXTRA_PLACES: u32 = 37;
 const UNIT: i128 = 10i128.pow(EXTRA_PLACES);
 /// The parts of a unit in [`Unrounded::fine`].
-pub(crate) const FINE: i128 = 1_000_000;
+const FINE: i128 = 1_000_000;
 
 /// How to round, as in the language's `divide`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -22,27 +21,6 @@ pub enum Rounding {
     HalfUp,
     /// To the nearest, and a half to the even one.
     HalfEven,
-}
-
-impl fmt::Display for Rounding {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Floor => "floor",
-            Self::Ceiling => "ceiling",
-            Self::HalfUp => "half_up",
-            Self::HalfEven => "half_even",
-        })
-    }
-}
-
-impl FromStr for Rounding {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        ([Self::Floor, Self::Ceiling, Self::HalfUp, Self::HalfEven].into_iter())
-            .find(|way| way.to_string() == text)
-            .ok_or("the rounding is floor, ceiling, half_up or half_even")
-    }
 }
 
 /// A count of units, and a part of one more.
@@ -60,11 +38,6 @@ impl From<i128> for Unrounded {
 }
 
 impl Unrounded {
-    /// How it compares with zero.
-    pub fn sign(self) -> Ordering {
-        (self.units, self.rest).cmp(&(0, 0))
-    }
-
     /// It in small parts of a unit, for comparing sums. It wraps around if it is huge.
     pub fn fine(self) -> i128 {
         let parts = if self.rest == 0 { 0 } else { self.rest / (UNIT / FINE) };

@@ -12,6 +12,8 @@ use crate::{
 };
 use csv::{ReaderBuilder, StringRecord};
 use std::{
+    borrow::Cow,
+    cell::Cell,
     io::{Read, Take},
     ops::Range,
 };
@@ -20,7 +22,7 @@ use std::{
 pub const MAX_ROW_BYTES: usize = 1 << 20;
 
 /// Knows a table's labels, if they are known beforehand.
-type IsLabel<'a> = Option<&'a dyn Fn(&str) -> bool>;
+pub(crate) type IsLabel<'a> = Option<&'a dyn Fn(&str) -> bool>;
 
 pub(crate) fn reader<R: Read>(text: R, separator: u8) -> csv::Reader<R> {
     ReaderBuilder::new().has_headers(false).flexible(true).delimiter(separator).from_reader(text)
@@ -62,13 +64,15 @@ pub(crate) struct Rows<'a> {
     pub notices: u64,
     /// The width that all rows must have if any is padded, and the row that set it.
     first_width: Option<(usize, usize)>,
+    /// No footer begins before this offset.
+    row_ahead: Cell<usize>,
     /// Nothing below this row can be told apart.
     lost: bool,
 }
 
 impl<'a> Rows<'a> {
     pub fn new(sheet: &'a Sheet<'a>, span: Range<usize>, separator: u8) -> Self {
-        let above = sheet.text.sheet.as_ref().map(|_| &sheet.text.content[..span.start]);
+        let above = sheet.text.is_typed.then(|| &sheet.text.content[..span.start]);
         Self::starting_at(sheet, span, separator, above.map_or(0, line_ends))
     }
 
@@ -86,6 +90,7 @@ impl<'a> Rows<'a> {
             offset: 0,
             left_out: 0,
             first_width: None,
+            row_ahead: Cell::new(0),
             lost: false,
         }
     }
@@ -127,7 +132,12 @@ impl<'a> Rows<'a> {
                 continue;
             }
             let outcome = outcome.and_then(|()| self.check_second_header(true));
-            faults.extend(outcome.and_then(|()| visit(self)).err());
+            if let Err(mut fault) = outcome.and_then(|()| visit(self)) {
+                if faults.is_empty() && self.lines_to_skip(is_label).is_some() {
+                    fault.cause += ". If this line begins a notice or totals below the table, give --footer skip";
+                }
+                faults.push(fault);
+            }
             kept = true;
         }
         if !kept && faults.is_empty() && self.left_out > 0 {
@@ -171,7 +181,7 @@ impl<'a> Rows<'a> {
             if !read.unwrap_or_default() {
                 break;
             }
-            if self.sheet.text.sheet.is_some() {
+            if self.sheet.text.is_typed {
                 // The reader is now on the next line, and counts from 1.
                 let row = self.first_row + self.reader.position().line() as usize - 2;
                 self.kinds = self.sheet.text.kinds.of_row(row);
@@ -220,7 +230,7 @@ impl<'a> Rows<'a> {
         }
     }
 
-    fn kind_at(&self, place: usize) -> FieldKind {
+    pub fn kind_at(&self, place: usize) -> FieldKind {
         self.kinds.get(place).copied().unwrap_or_default()
     }
 
@@ -233,7 +243,7 @@ impl<'a> Rows<'a> {
     /// row ends with its last cell.
     pub fn fills_the_header(&self) -> bool {
         let filled = |column| !self.field(column).is_empty();
-        (self.width() >= self.sheet.named || self.sheet.text.sheet.is_some())
+        (self.width() >= self.sheet.named || self.sheet.text.is_typed)
             && (self.sheet.named..self.width()).all(|place| self.at(place).is_empty())
             && (0..self.sheet.places.len()).all(filled)
     }
@@ -249,7 +259,30 @@ impl<'a> Rows<'a> {
     }
 
     pub fn is_amount(&self, place: usize) -> bool {
-        is_number(self.at(place)) || self.kind_at(place) == FieldKind::Uncalculated
+        is_number(&self.number_at(place)) || self.kind_at(place) == FieldKind::Uncalculated
+    }
+
+    /// A field without the currency's symbol, which may stand on either side of its digits.
+    pub fn number_at(&self, place: usize) -> Cow<'_, str> {
+        let field = self.at(place);
+        let symbol = self.sheet.reading().symbol.as_ref();
+        match symbol.and_then(|symbol| field.split_once(symbol.trim())) {
+            Some((before, after))
+                if ![before, after].iter().all(|it| it.contains(char::is_numeric)) =>
+            {
+                [before.trim(), after.trim()].concat().into()
+            }
+            _ => field.into(),
+        }
+    }
+
+    pub fn has_value(&self, place: usize) -> bool {
+        !self.at(place).is_empty() || self.kind_at(place) == FieldKind::Uncalculated
+    }
+
+    /// The current row as the file has it.
+    fn line(&self) -> &str {
+        self.sheet.text.content[self.offset..self.position()].trim_matches(['\r', '\n'])
     }
 
     pub fn error(&self, cause: impl Into<String>) -> Error {

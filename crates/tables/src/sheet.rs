@@ -1,14 +1,16 @@
 //! Finds the table in a file as a spreadsheet or ledger saved it.
 
-pub(crate) mod beside;
 pub(crate) mod outside;
 
 use crate::{
     Error, MAX_FILE_BYTES, Reading, Source,
     cells::{FieldKind, FieldKinds, LINE_BREAK},
+    control::Control,
     decimal::is_number,
     filter::Filter,
+    parquet,
     rows::{Rows, ends_in_quotes, reader, unquote},
+    sides::Sides,
     source::{line_at, line_ends},
     workbook::{self, SheetText},
 };
@@ -29,7 +31,13 @@ pub(crate) struct Text<'a> {
     pub source: &'a Source,
     pub sheet: Option<String>,
     pub content: Cow<'a, str>,
+    /// Whether it was no text, so that its fields have types and cannot be out of place.
+    pub is_typed: bool,
     pub kinds: FieldKinds,
+    /// Whether its last line has its end.
+    pub is_whole: bool,
+    /// The totals that a book's last line states. That line is no part of the content.
+    pub control: Option<Control>,
     /// Its workbook's hidden sheets, which are not read.
     pub hidden: Arc<[String]>,
 }
@@ -53,23 +61,43 @@ pub(crate) fn decode<'a>(files: &'a [Source], columns: &[&str]) -> Result<Vec<Te
             let known = columns.join(",");
             return Err(source.error(format!("--column names {name:?}, which is not in `{known}`")));
         }
+        let is_unfit = |symbol: &String| {
+            symbol.contains(|c: char| c.is_numeric() || "()+-".contains(c))
+                || symbol.trim_matches(['.', ',', ' ']).is_empty()
+        };
+        if source.reading.symbol.as_ref().is_some_and(is_unfit) {
+            return Err(source.error("--symbol takes a currency's sign or code, such as $"));
+        }
+        let typed = |content: String, kinds| Text {
+            source,
+            sheet: None,
+            content: content.into(),
+            is_typed: true,
+            kinds,
+            is_whole: true,
+            control: None,
+            hidden: Arc::default(),
+        };
         if workbook::is_workbook(&source.bytes) {
             let sheets = workbook::sheets(source)?;
             let hidden: Arc<[_]> = sheets.hidden.into();
             let text = |SheetText { name, text, kinds }| Text {
-                source,
                 sheet: Some(name),
-                content: text.into(),
-                kinds,
                 hidden: hidden.clone(),
+                ..typed(text, kinds)
             };
             unpacked += sheets.unpacked_len;
             texts.extend(sheets.texts.into_iter().map(text));
+        } else if parquet::is_parquet(&source.bytes) {
+            let (content, kinds) = parquet::table(source)?;
+            unpacked += content.len();
+            texts.push(typed(content, kinds));
         } else {
             let content = with_plain_ends(source.text()?);
             unpacked += content.len();
-            let (kinds, hidden) = Default::default();
-            texts.push(Text { source, sheet: None, content, kinds, hidden });
+            let is_whole = content.ends_with(['\n', '\r']);
+            let blank = typed(String::new(), FieldKinds::default());
+            texts.push(Text { content, is_typed: false, is_whole, ..blank });
         }
         // All are held at once, and a small request can bring any number of packed files.
         if unpacked > MAX_FILE_BYTES && files.len() > 1 {
@@ -96,6 +124,16 @@ fn with_plain_ends(mut text: Cow<str>) -> Cow<str> {
 }
 
 impl Text<'_> {
+    /// Takes a line of control totals off the end, if there is one.
+    pub fn take_control(&mut self) -> Result<(), Error> {
+        let rows = self.content.trim_end_matches(|c: char| c.is_whitespace() || ",;|".contains(c));
+        let start = rows.rfind(['\n', '\r']).map_or(0, |end| end + 1);
+        let Some(control) = Control::parse(&rows[start..]) else { return Ok(()) };
+        self.control = Some(control.map_err(|cause| self.error(start, cause))?);
+        self.content.to_mut().truncate(start);
+        Ok(())
+    }
+
     /// Every way to read one of the first lines as a header. One behind a `#` comes last, since it
     /// may be a comment on the real one.
     fn headers(&self) -> impl Iterator<Item = HeaderLine> {
@@ -181,9 +219,23 @@ impl Text<'_> {
 
     /// The table whose header has all of `columns`, if there is one.
     fn find(&self, columns: &[&str]) -> Result<Option<Sheet<'_>>, Error> {
-        let wanted = wanted(&self.source.reading, columns);
-        let fits = |header: &HeaderLine| header.count(&wanted) == wanted.iter().flatten().count();
-        let Some(mut header) = self.headers().find(fits) else { return Ok(None) };
+        let reading = &self.source.reading;
+        let whole = wanted(reading, columns);
+        // `Debit-Credit` is a difference, unless a column has that very name.
+        let last = whole.last().filter(|parts| parts.len() == 1).map_or("", |parts| parts[0]);
+        let differences = last.match_indices('-').map(|(at, _)| {
+            let mut wanted = whole.clone();
+            wanted[columns.len() - 1] = vec![&last[..at], &last[at + 1..]];
+            (wanted, true)
+        });
+        let found = [(whole.clone(), false)].into_iter().chain(differences).find_map(
+            |(wanted, subtracts)| {
+                let fits =
+                    |header: &HeaderLine| header.count(&wanted) == wanted.iter().flatten().count();
+                Some((self.headers().find(fits)?, wanted, subtracts))
+            },
+        );
+        let Some((mut header, wanted, subtracts)) = found else { return Ok(None) };
         let place = |header: &HeaderLine, name: &str| {
             let name = fold(name);
             let mut found = (0..header.names.len()).filter(|&place| header.names[place] == name);
@@ -198,25 +250,45 @@ impl Text<'_> {
         if self.sheet.is_some() {
             self.extend_header(&mut header, &places);
         }
-        let reading = &self.source.reading;
-        let mut filters = Vec::new();
+        let (mut filters, mut constants) = (Vec::new(), Vec::new());
         for (name, value) in &reading.filters {
             filters.extend(place(&header, name)?.map(|place| {
                 let is_read = places.iter().flatten().any(|read| *read == place);
-                Filter::new(place, name, value.trim(), is_read, ignores(reading, name))
+                Filter::new(place, value.trim(), is_read, ignores(reading, name))
             }));
         }
-        if reading.negate.len() > 1 {
-            return Err(self.refusal("--negate takes one column"));
+        for (name, value) in &reading.constant {
+            constants.extend(place(&header, name)?.map(|place| (place, value.trim())));
         }
-        let mut negated = None;
-        if let Some((name, value)) = reading.negate.first_key_value() {
-            negated = place(&header, name)?.map(|place| (place, value.trim()));
+        let dated = reading.date.as_ref().map_or(Ok(None), |name| place(&header, name))?;
+        let mut sides = None;
+        if let Some(name) = reading.negate.keys().chain(reading.keep_sign.keys()).next() {
+            let lists = [&reading.negate, &reading.keep_sign];
+            if lists.iter().any(|it| it.len() > 1 || it.keys().any(|own| fold(own) != fold(name))) {
+                return Err(self.refusal("--negate and --keep-sign take one column"));
+            }
+            let [negated, kept] = lists.map(|it| it.values().next().map(Vec::as_slice));
+            let negated = negated.unwrap_or_default();
+            sides = place(&header, name)?.map(|place| Sides { place, negated, kept });
+        }
+        if let Some(value) = sides.as_ref().and_then(Sides::clash) {
+            return Err(self.refusal(format!("--negate and --keep-sign both name {value:?}")));
         }
         let HeaderLine { line, separator, fields, names } = header;
         let named = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
-        let header = line;
-        Ok(Some(Sheet { text: self, separator, header, fields, places, filters, negated, named }))
+        Ok(Some(Sheet {
+            text: self,
+            separator,
+            header: line,
+            fields,
+            places,
+            subtracts,
+            filters,
+            constants,
+            dated,
+            sides,
+            named,
+        }))
     }
 
     pub fn line(&self, offset: usize) -> u64 {
@@ -373,10 +445,15 @@ pub(crate) struct Sheet<'a> {
     pub fields: Vec<String>,
     /// Where the parts of each wanted column are.
     pub places: Vec<Vec<usize>>,
+    /// Whether the last of those is its first part less its second.
+    pub subtracts: bool,
     /// The values that a row must have to be kept.
     pub filters: Vec<Filter<'a>>,
-    /// The column and value of the rows whose sign is reversed.
-    pub negated: Option<(usize, &'a str)>,
+    /// The values that every row must have, each with its place.
+    pub constants: Vec<(usize, &'a str)>,
+    /// Where every row has the night's date.
+    pub dated: Option<usize>,
+    pub sides: Option<Sides<'a>>,
     /// How many fields the header has, up to its last named one.
     pub named: usize,
 }
@@ -401,31 +478,35 @@ impl Sheet<'_> {
         ignores(self.reading(), column)
     }
 
-    /// The place and name of each column that is neither read nor to be ignored.
+    /// The place and name of each column that is no key and no amount.
     pub fn unread(&self) -> impl Iterator<Item = (usize, &str)> {
         let is_read = |place: usize| self.places.iter().flatten().any(|read| *read == place);
         let columns = self.fields.iter().map(String::as_str).enumerate();
         let is_empty = |place: usize| self.text.kinds.columns.get(place) == Some(&false);
-        columns.filter(move |(at, name)| !is_read(*at) && !is_empty(*at) && !self.ignores(name))
+        columns.filter(move |(at, _)| !is_read(*at) && !is_empty(*at))
     }
 
     /// The places of every column that decides what is read.
     pub fn used_places(&self) -> impl Iterator<Item = usize> {
         let filters = self.filters.iter().map(|filter| filter.place);
-        let negated = self.negated.map(|(place, _)| place);
-        self.places.iter().flatten().copied().chain(filters).chain(negated)
+        let stated = self.constants.iter().map(|(place, _)| *place).chain(self.dated);
+        let sides = self.sides.as_ref().map(|sides| sides.place);
+        self.places.iter().flatten().copied().chain(filters).chain(stated).chain(sides)
     }
 
     /// The same columns in another sheet, which has no header.
     pub fn continued_in<'b>(&self, text: &'b Text<'b>) -> Sheet<'b> {
         Sheet {
             text,
-            separator: if text.sheet.is_some() { b',' } else { self.separator },
+            separator: if text.is_typed { b',' } else { self.separator },
             header: 0..0,
             fields: self.fields.clone(),
             places: self.places.clone(),
             filters: Vec::new(),
-            negated: None,
+            subtracts: self.subtracts,
+            constants: Vec::new(),
+            dated: None,
+            sides: None,
             named: self.named,
         }
     }

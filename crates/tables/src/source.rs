@@ -1,6 +1,6 @@
 //! A file to read, and why one is refused.
 
-use crate::{Reading, workbook::is_workbook};
+use crate::{Reading, parquet::is_parquet, workbook::is_workbook};
 use encoding_rs::{Encoding, UTF_8};
 use flate2::bufread::GzDecoder;
 use serde::Serialize;
@@ -20,7 +20,7 @@ const COMPOUND_FILE: &[u8] = &[0xd0, 0xcf, 0x11, 0xe0];
 pub struct Source {
     /// What errors call it.
     pub name: String,
-    /// Its content: text, gzipped text or an xlsx workbook.
+    /// Its content: text, gzipped text, an xlsx workbook or Parquet.
     pub bytes: Vec<u8>,
     /// How to read it.
     pub reading: Reading,
@@ -32,10 +32,15 @@ impl Source {
         Self { name: name.into(), bytes: bytes.into(), reading: Reading::default() }
     }
 
-    /// Loads a file of at most [`MAX_FILE_BYTES`].
+    /// Loads a file of at most [`MAX_FILE_BYTES`]. `-` is standard input.
     pub fn open(path: &Path) -> Result<Self, Error> {
-        let source = Self::new(path.display().to_string(), []);
-        let file = File::open(path).map_err(|error| source.unreadable(error))?;
+        let is_piped = path == Path::new("-");
+        let source =
+            Self::new(if is_piped { "standard input".into() } else { path.to_string_lossy() }, []);
+        let file: Box<dyn Read> = match is_piped {
+            true => Box::new(std::io::stdin()),
+            false => Box::new(File::open(path).map_err(|error| source.unreadable(error))?),
+        };
         let mut bytes = Vec::new();
         source.load(file, &mut bytes)?;
         Ok(Self { bytes, ..source })
@@ -61,10 +66,10 @@ impl Source {
     }
 
     fn decode<'a>(&self, bytes: &'a [u8]) -> Result<Cow<'a, str>, Error> {
-        if is_workbook(bytes) {
-            return Err(
-                self.error("holds a workbook or zip file where text is expected; unpack it")
-            );
+        if is_workbook(bytes) || is_parquet(bytes) {
+            return Err(self.error(
+                "holds a workbook or zip file, or Parquet, where text is expected; unpack it",
+            ));
         }
         if bytes.starts_with(COMPOUND_FILE) {
             return Err(self.error(

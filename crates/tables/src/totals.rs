@@ -1,9 +1,6 @@
 //! A book's control totals.
 
-use crate::{
-    DecimalMark, Reading,
-    decimal::{self, with_point},
-};
+use crate::decimal::with_point;
 use ethnum::I256;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -57,38 +54,6 @@ pub struct SetAside {
 /// A sum of units as an exact decimal.
 pub(crate) fn spell(sum: I256, scale: u32) -> String {
     with_point(&sum.to_string(), scale, &mut String::new()).into()
-}
-
-impl Totals {
-    /// Compares them with the totals that the options expect. A ledger counts the rows that are
-    /// set aside and `check` lists them apart, so both ways to count them are accepted.
-    pub(crate) fn meet(&self, expected: &Reading, scale: u32) -> Result<(), String> {
-        let units = |text: &str| decimal::parse(text.trim(), DecimalMark::Point, scale).ok();
-        let expected_net = match &expected.expect_net {
-            None => None,
-            Some(text) => Some(units(text).ok_or_else(|| {
-                format!("--expect-net takes a number with a decimal point and up to {scale} places")
-            })?),
-        };
-        let differences = |rows: u64, net: Option<i128>| {
-            let rows_differ = expected.expect_rows.is_some_and(|wanted| wanted != rows);
-            let net_differs = expected_net.is_some() && expected_net != net;
-            match (rows_differ, net_differs) {
-                (false, false) => None,
-                (true, false) => Some("its number of rows differs from --expect-rows"),
-                (false, true) => Some("its net differs from --expect-net"),
-                (true, true) => Some("its rows and net differ from --expect-rows and --expect-net"),
-            }
-        };
-        let mut found = differences(self.rows, units(&self.net));
-        if let Some(aside) = self.set_aside.as_ref().filter(|_| found.is_some()) {
-            let net = units(&self.net).zip(units(&aside.net)).and_then(|(a, b)| a.checked_add(b));
-            found = differences(self.rows + aside.rows, net);
-        }
-        found.map_or(Ok(()), |fault| {
-            Err(format!("{fault}; the export may be cut short, and `check` shows its totals"))
-        })
-    }
 }
 
 impl fmt::Display for Totals {

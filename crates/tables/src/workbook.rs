@@ -2,7 +2,8 @@
 
 use crate::{
     Error, Source,
-    cells::{Coordinates, FieldKinds, NumberFormat, SheetCells},
+    cells::{Coordinates, FieldKinds, SheetCells},
+    formats::{Marks, NumberFormat},
     package::Survey,
 };
 use calamine::{DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx, XlsxError};
@@ -57,7 +58,11 @@ pub(crate) fn sheets(source: &Source) -> Result<Sheets, Error> {
     let names = chosen(source, &workbook)?;
     // The library gives a cell's format or its formula, but not both in one pass. Where both
     // matter the formulas get a second one, on the thread that looks for merged cells.
-    let formats = formats(&mut workbook, &names[0]).map_err(|_| damaged(source))?;
+    let mut marks = vec![Marks::default()];
+    let styled = workbook.worksheet_cells_reader(&names[0]).map_err(|_| damaged(source))?;
+    let formats: Vec<_> =
+        styled.styles().iter().map(|it| NumberFormat::of(it, &mut marks)).collect();
+    drop(styled);
     let is_formatted = formats.iter().any(|format| *format != NumberFormat::Plain);
     let first_pass = match is_formatted || !survey.has_formulas {
         true => Pass::Formats(&formats),
@@ -82,7 +87,8 @@ pub(crate) fn sheets(source: &Source) -> Result<Sheets, Error> {
         cells.fill_merges(&merges, |len| source.check_size(len))?;
         used.csv_len += cells.csv_len();
         source.check_size(used.csv_len)?;
-        let (text, kinds) = cells.into_csv();
+        let (text, mut kinds) = cells.into_csv();
+        kinds.marks.clone_from(&marks);
         sheets.push(SheetText { name, text, kinds });
     }
     let all = workbook.sheets_metadata().iter().filter(|_| source.reading.sheet.is_none());
@@ -122,11 +128,6 @@ fn chosen(source: &Source, workbook: &XlsxReader) -> Result<Vec<String>, Error> 
         Some(wanted) => format!("has no sheet {wanted:?}, only {all:?}"),
         None => format!("has only the hidden sheets {all:?}; choose one with --sheet"),
     }))
-}
-
-/// The workbook's number formats, by style. Any sheet gives them.
-fn formats(workbook: &mut XlsxReader, name: &str) -> Result<Vec<NumberFormat>, XlsxError> {
-    Ok(workbook.worksheet_cells_reader(name)?.styles().iter().map(NumberFormat::of).collect())
 }
 
 fn values(

@@ -16,7 +16,9 @@ fn plan() -> Plan {
 }
 
 fn book(bytes: impl Into<Vec<u8>>) -> Result<Book, Error> {
-    read_book(&plan(), &[], &[Source::new("book.csv", bytes)])
+    let mut file = Source::new("book.csv", bytes);
+    file.reading.ignore.push("note".into());
+    read_book(&plan(), &[], &[file])
 }
 
 #[test]
@@ -70,7 +72,7 @@ fn a_doubtful_book_is_refused_with_its_line_and_without_its_amount() {
         ("cell;amount\n007;1,987\n", 2, "ambiguous"),
         ("cell;amount\n007;1,5\n007;987.5\n", 3, "a decimal point, but line 2 has a decimal comma"),
         ("cell,amount\n007,1,987.50\n", 2, "put quotes around"),
-        ("cell,amount,\n007,1,987.50\n", 2, "put quotes around"),
+        ("cell,amount,\n007,1,987.50\n", 1, "put quotes around"),
         ("cell,amount,note\n007,1,\n007,1,987.50,\n", 3, "put quotes around"),
         ("cell,note,amount\n007,987\n", 2, "only 2 of the header's 3"),
         ("cell,amount,note\n007,1,\"5 inch\n007,987,x\n", 2, "not closed"),
@@ -127,7 +129,7 @@ fn a_catalogue_is_the_same_job_however_it_was_saved() {
         (&job.maps["group_of"][..], &job.params["limit"][..]),
         (&[0, 1, 0][..], &[100_000, 500, 50][..])
     );
-    let saved = "\u{feff}Group;Acme\r\n\r\nLimit;Group;Cell;Desk\r\n1.000;acme;fx/1;\r\n5;zeta;007;x\r\n0,50;acme;b,1;\r\n";
+    let saved = "\u{feff}Group;Acme\r\n\r\nLimit;Group;Cell;Desk\r\n1.000;acme;fx/1;\r\n5;zeta;007;\r\n0,50;acme;b,1;\r\n";
     assert_eq!(catalogue(saved), Ok(job));
 }
 

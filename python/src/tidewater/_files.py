@@ -1,69 +1,77 @@
-"""Turns a path or a pandas frame into the bytes of a CSV file."""
+"""A file for the node, and the options for reading it."""
 
 from __future__ import annotations
 
 import base64
-import csv
-import io
-import math
 import operator
 import os
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from datetime import date, datetime, time
+from datetime import date as Day
 from decimal import Decimal
-from itertools import chain
-from numbers import Integral, Real
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, SupportsFloat, TypeAlias, TypedDict
+from typing import IO, Any, Literal, TypeAlias, TypedDict
 
 from ._errors import InvalidError
+from ._frames import ArrowFrame, encode, spell, spell_option
 
-if TYPE_CHECKING:
-    import pandas
-
-Data: TypeAlias = "str | os.PathLike[str] | pandas.DataFrame"
+Data: TypeAlias = (
+    "str | os.PathLike[str] | bytes | IO[Any] | ArrowFrame | Mapping[str, Any] | Iterable[Any]"
+)
+"""A path, a file's content, an open file, a pandas or Arrow-compatible frame, or plain rows."""
 
 # The node's own limit. Checking it here spares reading and sending a file that it would refuse.
 MAX_FILE_BYTES = 256 << 20
-# NumPy's, pandas' and Arrow's names for the floats that are narrower than Python's.
-_NARROW_FLOATS = {
-    **dict.fromkeys(["float32", "Float32", "float[pyarrow]"], "float32"),
-    **dict.fromkeys(["float16", "halffloat[pyarrow]"], "float16"),
-}
-# From these sizes on, neighbouring floats are more than a cent apart.
-_COARSE_FROM = {"float32": 2**17, "float16": 2**4}
 
 
 class Reading(TypedDict, total=False):
     """The options for reading a file, which are those of the command line."""
 
     columns: Mapping[str, str] | None
-    """Takes a column from another, as in `{"amount": "AmountUSD"}`. `"A+B"` joins two with `/`."""
+    """Takes a column from another, as in `{"amount": "AmountUSD"}`. `"A+B"` joins two with `/`,
+    and `"A-B"` is their difference."""
     where: Mapping[str, object] | None
     """Keeps only the rows that have these values."""
     ignore: Sequence[str] | None
-    """Columns that look like a currency, a reporting date or a side, and may differ anyway."""
+    """Columns that have no bearing on the sums. `""` stands for those without a name."""
     round: Literal["half_even", "half_up", "floor", "ceiling"] | None
-    """Allows floats, exponents and extra places, and rounds each entry once."""
+    """Allows exponents and extra places, and rounds each entry once."""
     decimal: Literal["point", "comma"] | None
     encoding: str | None
     sheet: str | None
+    symbol: str | None
+    """The currency's sign or code that amounts may carry, such as `$`."""
+    footer: Literal["refuse", "skip"] | None
+    """What becomes of the lines after the table's last row."""
+    subtotals: Literal["refuse", "none"] | None
+    """With `none`, a row that says `Total` or `All` is a row like any other."""
 
 
 class BookReading(Reading, total=False):
     """Those options, and the ones that only a book has."""
 
+    layout: str | os.PathLike[str] | None
+    """A file that `tidewater layout new` made, in place of the standing order's layout."""
     negate: Mapping[str, object] | None
-    """Reverses the sign of the rows that have this value, as in `{"side": "Short"}`."""
+    """Reverses the sign of the rows that have a value or any in a list: `{"side": "Short"}`."""
+    keep_sign: Mapping[str, object] | None
+    """The other values that this column may have."""
+    constant: Mapping[str, object] | None
+    """The value that every row must have, as in `{"currency": "USD"}`."""
+    date: str | None
+    """The column in which every row must have the night's date."""
     unknown: Literal["refuse", "set-aside"] | None
     """What becomes of a row whose cell the catalogue lacks."""
     expect_rows: int | None
     """Refuses the book unless it has this many rows."""
     expect_net: Decimal | int | str | None
     """Refuses the book unless its amounts add up to this."""
+    expect_gross: Decimal | int | str | None
+    """Refuses the book unless the sizes of its cells add up to this."""
+    expect_date: Day | str | None
+    """The book's date, if it is not the one in the session's name."""
     unusual: bool
-    """Files the book although it is very unlike the bank's last counted one."""
+    """Files the book although its gross is outside its layout's range."""
 
 
 @dataclass(frozen=True)
@@ -82,15 +90,27 @@ class File:
         }
 
     def as_query(self) -> list[tuple[str, str]]:
-        options = dict(self.options)
-        return [
-            ("file", self.name),
-            *(("column", f"{name}={other}") for name, other in options.pop("columns", {}).items()),
-            *(("where", f"{name}={value}") for name, value in options.pop("where", {}).items()),
-            *(("negate", f"{name}={side}") for name, side in options.pop("negate", {}).items()),
-            *(("ignore", name) for name in options.pop("ignore", [])),
-            *((name, "true" if value is True else value) for name, value in options.items()),
-        ]
+        query = [("file", self.name)]
+        for option, given in self.options.items():
+            if isinstance(given, dict):
+                name = "column" if option == "columns" else option
+                query += [(name, f"{key}={it}") for key, own in given.items() for it in _all(own)]
+            else:
+                query += [(option, "true" if it is True else it) for it in _all(given)]
+        return query
+
+
+def _all(given: Any) -> list[Any]:
+    return list(given) if isinstance(given, list | tuple | set | frozenset) else [given]
+
+
+def layout_text(path: str | os.PathLike[str]) -> str:
+    """A layout without its comments, so that it fits in a query."""
+    try:
+        lines = Path(path).read_text("utf-8-sig").splitlines()
+    except UnicodeDecodeError:
+        raise InvalidError(f"{os.fspath(path)}: is not UTF-8 text") from None
+    return "".join("\n" if line.lstrip().startswith("#") else f"{line}\n" for line in lines)
 
 
 def load(data: Data, reading: Reading, *, rejects: bool = False) -> File:
@@ -104,114 +124,39 @@ def load(data: Data, reading: Reading, *, rejects: bool = False) -> File:
     }
     if "expect_rows" in options:
         options["expect_rows"] = operator.index(options["expect_rows"])
-    if isinstance(options.get("expect_net"), float):
-        raise InvalidError("expect_net is a float; give it as a str, int or Decimal")
-    if "expect_net" in options:
-        options["expect_net"] = _spell(options["expect_net"], "expect_net", floats=False)
-    for name in options.keys() & {"columns", "where", "negate"}:
+    for name in options.keys() & {"expect_net", "expect_gross"}:
+        if isinstance(options[name], float):
+            raise InvalidError(f"{name} is a float; give it as a str, int or Decimal")
+        options[name] = spell(options[name])
+    if isinstance(options.get("expect_date"), Day):
+        options["expect_date"] = f"{options['expect_date']:%Y-%m-%d}"
+    for name in options.keys() & {"columns", "where", "constant"}:
+        options[name] = {key: spell_option(it, data, key) for key, it in options[name].items()}
+    for name in options.keys() & {"negate", "keep_sign"}:
         options[name] = {
-            column: _spell_option(value, data, column) for column, value in options[name].items()
+            key: [spell_option(it, data, key) for it in _all(own)]
+            for key, own in options[name].items()
         }
-    if isinstance(options.get("ignore"), str):
-        options["ignore"] = [options["ignore"]]
-    if isinstance(data, str | os.PathLike):
-        with Path(data).open("rb") as stream:
-            file = File(os.fspath(data), stream.read(MAX_FILE_BYTES + 1), options)
-    elif not hasattr(data, "columns"):
-        raise TypeError(f"expected a path or a pandas frame, not {type(data).__name__}")
-    elif options.get("decimal") == "comma":
-        raise InvalidError("a frame's numbers take a decimal point; convert them to Decimal")
-    else:
-        options.pop("encoding", None)
-        content = _to_csv(data, floats="round" in options)
-        file = File("the frame", content, options | {"decimal": "point"})
+    if (ignored := reading.get("ignore")) is not None:
+        options["ignore"] = [ignored] if isinstance(ignored, str) else list(ignored)
+    if "layout" in options:
+        options["layout"] = layout_text(options["layout"])
+    file = _open(data, options)
     if len(file.content) > MAX_FILE_BYTES:
         raise InvalidError(f"{file.name}: is over the limit of {MAX_FILE_BYTES >> 20} MiB")
     return file
 
 
-def _to_csv(frame: pandas.DataFrame, *, floats: bool) -> bytes:
-    """The header is line 1, so the node's line N is the frame's row N - 2."""
-    if any(name is not None and name not in frame.columns for name in frame.index.names):
-        frame = frame.reset_index()
-    columns = []
-    for name, column in frame.items():
-        if floats and (narrow := _narrow_float(column.dtype)):
-            numbers = column.to_numpy(dtype=narrow, na_value=math.nan)
-            columns.append([_spell_narrow(v, _COARSE_FROM[narrow]) for v in numbers])
-            continue
-        values = column.astype(object).where(column.notna(), "").tolist()
-        if _are_days(values):
-            values = [v.date() if isinstance(v, datetime) else v for v in values]
-        columns.append([v if type(v) is str else _spell(v, str(name), floats) for v in values])
-    text = io.StringIO()
-    csv.writer(text).writerow(frame.columns)
-    # Quotes show that 1 and 234.50 in two columns are no 1,234.50.
-    writer = csv.writer(text, quoting=csv.QUOTE_ALL)
-    writer.writerows(zip(*columns, strict=True))
-    return text.getvalue().encode()
-
-
-def _narrow_float(dtype: Any) -> str | None:
-    """Categories and sparse columns have their values' type within their own."""
-    held = dtype.categories.dtype if dtype.name == "category" else getattr(dtype, "subtype", dtype)
-    return _NARROW_FLOATS.get(held.name)
-
-
-def _spell_narrow(number: SupportsFloat, coarse_from: int) -> str:
-    """Widened, a narrow float's 0.1 would be 0.10000000149, so it takes its shortest spelling.
-
-    That of a large one would drop digits which it does hold, as in 1234567.25.
-    """
-    if math.isnan(wide := float(number)):
-        return ""
-    return str(number if abs(wide) < coarse_from else wide)
-
-
-def _spell_option(value: object, data: Data, column: str) -> str:
-    """A value to be looked for is spelled as a frame's own are."""
-    if isinstance(value, Decimal):
-        return _spell(value, column, floats=False)
-    held = [] if isinstance(value, str) else _values(data, column)
-    if isinstance(value, datetime):
-        zones = (own.tzinfo for own in held if isinstance(own, datetime) and own.tzinfo)
-        if value.tzinfo and (zone := next(zones, None)):
-            value = value.astimezone(zone)
-        # Beside other times, midnight is one snapshot of its day.
-        if _are_days(held) and value.time() == time():
-            return str(value.date())
-    elif isinstance(value, Real):
-        value = next((own for own in held if isinstance(own, Real) and own == value), value)
-    return str(value)
-
-
-def _values(data: Data, column: str) -> list[object]:
-    """The values of a frame's column, in any letter case, or of its index."""
-    if isinstance(data, str | os.PathLike) or not hasattr(data, "columns"):
-        return []
-    levels = ((name, data.index.get_level_values(at)) for at, name in enumerate(data.index.names))
-    found: Iterable[tuple[object, Any]] = chain(data.items(), levels)
-    own = next((own for name, own in found if str(name).lower() == column.lower()), None)
-    return [] if own is None else list(own.dropna())
-
-
-def _are_days(values: Sequence[object]) -> bool:
-    """Whether their times are all midnight, in one zone. Otherwise a zone tells moments apart."""
-    moments = [value for value in values if isinstance(value, datetime)]
-    are_midnights = all(moment.time() == time() for moment in moments)
-    has_dates = any(isinstance(value, date) for value in values)
-    return has_dates and are_midnights and len({str(moment.tzinfo) for moment in moments}) <= 1
-
-
-def _spell(value: object, column: str, floats: bool) -> str:
-    if isinstance(value, Decimal):
-        # Its zeros stay, since `1.10` and `1.1` are two identifiers.
-        return f"{value:f}" if abs(value.adjusted()) < 100 else str(value)
-    if isinstance(value, datetime) and not value.tzinfo and value.time() == time():
-        return str(value.date())
-    if isinstance(value, str | Integral | date) or (floats and isinstance(value, float)):
-        return str(value)
-    raise InvalidError(
-        f"the frame's column {column!r} holds {type(value).__name__} values, and only str, int "
-        "and Decimal are exact; read it with dtype=str, convert it, leave it out, or give round="
-    )
+def _open(data: Any, options: dict[str, Any]) -> File:
+    if isinstance(data, str | os.PathLike):
+        with Path(data).open("rb") as stream:
+            return File(os.fspath(data), stream.read(MAX_FILE_BYTES + 1), options)
+    if isinstance(data, bytes | bytearray | memoryview):
+        return File("the file", bytes(data), options)
+    if hasattr(type(data), "readline"):
+        content = data.read()
+        # Its byte-order mark overrides any encoding in a layout.
+        return _open(content.encode("utf-8-sig") if isinstance(content, str) else content, options)
+    if options.get("decimal") == "comma":
+        raise InvalidError("a frame's numbers take a decimal point; convert them to Decimal")
+    return File("the frame", encode(data), options | {"decimal": "point"})

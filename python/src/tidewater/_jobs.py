@@ -14,6 +14,8 @@ class Job(Reading, total=False):
 
     disclose: Literal["alerts", "groups", "cells"]
     """What the clearing job reveals: `groups` by default."""
+    currency: str
+    """The currency of its limits and books, such as `USD`. A new series needs one."""
     register: Data
     """The clearing job's filers, with the columns `filer,key`."""
     program: StrPath
@@ -33,14 +35,14 @@ def describe_job(catalogue: Data | None, job: Job) -> dict[str, Any]:
     job = job.copy()
     if catalogue is not None:
         level = job.pop("disclose", "groups")
-        filers = {}
+        others: dict[str, Any] = {"currency": job.pop("currency")} if "currency" in job else {}
         if "register" in job:
             ignored: Reading = {"ignore": job["ignore"]} if "ignore" in job else {}
-            filers["register"] = load(job.pop("register"), ignored).as_json()
+            others["register"] = load(job.pop("register"), ignored).as_json()
         clearing = {"catalogue": load(catalogue, job).as_json(), "disclose": level}
-        return {"clearing": clearing | filers}
-    if "register" in job:
-        raise TypeError("a register goes with a catalogue")
+        return {"clearing": clearing | others}
+    if "register" in job or "currency" in job:
+        raise TypeError("a register or a currency goes with a catalogue")
     if "program" in job:
         source, tables = load(job.pop("program"), {}).as_json(), job.pop("tables", ())
         return {"custom": {"source": source, "tables": [load(t, job).as_json() for t in tables]}}

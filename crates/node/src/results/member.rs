@@ -143,17 +143,6 @@ pub(crate) fn report(hub: &Arc<Hub>, summary: ResultSummary) -> Result<WholeRepo
     Ok(WholeReport { summary, bank, brief, kept, gaps, joined, is_converted })
 }
 
-/// This bank's position in each group, if a report that was made has them.
-pub(crate) fn group_positions(
-    hub: &Hub,
-    summary: &ResultSummary,
-) -> Result<Option<Vec<(String, i128)>>, Problem> {
-    let kept = hub.transact(|disk| REPORTS.salvage(disk, &summary.index))?;
-    let Some(kept) = kept.filter(|kept| kept.has_positions) else { return Ok(None) };
-    let groups = kept.lines.into_iter().filter(|line| line.cell.is_none());
-    Ok(Some(groups.filter_map(|line| Some((line.group, line.own?))).collect()))
-}
-
 fn is_converted(hub: &Hub, summary: &ResultSummary) -> Result<bool, Problem> {
     if let Some(known) = hub.transact(|disk| CONVERTED.salvage(disk, &summary.index))? {
         return Ok(known);

@@ -11,7 +11,7 @@ pub(crate) use self::{
     brief::{brief, night_before},
     counted::Counted,
     expiry::discard_old,
-    member::{group_positions, keep_book, report},
+    member::{keep_book, report},
     read::{certificate, load},
 };
 

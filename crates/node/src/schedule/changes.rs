@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 use tidewater_program::{
     Job,
-    library::{level, source_at},
+    library::{level, source_at, split_currency},
 };
 use tidewater_tables::{Difference, differences};
 
@@ -20,7 +20,12 @@ const GROUP_LIMIT: &str = "group_limit";
 
 /// Whether two jobs differ at most in their tables. A catalogue's optional columns change the text.
 pub(super) fn is_same_program(one: &Job, other: &Job) -> bool {
-    one.source == other.source || level(one).is_some_and(|own| level(other) == Some(own))
+    let is_same_level = || level(one).is_some_and(|own| level(other) == Some(own));
+    one.source == other.source || (is_same_currency(one, other) && is_same_level())
+}
+
+fn is_same_currency(one: &Job, other: &Job) -> bool {
+    split_currency(&one.source).0 == split_currency(&other.source).0
 }
 
 /// The program of `own` over the tables of `other`, if they fit it.
@@ -29,7 +34,7 @@ pub(super) fn with_tables(own: &Job, other: &Arc<Job>) -> Option<Arc<Job>> {
         return Some(other.clone());
     }
     // Only the clearing job's tables are known to fit another level's program.
-    let wanted = level(own).filter(|_| level(other).is_some())?;
+    let wanted = level(own).filter(|_| level(other).is_some() && is_same_currency(own, other))?;
     Some(Arc::new(Job { source: source_at(wanted, other), ..Job::clone(other) }))
 }
 

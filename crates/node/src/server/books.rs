@@ -14,7 +14,6 @@ use crate::{
     own_books::{self, OwnBooks},
     proposals, results, stamps,
     upgrade::interrupted,
-    usual::{self, Sketch},
 };
 use axum::{
     Extension, Json,
@@ -30,11 +29,14 @@ use tidewater_protocol::{
     Origin, Refusal,
     archive::{OPENINGS, Opening},
 };
-use tidewater_tables::{self as tables, DecimalMark, Rounding, Source, Unknown, read_book};
+use tidewater_tables::{
+    self as tables, DecimalMark, Footer, Layout, Occasion, Rounding, Source, Subtotals, Unknown,
+    read_book_for,
+};
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
-/// Describes a body that is one file. `column`, `where` and `ignore` may be repeated.
+/// Describes a body that is one file. The options that are lists may be repeated.
 #[derive(IntoParams)]
 #[into_params(parameter_in = Query)]
 #[expect(dead_code, reason = "it only describes the pairs that `upload` reads")]
@@ -43,11 +45,11 @@ struct FileOptions {
     file: Option<String>,
     /// The decimal mark, if the file's is ambiguous.
     decimal: Option<DecimalMark>,
-    /// Takes a column from another, as in `amount=AmountUSD`. `A+B` joins two with `/`.
+    /// Takes a column from another, as in `amount=AmountUSD`. `A+B` joins two with `/`, and `A-B` subtracts.
     column: Option<Vec<String>>,
     /// Keeps only some rows, as in `as_of=2030-01-31`.
     r#where: Option<Vec<String>>,
-    /// A column that looks like a currency, a reporting date or a side, and may differ all the same.
+    /// A column that has no bearing on the sums. A blank stands for those without a name.
     ignore: Option<Vec<String>>,
     /// Allows exponents and extra places, and rounds each entry once.
     round: Option<Rounding>,
@@ -56,7 +58,19 @@ struct FileOptions {
     /// The sheet of a workbook.
     sheet: Option<String>,
     /// Reverses the sign of some rows, as in `side=Short`.
-    negate: Option<String>,
+    negate: Option<Vec<String>>,
+    /// Names the other values that this column may have, as in `side=Long`.
+    keep_sign: Option<Vec<String>>,
+    /// The value that every row must have, as in `currency=USD`.
+    constant: Option<Vec<String>>,
+    /// The column in which every row must have the night's date.
+    date: Option<String>,
+    /// The currency's sign or code that amounts may carry.
+    symbol: Option<String>,
+    /// What becomes of the lines after the table's last row.
+    footer: Option<Footer>,
+    /// Whether a row that says `Total` or `All` may be a total.
+    subtotals: Option<Subtotals>,
     /// What becomes of a row whose cell the catalogue lacks.
     unknown: Option<Unknown>,
     /// Whether to give back the rows that are set aside.
@@ -65,8 +79,14 @@ struct FileOptions {
     expect_rows: Option<u64>,
     /// What its net must be.
     expect_net: Option<String>,
-    /// Takes the book although it is very unlike the last counted one. It also goes with JSON.
+    /// What its gross must be.
+    expect_gross: Option<String>,
+    /// Its date, if that is not the one in the session's name.
+    expect_date: Option<String>,
+    /// Takes the book although its gross is outside its layout's range. It also goes with JSON.
     unusual: Option<bool>,
+    /// The text of its layout, in place of the standing order's. It also goes with JSON.
+    layout: Option<String>,
 }
 
 type Pairs = Vec<(String, String)>;
@@ -124,7 +144,7 @@ pub(super) async fn submit(
     if read.as_ref().is_err_and(|problem| problem.code == Code::Invalid) {
         arrived.refuse().await?;
     }
-    let Read { book, sketch, is_bare } = read?;
+    let Read { book, is_bare } = read?;
     let follows_loss = stamps::before_book(&hub, &session).await?;
     let origin = Origin { is_bare, follows_loss, ..origin };
     arrived.check_order(&origin)?;
@@ -134,7 +154,6 @@ pub(super) async fn submit(
     let filed = own_books::submit(&hub, session.clone(), key, book.figures, origin, overtakes);
     let (version, id) = filed.await.inspect_err(|refusal| guess.note(refusal))?;
     arrived.forget().await?;
-    usual::note(&hub, sketch, origin.roster, version).await?;
     Ok((detail(format_args!("version {version}")), Json(Submitted { version, id, book: found })))
 }
 
@@ -232,11 +251,10 @@ async fn list(hub: &Arc<Hub>, name: &str) -> Result<Vec<Submission>, Problem> {
 /// A book that has been read.
 struct Read {
     book: tables::Book,
-    sketch: Sketch,
     is_bare: bool,
 }
 
-/// Parses and checks a book, on a thread of its own, and compares it with the last counted one.
+/// Parses and checks a book, on a thread of its own.
 async fn read(
     hub: &Arc<Hub>,
     name: &str,
@@ -248,32 +266,38 @@ async fn read(
     let kind = headers.get(CONTENT_TYPE).map(|kind| kind.as_bytes().to_ascii_lowercase());
     let is_json = kind.is_some_and(|kind| kind.starts_with(b"application/json"));
     let session = name.to_owned();
-    let (read, is_unusual) = parsing(move || {
-        let mut is_unusual = options.contains(&("unusual".into(), "true".into()));
+    // Once there is a result, a book can only be a repeat.
+    let was_filed = hub.view().result(name).is_some();
+    parsing(move || {
+        let stated = upload(options.clone(), Bytes::new())?.reading;
+        let layout = stated.layout.map(|text| Layout::parse("the layout", &text)).transpose()?;
         let given = match is_json {
             true => parse_json(&plan, &options, body)?,
             false => Given::Files(vec![upload(options, body)?]),
         };
         let is_bare = matches!(given, Given::Figures(_));
         let book = match given {
-            Given::Files(files) => {
-                is_unusual |= files.iter().any(|file| file.reading.unusual);
-                read_book(&plan, &banks, &files)?
+            Given::Files(mut files) => {
+                files.iter_mut().for_each(|file| file.reading.unusual |= stated.unusual);
+                let occasion =
+                    Occasion { session: Some(&session), layout: layout.as_ref(), was_filed };
+                read_book_for(&plan, &banks, files, occasion)?
             }
             Given::Figures(figures) => {
                 let refuse = |cause| Problem::invalid(format_args!("the program, {cause}"));
                 plan.check_figures(&figures).map_err(refuse)?;
+                if let Some(layout) = &layout {
+                    layout.check_terms(&plan).map_err(Problem::invalid)?;
+                    let checked = (!stated.unusual && !was_filed)
+                        .then(|| layout.check_figures(&plan, &figures));
+                    checked.transpose().map_err(Problem::invalid)?;
+                }
                 tables::Book { figures, ..tables::Book::default() }
             }
         };
-        let sketch = Sketch::of(&session, &plan, &book);
-        Ok((Read { book, sketch, is_bare }, is_unusual))
+        Ok(Read { book, is_bare })
     })
-    .await?;
-    if !is_unusual {
-        usual::check(hub, &read.sketch).await?;
-    }
-    Ok(read)
+    .await
 }
 
 /// A request's body, decoded.
@@ -283,7 +307,7 @@ enum Given {
 }
 
 fn parse_json(plan: &Plan, options: &Pairs, body: Bytes) -> Result<Given, Problem> {
-    if options.iter().any(|(option, _)| !matches!(&**option, "file" | "unusual")) {
+    if options.iter().any(|(option, _)| !matches!(&**option, "file" | "unusual" | "layout")) {
         return Err(Problem::invalid("with a JSON body, each file has its own options"));
     }
     // There is a value for each figure, or else a few for each file.

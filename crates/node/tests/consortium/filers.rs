@@ -52,6 +52,7 @@ impl Market {
             |(seat, filer): (_, &Filer)| format!("f{seat},{}\n", filer.secrets().public_key());
         let rows: String = self.filers.iter().enumerate().map(row).collect();
         let program = Program::Clearing {
+            currency: None,
             catalogue: TextFile::new("catalogue.csv", CATALOGUE),
             disclose: Disclosure::Cells,
             register: Some(TextFile::new("register.csv", format!("filer,key\n{rows}"))),

@@ -206,7 +206,12 @@ impl Consortium {
 
 pub fn clearing(name: &str, catalogue: &str) -> SessionRequest {
     let catalogue = TextFile::new("catalogue.csv", catalogue);
-    let program = Program::Clearing { catalogue, disclose: Disclosure::Cells, register: None };
+    let program = Program::Clearing {
+        catalogue,
+        disclose: Disclosure::Cells,
+        register: None,
+        currency: None,
+    };
     SessionRequest { name: name.to_owned(), program, cutoff_unix_s: None, cold: false }
 }
 

@@ -14,7 +14,12 @@ fn daily(cutoff: u64) -> ScheduleRequest {
         ..Timetable::default()
     };
     let catalogue = TextFile::new("catalogue.csv", CATALOGUE);
-    let program = Program::Clearing { catalogue, disclose: Disclosure::Alerts, register: None };
+    let program = Program::Clearing {
+        catalogue,
+        disclose: Disclosure::Alerts,
+        register: None,
+        currency: None,
+    };
     ScheduleRequest { timetable, program, cold: false, holidays_before: None }
 }
 

@@ -119,8 +119,12 @@ fn a_follower_takes_no_other_level_or_cut_off_even_from_more_members_than_can_be
     set(&banks[3], cutoff, &catalogue(), LEADER);
     let usual = SessionRequest { cutoff_unix_s: Some(cutoff), ..clearing(&name, &catalogue()) };
     let file = TextFile::new("catalogue.csv", catalogue());
-    let program =
-        Program::Clearing { catalogue: file, disclose: Disclosure::Alerts, register: None };
+    let program = Program::Clearing {
+        catalogue: file,
+        disclose: Disclosure::Alerts,
+        register: None,
+        currency: None,
+    };
     let other_level = SessionRequest { program, ..usual.clone() };
     let other_cut_off = SessionRequest { cutoff_unix_s: Some(cutoff + 60), ..usual.clone() };
     for terms in [other_level, other_cut_off] {

@@ -40,7 +40,12 @@ fn the_page_shows_a_troubled_consortium_and_keeps_identifiers_as_text() {
     let catalogue = format!("cell,group,limit\n{rows}");
     let mut consortium = troubled_consortium(&catalogue);
     let catalogue = TextFile::new("catalogue.csv", catalogue);
-    let program = Program::Clearing { catalogue, disclose: Disclosure::Groups, register: None };
+    let program = Program::Clearing {
+        catalogue,
+        disclose: Disclosure::Groups,
+        register: None,
+        currency: None,
+    };
     consortium.approve(&SessionRequest { program, ..clearing("clearing-tuesday", "") });
     consortium.running().take(4).for_each(|bank| drop(bank.file("clearing-tuesday", "")));
     consortium.banks[0].reach("clearing-tuesday", Milestone::Stocked);

@@ -51,29 +51,6 @@ fn a_books_proof_takes_the_right_to_read_and_head_takes_what_get_does() {
     assert_eq!(statuses(Right::Approve), [403; 4]);
 }
 
-/// Whether a token that may only `file` can tell these two grosses of last night's book apart.
-fn tells_apart(grosses: [u32; 2]) -> bool {
-    let consortium = Consortium::found(4);
-    consortium.night(&clearing("night-1", CATALOGUE), "acme-fx,7316\n");
-    consortium.approve(&clearing("night-2", CATALOGUE));
-    let filer = with_rights(&consortium.banks[0], "job", &[Right::File]);
-    let passes = |gross| filer.check_csv("night-2", &book(&format!("acme-fx,{gross}\n"))).is_ok();
-    assert!(passes(20 * 7316) && !passes(100 * 7316) && !passes(7316 / 100));
-    passes(20 * grosses[0]) != passes(20 * grosses[1])
-}
-
-#[test]
-fn a_token_that_may_only_file_cannot_find_last_nights_gross() {
-    assert!(!tells_apart([5300, 10_400]));
-}
-
-/// A known issue: whether a book is refused as too large tells on which side of a threshold it is.
-#[test]
-#[should_panic(expected = "the token has found its size")]
-fn a_token_that_may_only_file_learns_nothing_of_last_nights_gross() {
-    assert!(!tells_apart([7316, 2 * 7316]), "the token has found its size");
-}
-
 #[test]
 fn a_token_that_may_only_file_gets_few_guesses_at_a_book_and_none_if_it_sent_no_book() {
     let consortium = Consortium::found(4);

@@ -9,7 +9,9 @@ use tidewater_algebra::ring;
 impl Plan {
     /// Says what each bank submits, what is revealed to whom, and what a run costs.
     pub fn explain(&self) -> String {
-        let mut lines = vec![format!("Each of the {} banks submits:", self.banks())];
+        let currency = self.declarations().currency.iter();
+        let mut lines = Vec::from_iter(currency.map(|code| format!("All amounts are in {code}.")));
+        lines.push(format!("Each of the {} banks submits:", self.banks()));
         lines.extend(self.declarations().inputs.iter().map(|input| self.describe_input(input)));
         if let Some(filers) = self.for_filers() {
             lines.push(format!("Each of up to {} filers submits:", self.register().len()));

@@ -34,6 +34,7 @@ pub(crate) struct Statement {
 }
 
 pub(crate) enum StatementKind {
+    Currency(String),
     Axis(AxisDeclaration),
     Map(MapDeclaration),
     Param(ArrayDeclaration),

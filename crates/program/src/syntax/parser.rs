@@ -19,6 +19,9 @@ pub(crate) fn parse(source: &str) -> Result<Vec<Statement>, Error> {
     let mut parser = Parser { tokens: tokens(source)?, at: 0, depth: 0 };
     let mut statements = Vec::new();
     while parser.peek() != Token::End {
+        if parser.peek() == Token::Text("currency") && !statements.is_empty() {
+            return Err(Error::new(parser.line(), "`currency` stands once, before all else"));
+        }
         statements.push(parser.statement()?);
     }
     Ok(statements)
@@ -145,6 +148,7 @@ impl<'a> Parser<'a> {
         let line = self.line();
         let start = self.start();
         let kind = match self.peek() {
+            Token::Text("currency") => StatementKind::Currency(self.after_keyword(Self::currency)?),
             Token::Text("axis") => StatementKind::Axis(self.after_keyword(Self::axis)?),
             Token::Text("function") => StatementKind::Function(self.after_keyword(Self::function)?),
             Token::Text("map") => StatementKind::Map(self.after_keyword(Self::map)?),
@@ -207,6 +211,11 @@ impl<'a> Parser<'a> {
         let result = self.expression()?;
         self.expect("}")?;
         Ok(Function { name, parameters, body, result })
+    }
+
+    fn currency(&mut self) -> Result<String, Error> {
+        let code = Some(self.name()?).filter(|code| crate::is_currency_code(code));
+        code.ok_or_else(|| self.refuse("a currency is three capitals, such as USD"))
     }
 
     fn axis(&mut self) -> Result<AxisDeclaration, Error> {

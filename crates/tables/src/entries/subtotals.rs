@@ -1,227 +1,89 @@
-//! Refuses a row of totals that repeats its cell, and would be added to the rows that it sums.
+//! Refuses a row that says it is a total, beside the rows of its entry that it would be added to.
+//!
+//! This is the one thing that is heeded in a column that is not read. `subtotals = none` ends that.
 
-use crate::{
-    Error,
-    mixture::names::{is_missing, words},
-    rounding::{FINE, Unrounded},
-    rows::Rows,
-    sheet::Sheet,
-};
-use std::collections::HashMap;
+use crate::{Error, Subtotals, rounding::Unrounded, rows::Rows, sheet::Sheet, words::is_total};
+use foldhash::HashMap;
 
-const WORDS: [&str; 9] = [
-    "total",
-    "totals",
-    "subtotal",
-    "sub-total",
-    "sub total",
-    "grand total",
-    "sum",
-    "summe",
-    "gesamt",
-];
+/// How many pairs of an entry and a column are watched. A file is judged by those.
+const MAX_MARKED: usize = 1 << 20;
 
-/// Columns of free text, by which nobody groups rows.
-const REMARKS: [&str; 8] =
-    ["comment", "comments", "note", "notes", "remark", "remarks", "memo", "description"];
-/// How many marked rows of each kind are kept, in all columns together. A column is judged by those.
-const MAX_MARKED: usize = 1 << 18;
-
-/// A sum that was rounded by itself is known as one if it is off by less than one part in so many.
-const NEARLY: u128 = 10_000;
-
-/// Some rows of one entry. Amounts here are [fine](Unrounded::fine).
+/// Some rows of one entry.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Sum {
+struct Sum {
     rows: u32,
+    /// In [fine](Unrounded::fine) parts.
     amount: i128,
 }
 
-impl Sum {
-    pub fn add(&mut self, amount: i128) {
-        *self = Self { rows: self.rows + 1, amount: self.amount.wrapping_add(amount) };
-    }
-
-    /// Whether a row's amount is this sum, but for a float's dust or the rounding of its rows.
-    pub fn is(self, amount: i128) -> bool {
-        let (off, rows) = (self.amount.abs_diff(amount), u128::from(self.rows));
-        let rounding = (rows * FINE.unsigned_abs() / 2).min(amount.unsigned_abs() / NEARLY);
-        off <= rows.max(rounding)
-    }
-}
-
-#[derive(Clone, Copy)]
-struct Row {
-    offset: usize,
-    position: usize,
-    amount: i128,
-    /// What its entry held before it.
-    earlier: Sum,
-}
-
-/// A row that is marked as a sum would be.
+/// The rows of one entry that are marked in one column.
 struct Marked {
-    row: Row,
-    /// Whether the mark says enough where it sums one row. Two equal trades are common.
-    is_telling: bool,
-    /// The entry's unmarked rows right above it, and right below it.
-    above: Sum,
-    below: Sum,
+    /// Where the first is.
+    offset: usize,
+    /// Whether any says nothing but `Total` or `All`. Risk does not add up, so its amount may be any.
+    is_bare: bool,
+    sum: Sum,
 }
 
-/// The rows that have one kind of mark in one column.
-#[derive(Default)]
-struct Marks {
-    marked: Vec<Marked>,
-    /// The latest entry, and its unmarked rows that came one after another.
-    position: usize,
-    run: Sum,
-    /// Whether those are right below the last marked row.
-    is_below: bool,
+pub(super) struct Marks<'a> {
+    sheet: &'a Sheet<'a>,
+    places: Vec<usize>,
+    entries: Vec<Sum>,
+    marked: HashMap<(usize, usize), Marked>,
 }
 
-impl Marks {
-    /// `mark` is whether the row's mark is telling, if it has one.
-    fn note(&mut self, row: &Row, mark: Option<bool>, room: usize) {
-        if row.position != self.position {
-            (self.position, self.run, self.is_below) = (row.position, Sum::default(), false);
-        }
-        let Some(is_telling) = mark else {
-            self.run.add(row.amount);
-            if let Some(last) = self.marked.last_mut().filter(|_| self.is_below) {
-                last.below = self.run;
-            }
+/// Whether a field says `Total` or `All`, and if so, whether it says no more. `Total SA` is a firm.
+fn mark(field: &str) -> Option<bool> {
+    let is_mark =
+        |text: &str| is_total(text) || text.trim_matches(['(', ')']).eq_ignore_ascii_case("all");
+    if is_mark(field) {
+        return Some(true);
+    }
+    let is_swap = || field.to_ascii_lowercase().replace('_', " ").contains("total return");
+    (field.contains([' ', '_']) && field.split([' ', '_']).any(is_mark) && !is_swap())
+        .then_some(false)
+}
+
+impl<'a> Marks<'a> {
+    pub fn new(sheet: &'a Sheet, entries: usize) -> Self {
+        let is_watched = sheet.reading().subtotals != Some(Subtotals::None);
+        let places: Vec<_> =
+            sheet.unread().map(|(place, _)| place).filter(|_| is_watched).collect();
+        let entries = vec![Sum::default(); if places.is_empty() { 0 } else { entries }];
+        Self { sheet, places, entries, marked: HashMap::default() }
+    }
+
+    pub fn note(&mut self, rows: &Rows, position: usize, amount: Unrounded) {
+        let Some(entry) = self.entries.get_mut(position).filter(|_| amount != 0.into()) else {
             return;
         };
-        let above = std::mem::take(&mut self.run);
-        self.is_below = row.amount != 0 && self.marked.len() < room;
-        if self.is_below {
-            self.marked.push(Marked { row: *row, is_telling, above, below: Sum::default() });
-        }
-    }
-
-    /// Where the first sum is, unless the mark is that of positions, as a firm's name or a blank may be.
-    fn first_sum(&self, whole: impl Fn(usize) -> Sum, is_remark: bool) -> Option<usize> {
-        let mut marked = HashMap::<_, Sum>::new();
-        for Marked { row, .. } in &self.marked {
-            marked.entry(row.position).or_default().add(row.amount);
-        }
-        let (mut first, mut is_telling) = (None, false);
-        let (mut of_several, mut of_one, mut misses) = (0, 0, 0);
-        for own in &self.marked {
-            // The earlier rows may be marked too, and a blank among blanks says nothing.
-            let earlier = if own.is_telling { own.row.earlier } else { Sum::default() };
-            let (all, marked) = (whole(own.row.position), marked[&own.row.position]);
-            let amount = all.amount.wrapping_sub(marked.amount);
-            let unmarked = Sum { rows: all.rows - marked.rows, amount };
-            let sums = [own.above, own.below, earlier, unmarked];
-            let equal = sums.into_iter().filter(|sum| sum.is(own.row.amount));
-            // Sums by desk may stand anywhere, but together they are the whole entry.
-            let together = unmarked.rows > marked.rows && unmarked.is(marked.amount);
-            match equal.chain(together.then_some(unmarked)).map(|sum| sum.rows).max() {
-                None => {
-                    misses += 1;
-                    continue;
-                }
-                Some(0 | 1) => of_one += 1,
-                Some(_) => of_several += 1,
-            }
-            first.get_or_insert(own.row.offset);
-            is_telling |= own.is_telling;
-        }
-        let repeats = misses == 0 && (is_telling || (of_one > 1 && !is_remark));
-        first.filter(|_| of_several >= misses.max(1) || repeats)
-    }
-}
-
-/// A column that is not read.
-#[derive(Default)]
-struct Column {
-    place: usize,
-    is_remark: bool,
-    /// Where the first row is that says `Total`, and whether any says something else.
-    total: Option<usize>,
-    has_details: bool,
-    /// The rows that say `All`, or `Total` among other words.
-    named: Marks,
-    /// Those that have no value.
-    bare: Marks,
-}
-
-pub(super) struct Subtotals<'a> {
-    sheet: &'a Sheet<'a>,
-    columns: Vec<Column>,
-    /// The number and the sum of each entry's rows in this table.
-    counts: Vec<u32>,
-    amounts: Vec<i128>,
-}
-
-pub(crate) fn is_total(text: &str) -> bool {
-    let text = text.trim_matches([':', '*', '(', ')', '[', ']', '<', '>', '_', '=', '-', ' ']);
-    text.starts_with(['t', 'T', 's', 'S', 'g', 'G'])
-        && WORDS.iter().any(|word| word.eq_ignore_ascii_case(text))
-}
-
-/// A total return swap is a product.
-fn names_a_total(field: &str) -> bool {
-    field.contains([' ', '_'])
-        && field.split([' ', '_']).any(is_total)
-        && !field.to_ascii_lowercase().replace('_', " ").contains("total return")
-}
-
-/// As in `All`, `(All)` or `All desks`.
-fn says_all(field: &str) -> bool {
-    let word = field.split(' ').next().unwrap_or_default();
-    ["all", "(all)"].iter().any(|all| all.eq_ignore_ascii_case(word))
-}
-
-impl<'a> Subtotals<'a> {
-    pub fn new(sheet: &'a Sheet, entries: usize) -> Self {
-        let column = |(place, name)| {
-            let is_remark = words(name).iter().any(|word| REMARKS.contains(&&**word));
-            Column { place, is_remark, ..Column::default() }
+        let add = |sum: &mut Sum| {
+            *sum = Sum { rows: sum.rows + 1, amount: sum.amount.wrapping_add(amount.fine()) };
         };
-        let columns: Vec<_> = sheet.unread().map(column).collect();
-        let entries = if columns.is_empty() { 0 } else { entries };
-        Self { sheet, columns, counts: vec![0; entries], amounts: vec![0; entries] }
-    }
-
-    /// `entry` is what the row's entry holds so far, with the rows of earlier files.
-    pub fn note(&mut self, rows: &Rows, position: usize, amount: Unrounded, entry: Unrounded) {
-        let Some(room) = MAX_MARKED.checked_div(self.columns.len()) else { return };
-        let amount = amount.fine();
-        let earlier = Sum { rows: self.counts[position], amount: entry.fine() };
-        let row = Row { offset: rows.offset, position, amount, earlier };
-        self.counts[position] += 1;
-        self.amounts[position] = self.amounts[position].wrapping_add(amount);
-        for column in &mut self.columns {
-            let field = rows.at(column.place);
-            if is_total(field) {
-                column.total.get_or_insert(rows.offset);
-                continue;
+        add(entry);
+        for place in self.places.iter().take_while(|place| **place < rows.width()) {
+            let Some(is_bare) = mark(rows.at(*place)) else { continue };
+            if self.marked.len() < MAX_MARKED || self.marked.contains_key(&(position, *place)) {
+                let new = Marked { offset: rows.offset, is_bare, sum: Sum::default() };
+                let marked = self.marked.entry((position, *place)).or_insert(new);
+                marked.is_bare |= is_bare;
+                add(&mut marked.sum);
             }
-            column.has_details = true;
-            let is_all = says_all(field);
-            column.named.note(&row, (is_all || names_a_total(field)).then_some(!is_all), room);
-            // A database marks its sums with NULL.
-            let is_null = !column.is_remark && field.eq_ignore_ascii_case("null");
-            column.bare.note(&row, is_missing(field).then_some(is_null), room);
         }
     }
 
     pub fn check(self) -> Result<(), Error> {
-        let whole = |at: usize| Sum { rows: self.counts[at], amount: self.amounts[at] };
-        let found = self.columns.iter().find_map(|column| {
-            let total = column.total.filter(|_| column.has_details);
-            let sum = |marks: &Marks| marks.first_sum(whole, column.is_remark);
-            let offset = total.or_else(|| sum(&column.named)).or_else(|| sum(&column.bare))?;
-            Some((column.place, offset))
+        let totals = self.marked.iter().filter(|((position, _), Marked { is_bare, sum, .. })| {
+            let all = self.entries[*position];
+            let is_sum = all.amount.abs_diff(sum.amount.wrapping_mul(2)) <= u128::from(all.rows);
+            all.rows > sum.rows && (*is_bare || is_sum)
         });
-        let Some((place, offset)) = found else { return Ok(()) };
-        let name = &self.sheet.fields[place];
+        let first = totals.map(|((_, place), marked)| (marked.offset, *place)).min();
+        let Some((offset, place)) = first else { return Ok(()) };
         let cause = format!(
-            "by the column {name:?} this looks like a row of totals, which would count twice; \
-             remove it, or give --ignore '{name}' if it is a position"
+            "the column {:?} marks this as a row of totals, which would count twice; remove it, \
+             keep one kind of row with --where, or give --subtotals none if it is a position",
+            self.sheet.fields[place]
         );
         Err(self.sheet.text.error(offset, cause))
     }

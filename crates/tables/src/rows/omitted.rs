@@ -1,12 +1,16 @@
 //! The lines below a header that are not read: rows that a filter leaves out, and notices.
 
 use super::{IsLabel, Rows};
-use crate::{Error, decimal::is_number, filter::Verdict, source::line_ends};
+use crate::{
+    Error, Footer, decimal::is_number, filter::Verdict, source::line_ends, words::is_total,
+};
 
 /// The most notices below a table.
-const MAX_FOOTER_LINES: usize = 50;
+const MAX_FOOTER_LINES: usize = 200;
 /// Text of this many words is taken for a sentence, and not for an identifier.
 const NOTICE_WORDS: usize = 5;
+/// A field in quotes with this many is prose, whatever it mentions.
+const PROSE_WORDS: usize = 8;
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 
 impl Rows<'_> {
@@ -44,8 +48,68 @@ impl Rows<'_> {
         (has_value && has_labels) || (pieces.clone().any(is_number) && pieces.clone().any(is_named))
     }
 
+    /// How many lines are passed over, if the table has ended before this one.
+    pub fn footer(&self, is_label: IsLabel) -> Option<u64> {
+        let skips = self.sheet.reading().footer == Some(Footer::Skip);
+        self.notices(is_label).or_else(|| skips.then(|| self.lines_to_skip(is_label))?)
+    }
+
+    /// How many lines are left, if none of them may be a row.
+    pub(super) fn lines_to_skip(&self, is_label: IsLabel) -> Option<u64> {
+        if self.offset < self.row_ahead.get() || self.may_be_row(is_label) {
+            return None;
+        }
+        let (mut start, mut count) = (self.offset, 0);
+        // Line by line, since a lone quote in a notice would hide the rows below it.
+        let lines = self.sheet.text.content[start..].split_inclusive(['\n', '\r']);
+        for (row, line) in (self.offset_row..).zip(lines) {
+            let span = start..start + line.len();
+            start = span.end;
+            if line.trim().is_empty() {
+                continue;
+            }
+            let mut rows = Rows::starting_at(self.sheet, span, self.sheet.separator, row);
+            let read = rows.next_record();
+            count += usize::from(read == Ok(true));
+            if read.map_or(true, |it| it && rows.may_be_row(is_label)) || count > MAX_FOOTER_LINES {
+                self.row_ahead.set(start);
+                return None;
+            }
+        }
+        Some(count as u64)
+    }
+
+    /// Whether a line may be a row, even a faulty one or one with an unknown label. To pass over
+    /// that would lose it, and new cells are often the last.
+    fn may_be_row(&self, is_label: IsLabel) -> bool {
+        let (amounts, keys) = self.sheet.places.split_last().expect("a table has a column");
+        let pieces = self.record.iter().flat_map(|field| field.split(SEPARATORS)).map(bare);
+        let has_number = || pieces.clone().any(is_number) && !self.is_prose();
+        let Some(is_label) = is_label else {
+            return self.sheet.named == 1 || self.only_field().is_none() || has_number();
+        };
+        let labels =
+            || (0..keys.len()).map(|column| self.field(column)).filter(|it| !it.is_empty());
+        let is_named = keys.is_empty() || labels().any(|label| !is_total(label));
+        (is_named && amounts.iter().any(|place| self.is_amount(*place)))
+            || labels().any(is_label)
+            || (has_number()
+                && pieces.clone().any(|it| !it.is_empty() && !is_number(it) && is_label(it)))
+    }
+
+    /// Whether the row is one long field in quotes, no line of which ends as a row may.
+    pub(super) fn is_prose(&self) -> bool {
+        let ends_in_number =
+            |line: &str| line.rsplit(SEPARATORS).next().map(bare).is_some_and(is_number);
+        self.only_field().is_some_and(|text| {
+            self.line().trim_start_matches(SEPARATORS).starts_with('"')
+                && text.split_whitespace().nth(PROSE_WORDS - 1).is_some()
+                && !text.lines().any(ends_in_number)
+        })
+    }
+
     /// How many notices there are, if only they follow from here on, set apart by a blank line.
-    pub(super) fn footer(&self, is_label: IsLabel) -> Option<u64> {
+    fn notices(&self, is_label: IsLabel) -> Option<u64> {
         if !self.is_notice(is_label) {
             return None;
         }
@@ -74,6 +138,9 @@ impl Rows<'_> {
         let Some(text) = self.only_field().filter(|_| self.sheet.places.len() > 1) else {
             return false;
         };
+        if self.is_prose() {
+            return true;
+        }
         let words: Vec<_> = text.split_whitespace().map(bare).collect();
         let Some(last) = words.last() else { return false };
         let is_long = words.len() >= NOTICE_WORDS;

@@ -25,14 +25,14 @@ fn opens_hidden_quote(field: &str) -> bool {
 }
 
 /// Whether a field may be the rest of a name such as `Acme, Inc`.
-pub(super) fn goes_on(sheet: &Sheet, field: &str) -> bool {
+fn goes_on(sheet: &Sheet, field: &str) -> bool {
     field.strip_prefix(' ').is_some_and(|rest| rest.starts_with(char::is_alphabetic))
         && !sheet.text.content[sheet.header.clone()].contains(", ")
 }
 
 impl Rows<'_> {
-    pub(super) fn check_row(&mut self) -> Result<(), Error> {
-        if self.sheet.text.sheet.is_none() {
+    pub fn check_row(&mut self) -> Result<(), Error> {
+        if !self.sheet.text.is_typed {
             self.check_quotes().inspect_err(|_| self.lost = true)?;
             return self.check_width();
         }
@@ -52,10 +52,7 @@ impl Rows<'_> {
         self.sheet.used_places().find(|place| self.kind_at(*place) == FieldKind::Uncalculated)
     }
 
-    pub fn check_calculated(&self, place: usize) -> Result<(), Error> {
-        if self.kind_at(place) != FieldKind::Uncalculated {
-            return Ok(());
-        }
+    fn check_calculated(&self, place: usize) -> Result<(), Error> {
         Err(self.error(format!(
             "the column {:?} has a formula that was never calculated, or whose zero may not be its \
              result; open and save the workbook in a spreadsheet, or write values",
@@ -111,7 +108,8 @@ impl Rows<'_> {
             rest = rest.split_once(&quoted).ok_or_else(|| self.error(OPEN))?.1;
         }
         // Two ditto marks, or two inch signs, close each other.
-        if whole.split(['\n', '\r']).filter(|line| self.is_like_this_row(line)).count() > 1 {
+        let lines = whole.split(['\n', '\r']);
+        if lines.filter(|line| self.is_like_this_row(line)).count() > 1 && !self.is_prose() {
             return Err(self.error(
                 "a quote opens here and takes in what looks like another row; \
                  remove it, or write a quote in a field as \"\"\"\"",
@@ -147,14 +145,16 @@ impl Rows<'_> {
         }
         let too_wide = |offset: usize, found: usize| {
             let cause = format!(
-                "this row has {found} fields and the header has {named}; \
+                "this row has {found} fields and the header has {}; \
                  put quotes around any value that contains {:?}",
+                self.sheet.fields.len(),
                 char::from(self.sheet.separator)
             );
             Err(self.sheet.text.error(offset, cause))
         };
         let is_wide = |found: usize| found > self.sheet.fields.len();
-        let spills = self.record.iter().skip(named).any(|field| !field.trim().is_empty());
+        let spills =
+            self.record.iter().skip(self.sheet.fields.len()).any(|field| !field.trim().is_empty());
         if spills || (is_wide(found) && self.may_be_split()) {
             return too_wide(self.offset, found);
         }

@@ -4,10 +4,9 @@ use crate::{
     Error,
     decimal::is_number,
     job::{columns, map_columns},
-    mixture::names::names_dates,
     register,
+    roles::{all_of, check_roles},
     rows::{Rows, check_split},
-    sheet::beside::{joined_places, refusal, twins},
     sheet::{SEPARATORS, Sheet, Text, find},
 };
 use std::ptr;
@@ -108,13 +107,20 @@ impl Public<'_> {
     }
 }
 
-/// Refuses rows of a job's tables that lie above a header, or in a sheet or file that is not read.
+/// Refuses columns of a job's tables that have no role, and rows that lie above a header, or in a
+/// sheet or file that is not read.
 pub(crate) fn check_public(declared: &Declarations, texts: &[Text]) -> Result<(), Error> {
     let tables = public_tables(declared, texts);
     let inputs = || declared.inputs.iter().chain(&declared.filer_inputs);
     let is_input = |text: &Text| inputs().any(|input| text.has_table(&columns(&input.array)));
     let is_read = |text: &Text| tables.iter().any(|table| ptr::eq(table.sheet.text, text));
     let unread: Vec<_> = texts.iter().filter(|text| !is_read(text) && !is_input(text)).collect();
+    all_of(tables.iter().map(|Public { sheet, .. }| {
+        let own = tables.iter().filter(|table| ptr::eq(table.sheet.text, sheet.text));
+        let mut read: Vec<_> = own.flat_map(|table| table.sheet.places.concat()).collect();
+        read.extend(inputs().flat_map(|input| sheet.text.places_of(&columns(&input.array))));
+        check_roles(sheet, &read, None)
+    }))?;
     for text in texts {
         let own: Vec<_> = tables.iter().filter(|table| ptr::eq(table.sheet.text, text)).collect();
         let Some(Public { sheet, .. }) = own.first() else { continue };
@@ -128,17 +134,11 @@ pub(crate) fn check_public(declared: &Declarations, texts: &[Text]) -> Result<()
         let is_set_apart =
             |rows: &Rows| text.content[rows.offset..sheet.header.start].lines().any(is_blank);
         check_above(sheet, |rows| fits(rows, 0) && (has_numbers || !is_set_apart(rows)))?;
-        let places = |is_optional| -> Vec<_> {
-            let tables = own.iter().filter(|table| table.is_optional == is_optional);
-            tables.flat_map(|table| table.sheet.places.concat()).collect()
-        };
-        let (mut needed, optional) = (places(false), places(true));
-        needed.extend(inputs().flat_map(|input| text.places_of(&columns(&input.array))));
+        let optional = own.iter().filter(|table| table.is_optional);
+        let optional: Vec<_> = optional.flat_map(|table| table.sheet.places.concat()).collect();
         for table in own.iter().filter(|table| table.has_numbers) {
-            check_split(&table.sheet, &needed, &optional)?;
+            check_split(&table.sheet, &optional)?;
         }
-        let required: Vec<_> = own.iter().filter(is_required).copied().collect();
-        check_beside(&required, &[needed, optional].concat())?;
         for other in &unread {
             if let Some(table) = own.iter().find(|table| other.has_table(&table.columns)) {
                 return Err(other.refusal(format!(
@@ -149,60 +149,13 @@ pub(crate) fn check_public(declared: &Declarations, texts: &[Text]) -> Result<()
             }
             // A list of an axis's labels is spare where a table over the axis gives them.
             let is_list = declared.axes.iter().any(|axis| other.is_list_of(&axis.name));
-            if !is_list && !is_log(other, sheet) {
+            if !is_list {
                 let shift = other.margin() as isize - text.margin() as isize;
                 check_unread(sheet, other, |rows| fits(rows, 0) || fits(rows, shift))?;
             }
         }
     }
     Ok(())
-}
-
-/// Refuses a second table beside those of one sheet. It has the names of one of them again, or it is
-/// set apart and has their shape. `read` are the places that any table reads.
-fn check_beside(tables: &[&Public], read: &[usize]) -> Result<(), Error> {
-    let sheet = &tables[0].sheet;
-    let spare: Vec<_> = sheet.unread().map(|(at, _)| at).filter(|at| !read.contains(at)).collect();
-    let named = tables.iter().filter_map(|table| {
-        let places = table.sheet.places.iter().flatten();
-        places.map(|at| twins(sheet, &[*at], &spare).first().copied()).collect::<Option<Vec<_>>>()
-    });
-    let named: Vec<_> = named.collect();
-    let own: Vec<_> = tables.iter().flat_map(|table| table.sheet.places.concat()).collect();
-    let has_gap = sheet.fields.iter().any(|name| name.trim().is_empty());
-    let moved = spare.iter().filter_map(|at| {
-        let shift = *at as isize - own[0] as isize;
-        let place = |own: &usize| own.checked_add_signed(shift).filter(|at| spare.contains(at));
-        Some((shift, own.iter().map(place).collect::<Option<Vec<_>>>()?))
-    });
-    let moved: Vec<_> =
-        moved.filter(|_| has_gap && tables.iter().any(|table| table.has_numbers)).collect();
-    let mut rows = sheet.rows();
-    while !(named.is_empty() && moved.is_empty()) && rows.next_record()? {
-        let is_filled = |places: &&Vec<usize>| places.iter().all(|at| !rows.at(*at).is_empty());
-        let joined = joined_places(&rows, &own);
-        let shaped = moved.iter().filter(|(shift, places)| {
-            places.iter().all(|at| !joined.contains(at))
-                && tables.iter().all(|table| table.fits(&rows, *shift))
-        });
-        if let Some(places) = named.iter().filter(is_filled).chain(shaped.map(|it| &it.1)).next() {
-            return Err(refusal(sheet, rows.offset, places[0]));
-        }
-    }
-    Ok(())
-}
-
-/// Whether a sheet's own header has dates where the table has its columns, and shares no name with it.
-fn is_log(other: &Text, table: &Sheet) -> bool {
-    let continued = table.continued_in(other);
-    let mut rows = continued.rows();
-    let has_row = rows.next_record() == Ok(true);
-    let mut names = (0..rows.width()).map(|at| rows.at(at)).filter(|name| !name.is_empty());
-    let is_own = |name| !table.has(name) && !name.contains(char::is_numeric);
-    has_row
-        && !table.fields.iter().any(|name| names_dates(name))
-        && names.all(is_own)
-        && table.places.iter().flatten().any(|place| names_dates(rows.at(*place)))
 }
 
 /// The tables that are read. One that is missing is refused where it is read.

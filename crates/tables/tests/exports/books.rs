@@ -13,40 +13,43 @@ fn a_side_is_applied_or_refused() {
         format!("cell,x,amount\nacme/fx,{long},900\nacme/fx,{short},800\nzenith/fx,flat,0\n")
     };
     for (long, short) in [("Long", "Short"), ("BUY", "sell"), ("D", "C"), ("DBIT", "CRDT")] {
-        refused(book(long, short), "", &["line 3", "\"x\" gives sides", "--negate 'x="]);
+        refused(book(long, short), "", &["no role", "--negate 'x=VALUE'"]);
         gives(book(long, short), &format!("negate x={}", short.to_lowercase()), "100.00");
         gives(book(long, short), "ignore x", "1700.00");
     }
-    refused(book("Short", "Short"), "", &["gives sides"]);
-    gives(book("Long", "Long"), "", "1700.00");
+    faulty(book("Short", "Short"), "", "-1700.00");
+    sound(book("Long", "Long"), "", "1700.00");
     gives(book("Long", "Long"), "negate x=Short", "1700.00");
     gives(book("", "CR"), "negate x=CR", "100.00");
-    gives(book("A", "B") + "acme/fx,C,1\nacme/fx,D,1\n", "", "1702.00");
+    sound(book("A", "B") + "acme/fx,C,1\nacme/fx,D,1\n", "", "1702.00");
     gives(book("Long", "Short"), "negate x=Short, round floor", "100.00");
 
+    let listed = "negate x=Short, keep-sign x=Long";
     refused(book("Long", "Short"), "negate side=Short", &["--negate", "no such column"]);
-    refused(book("Long", "Short"), "negate x=Shrot", &["matches no row"]);
-    refused(book("S", "Short"), "negate x=Short", &["line 2", "spell them alike"]);
-    refused(book("Long", "Short") + "acme/fx,,5\n", "negate x=Short", &["line 5", "blank"]);
-    refused(book("", ""), "negate x=Short", &["line 2", "blank"]);
+    refused(book("Long", "Short"), "negate x=Shrot", &["line 3", "\"Short\" is not listed"]);
+    refused(book("S", "Short"), listed, &["line 2", "\"S\" is not listed"]);
+    refused(book("Long", "Short") + "acme/fx,,5\n", "negate x=Short", &["line 5", "not listed"]);
+    refused(book("", ""), listed, &["line 2", "not listed"]);
+    refused(book("Long", "Short"), "negate x=Short, keep-sign x=short", &["both name"]);
+    refused(book("Long", "Short"), "negate x=Short, keep-sign cell=a", &["one column"]);
     let signed = "cell,side,amount\nacme/fx,Long,900\nacme/fx,Short,-800\n";
-    gives(signed, "", "100.00");
-    refused(signed, "negate side=Short", &["negative already"]);
+    sound(signed, "", "100.00");
+    gives(signed, "keep-sign side=Long, keep-sign side=Short", "100.00");
+    refused(signed, "negate side=Short, expect_net 100", &["differ from --expect-net"]);
 }
 
 #[test]
 fn a_stray_minus_does_not_make_a_book_signed() {
     let unsigned = "cell,side,amount\nacme/fx,Long,900\nacme/fx,Short,1000\n";
-    refused(format!("{unsigned}Net,,-100\n"), "unknown set-aside", &["gives sides"]);
+    faulty(format!("{unsigned}Net,,-100\n"), "unknown set-aside", "-100.00");
     let reversed = format!("{unsigned}{}acme/fx,Long,-1\n", "acme/fx,Long,1\n".repeat(20));
-    refused(&*reversed, "", &["gives sides"]);
+    faulty(&*reversed, "", "-81.00");
     gives(reversed, "negate side=Short", "-81.00");
     // Market values have either sign on either side, and so have unsigned amounts with reversals.
-    refused(format!("{unsigned}acme/fx,Long,-1\n"), "", &["gives sides"]);
-    gives(format!("{unsigned}acme/fx,Long,-1\n"), "ignore side", "1899.00");
-    gives(format!("{unsigned}acme/fx,Short sale,5\n"), "negate side=Short, ignore side", "-95.00");
+    sound(format!("{unsigned}acme/fx,Long,-1\n"), "", "1899.00");
     let akin = format!("{unsigned}acme/fx,Short sale,5\n");
-    refused(akin, "negate side=Short", &["line 4", "spell them alike"]);
+    refused(&*akin, "negate side=Short, ignore side", &["line 4", "not listed"]);
+    gives(akin, "negate side=Short, negate side=Short sale", "-105.00");
 }
 
 #[test]
@@ -56,8 +59,12 @@ fn a_file_for_each_side_is_not_added_up() {
         let b = file("b", format!("cell,side,amount\nacme/fx,Payable,{payable}\n"), options);
         read(&[a, b]).map(|book| book.figures[0])
     };
-    assert!(net("800", "").is_err_and(|error| error.contains("gives sides")));
-    assert_eq!([net("800", "negate side=Payable"), net("-800", "")], [Ok(10_000), Ok(10_000)]);
+    assert!(net("800", "").is_err_and(|error| error.matches("no role").count() == 2));
+    assert!(net("800", "negate side=Pay").is_err_and(|error| error.contains("not listed")));
+    assert_eq!(
+        [net("800", "negate side=Payable"), net("-800", "ignore side")],
+        [Ok(10_000), Ok(10_000)]
+    );
 }
 
 #[test]
@@ -119,26 +126,32 @@ fn control_totals_catch_a_cut_or_doubled_export() {
     let text = "cell,amount\nacme/fx,900.25\nzenith/fx,-1000\n";
     let expected = "expect_rows 2, expect_net -99.75";
     gives(text, expected, "-99.75");
-    refused(&text[..text.len() - 2], expected, &["net differs"]);
-    refused(format!("{text}acme/fx,0\n"), expected, &["number of rows differs"]);
+    refused(&text[..text.len() - 2], expected, &["differ from --expect-net;"]);
+    refused(format!("{text}acme/fx,0\n"), expected, &["differ from --expect-rows;"]);
     refused(text, "expect_net 99,75", &["--expect-net takes"]);
     let more = format!("{text}new,0.75\n");
     gives(&*more, "unknown set-aside, expect_rows 3, expect_net -99", "-99.75");
     gives(&*more, &format!("unknown set-aside, {expected}"), "-99.75");
-    refused(more, "unknown set-aside, expect_rows 2, expect_net -99", &["differs"]);
+    refused(more, "unknown set-aside, expect_rows 2, expect_net -99", &["differ"]);
+    gives(text, "expect_gross 1900.25", "-99.75");
+    refused(
+        text.replace("-1000", "-1001").replace("0.25", "1.25"),
+        "expect_net -99.75, expect_gross 1900.25",
+        &["differ from --expect-gross;"],
+    );
 }
 
 #[test]
 fn the_files_of_a_book_add_up() {
     let fx = "cell,ccy,as_of,amount\nacme/fx,EUR,2030-01-31,900\n";
-    let with = |other: &str, options| read(&[file("a", fx, options), file("b", other, options)]);
+    let stated = "constant ccy=EUR, date as_of";
+    let with = |other: &str, options| read(&[file("a", fx, stated), file("b", other, options)]);
     let book = with("amount;cell\n-0,50;acme/fx\n2;zenith/fx\n", "expect_rows 3").unwrap();
     assert_eq!(book.figures[..3], [89_950, 0, 200]);
-    assert_eq!(book.traits[0].currency.as_deref(), Some("EUR"));
     for (other, options, cause) in [
-        (fx, "", "b: is a copy of a"),
-        (&fx.replace("EUR", "JPY"), "", "b: has another currency"),
-        (&fx.replace("-31", "-30"), "", "b: has another date"),
+        (fx, stated, "b: is a copy of a"),
+        (&fx.replace("EUR", "JPY"), stated, "b, line 2: the column \"ccy\" has another value"),
+        (&fx.replace("-31", "-30"), stated, "b, line 2: the column \"as_of\" has several dates"),
         ("cell,amount\nacme/fx,1\n", "where ccy=EUR", "b, line 1: --where names \"ccy\""),
         ("cell,amount\nacme/fx,90000000000000\n", "", "b, line 2: from this row on the gross"),
     ] {

@@ -1,4 +1,4 @@
-//! An odd value in a column of dates, currencies or sides never turns its check off.
+//! Columns of dates, currencies, sides and marks mean what their roles say, whatever their names.
 
 use crate::{support::*, workbooks::written};
 use flate2::{Compression, write::GzEncoder};
@@ -12,6 +12,21 @@ pub fn book(name: &str, rows: &str) -> String {
         format!("acme/fx,\"{value}\",{amount}\n")
     };
     format!("cell,{name},amount\n{}", rows.split('|').map(row).collect::<String>())
+}
+
+/// Such a book has no signs. Once all its sides are listed, those in `negated` count against it.
+#[track_caller]
+pub fn sided(name: &str, rows: &str, negated: &[&str]) {
+    let (mut options, mut net) = (String::new(), 0);
+    for (side, amount) in rows.split('|').map(|row| row.rsplit_once(':').unwrap()) {
+        let (option, sign) =
+            if negated.contains(&side) { ("negate", -1) } else { ("keep-sign", 1) };
+        options += &format!("{option} {name}={side}, ");
+        net += sign * amount.parse::<i128>().unwrap();
+    }
+    let net = format_decimal(100 * net, 2);
+    faulty(book(name, rows), "", &net);
+    gives(book(name, rows), &options, &net);
 }
 
 fn read(files: &[&[u8]], options: &str) -> Result<Book, String> {
@@ -31,9 +46,9 @@ fn a_filter_keeps_every_spelling_of_its_day() {
         ("30 janv. 2030 9:00", "31 janv. 2030 9:00", "31 janv. 2030 9:01", "31 janv. 2030"),
     ] {
         let same = format!("{first}:900|{second}:40");
-        gives(book("as_of", &same), "", "940.00");
+        sound(book("as_of", &same), "", "940.00");
         let mixed = book("as_of", &format!("{old}:7|{same}"));
-        refused(&*mixed, "", &["several dates"]);
+        faulty(&*mixed, "", "940.00");
         gives(mixed, &format!("where as_of={day}"), "940.00");
     }
 }
@@ -64,59 +79,65 @@ fn a_filter_refuses_a_row_that_may_belong() {
 }
 
 #[test]
-fn negate_refuses_signed_rows_and_third_values() {
-    for (rows, cause) in [
-        ("Long:900|Short:-900|Short:-400|Long:-1", "negative already"),
-        ("Long:900|Short:-900|Short:-400|Short:5", "negative already"),
-        ("Long:900|Short:-900|Short:5", "negative already"),
-        ("Long:900|Short:900|SHRT:400", "spell them alike"),
-        ("Short:900|SHRT:400", "spell them alike"),
-        ("SHRT:400", "spell them alike"),
-        ("Long:900|Short:900|Flat:400", "third value"),
-        ("Short:900|N/A:400", "third value"),
-        ("Verk.:400", "matches no row"),
+fn negate_refuses_third_values_and_control_totals_refuse_signed_rows() {
+    let listed = "negate side=Short, keep-sign side=Long";
+    for (rows, net) in [
+        ("Long:900|Short:-900|Short:-400|Long:-1", "-401"),
+        ("Long:900|Short:-900|Short:-400|Short:5", "-395"),
+        ("Long:900|Short:-900|Short:5", "5"),
     ] {
-        refused(book("side", rows), "negate side=Short", &[cause, "--ignore"]);
+        refused(book("side", rows), &format!("{listed}, expect_net {net}"), &["differ"]);
     }
-    for other in ["SellShort", "SS"] {
-        refused(book("side", &format!("Sell:9|{other}:4")), "negate side=Sell", &["line 3"]);
+    for rows in ["Long:900|Short:900|SHRT:400", "Long:900|Short:900|Flat:400"] {
+        refused(book("side", rows), "negate side=Short", &["line 4", "not listed", "--keep-sign"]);
     }
-    gives(
-        book("side", "Long:900|Buy:1|Short:200|Short:-200|Flat:0"),
-        "negate side=Short",
-        "901.00",
-    );
+    for rows in ["Short:900|SHRT:400", "SHRT:400", "Short:900|N/A:400", "Verk.:400", "SellShort:4"]
+    {
+        refused(book("side", rows), listed, &["not listed"]);
+        let layout = "layout gross = 20..1999\nnegate = side=Short";
+        refused(book("side", rows), layout, &["not listed"]);
+    }
+    let mixed = book("side", "Long:900|Buy:1|Short:200|Short:-200|Flat:0");
+    gives(mixed, &format!("{listed}, keep-sign side=Buy"), "901.00");
     gives(book("side", "K:900|V:200"), "negate side=V", "700.00");
     gives(book("is_short", "False:900"), "negate is_short=True", "900.00");
-    refused(book("is_short", "True:900"), "negate is_short=1", &["matches no row"]);
+    refused(
+        book("is_short", "True:900"),
+        "negate is_short=1, keep-sign is_short=0",
+        &["not listed"],
+    );
     gives(book("sign", "-1.0:900"), "negate sign=-1", "-900.00");
     gives(book("sign", "1.0:900|-1:200"), "negate sign=-1.0", "700.00");
 }
 
 #[test]
-fn no_other_word_hides_unsigned_sides() {
-    for (name, rows) in [
-        ("Buy/Sell", "Buy:9|Sell:9|N/A:1"),
-        ("Long/Short", "Flat:1|Long:9|Short:9"),
-        ("Dr/Cr", "DR:9|CR:9|ADJ:-1"),
-        ("x", "n/a:1|other:1|more:1|Buy:9|Sell:9"),
-        ("x", "B:9|S:9|X:1"),
-        ("x", "1:9|-1:9"),
-        ("type", "Buy:9|Sell Short:9"),
-        ("type", "BUY_TO_OPEN:9|SELL_TO_CLOSE:9"),
-        ("type", "Buy:9|Short:9|fee:1|fee:1|fee:1"),
-        ("position", "Short:9|fee:1|fee:1|fee:1"),
-        ("side", "Buy:9|Sell Short:9"),
-        ("side", "Sell Short:9"),
-        ("side", "Buy:9|Sell:-9|Sell Short:9"),
-        ("dr_cr", "Dr.:9|Cr.:9"),
-        ("sign", "1:9|-1:9"),
-        ("sign", "-1.0:9"),
-        ("D/C", ":9|C:9"),
-        ("x", "Debet:9|Credit:9"),
-        ("TradeDirection", "in:9|out:9"),
+fn no_word_hides_unsigned_sides() {
+    for (name, rows, negated) in [
+        ("Buy/Sell", "Buy:9|Sell:9|N/A:1", &["Sell"][..]),
+        ("Long/Short", "Flat:1|Long:9|Short:9", &["Short"]),
+        ("Dr/Cr", "DR:9|CR:9|ADJ:-1", &["CR"]),
+        ("x", "n/a:1|other:1|more:1|Buy:9|Sell:9", &["Sell"]),
+        ("x", "B:9|S:9|X:1", &["S"]),
+        ("x", "1:9|-1:9", &["-1"]),
+        ("type", "Buy:9|Sell Short:9", &["Sell Short"]),
+        ("type", "BUY_TO_OPEN:9|SELL_TO_CLOSE:9", &["SELL_TO_CLOSE"]),
+        ("type", "Buy:9|Short:9|fee:1|fee:1|fee:1", &["Short"]),
+        ("position", "Short:9|fee:1|fee:1|fee:1", &["Short"]),
+        ("side", "Buy:9|Sell Short:9", &["Sell Short"]),
+        ("side", "Sell Short:9", &["Sell Short"]),
+        ("side", "Buy:9|Sell:-9|Sell Short:9", &["Sell Short"]),
+        ("dr_cr", "Dr.:9|Cr.:9", &["Cr."]),
+        ("sign", "1:9|-1:9", &["-1"]),
+        ("sign", "-1.0:9", &["-1.0"]),
+        ("D/C", ":9|C:9", &["C"]),
+        ("x", "Debet:9|Credit:9", &["Credit"]),
+        ("TradeDirection", "in:9|out:9", &["out"]),
+        ("side", "Long:200|Short:200|Long:50|Long:-50", &["Short"]),
+        ("side", "Long:200|Short:200|Short:-200|Short:50", &["Short"]),
+        ("side", "Long:-50|Short:200", &["Short"]),
+        ("side", "Long:-50|Short:-200", &["Short"]),
     ] {
-        refused(book(name, rows), "", &["gives sides", "--negate", "--ignore"]);
+        sided(name, rows, negated);
     }
     for (name, rows) in [
         ("Buy/Sell", "Buy:9|Sell:-9|N/A:1"),
@@ -129,43 +150,33 @@ fn no_other_word_hides_unsigned_sides() {
         ("note", "Short term loan:2|Long bond:-1"),
         ("sign_off", "ann:2|bob:-1"),
         ("asset_class", "credit:2|rates:-1"),
+        ("side", "Long:6|Long:-1|Short:-2|Short:-2|Short:-2|Short:2"),
     ] {
-        gives(book(name, rows), "", "1.00");
+        sound(book(name, rows), "", "1.00");
     }
 }
 
 #[test]
-fn reversals_do_not_make_a_book_signed() {
-    for rows in [
-        "Long:200|Short:200|Long:50|Long:-50",
-        "Long:200|Short:200|Short:-200|Short:50",
-        "Long:-50|Short:200",
-        "Long:-50|Short:-200",
-    ] {
-        refused(book("side", rows), "", &["gives sides"]);
-    }
-    gives(book("side", "Long:9|Long:-1|Short:-2|Short:-2|Short:-2|Short:2"), "", "4.00");
-}
-
-#[test]
-fn dates_and_currencies_are_known_by_their_values() {
+fn dates_and_currencies_need_a_role_under_any_name() {
     for name in ["reporting_period", "Bestandsdatum", "period_end", "dt", "x"] {
         let days = book(name, "2030-01-30:900|2030-01-31:40|NULL:1");
-        refused(days, "", &["line 3", "several dates"]);
+        faulty(&*days, "", "41.00");
+        refused(days, &format!("date {name}"), &["line 3", "several dates", "line 4", "no date"]);
     }
-    refused(book("reporting_period", "2030-01:900|2030-02:40"), "", &["several dates"]);
+    faulty(book("reporting_period", "2030-01:900|2030-02:40"), "", "40.00");
     for name in
         ["Settlement Date", "expiry", "StartDate", "MATDATE", "EffDt", "last_updated", "trade_id"]
     {
-        gives(book(name, "20300130:900|20300131:40"), "", "940.00");
+        sound(book(name, "20300130:900|20300131:40"), "", "940.00");
     }
     for rows in ["USD:9|N/A:1|JPY:9", "USD:9|USD:9|KZT:1", "gold:1|gold:1|gold:1|USD:9|JPY:9"] {
-        refused(book("unit", rows), "", &["several currencies"]);
+        refused(book("unit", rows), "", &["no role"]);
+        refused(book("unit", rows), "constant unit=USD", &["another value"]);
     }
-    gives(book("as_of", "47514.7:900|47514.71:40"), "", "940.00");
-    gives(book("currency", "Z\u{142}ot\u{f3}w:900|Z\u{142}oto\u{301}w:40"), "", "940.00");
-    gives(book("trader", "Ron:900|Bob:40"), "", "940.00");
-    gives(book("ticker", "IBM:900|PEN:40|SAP:1"), "", "941.00");
+    sound(book("as_of", "47514.7:900|47514.71:40"), "", "940.00");
+    sound(book("currency", "Z\u{142}ot\u{f3}w:900|Z\u{142}oto\u{301}w:40"), "", "940.00");
+    sound(book("trader", "Ron:900|Bob:40"), "", "940.00");
+    sound(book("ticker", "IBM:900|PEN:40|SAP:1"), "", "941.00");
 }
 
 #[test]
@@ -173,33 +184,23 @@ fn a_second_column_hides_no_other_date_or_currency() {
     let one = |names: &str, values: &str, amount: u32| {
         format!("{names},cell,amount\n{values},acme/fx,{amount}\n")
     };
-    let both = |a: [&str; 2], b: [&str; 2]| {
-        read(&[one(a[0], a[1], 9).as_bytes(), one(b[0], b[1], 8).as_bytes()], "").map(drop)
+    let both = |a: [&str; 2], b: [&str; 2], options: &str| {
+        read(&[one(a[0], a[1], 9).as_bytes(), one(b[0], b[1], 8).as_bytes()], options).map(drop)
     };
     let dates = ["run_date,as_of", "2030-01-31,2030-01-31"];
     let currencies = ["base_ccy,currency", "USD,USD"];
-    for (a, b, what) in [
-        (dates, ["run_date,as_of", "2030-01-31,2030-01-30"], "date"),
-        (dates, ["run_date,cob", "2030-01-31,2030-01-30"], "date"),
-        (["x", "2030-01-31"], ["x", "2030-01-30"], "date"),
-        (currencies, ["base_ccy,currency", "USD,JPY"], "currency"),
-        (["base_ccy,currency", "USD,JPY"], ["ccy", "USD"], "currency"),
+    let [dated, priced] = ["date as_of, ignore run_date", "constant currency=USD, ignore base_ccy"];
+    for (a, b, options, cause) in [
+        (dates, ["run_date,as_of", "2030-01-31,2030-01-30"], dated, "several dates"),
+        (dates, ["run_date,cob", "2030-01-31,2030-01-30"], dated, "no such column"),
+        (["x", "2030-01-31"], ["x", "2030-01-30"], "date x", "several dates"),
+        (currencies, ["base_ccy,currency", "USD,JPY"], priced, "another value"),
+        (["base_ccy,currency", "USD,JPY"], ["ccy", "USD"], priced, "no such column"),
     ] {
-        assert!(both(a, b).is_err_and(|error| error.contains(&format!("another {what}"))), "{b:?}");
+        assert!(both(a, b, "").is_err_and(|error| error.contains("no role")), "{b:?}");
+        assert!(both(a, b, options).is_err_and(|error| error.contains(cause)), "{b:?}");
     }
-    assert_eq!(both(dates, ["As of", "31/01/2030"]), Ok(()));
-    assert_eq!(
-        both(["as_of,run_date", "2030-01-30,2030-01-31"], ["run_date", "2030-01-31"]),
-        Ok(())
-    );
-    assert_eq!(both(["base_ccy,currency", "USD,JPY"], ["ccy", "JPY"]), Ok(()));
-
-    let text = one("run_date,as_of,base_ccy,currency", "2030-01-31,2030-01-30,USD,SEK", 9);
-    let traits = read(&[text.as_bytes()], "").unwrap().traits.remove(0);
-    assert_eq!([traits.date, traits.currency], ["2030-01-30", "SEK"].map(|own| Some(own.into())));
-    let noted = ["2030-01-31", "2030-01-30"].map(String::from);
-    assert!(Traits::repeats_date(&["30.01.2030".into()], &noted));
-    assert!(!Traits::repeats_date(&noted[..1], &noted));
+    assert_eq!(both(dates, ["As of", "31/01/2030"], dated), Ok(()));
 }
 
 #[test]
@@ -232,17 +233,21 @@ fn a_subtotal_that_repeats_its_cell_is_not_added() {
         "T1:400|T2:500|:900",
         "T1:900|NULL:900",
     ] {
-        refused(book("trade", rows), "", &["row of totals", "--ignore 'trade'"]);
-        gives(book("trade", rows), "ignore trade", "1800.00");
+        faulty(book("trade", rows), "", "900.00");
+        gives(book("trade", rows), "ignore trade, subtotals none", "1800.00");
+        if rows.to_lowercase().contains("total") {
+            refused(book("trade", rows), "ignore trade", &["row of totals", "--subtotals none"]);
+        }
     }
     for rows in [
         "Total:400|Total:500",
         "Total Return Swap:450|Total Return Swap:450",
         ":225|x:225|:450",
+        "Total SA:400|Acme:500",
         "x:450|:450",
         "AA:450|N/A:450",
     ] {
-        gives(book("kind", rows), "", "900.00");
+        sound(book("kind", rows), "", "900.00");
     }
     gives(book("kind", "trade:400|trade:500|total:900"), "where kind=trade", "900.00");
 }

@@ -1,327 +1,264 @@
-//! Layouts and values that look like one thing and are another.
+//! Layouts, and the options for ordinary files that are not plain.
 
 use crate::{columns::book, support::*, workbooks::written};
-use tidewater_program::library::Disclosure;
-use tidewater_tables::{Source, read_book, read_catalogue};
+use tidewater_program::{compile, library::Disclosure};
+use tidewater_tables::*;
+
+const USUAL: &str = "currency = USD\ngross = 100..9999\n";
+const PLAIN: &str = "cell,amount\nacme/fx,900.25\nzenith/fx,-400.10\n";
+
+/// The net of a book for a night in dollars, or its refusal.
+fn night(layout: &str, bytes: impl Into<Vec<u8>>, options: &str) -> Result<String, String> {
+    let job = read_clearing(&Source::new("c", CATALOGUE), None, Disclosure::Cells, Some("USD"));
+    let plan = compile(job.unwrap().into(), 4).unwrap();
+    let layout = Layout::parse("layout", layout).map_err(|error| error.to_string())?;
+    let occasion =
+        Occasion { session: Some("nightly-2030-01-31"), layout: Some(&layout), was_filed: false };
+    let book = read_book_for(&plan, &[], vec![file("book", bytes, options)], occasion);
+    book.map(|mut book| book.totals.remove(0).net).map_err(|error| error.to_string())
+}
+
+#[track_caller]
+fn fails(outcome: Result<String, String>, words: &str) {
+    let error = outcome.unwrap_err();
+    assert!(error.contains(words) && !error.contains("900") && !error.contains("9999"), "{error}");
+}
 
 #[test]
-fn midnight_in_a_filter_is_a_time() {
-    for (name, first, second) in [
-        ("as_of", "2030-01-31 00:00:00", "2030-01-31 12:00:00"),
-        ("as_of", "2030-01-31T00:00:00Z", "2030-01-31T00:00:00+01:00"),
-        ("run", "20300131-0000", "20300131-0001"),
+fn a_book_in_other_units_is_outside_the_range() {
+    let with =
+        |amount: &str, options| night(USUAL, format!("cell,amount\nacme/fx,{amount}\n"), options);
+    for usual in ["100", "-9999"] {
+        assert_eq!(with(usual, ""), Ok(format!("{usual}.00")));
+        fails(with(&format!("{usual}00"), ""), "above its layout's range");
+    }
+    fails(with("99.99", ""), "below its layout's range");
+    fails(with("9999.01", ""), "--unusual");
+    assert_eq!(with("5", "unusual true"), Ok("5.00".into()));
+    // On a night that fell back to an older catalogue, much of a usual book may be unknown.
+    assert_eq!(with("5\nnew,500", "unknown set-aside"), Ok("5.00".into()));
+}
+
+#[test]
+fn a_layout_names_the_currency_of_the_terms() {
+    fails(
+        night(&USUAL.replace("USD", "JPY"), PLAIN, "unusual true"),
+        "in JPY, and the terms are in USD",
+    );
+    fails(night("gross = 100..9999", PLAIN, ""), "names no currency");
+    gives(PLAIN, "layout currency = JPY\ngross = 100..9999", "500.15");
+}
+
+#[test]
+fn a_file_that_was_cut_short_is_refused_wherever_it_ends() {
+    let text = format!("{PLAIN}rows=2,net=500.15,gross=1300.35,date=2030-01-31\n");
+    let layout = format!("{USUAL}totals = last-line");
+    assert_eq!(night(&layout, &*text, ""), Ok("500.15".into()));
+    assert!((0..text.len()).all(|len| night(&layout, &text[..len], "").is_err()));
+    // Without control totals, only a cut at a line's end can pass.
+    let passes = |len: &usize| night(USUAL, &PLAIN[..*len], "").is_ok();
+    assert_eq!(
+        Vec::from_iter((0..PLAIN.len()).filter(passes)),
+        ["cell,amount\nacme/fx,900.25\n".len()]
+    );
+    fails(night(USUAL, PLAIN.trim_end(), ""), "mid-line");
+    assert!(night(&format!("{USUAL}final-newline = false"), PLAIN.trim_end(), "").is_ok());
+}
+
+#[test]
+fn a_nil_return_says_so() {
+    fails(night(USUAL, "cell,amount\n", ""), "--expect-rows 0");
+    assert_eq!(night(USUAL, "cell,amount\n", "expect_rows 0"), Ok("0.00".into()));
+    assert_eq!(night(USUAL, "cell,amount\nrows=0\n", ""), Ok("0.00".into()));
+    fails(night(USUAL, "cell,amount\n", "expect_rows 2"), "differ");
+    fails(night(USUAL, "cell,amount\nacme/fx,0\n", "expect_rows 1"), "outside its layout's range");
+}
+
+#[test]
+fn control_totals_come_as_the_layout_says() {
+    let by_options = format!("{USUAL}totals = options");
+    fails(night(&by_options, PLAIN, ""), "needs control totals");
+    assert!(night(&by_options, PLAIN, "expect_gross 1300.35").is_ok());
+    for line in ["rows=2", "# rows=2 net=500.15", "\"rows=2\";\"gross=1300.35\";;"] {
+        gives(format!("{PLAIN}\n{line}\n\n"), "", "500.15");
+    }
+    gives(written(&[&format!("{PLAIN}rows=2,net=500.15")]), "", "500.15");
+    refused(format!("{PLAIN}rows=3,net=500.15\n"), "", &["its last line's rows;"]);
+    refused(format!("{PLAIN}rows=2,gross=1,300.35\n"), "", &["line 4", "is like rows=3"]);
+    refused(format!("{PLAIN}rows=2\nacme/fx,1\n"), "", &["line 4"]);
+
+    let other = "cell,amount\nacme/fx,-1000\nrows=1,net=-1000,gross=1000\n";
+    let files = [&*format!("{PLAIN}rows=2,gross=1300.35\n"), other]
+        .map(|text| file("f", text, "expect_gross 499.85"));
+    assert!(read_book(&catalogue(CATALOGUE).unwrap(), &[], &files).is_ok());
+}
+
+#[test]
+fn a_stale_export_is_refused() {
+    let layout = format!("{USUAL}date = as_of");
+    for day in ["2030-01-31", "31/01/2030 17:00", "20300131"] {
+        assert_eq!(night(&layout, book("as_of", &format!("{day}:900")), ""), Ok("900.00".into()));
+    }
+    let half = book("as_of", "2030-01-31:900|2030-01-30:40");
+    fails(
+        night(&layout, &*half, ""),
+        "line 3: the column \"as_of\" has another date than 2030-01-31",
+    );
+    assert!(night(&layout, book("as_of", "2030-01-30:400"), "expect_date 2030-01-30").is_ok());
+    fails(night(USUAL, format!("{PLAIN}rows=2,date=2030-01-30\n"), ""), "old export");
+
+    let history = format!("{USUAL}where = as_of={{date}}");
+    assert_eq!(night(&history, &*half, ""), Ok("900.00".into()));
+    fails(night(&history, book("as_of", "2030-01-30:400"), ""), "leaves out all");
+    refused(half, "where as_of={date}", &["--expect-date"]);
+}
+
+#[test]
+fn a_commands_options_override_its_layout() {
+    let layout = format!("{USUAL}where = desk=a\nignore = note\nround = floor");
+    let text =
+        "cell,desk,note,amount\nacme/fx,a,x,100.0191\nacme/fx,b,,200.0190\nacme/fx,b,y,300.0001\n";
+    assert_eq!(night(&layout, text, ""), Ok("100.01".into()));
+    assert_eq!(night(&layout, text, "where Desk=b, round ceiling"), Ok("500.02".into()));
+    // The layout's `ignore` must not let a new filter drop the rows that it cannot place.
+    fails(night(&layout, text, "where desk=b, where note=y"), "cannot tell");
+    let own =
+        "layout currency = USD\ngross = 100..999\nignore = desk\nignore = note\nround = floor";
+    assert_eq!(night(&layout, text, own), Ok("600.03".into()));
+}
+
+#[test]
+fn a_faulty_layout_is_refused_with_its_line() {
+    for (text, words) in [
+        ("currency = USD", "no range"),
+        ("gross = 1..100", "line 1: a range must span less than a factor of 100"),
+        ("gross = 0..5", "above zero"),
+        ("gross = 1,000..5,000", "no commas"),
+        ("gross = 1..9\n\ngross = 1..9", "line 3: `gross` is given twice"),
+        ("gross = 1..9\nround = floor\nround = ceiling", "twice"),
+        ("gross = 1..9\nunusual = true", "of one night"),
+        ("gross = 1..9\nlayout = x", "of one night"),
+        ("gross = 1..9\ncurrency = dollars", "three capitals"),
+        ("gross = 1..9\nigonre = desk", "no option \"igonre\""),
+        ("currency = USD\ngross = amonut=1..9", "no input"),
+        (PLAIN, "line 1: expected a line"),
+        (&"#".repeat(MAX_LAYOUT_BYTES + 1), "over the limit"),
     ] {
-        let text = book(name, &format!("{first}:900|{second}:800"));
-        refused(&*text, &format!("where {name}={first}"), &["line 3", "another time"]);
-        gives(text, &format!("where {name}={first}, ignore {name}"), "900.00");
+        fails(night(text, PLAIN, ""), words);
     }
-    let text = book("as_of", "2030-01-31:900|2030-01-31 00:00:00.000:40");
-    gives(text, "where as_of=2030-01-31 00:00", "940.00");
+    let saved = "\u{feff}# Ours\r\n gross=0.5 .. 1_0\r\nignore = ''\r\nkeep_sign = \"side= \"\r\nignore = #\r\n";
+    let layout = Layout::parse("l", saved).unwrap();
+    assert_eq!(Layout::parse("l", &layout.to_string()), Ok(layout));
+}
+
+fn draft(text: &str, options: &str) -> Draft {
+    let files = vec![file("sample", text, options)];
+    let layout = Layout::parse("l", USUAL).unwrap();
+    draft_layout(&plan_of_sample(&files).unwrap(), &[], files, layout, None).unwrap()
 }
 
 #[test]
-fn a_filter_takes_no_code_for_a_date_or_a_number() {
-    for (name, value, other) in [
-        ("book", "10.1.20", "10.01.20"),
-        ("book", "10.1.20", "10-1-20"),
-        ("desk", "2.0", "2"),
-        ("x", "20300131", "2030-01-31"),
-        ("ccy", "GBP", "GBp"),
-    ] {
-        let text = book(name, &format!("{value}:900|{other}:800"));
-        refused(&*text, &format!("where {name}={value}"), &["line 3", "cannot tell"]);
-        gives(text, &format!("where {name}={value}, ignore {name}"), "900.00");
+fn a_draft_has_its_guesses_only_as_comments() {
+    let text = "cell,side,Side2,ccy,as_of,amount\nacme/fx,Buy,1,USD,2030-01-30,900\nnew,Market sell,2,USD,2030-01-30,400\n";
+    let open = draft(text, "");
+    assert!(open.sample.is_err_and(|error| error.cause.matches("--ignore '").count() == 4));
+    for advice in ["negate = side=Market sell", "constant = ccy=USD", "date = as_of"] {
+        assert!(
+            open.text.lines().any(|line| line.starts_with('#') && line.ends_with(advice)),
+            "{}",
+            open.text
+        );
     }
-    gives(book("book", "10-10-10:900|40-50-60:800"), "where book=10-10-10", "900.00");
-    gives(book("dt", "20300131:900|2030-01-31:40|20300130:1"), "where dt=20300131", "940.00");
-    gives(book("trade_date", "10.1.20:900|10.01.20:40"), "where trade_date=10.1.20", "940.00");
+    assert!(!open.text.contains("Side2="), "{}", open.text);
+
+    let options = "negate side=Market sell, ignore Side2, constant ccy=USD, date as_of, where as_of=2030-01-30";
+    let settled = draft(text, options);
+    assert_eq!(settled.sample.unwrap().totals[0].net, "500.00");
+    let tonight = text.replace("-30", "-31").replace("new", "zenith/fx");
+    assert_eq!(night(&settled.text, &*tonight, ""), Ok("500.00".into()));
+    fails(night(&settled.text, tonight.replace("Buy", "Sell"), ""), "not listed");
+    fails(night(&settled.text, text.replace("new", "zenith/fx"), ""), "leaves out all");
 }
 
 #[test]
-fn sides_are_known_in_phrases_flags_and_classes() {
-    for (name, rows) in [
-        ("position_class", "Long:9|Short:8|Buy:5"),
-        ("position_class", "Long:9|Short:8|Flat:5"),
-        ("bucket", "Buy:9|Sell:8|fee:5"),
-        ("x", "Buy Protection:9|Sell Protection:8"),
-        ("x", "Receive Fixed:9|Pay Fixed:8"),
-        ("x", "Assets:9|Liabilities:8"),
-        ("x", "Net Long:9|Net Short:8"),
-        ("is_short", "False:9|True:8"),
-        ("short_flag", "0:9|1:8"),
-        ("short", "N:9|Y:8"),
-        ("short", "0:9|1:8"),
-        ("short", "false:9|true:8|None:5"),
-        ("buy", "B:9|S:8"),
-        ("flag_short", "N:9|Y:8"),
-        ("position_is_short", "false:9|true:8"),
-        ("short", "f:9|t:8"),
-        ("ISSHORT", "false:9|true:8"),
-        ("position", "Long:9|:8"),
-        ("is_short_position", "False:9|True:8"),
-        ("short_sale_flag", "N:9|Y:8"),
-        ("side_id", "1:9|2:8"),
-    ] {
-        refused(book(name, rows), "", &["gives sides"]);
-        gives(book(name, &rows.replace(":8", ":-8").replace(":5", ":0")), "", "1.00");
-    }
-    refused(book("is_short", "True:9|True:8"), "", &["gives sides"]);
-    gives(book("is_short", "True:9|True:8"), "negate is_short=True", "-17.00");
-    gives(book("is_short", "False:9|False:8"), "", "17.00");
-    gives(book("x", "Buy Protection:9|Sell Protection:8"), "negate x=Sell Protection", "1.00");
-}
-
-#[test]
-fn a_flag_that_says_short_in_every_row_is_a_side() {
-    for (name, value) in [
-        ("is_long", "False"),
-        ("buy_flag", "0.0"),
-        ("is_short", "X"),
-        ("is_long", "FALSCH"),
-        ("is_long", "nie"),
-    ] {
-        let text = book(name, &format!("{value}:9|{value}:8"));
-        refused(&*text, "", &["gives sides"]);
-        gives(&*text, &format!("negate {name}={value}"), "-17.00");
-        gives(book(name, &format!("{value}:-9|{value}:-8")), "", "-17.00");
-    }
-}
-
-#[test]
-fn a_blank_beside_longs_may_be_a_short_or_cash() {
-    for rows in ["Long:9|Long:1|:8", "Buy:10|:4|:4"] {
-        refused(book("side", rows), "", &["gives sides", "--negate 'side='", "--ignore 'side'"]);
-        gives(book("side", rows), "negate side=", "2.00");
-        gives(book("side", rows), "ignore side", "18.00");
-    }
-    refused(book("long", ":5|:3|Y:1"), "", &["gives sides"]);
-    refused(book("side", "Long:9|NULL:8"), "", &["gives sides"]);
-}
-
-#[test]
-fn pence_are_not_pounds() {
-    refused(book("ccy", "GBP:9|GBp:8"), "", &["several currencies"]);
-    gives(book("ccy", "GBP:9|gbp:8"), "", "17.00");
-}
-
-#[test]
-fn subtotals_are_known_wherever_they_stand() {
-    for rows in [
-        "a,T1,400|a,T2,200|a Total,x,600|b,T3,10|b,T4,20|b Total,x,30",
-        "a,T1,400|,T2,200|a Total,x,600|b,T3,10|b Total,x,10",
-        "a,T1,400|a,T2,200|a,NULL,600|b,T3,10|b,T4,20|b,NULL,30|NULL,NULL,630",
-        "a,T1,400|a,T2,200|Z,a,T3,5|Z,a,T4,6|,,600|Z,,,11",
-        "a,T1,400|Z,a,T3,5|,,400|Z,,,5",
-        ",,600|Z,,,11|a,T1,400|Z,a,T3,5|a,T2,200|Z,a,T4,6",
-        "Total acme/fx,x,600|a,T1,400|a,T2,200",
-        "a,T1,400|a,T2,200|All,x,600",
-        "a,T1,400|a,T2,200|**Total**,x,600",
-    ] {
-        let row = |row: &str| match row.strip_prefix("Z,") {
-            Some(row) => format!("zenith/fx,{row}\n"),
-            None => format!("acme/fx,{row}\n"),
-        };
-        let rows: String = rows.split('|').map(row).collect();
-        refused(format!("cell,desk,trade,amount\n{rows}"), "", &["row of totals"]);
-    }
-}
-
-#[test]
-fn plain_books_need_no_option() {
-    for (name, rows) in [
-        ("side", "Long:900|:0"),
-        ("side", "Long:1000|:-100"),
-        ("is_long", "True:450|True:450"),
-        ("short", "0:450|1:400|30:50"),
-        ("long", "Acme plc:450|Zenith Ltd:450"),
-        ("long", ":450|:450"),
-        ("is_short", "FALSCH:450|FALSCH:450"),
-        ("position", "17:450|:450"),
-        ("comment", "roll:200|hedge:200|:400|:60|:40"),
-        ("business_unit_code", "10.1.20:400|10.2.20:500"),
-        ("maturity_business_date", "2030-01-30:400|2030-01-31:500"),
-        ("short_position", "-1:450|20:450"),
-        ("is_short_term", "Y:450|N:450"),
-        ("is_short", ":450|:450"),
-        ("product", "Swap:450|Total Return Swap:450"),
-        ("comment", "x:450|NULL:450"),
-        ("region", "EU:450|All:450"),
-        ("client_size", "M:700|S:100|L:100"),
-        ("tier", "A:700|C:100|D:100"),
-        ("share_class", "A:700|C:100|D:100"),
-        ("sort", "20-01-15:400|30-12-11:500"),
-        ("version", "2.10.1:400|2.10.2:500"),
-        ("sett_date", "2030-01-30:400|2030-01-31:500"),
-        ("MTY_DT", "2030-01-30:400|2030-01-31:500"),
-    ] {
-        gives(book(name, rows), "", "900.00");
-    }
-}
-
-#[test]
-fn a_public_column_hides_no_sheet_of_amounts() {
-    let first = "cell,group,amount\nacme/fx,acme,900\n";
-    for second in [
-        "cell,group,Amount (USD)\nacme/fx,acme,500\n",
-        "cell,group,limit,Amount (USD)\nacme/fx,acme,5,500\n",
-    ] {
-        refused(written(&[first, second]), "", &["[Sheet2], line 2", "--sheet"]);
-    }
-    gives(written(&[first, "cell,group,limit\nacme/fx,acme,5\n"]), "", "900.00");
-}
-
-#[test]
-fn a_catalogue_may_have_a_log_but_no_further_rows() {
-    let read = |second| {
-        let workbook = written(&["cell,group,limit\nacme/fx,acme,5\n", second]);
-        read_catalogue(&Source::new("c", workbook), Disclosure::Cells).map(drop)
-    };
-    assert_eq!(read("date,author,version\n2030-01-31,Ann,3\n"), Ok(()));
-    for rows in [
-        "zenith/fx,zenith,5\n",
-        ",zenith/fx,zenith,5\n",
-        "2030-01-31,zenith,5\n",
-        "date,group,limit\n2030-01-31,zenith,5\n",
-        "date/fx,zenith,5\n",
-        "Instrument,Counterparty,Max,Review date\nzenith/fx,zenith,5,2030-01-31\n",
-    ] {
-        assert!(read(rows).is_err_and(|error| error.cause.contains("hide this sheet")), "{rows}");
-    }
-}
-
-#[test]
-fn a_subtotal_is_known_although_parts_of_a_cent_carry() {
-    let book = |rows: &str| {
-        let rows: String = rows.split('|').map(|row| format!("acme/fx,{row}\n")).collect();
-        format!("cell,trade,amount\n{rows}")
-    };
-    for rows in [
-        "a,100.1262|b,200.1273|,300.2535",
-        "a,0.1262|b,0.1273|All,0.2535",
-        "a,1000.004|NULL,1000.00",
-        "a,0.1|b,0.2|,0.30000000000000004",
-        "a,100.13|b,200.13|,300.25",
-        "a,100|b,200|,300|,7",
-        "a,100|b,200|All desks,300",
-        "a,100|b,200|FX_Total,300",
-        "a,100|b,7|c,200|d,8|,300|,15",
-    ] {
-        refused(book(rows), "round half_even", &["row of totals"]);
-    }
-    gives(book("a,0.01|b,0.02|,0.04"), "", "0.07");
-    gives(book("a,100.10|b,200.10|,300.25"), "", "600.45");
-    gives(book("a,450|TOTAL_RETURN_SWAP,450"), "", "900.00");
-}
-
-#[test]
-fn amounts_in_two_reporting_currencies_do_not_add_up() {
-    let book = |amount, name, second| {
-        format!("cell,{amount},ccy,{name}\nacme/fx,900,EUR,USD\nacme/fx,1,GBP,{second}\n")
-    };
-    for (amount, name) in [("reporting_amount", "reporting_currency"), ("amount_base", "base_ccy")]
-    {
-        let options = format!("column amount={amount}");
-        refused(book(amount, name, "JPY"), &options, &[name, "several currencies"]);
-        gives(book(amount, name, "USD"), &options, "901.00");
-    }
-    let unpaired = book("amount_reporting", "base_ccy", "JPY");
-    refused(&*unpaired, "column amount=amount_reporting", &["several currencies"]);
-    gives(unpaired.replace(",ccy,", ",quote_ccy,"), "column amount=amount_reporting", "901.00");
-    refused(book("amount_base", "BASECURRENCY", "JPY"), "column amount=amount_base", &["several"]);
-    gives(book("amount_usd", "base_ccy", "JPY"), "column amount=amount_usd", "901.00");
-}
-
-#[test]
-fn the_id_of_a_date_is_a_date() {
-    let days = "20300130:800|20300131:900";
-    for name in [
-        "business_date_id",
-        "ReportDateID",
-        "date_id",
-        "DT_REF",
-        "date_code",
-        "end_of_business_date",
-        "last_business_date",
-    ] {
-        refused(book(name, days), "", &["several dates"]);
-        gives(book(name, days), &format!("where {name}=20300131"), "900.00");
-    }
-    for name in ["id", "trade_date_id", "order_no"] {
-        gives(book(name, days), "", "1700.00");
-    }
-}
-
-#[test]
-fn a_moment_is_the_same_in_every_zone() {
-    let rows = "2030-01-31 17:00:00-05:00:100|2030-02-01 07:00:00+09:00:200|2030-01-30T22:00:00Z:4";
-    gives(book("as_of", rows), "where as_of=2030-01-31 17:00:00-05:00", "300.00");
-}
-
-#[test]
-fn a_groups_limit_is_not_lost_with_a_row_that_is_left_out() {
-    let read = |last: &str| {
-        let text =
-            format!("cell,group,limit,group_limit,status\na,g,1,600,old\nb,g,9,{last},live\n");
-        let job = read_catalogue(&file("c", text, "where status=live"), Disclosure::Cells);
-        job.map(|job| job.params["group_limit"][0]).map_err(|error| error.cause)
-    };
-    assert_eq!(read("5"), Ok(500));
-    assert!(read("").unwrap_err().contains("the group's own rows"));
-}
-
-#[test]
-fn numbered_and_joined_cells_are_known_anywhere_on_a_further_sheet() {
-    let plan = catalogue("cell,group,limit\n1001,g,5\n1002,g,5\n").unwrap();
-    let with = |second| totals(&plan, written(&["cell,amount\n1001,100\n", second]), "");
-    for second in ["desk,cell,Amount USD\nd,1002,200\n", "d,1002,200\n"] {
-        assert!(with(second).unwrap_err().cause.contains("hide this sheet"), "{second}");
-    }
-    assert_eq!(with("rows,1002\n").unwrap().net, "100.00");
-    let joined = ["name,risk,amount\nacme,fx,100\n", "desk,risk,name,USD\nd,rates,acme,200\n"];
-    refused(written(&joined), "column cell=name+risk", &["hide this sheet"]);
-    refused(
-        written(&["cell,amount\nacme/fx,1\n", "acme/rates,=2*100\n"]),
-        "",
-        &["hide this sheet"],
+fn a_draft_takes_the_samples_end() {
+    assert!(draft(PLAIN, "").text.contains("totals = none\nfinal-newline = true"));
+    assert!(
+        draft(&format!("{PLAIN}rows=2"), "")
+            .text
+            .contains("totals = last-line\nfinal-newline = false")
+    );
+    assert!(
+        draft("cell,amount\nacme/fx,5\n", "")
+            .sample
+            .is_err_and(|error| error.cause.contains("below"))
     );
 }
 
 #[test]
-fn a_known_number_in_another_spelling_is_not_set_aside() {
-    let plan = catalogue("cell,group,limit\n1001,g,5\n1.10,g,5\n").unwrap();
-    let with =
-        |cell| totals(&plan, format!("cell,amount\n1001,1\n{cell},2\n"), "unknown set-aside");
-    for cell in ["1001.0", "01001", "1.1"] {
-        assert!(with(cell).unwrap_err().cause.contains("store the column as text"), "{cell}");
+fn a_footer_is_skipped_but_no_row() {
+    let with = |below: &str| format!("{PLAIN}{below}\n");
+    for (below, lines) in [
+        ("(2 rows)", 1),
+        ("Total,500.15", 1),
+        (",500.15\n\nSource: the desk, London\nA \"lone quote, 5 more", 3),
+        ("\"Holdings may change, and none of this is advice on what to buy.\"", 1),
+    ] {
+        refused(with(below), "", &["line 4", "--footer skip"]);
+        gives(with(below), "footer skip", "500.15");
+        let totals = totals(&catalogue(CATALOGUE).unwrap(), with(below), "footer skip");
+        assert_eq!(totals.unwrap().passed_over, lines);
     }
-    assert_eq!(with("10010").unwrap().net, "1.00");
-}
-
-#[test]
-fn negate_does_not_make_both_sides_negative() {
-    refused(book("side", "DR:-9|CR:8"), "negate side=CR", &["both would be"]);
-    refused(book("side", "Receive:-5"), "negate side=Pay", &["both would be"]);
-    gives(book("side", "DR:-9|DR:20|CR:8"), "negate side=CR", "3.00");
-}
-
-#[test]
-fn a_date_that_is_not_understood_drops_no_day() {
-    for value in ["31012030", "31 janv. 2030", "2030-01"] {
-        let text = book("as_of", &format!("{value}:900|2030-01-31:8"));
-        refused(text, &format!("where as_of={value}"), &["cannot tell"]);
+    gives(written(&[&with("Total,500.15\nSource,desk")]), "footer skip", "500.15");
+    for below in [
+        "new/fx,5",
+        "acme/rates,",
+        "acme/rates;5",
+        "Desk two\nacme/rates,5",
+        "\"Note\nacme/rates,5",
+    ] {
+        refused(with(below), "footer skip", &["line 4"]);
     }
-}
-
-#[test]
-fn files_of_two_days_do_not_add_up_whatever_their_dates_are_called() {
-    let read = |name: &str, day: &str| {
-        let books = [book("as_of", "2030-01-31:9"), book(name, &format!("{day}:8"))];
-        read_book(&catalogue(CATALOGUE).unwrap(), &[], &books.map(|text| file("f", text, "")))
+    let listed = |below: &str| {
+        let text = format!("cell,group,limit\na,g,5\n{below}\n");
+        read_catalogue(&file("c", text, "footer skip"), Disclosure::Cells)
+            .map(|job| job.axes["cell"].len())
     };
-    for day in ["2030-01-30", "2030-01-30 00:00:00"] {
-        assert!(read("ledger_date", day).is_err_and(|error| error.cause.contains("another date")));
+    assert_eq!(listed("(1 row)"), Ok(1));
+    assert!(listed("b,g,").is_err() && listed("b;g;5").is_err());
+}
+
+#[test]
+fn prose_below_a_blank_line_is_a_notice_whatever_it_mentions() {
+    for notice in [
+        "Words such as \u{201c}value,\u{201d} \u{201c}weight\u{201d} and \u{201c}price\u{201d} are explained elsewhere.",
+        "Prices are those of 4 pm in London. The index is a mark of acme/fx and is licensed.",
+        "The fund has kept this method since Jan 31, 1999,\nand does not, as a rule, audit it.",
+    ] {
+        gives(format!("{PLAIN}\u{a0}\n\"{notice}\"\n"), "", "500.15");
     }
-    for (name, day) in [("ledger_date", "31/01/2030"), ("timestamp", "2030-02-01 02:00")] {
-        assert_eq!(read(name, day).unwrap().totals[0].net, "17.00");
+    refused(
+        format!("{PLAIN}\n\"A quote that is opened here by mistake\nacme/fx,5\nand closed\"\n"),
+        "",
+        &["line 5"],
+    );
+}
+
+#[test]
+fn one_symbol_and_two_columns_of_amounts_are_read() {
+    let signs = "cell,amount\nacme/fx,\"$1,900.25\"\nacme/fx,-$5\nacme/fx,$ (2)\nacme/fx,($3)\nacme/fx,10\n";
+    refused(signs, "", &["--symbol '$'"]);
+    gives(signs, "symbol $", "1900.25");
+    gives("cell;amount\nacme/fx;1.200,25 \u{20ac}\n", "symbol \u{20ac}", "1200.25");
+    for other in ["\u{20ac}5", "C$5", "1$5"] {
+        refused(format!("{signs}acme/fx,{other}\n"), "symbol $", &["line 7", "not a number"]);
     }
+    refused("acme/fx,$5\ncell,amount\n", "symbol $", &["row of data"]);
+    refused(signs, "symbol -", &["--symbol takes"]);
+
+    let balance = "cell;Debit;Credit\nacme/fx;900;\nzenith/fx;;400,10\nacme/fx;1.000;1.000\n";
+    gives(balance, "column amount=Debit-Credit", "499.90");
+    refused(format!("{balance}acme/fx;;\n"), "column amount=Debit-Credit", &["line 5", "blank"]);
+    refused(balance, "column amount=Debit+Credit", &["cannot be joined"]);
+    sound("cell,a,b,a-b\nacme/fx,5,3,7\n", "column amount=a-b", "7.00");
 }

@@ -18,17 +18,26 @@ fn an_unquoted_comma_is_no_padding() {
         "acme/fx,1,234,900.50,,\n",
         "acme/fx,900.00,x,\nacme/rates,400.00,x\n",
     ] {
-        refused(book(rows), "", &["line 2", "put quotes around"]);
+        refused(book(rows), "ignore comment", &["line 2", "put quotes around"]);
     }
-    refused("cell,qty,amount,note\nacme/fx,1,000,900,\n", "", &["put quotes around"]);
-    refused("cell,name,qty,amount,note\nacme/fx,Acme, Inc,5,900,\n", "", &["put quotes around"]);
+    refused(
+        "cell,qty,amount,note\nacme/fx,1,000,900,\n",
+        "ignore qty, ignore note",
+        &["put quotes around"],
+    );
+    refused(
+        "cell,name,qty,amount,note\nacme/fx,Acme, Inc,5,900,\n",
+        "ignore name, ignore qty",
+        &["put quotes around"],
+    );
     let limits = "cell,group,limit,note\na,g,1,000.00,\nb,g,500.00,\n";
-    assert!(catalogue_error(limits).contains("line 2: this row has 5 fields"));
+    let read = read_catalogue(&file("c", limits, "ignore note"), Disclosure::Cells);
+    assert!(read.unwrap_err().to_string().contains("line 2: this row has 5 fields"));
 
-    gives(book("acme/fx,900.00,5,\nacme/rates,1.5,,\n"), "", "901.50");
-    gives("id,qty,cell,amount\n7,5,acme/fx,900,\n", "", "900.00");
-    gives("cell|amount|qty\nacme/fx|900|5|\n", "", "900.00");
-    gives("cell,amount,qty,,\nacme/fx,900,5,,\nacme/fx,1,5\n", "", "901.00");
+    sound(book("acme/fx,900.00,5,\nacme/rates,1.5,,\n"), "", "901.50");
+    sound("id,qty,cell,amount\n7,5,acme/fx,900,\n", "", "900.00");
+    sound("cell|amount|qty\nacme/fx|900|5|\n", "", "900.00");
+    sound("cell,amount,qty,,\nacme/fx,900,5,,\nacme/fx,1,5\n", "", "901.00");
 }
 
 #[test]
@@ -42,7 +51,8 @@ fn a_nil_return_is_a_bare_header() {
         }
         for end in ["\u{85}", "\u{2028}"] {
             let plan = catalogue(CATALOGUE).unwrap();
-            assert_eq!(totals(&plan, text.replace('\n', end), ""), totals(&plan, text, ""));
+            let read = |text: &str| totals(&plan, text, "ignore currency, ignore note").unwrap();
+            assert_eq!(read(&text.replace('\n', end)), read(text));
         }
     }
     refused("cell,amount\n\nORA-01555: snapshot too old\n", "", &["only a notice"]);
@@ -53,7 +63,7 @@ fn a_nil_return_is_a_bare_header() {
         gives(nil, "", "0.00");
     }
     gives("cell,USD 2030\n", "column amount=USD 2030", "0.00");
-    gives("cell,amount,note\nacme/fx,900,and so on\u{85}\n", "", "900.00");
+    sound("cell,amount,note\nacme/fx,900,and so on\u{85}\n", "", "900.00");
 }
 
 #[test]
@@ -78,10 +88,14 @@ fn a_row_with_another_separator_is_no_notice() {
         "paris  new/fx  Acme Holdings Ltd  400",
         "paris desk two acme/rates 400 spot",
     ] {
-        refused(format!("desk,cell,amount\nlondon,acme/fx,900\n\n{row}\n"), "", &["line 4"]);
+        refused(
+            format!("desk,cell,amount\nlondon,acme/fx,900\n\n{row}\n"),
+            "ignore desk",
+            &["line 4"],
+        );
     }
     let joined = "a,b,c,d,amount\nacme,fx,1,2y,900\n\nacme\trates\t1\t2y\t400.00\n";
-    refused(joined, "column cell=a+b", &["line 4"]);
+    refused(joined, "column cell=a+b, ignore c, ignore d", &["line 4"]);
     refused("cell;amount\nacme/fx;900\n\nnew/fx, Acme Holdings Ltd, 400\n", "", &["line 4"]);
     let limits = "cell,group,limit\na,g,1\n\nb;Acme Holdings Ltd;500.00\n";
     assert!(catalogue_error(limits).contains("line 4"));
@@ -100,7 +114,8 @@ fn a_public_table_loses_no_row() {
         "c,g,5,\ncell,group,limit,id\na,g,5,2\n",
         "c,g,5\ncell,group,limit,note\na,g,5,x\n",
     ] {
-        assert!(catalogue_error(text).contains(above), "{text}");
+        let read = read_catalogue(&file("c", text, "ignore id, ignore note"), Disclosure::Cells);
+        assert!(read.unwrap_err().to_string().contains(above), "{text}");
     }
     let first = "cell,group,limit\na,g,5";
     for second in ["b,g,5", "Limits continued\n\nb,g,5", "name,parent,cap\nb,g,5"] {
@@ -133,7 +148,7 @@ fn a_register_loses_no_filer() {
     let key = |seed: u8| tidewater_base::Secrets::from_seed([seed; 32]).public_key();
     let read = |register: Vec<u8>| {
         let files = [Source::new("c", CATALOGUE), Source::new("r", register)];
-        read_clearing(&files[0], Some(&files[1]), Disclosure::Cells).map(drop)
+        read_clearing(&files[0], Some(&files[1]), Disclosure::Cells, None).map(drop)
     };
     let first = format!("filer,key\na,{}", key(1));
     assert_eq!(read(written(&[&first, "Owner,Risk"])), Ok(()));
@@ -162,13 +177,13 @@ fn a_file_that_ends_within_quotes_is_cut_short() {
     refused("cell, amount, note\nacme/fx, 900, \"as in", "", &["cut short"]);
     assert!(catalogue_error("cell,group,limit\na,g,\"1,000").contains("cut short"));
     gives("cell,amount\n\"acme/fx\",\"1,234\"", "", "1234.00");
-    gives("cell,amount,note\nacme/fx,900,5\" pipe", "", "900.00");
+    sound("cell,amount,note\nacme/fx,900,5\" pipe", "", "900.00");
 }
 
 #[test]
 fn a_filter_hides_no_second_header() {
     let first = "as_of,cell,amount,notional\n2030-01-31,acme/fx,900,5\n";
-    let day = "where as_of=2030-01-31";
+    let day = "where as_of=2030-01-31, ignore notional";
     for second in [
         "as_of,cell,notional,amount\n2030-01-31,acme/rates,7,4\n",
         "Cell,Amount,As of,Notional\nacme/rates,4,2030-01-31,7\n",
@@ -191,11 +206,11 @@ fn ordinary_files_are_read() {
         "cell, amount\nacme/fx, \"1,000.00\"\nacme/fx, -100\n",
         "cell,amount\r\nacme/fx,900\r\n\u{1a}",
     ] {
-        gives(text, "", "900.00");
+        gives(text, "ignore Trade id, ignore Notional 2030, ignore note", "900.00");
     }
-    gives("cell,amount,\"note\nacme/fx,900,5\"\nacme/fx,1,x\n", "", "901.00");
+    sound("cell,amount,\"note\nacme/fx,900,5\"\nacme/fx,1,x\n", "", "901.00");
     let noted = "cell,group,limit,note\na,g,1000,\"FX book\nspot, swaps, options, forwards\"\n";
-    assert!(catalogue(noted).is_ok());
+    assert!(read_catalogue(&file("c", noted, "ignore note"), Disclosure::Cells).is_ok());
     assert!(catalogue_error("cell,group,limit,note\na,g,1,\"\nb,g,2,\"\n").contains("another row"));
 }
 

@@ -5,6 +5,8 @@ mod books;
 mod columns;
 mod layouts;
 mod lines;
+mod lookalikes;
+mod parquet;
 mod support;
 mod twofold;
 mod workbooks;
@@ -36,28 +38,30 @@ fn rows_above_the_header_are_not_dropped() {
 fn currencies_are_not_added_up() {
     let crif =
         "cell,AmountCurrency,Amount,AmountUSD\nacme/fx,JPY,150900,1000\nacme/fx,EUR,-1000,-1100\n";
-    refused(crif, "", &["line 3", "several currencies", "--column amount="]);
-    refused(crif, "column amount=Amount", &["several currencies"]);
-    gives(crif, "column amount=AmountUSD", "-100.00");
-    gives(crif, "where AmountCurrency=EUR", "-1000.00");
+    refused(crif, "", &["no role", "\"AmountCurrency\"", "\"AmountUSD\""]);
+    refused(crif, "constant AmountCurrency=EUR, ignore AmountUSD", &["line 2", "--constant"]);
+    faulty(crif, "column amount=Amount", "-100.00");
+    sound(crif, "column amount=AmountUSD", "-100.00");
+    sound(crif, "where AmountCurrency=EUR", "-1000.00");
     let unnamed = "cell,amount,W\u{e4}hrung\nacme/fx,1,CHF\nzenith/fx,2,eur\n";
-    refused(unnamed, "", &["several currencies"]);
+    refused(unnamed, "", &["no role"]);
     gives(unnamed, "ignore w\u{e4}hrung", "3.00");
-    gives("cell,amount,ccy\nacme/fx,1,EUR\nzenith/fx,2,eur\n", "", "3.00");
+    gives("cell,amount,ccy\nacme/fx,1,EUR\nzenith/fx,2,eur\n", "constant ccy=EUR", "3.00");
 }
 
 #[test]
 fn dates_are_not_added_up() {
     for name in ["as_of", "AsOfDate", "COB Date", "date", "valuation_date"] {
         let days = format!("cell,{name},amount\nacme/fx,2030-01-04,900\nacme/fx,2030-01-05,120\n");
-        refused(&*days, "", &["line 3", "several dates", "--where"]);
+        faulty(&*days, "", "120.00");
+        refused(&*days, &format!("date {name}"), &["line 3", "several dates", "--where"]);
         gives(&*days, &format!("where {name}=2030-01-05"), "120.00");
         refused(&*days, &format!("where {name}=2030-01-06"), &["leaves out all 2 rows"]);
         refused(&*days, "where when=2030-01-05", &["no such column"]);
     }
     let stamped =
         "cell,as_of,amount\nacme/fx,2030-01-04 18:00:01,1\nacme/fx,2030-01-04 18:00:02,2\n";
-    gives(stamped, "", "3.00");
+    gives(stamped, "date as_of", "3.00");
     let days = "cell,day,amount\nacme/fx,mon,1\nacme/fx,tue,2\ngone,mon,\n";
     assert_eq!(
         totals(&catalogue(CATALOGUE).unwrap(), days, "where day=tue").unwrap().to_string(),
@@ -71,15 +75,15 @@ fn a_trades_own_details_may_differ() {
     let rows = "acme/fx,1,7,USD,a,2030-01-01,2031-01-01,2030-01-03,EURUSD\n\
                 acme/fx,2,8,EUR,b,2030-01-02,2032-01-01,2030-01-04,USDJPY\n\
                 acme/fx,3,9,rates,c,2030-01-03,2033-01-01,2030-01-05,USDCHF\n";
-    gives(format!("{header}\n{rows}"), "", "6.00");
+    sound(format!("{header}\n{rows}"), "", "6.00");
 }
 
 #[test]
 fn ditto_marks_swallow_no_row() {
     let ditto =
         "cell\tamount\tnote\nacme/fx\t900\tas in May\nacme/rates\t50\t\"\nzenith/fx\t20\t\"\n";
-    refused(ditto, "", &["line 3", "looks like another row"]);
-    gives("cell,amount,note\nacme/fx,1,\"one,\ntwo, three, four\"\n", "", "1.00");
+    refused(ditto, "ignore note", &["line 3", "looks like another row"]);
+    sound("cell,amount,note\nacme/fx,1,\"one,\ntwo, three, four\"\n", "", "1.00");
 }
 
 #[test]
@@ -109,6 +113,7 @@ fn an_entry_is_rounded_once_after_its_rows_are_added() {
     for (rows, way, net) in [
         ("1014.052346", "half_even", "1014.05"),
         ("1e+05 0E-8 -5.551115123125783e-17", "half_even", "100000.00"),
+        ("5 7.123456789012345e-46 -4.9e-324", "half_even", "5.00"),
         ("0.004 0.004 0.004", "half_even", "0.01"),
         ("0.0125 0.0125", "half_even", "0.02"),
         ("-0.035", "half_even", "-0.04"),
@@ -187,11 +192,15 @@ fn a_workbook_is_read_as_a_spreadsheet_shows_it() {
         workbook.save_to_buffer().unwrap()
     };
     gives(workbook(&[("Book", 0.1 + 0.2)]), "where as_of=2030-01-31", "0.30");
-    gives(workbook(&[("Book", -12345678901234.56)]), "", "-12345678901234.56");
-    refused(workbook(&[("Book", 80000000000000.02)]), "", &["book [Book], line 5", "exponent"]);
+    gives(workbook(&[("Book", -12345678901234.56)]), "date as_of", "-12345678901234.56");
+    refused(
+        workbook(&[("Book", 80000000000000.02)]),
+        "date as_of",
+        &["book [Book], line 5", "exponent"],
+    );
     let two = || workbook(&[("Monday", 1.), ("Tuesday", 2.)]);
     refused(two(), "", &["--sheet"]);
-    gives(two(), "sheet Tuesday", "2.00");
+    gives(two(), "sheet Tuesday, date as_of", "2.00");
     refused(&two()[..200], "", &["no sound xlsx"]);
 }
 

@@ -1,6 +1,10 @@
 //! Files that can be read in two ways are refused, and their plain neighbours are read.
 
-use crate::{columns::book, support::*, workbooks::written};
+use crate::{
+    columns::{book, sided},
+    support::*,
+    workbooks::written,
+};
 use tidewater_program::library::Disclosure;
 use tidewater_tables::{format_decimal, read_catalogue, read_job};
 
@@ -10,28 +14,28 @@ fn lines(header: &str, rows: &str) -> String {
 
 #[test]
 fn an_unquoted_comma_does_not_fill_a_column_that_its_row_omits() {
-    let split = ["a comma may have split", "--ignore"];
-    for (header, rows) in [
-        ("cell,amount,note", "acme/fx,1,900.50"),
-        ("cell,amount,note", "acme/fx,-1,900|acme/rates,2,000"),
-        ("cell,amount,note", "acme/rates,400.00,|acme/fx,1,900.50"),
-        ("cell,amount,note", "acme/rates,400.00,hedge|acme/fx,1,900"),
-        ("cell,amount,note,id", "acme/fx,1,234,900.50"),
-        ("cell,amount,note,id", "acme/rates,5.00,x,y|acme/fx,12,34,567.50"),
-        ("cell,amount,note,id", "acme/rates,400,,|acme/fx,1,900.50,hedge"),
-        ("cell,amount,note,id", "acme/rates,400,x,y|acme/fx,1,900.50,"),
-        ("cell,amount,qty", "acme/rates,400.00,7|acme/fx,1,900.50"),
-        ("cell,amount,qty,desk", "acme/rates,400,7,rates|acme/fx,1,900,5"),
-        ("cell,qty,amount,note", "acme/rates,7,400,x|acme/fx,1,000,900"),
-        ("cell,name,qty,amount,note", "acme/fx,Acme, Inc,5,900"),
-        ("cell,amount,note", "acme/rates,\"400,50\",x|acme/fx,900,50"),
+    for (header, rows, net) in [
+        ("cell,amount,note", "acme/fx,1,900.50", "1900.50"),
+        ("cell,amount,note", "acme/fx,-1,900|acme/rates,2,000", "100"),
+        ("cell,amount,note", "acme/rates,400.00,|acme/fx,1,900.50", "2300.50"),
+        ("cell,amount,note", "acme/rates,400.00,hedge|acme/fx,1,900", "2300"),
+        ("cell,amount,note,id", "acme/fx,1,234,900.50", "1234900.50"),
+        ("cell,amount,note,id", "acme/rates,5.00,x,y|acme/fx,12,34,567.50", "1234572.50"),
+        ("cell,amount,note,id", "acme/rates,400,,|acme/fx,1,900.50,hedge", "2300.50"),
+        ("cell,amount,note,id", "acme/rates,400,x,y|acme/fx,1,900.50,", "2300.50"),
+        ("cell,amount,qty", "acme/rates,400.00,7|acme/fx,1,900.50", "2300.50"),
+        ("cell,amount,qty,desk", "acme/rates,400,7,rates|acme/fx,1,900,5", "2300"),
+        ("cell,qty,amount,note", "acme/rates,7,400,x|acme/fx,1,000,900", "1300"),
+        ("cell,name,qty,amount,note", "acme/fx,Acme, Inc,5,900", "900"),
+        ("cell,amount,note", "acme/rates,\"400,50\",x|acme/fx,900,50", "1301"),
     ] {
-        refused(lines(header, rows), "", &split);
+        faulty(lines(header, rows), "", net);
     }
-    refused(lines("cell,amount,desk,note", "acme/fx,5,a,|acme/fx,1,900,a"), "where desk=a", &split);
-    gives(lines("cell,desk,amount,day", "acme/fx,1,900,20300131"), "where day=20300131", "900.00");
-    gives(lines("cell,amount,price", "acme/fx,900,101.25"), "ignore price", "900.00");
+    let moved = lines("cell,amount,desk,note", "acme/fx,5,a,|acme/fx,1,900,a");
+    faulty(moved, "where desk=a", "1905");
+    sound(lines("cell,desk,amount,day", "acme/fx,1,900,20300131"), "where day=20300131", "900.00");
     for (header, rows) in [
+        ("cell,amount,price", "acme/fx,900,101.25"),
         ("cell,amount,price", "acme/fx,800,101.25|acme/rates,100,99.50"),
         ("cell,amount,price,note", "acme/fx,800,101.25,rolled|acme/rates,100,99.50,"),
         ("cell,amount,qty", "acme/fx,900.00,100"),
@@ -48,64 +52,53 @@ fn an_unquoted_comma_does_not_fill_a_column_that_its_row_omits() {
         ("id,qty,cell,amount,price", "7,100,acme/fx,900,5"),
         ("cell,qty,amount", "acme/fx,1,900"),
     ] {
-        gives(lines(header, rows), "", "900.00");
+        sound(lines(header, rows), "", "900.00");
     }
-    gives(written(&["cell,amount,qty\nacme/fx,900,100"]), "", "900.00");
+    sound(written(&["cell,amount,qty\nacme/fx,900,100"]), "", "900.00");
 }
 
 #[test]
 fn an_odd_id_does_not_vouch_for_a_split_amount() {
-    let split = ["line 4", "a comma may have split", "--ignore"];
     let with = |row| {
-        let rows =
-            format!("acme/rates,400.00,880001,Ann,|zenith/fx,5.25,880002,Bob,|acme/fx,{row}");
+        let rows = format!("acme/rates,5.25,880001,Ann,|zenith/fx,-5.25,880002,Bob,|acme/fx,{row}");
         lines("cell,amount,id,trader,comment", &rows)
     };
     for amount in ["1,900.50", "25,000", "1,900"] {
         for id in ["MANUAL", ""] {
-            refused(with(format!("{amount},{id},Bob")), "", &split);
+            faulty(with(format!("{amount},{id},Bob")), "", &amount.replace(',', ""));
         }
     }
-    for row in ["1,900.50,MANUAL", "25,000,ADJ-1", "1,900.50,"] {
-        let rows = format!("acme/rates,400.00,880001,|zenith/fx,5.25,880002,rolled|acme/fx,{row}");
-        refused(lines("cell,amount,id,comment", &rows), "", &split);
+    for (row, net) in
+        [("1,900.50,MANUAL", "1900.5"), ("25,000,ADJ-1", "25000"), ("1,900.50,", "1900.5")]
+    {
+        let rows = format!("acme/rates,5.25,880001,|zenith/fx,-5.25,880002,rolled|acme/fx,{row}");
+        faulty(lines("cell,amount,id,comment", &rows), "", net);
     }
     let limits = lines("cell,group,limit,desk,note", "a,g,500.00,101,|b,g,1,000.00,new");
-    assert!(catalogue(&limits).is_err_and(|error| error.cause.contains("may have split")));
+    assert!(catalogue(&limits).is_err_and(|error| error.cause.contains("no role")));
 }
 
 #[test]
-fn a_piece_of_an_amount_does_not_pass_for_a_longer_id() {
+fn a_piece_of_an_amount_does_not_pass_for_an_id_or_a_quantity() {
     let with = |ids: [&str; 2], row: &str| {
         let rows = format!("acme/fx,5,{},|acme/fx,7,{},late|acme/fx,{row}", ids[0], ids[1]);
         lines("cell,amount,id,comment", &rows)
     };
-    for (ids, row) in [
-        (["880001", "880002"], "25,500,ADJ-1"),
-        (["10001", "10002"], "25,500,"),
-        (["000001", "000002"], "25,050,"),
+    for (ids, row, net) in [
+        (["880001", "880002"], "25,500,ADJ-1", "25512"),
+        (["10001", "10002"], "25,500,", "25512"),
+        (["000001", "000002"], "25,050,", "25062"),
+        (["7", "9"], "25,500,ADJ-1", "25512"),
+        (["7", "9"], "1,120.50,late", "1132.50"),
+        (["7", "9"], "1,020,late", "1032"),
     ] {
-        refused(with(ids, row), "", &["line 4", "a comma may have split"]);
+        faulty(with(ids, row), "", net);
     }
-    // Ids count up through 999, and other numbers have many lengths.
-    for ids in [["1000", "1001"], ["20000", "3000000"]] {
-        gives(with(ids, "888,999,"), "", "900.00");
+    for ids in [["1000", "1001"], ["20000", "3000000"], ["7", "9"]] {
+        sound(with(ids, "888,999,"), "", "900.00");
     }
-}
-
-#[test]
-fn a_row_with_the_only_comment_and_a_far_longer_number_may_be_split() {
-    let with = |row| lines("cell,amount,qty,comment", &format!("acme/fx,5,7,|acme/fx,6,9,|{row}"));
-    gives(with("acme/fx,889,120,late"), "ignore qty", "900.00");
-    for row in ["acme/fx,25,500,ADJ-1", "acme/fx,1,120.50,late", "acme/fx,1,020,late"] {
-        refused(with(row), "", &["line 4", "a comma may have split"]);
-    }
-}
-
-#[test]
-fn a_filter_further_right_does_not_vouch_for_a_split_amount() {
     let text = lines("cell,amount,note,ccy", "acme/rates,400.00,,USD|acme/fx,1,900.50,USD");
-    refused(text, "where ccy=USD", &["line 3", "a comma may have split"]);
+    faulty(text, "where ccy=USD", "2300.50");
 }
 
 #[test]
@@ -168,11 +161,11 @@ fn no_offset_is_taken_for_a_part_of_the_date() {
 
 #[test]
 fn an_unquoted_comma_does_not_split_a_limit() {
-    for (last, rows) in [
-        ("note", "a,g,1,500|b,g,400,"),
-        ("group_limit", "a,g,1,000|b,g,400,"),
-        ("group_limit", "a,g,1,500.00|b,g,400.00,"),
-    ] {
+    let noted = catalogue(&lines("cell,group,limit,note", "a,g,1,500|b,g,400,"));
+    assert!(noted.is_err_and(|error| error.cause.contains("no role")));
+    for (last, rows) in
+        [("group_limit", "a,g,1,000|b,g,400,"), ("group_limit", "a,g,1,500.00|b,g,400.00,")]
+    {
         let error = catalogue(&lines(&format!("cell,group,limit,{last}"), rows)).err().unwrap();
         assert!(error.line == Some(2) && error.cause.contains("may have split"), "{error}");
     }
@@ -257,26 +250,29 @@ fn no_spelling_of_a_known_number_is_set_aside() {
 #[test]
 fn a_subtotal_without_a_remark_is_not_outweighed_by_one_trade() {
     let text = book("comment", "roll:200|hedge:200|:400|:100");
-    refused(&*text, "", &["line 4", "row of totals", "--ignore 'comment'"]);
-    gives(text, "ignore comment", "900.00");
+    faulty(&*text, "", "500.00");
+    sound(text, "", "900.00");
 }
 
+/// Trades that happen to add up so make the very same files.
 #[test]
-fn a_subtotal_without_a_mark_is_known_by_its_digits() {
+fn a_subtotal_without_a_mark_is_known_by_the_control_totals() {
     let book = |rows: &str| {
         lines("cell,amount", &rows.replace('a', "acme/fx,").replace('z', "zenith/fx,"))
     };
-    for rows in [
-        "a123.45|a678.91|a802.36",
-        "a0|a123.45|a678.91|a802.36",
-        "a802.36|a123.45|a678.91",
-        "a123.45|z7|a-678.91|a-555.46|z7",
-        "a410|z130|a270|z290|a680|z420",
-    ] {
-        refused(book(rows), "", &["row of totals", "--ignore 'amount'"]);
-    }
-    gives(book("a123.45|a678.91|a802.36"), "ignore amount", "1604.72");
     for (rows, net) in [
+        ("a123.45|a678.91|a802.36", "802.36"),
+        ("a0|a123.45|a678.91|a802.36", "802.36"),
+        ("a802.36|a123.45|a678.91", "802.36"),
+        ("a123.45|z7|a-678.91|a-555.46|z7", "-548.46"),
+        ("a410|z130|a270|z290|a680|z420", "1100"),
+        ("a100|a200|a300", "300"),
+    ] {
+        refused(book(rows), &format!("expect_net {net}"), &["differ", "count twice"]);
+    }
+    for (rows, net) in [
+        ("a123.45|a678.91|a802.36", "1604.72"),
+        ("a100|a200|a300", "600.00"),
         ("a1000000|a1000000|a2000000", "4000000.00"),
         ("a123.45|a123.45|a246.90", "493.80"),
         ("a123.45|a-123.45|a123.45", "123.45"),
@@ -299,62 +295,47 @@ fn a_public_tables_row_of_totals_is_no_entry() {
     };
     for (rows, line) in [("a,3|b,4|Total,7", 4), ("Grand total,7|a,3|b,4", 2)] {
         let error = read(rows, "").unwrap_err();
-        assert!(error.line == Some(line) && error.cause.contains("--ignore 'w'"), "{error}");
-        assert_eq!(read(rows, "ignore w"), Ok(3));
+        assert!(error.line == Some(line) && error.cause.contains("--subtotals none"), "{error}");
+        assert_eq!(read(rows, "subtotals none"), Ok(3));
     }
     for rows in ["a,3|b,4|Total,8", "a,3|b,4|c,7", "a,7|b,0|Total,7", "a,3|b,-3|Total,0"] {
         assert_eq!(read(rows, ""), Ok(3), "{rows}");
     }
     let limits = lines("cell,group,limit", "a,g,3|b,g,4|Total,g,7");
     assert!(catalogue(&limits).is_err_and(|error| error.cause.contains("row of totals")));
-    assert!(read_catalogue(&file("c", limits, "ignore limit"), Disclosure::Cells).is_ok());
+    assert!(read_catalogue(&file("c", limits, "subtotals none"), Disclosure::Cells).is_ok());
     let firm = lines("cell,group,limit,group_limit", "a,g,3,3|b,h,4,4|c,Total,7,7");
     assert!(catalogue(&firm).is_ok());
 }
 
-/// Trades of 100, 200 and 300 make the very same file, and must be read.
+/// A quantity of 234 makes the very same file.
 #[test]
-#[should_panic(expected = "the total is added")]
-fn a_round_subtotal_without_a_mark_is_not_added() {
-    let text = "cell,amount\nacme/fx,100\nacme/fx,200\nacme/fx,300\n";
-    let net = totals(&catalogue(CATALOGUE).unwrap(), text, "").map(|totals| totals.net);
-    assert!(net != Ok("600.00".into()), "the total is added");
-}
-
-/// A quantity of 234 makes the very same file, and must be read.
-#[test]
-#[should_panic(expected = "the amount is cut")]
 fn an_unquoted_comma_does_not_fill_a_column_of_like_numbers() {
     let text = "cell,amount,qty\nacme/fx,5000,7\nacme/rates,1,234\n";
-    let net = totals(&catalogue(CATALOGUE).unwrap(), text, "").map(|totals| totals.net);
-    assert!(net != Ok("5001.00".into()), "the amount is cut");
+    faulty(text, "", "6234.00");
+    sound(text, "", "5001.00");
 }
 
-/// A quantity of 50 makes the very same file, and must be read.
+/// A quantity of 50 makes the very same file.
 #[test]
-#[should_panic(expected = "the cents are lost")]
 fn an_unquoted_decimal_comma_does_not_fill_an_omitted_column() {
-    let net = totals(&catalogue(CATALOGUE).unwrap(), "cell,amount,qty\nacme/fx,1234,50\n", "");
-    assert!(net.map(|totals| totals.net) != Ok("1234.00".into()), "the cents are lost");
+    let text = "cell,amount,qty\nacme/fx,1234,50\n";
+    faulty(text, "", "1234.50");
+    sound(text, "", "1234.00");
 }
 
 #[test]
-fn a_flags_unknown_word_is_the_opposite_of_its_known_one() {
-    gives(book("is_long", "Si:9|No:-8"), "", "1.00");
-    gives(book("is_short", "nie:9|Y:-8"), "", "1.00");
+fn a_flag_is_a_side_in_any_language() {
+    sound(book("is_long", "Si:9|No:-8"), "", "1.00");
+    sound(book("is_short", "nie:9|Y:-8"), "", "1.00");
     gives(book("is_long", "Si:9|No:8"), "negate is_long=No", "1.00");
-    for rows in ["Si:9|No:8", "Si:9|nie:8|No:-1", "nie:9|:-1", "Si:9"] {
-        refused(book("is_long", rows), "", &["gives sides", "--ignore 'is_long'"]);
+    for rows in ["Si:9|No:8", "Si:9|nie:8|No:-1", "nie:9|:-1"] {
+        sided("is_long", rows, &["No", "nie"]);
     }
-}
-
-#[test]
-fn zeros_under_a_sides_name_may_flag_shorts() {
+    sound(book("is_long", "Si:9"), "", "9.00");
     for name in ["long_position", "long", "is_long_position"] {
-        let text = book(name, "0:9|0:8");
-        refused(&*text, "", &[&format!("--negate '{name}="), &format!("--ignore '{name}'")]);
-        gives(&*text, &format!("negate {name}=0"), "-17.00");
-        gives(text, &format!("ignore {name}"), "17.00");
+        sided(name, "0:9|0:8", &["0"]);
+        sound(book(name, "0:9|0:8"), "", "17.00");
     }
 }
 
@@ -396,7 +377,9 @@ fn large_ordinary_books_are_read_on_every_night() {
                 };
                 text += &(header.split(',').map(field).collect::<Vec<_>>().join(",") + "\n");
             }
-            let read = totals(&plan, text, "").map(|totals| totals.net);
+            let others = header.split(',').filter(|name| !["", "cell", "amount"].contains(name));
+            let options: String = others.map(|name| format!("ignore {name}, ")).collect();
+            let read = totals(&plan, text, &options).map(|totals| totals.net);
             assert_eq!(read, Ok(format_decimal(net, 2)), "{header}, night {night}");
         }
     }

@@ -46,14 +46,14 @@ fn a_formula_that_was_never_calculated_is_no_zero() {
     };
     refused(with(Formula::new("=2*3"), 1), "", &never);
     gives(with(Formula::new("=2*3").set_result("6"), 1), "", "11.00");
-    gives(with(Formula::new("=2*3"), 4), "", "5.00");
+    sound(with(Formula::new("=2*3"), 4), "", "5.00");
     refused(with(Formula::new("=TODAY()"), 2), "where as_of=2030-01-31", &["\"as_of\" has a"]);
 
     let beside_a_percentage = book(|sheet| {
         sheet.write_with_format(1, 4, 0.5, &Format::new().set_num_format("0%"))?;
         sheet.write(1, 1, 5)?.write(2, 1, Formula::new("=2*3")).map(drop)
     });
-    refused(beside_a_percentage, "", &never);
+    refused(beside_a_percentage, "ignore ", &never);
 
     let mut links = Worksheet::new();
     links.set_formula_result_default("").write_row(0, 0, ["cell", "amount"]).unwrap();
@@ -91,6 +91,35 @@ fn a_format_that_changes_the_meaning_is_heeded() {
     };
     refused(formatted("0.00%"), "", &["line 2", "percentage"]);
     gives(formatted("0.00\"%\""), "", "1.25");
+
+    let both = |codes: [&'static str; 2]| {
+        book(move |sheet| {
+            let [first, second] = codes.map(|code| Format::new().set_num_format(code));
+            sheet
+                .write_with_format(1, 1, 5.25, &first)?
+                .write_with_format(2, 1, 4.0, &second)
+                .map(drop)
+        })
+    };
+    for (codes, what) in [
+        (["[$\u{20ac}-407] #,##0.00", "[$$-409]#,##0.00"], "currency"),
+        (["0.00 \"EUR\"", "0.00 \"USD\""], "currency"),
+        (["\u{a3}0.00", "\\$0.00"], "currency"),
+        (["0.00\" Dr\"", "0.00\" Cr\""], "sign"),
+        (["General", "0.00\" Cr\""], "sign"),
+        (["0.00", "\\(0.00\\)"], "sign"),
+        (["0.00", "-0.00"], "sign"),
+    ] {
+        refused(both(codes), "", &["line 3", &format!("another {what} than that of line 2")]);
+        gives(both([codes[1]; 2]), "", "9.25");
+    }
+    for codes in [
+        ["General", "#,##0.00;[Red](#,##0.00)"],
+        ["$#,##0", "_($* #,##0.00_);_($* (#,##0.00);_($* \"-\"??_);_(@_)"],
+        ["[$$-409]0.00", "0.00E+00"],
+    ] {
+        gives(both(codes), "", "9.25");
+    }
 
     let plan = catalogue("cell,group,limit\n007,g,1\n").unwrap();
     let numbered = |code| {
@@ -149,9 +178,9 @@ fn hidden_sheets_are_skipped_and_unread_ones_are_named() {
     refused(&*continued, "", &["[Sheet2], line 1", "no header"]);
     gives(continued, "sheet Sheet1", "3.00");
 
-    refused(saved([book_with_a_note(), visible()]), "", &["[Sheet2], line 2", "--sheet"]);
+    refused(saved([book_with_a_note(), visible()]), "ignore ", &["[Sheet2], line 2", "--sheet"]);
     let noted = saved([book_with_a_note(), sheet(&["Checked cells"], |_| Ok(()))]);
-    let totals = totals(&catalogue(CATALOGUE).unwrap(), noted, "").unwrap().to_string();
+    let totals = totals(&catalogue(CATALOGUE).unwrap(), noted, "ignore ").unwrap().to_string();
     assert!(totals.ends_with("3.00; from the sheet \"Sheet1\"; not read: \"Sheet2\""), "{totals}");
 }
 
@@ -211,11 +240,11 @@ fn merged(text: &str, ranges: &[&str]) -> Vec<u8> {
 #[test]
 fn a_value_that_a_merge_covers_is_not_read() {
     let legs = "cell,leg,amount\nacme/fx,near,900\nzenith/fx,far,900";
-    refused(merged(legs, &["C2:C3"]), "", &["line 3", "merged"]);
-    refused(merged(legs, &["B3:C3"]), "", &["line 3", "blank"]);
-    gives(merged(legs, &["A2:A3", "B2:B3", "C2:C3"]), "", "900.00");
+    refused(merged(legs, &["C2:C3"]), "ignore leg", &["line 3", "merged"]);
+    refused(merged(legs, &["B3:C3"]), "ignore leg", &["line 3", "blank"]);
+    sound(merged(legs, &["A2:A3", "B2:B3", "C2:C3"]), "", "900.00");
     let plan = catalogue(CATALOGUE).unwrap();
-    let book = read_book(&plan, &[], &[Source::new("b", merged(legs, &["A2:A3"]))]).unwrap();
+    let book = read_book(&plan, &[], &[file("b", merged(legs, &["A2:A3"]), "ignore leg")]).unwrap();
     assert_eq!(book.figures[..3], [180_000, 0, 0]);
 }
 
@@ -223,8 +252,8 @@ fn a_value_that_a_merge_covers_is_not_read() {
 fn a_header_may_be_merged_down() {
     let text = "cell,amount,Trade\n,,id,side\nacme/fx,900,T7,Long\nacme/fx,1,T8,Short";
     let workbook = merged(text, &["A1:A2", "B1:B2", "C1:D1"]);
-    refused(&*workbook, "", &["line 4", "\"side\" gives sides"]);
-    gives(workbook, "negate side=Short", "899.00");
+    refused(&*workbook, "", &["no role", "\"side\""]);
+    sound(workbook, "negate side=Short, keep-sign side=Long", "899.00");
 }
 
 #[test]
@@ -249,7 +278,13 @@ fn a_zero_is_believed_only_of_a_spreadsheet() {
             amounts([900.0, 50.0])(sheet)?;
             sheet.write_column(1, 2, ["=D2", "=D3"].map(Formula::new)).map(drop)
         });
-        refused(saved([hidden]), "", &["line 2", name, "never calculated"]);
+        let hidden = saved([hidden]);
+        refused(&*hidden, "", &[name, "no role"]);
+        for option in
+            [format!("negate {name}=a"), format!("constant {name}=a"), format!("date {name}")]
+        {
+            refused(&*hidden, &option, &["line 2", name, "never calculated"]);
+        }
     }
     let array = book(|sheet| {
         sheet.write_column(1, 2, ["mon", "tue"])?;
@@ -297,6 +332,6 @@ fn headings_take_no_longer_below_many_rows() {
     let workbook = written(&[&format!("{long}{above}{}", group.repeat(20_000))]);
     // To count the 30 MB above each heading would take a quarter of an hour.
     let start = Instant::now();
-    gives(workbook, "where kind=trade", "20000.00");
+    gives(workbook, "where kind=trade, ignore ", "20000.00");
     assert!(start.elapsed().as_secs() < 60);
 }

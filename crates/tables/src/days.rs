@@ -174,7 +174,7 @@ impl Day {
     }
 
     /// Each date that it may be.
-    fn dates(self) -> impl Iterator<Item = jiff::civil::Date> {
+    pub fn dates(self) -> impl Iterator<Item = jiff::civil::Date> {
         let dates: Vec<_> = match self {
             Self::Known(date) => vec![date],
             Self::Unordered(numbers) => readings(numbers).collect(),

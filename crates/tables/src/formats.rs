@@ -1,0 +1,73 @@
+//! What a workbook's number formats change in the meaning of a number.
+
+use crate::words::{is_currency, is_currency_sign};
+use calamine::Style;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum NumberFormat {
+    #[default]
+    Plain,
+    Percent,
+    /// Zeros in front make up this many digits, as in the identifier `007`.
+    Padded(usize),
+    /// It has the [`Marks`] in this place.
+    Marked(u8),
+}
+
+/// What a format prints beside a positive number.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Marks {
+    /// As `$` or `EUR`.
+    pub currency: String,
+    /// Any other letters, a bracket or a minus, as in `400.10 Cr`.
+    pub sign: String,
+}
+
+impl NumberFormat {
+    /// `marks` gains any that are new. The first are none.
+    pub fn of(style: &Style, marks: &mut Vec<Marks>) -> Self {
+        let Some(format) = &style.number_format else { return Self::Plain };
+        let code = &format.format_code;
+        // A sign in quotes or after a backslash is only printed.
+        let scales = |unquoted: &str| unquoted.replace("\\%", "").replace("_%", "").contains('%');
+        if code.split('"').step_by(2).any(scales) {
+            return Self::Percent;
+        }
+        if code.len() > 1 && code.bytes().all(|byte| byte == b'0') {
+            return Self::Padded(code.len());
+        }
+        let own = Marks::of(code);
+        let place = marks.iter().position(|known| *known == own).unwrap_or(marks.len());
+        marks.extend((place == marks.len() && place <= u8::MAX.into()).then_some(own));
+        if place == 0 { Self::Plain } else { Self::Marked(place.try_into().unwrap_or(u8::MAX)) }
+    }
+}
+
+impl Marks {
+    fn of(code: &str) -> Self {
+        let (mut currency, mut printed) = (String::new(), String::new());
+        let mut rest = code.chars();
+        while let Some(next) = rest.next() {
+            match next {
+                ';' => break,
+                '"' => printed.extend(rest.by_ref().take_while(|c| *c != '"')),
+                '\\' => printed.extend(rest.next()),
+                // These leave or fill space.
+                '_' | '*' => drop(rest.next()),
+                // A colour, a condition, or a currency with its locale, as in `[$$-409]`.
+                '[' => {
+                    let inner: String = rest.by_ref().take_while(|c| *c != ']').collect();
+                    currency.extend(inner.strip_prefix('$').and_then(|it| it.split('-').next()));
+                }
+                _ => printed.extend(Some(next).filter(|c| !c.is_ascii_alphanumeric())),
+            }
+        }
+        currency.extend(printed.chars().filter(|c| is_currency_sign(*c)));
+        let mut sign: String =
+            printed.matches(|c: char| c.is_alphabetic() || "(-\u{2212}".contains(c)).collect();
+        if is_currency(&sign) {
+            currency += &std::mem::take(&mut sign);
+        }
+        Self { currency, sign }
+    }
+}

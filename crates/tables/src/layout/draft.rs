@@ -1,0 +1,213 @@
+//! Drafts a layout from a sample. This is the only place that guesses what a column holds, and its
+//! guesses are comments for a person to read.
+
+use super::{Controls, Layout};
+use crate::{
+    Book, Error, MAX_ENTRIES, Occasion, Source,
+    book::{decode_book, find_inputs},
+    days::Moment,
+    decimal::is_number,
+    filter::{NIGHT, set_date},
+    keys::new_label,
+    read_book_for,
+    sheet::{Sheet, fold},
+    words::{is_currency, is_currency_sign, is_missing, is_same_word, is_total},
+};
+use indexmap::IndexSet;
+use std::collections::BTreeMap;
+use tidewater_base::MIN_PARTIES;
+use tidewater_program::{
+    Plan, compile,
+    library::{Disclosure, clearing},
+};
+
+/// How many values of a column are told apart.
+const MAX_VALUES: usize = 8;
+/// The sides that are negative in every ledger. Of any others, only the sender knows.
+const NEGATIVE: [&str; 3] = ["short", "sell", "sold"];
+
+/// A layout that was made from a sample.
+pub struct Draft {
+    /// Its text, with comments.
+    pub text: String,
+    /// Those comments, which say what the columns that it does not read may hold.
+    pub doubts: Vec<String>,
+    /// What it makes of the sample.
+    pub sample: Result<Book, Error>,
+}
+
+/// Completes `layout`, which has a currency and a range, with the sample's options and its shape.
+pub fn draft_layout(
+    plan: &Plan,
+    banks: &[String],
+    mut files: Vec<Source>,
+    mut layout: Layout,
+    totals: Option<Controls>,
+) -> Result<Draft, Error> {
+    let mut options = files.first().map(|file| file.reading.clone()).unwrap_or_default();
+    // A filter for the sample's own day would keep that day for ever.
+    let is_dated = |name: &String| options.date.as_ref().is_some_and(|it| fold(it) == fold(name));
+    for (_, value) in options.filters.iter_mut().filter(|(name, _)| is_dated(name)) {
+        let day = std::mem::replace(value, NIGHT.into());
+        options.expect_date = options.expect_date.take().or(Some(day).filter(|day| day != NIGHT));
+    }
+    files.iter_mut().try_for_each(|file| set_date(file, None))?;
+    let texts = decode_book(plan, &files)?;
+    let mut columns = BTreeMap::<String, Column>::new();
+    let mut doubts = Vec::new();
+    for sheet in find_inputs(plan, &texts)?.iter().flatten() {
+        survey(sheet, &mut columns);
+    }
+    for (name, negated) in &options.negate {
+        let is_negated = |value: &&String| negated.iter().any(|it| is_same_word(it, value));
+        let values = columns.get(&fold(name)).into_iter().flat_map(|it| it.sides.keys());
+        let others: Vec<_> = values.filter(|value| !is_negated(value)).cloned().collect();
+        if options.keep_sign.is_empty() && others.len() == 1 {
+            options.keep_sign.insert(name.clone(), others);
+        }
+        let sides = columns.get(&fold(name)).into_iter().flat_map(|it| &it.sides);
+        if sides.filter(|(value, _)| is_negated(value)).any(|(_, surplus)| *surplus < 0) {
+            doubts.push(format!("Most rows that {name:?} negates are negative already."));
+        }
+    }
+    for (name, _) in options.filters.iter().filter(|(_, value)| Moment::of(value).is_some()) {
+        doubts.push(format!(
+            "{name:?} is held to one day for ever. For each night's own: where = {name}={NIGHT}"
+        ));
+    }
+    doubts.extend(columns.values().filter_map(Column::doubt));
+    let has_last_lines = texts.iter().all(|text| text.control.is_some());
+    layout.totals = totals.or(has_last_lines.then_some(Controls::LastLine)).unwrap_or_default();
+    layout.final_newline = texts.iter().all(|text| text.is_whole);
+    drop(texts);
+    for (option, value) in options.lasting() {
+        layout.reading.set(option, &value).expect("options can be set as they are spelled");
+    }
+    let comments: String = doubts.iter().map(|doubt| format!("# {doubt}\n")).collect();
+    let text = format!("{layout}{comments}");
+    // What is tried is the text that will be saved.
+    let saved = Layout::parse("the layout", &text)?;
+    for file in &mut files {
+        file.reading = Default::default();
+        for (option, value) in options.nightly() {
+            file.reading.set(option, &value).expect("options can be set as they are spelled");
+        }
+    }
+    // A sample need not come with the totals that each night will.
+    let totals = Some(saved.totals).filter(|it| *it != Controls::Options).unwrap_or_default();
+    let occasion = Occasion { layout: Some(&Layout { totals, ..saved }), ..Occasion::default() };
+    Ok(Draft { sample: read_book_for(plan, banks, files, occasion), text, doubts })
+}
+
+/// The clearing job over a sample's own cells, for a sender who has no catalogue at hand.
+pub fn plan_of_sample(files: &[Source]) -> Result<Plan, Error> {
+    let plan = |cells: Vec<String>| {
+        let len = cells.len();
+        let job =
+            clearing(Disclosure::Alerts, cells, vec!["all".into()], vec![0; len], vec![0; len]);
+        compile(job.into(), MIN_PARTIES)
+            .map_err(|error| Error::new("the sample", None, error.cause))
+    };
+    let mut cells = IndexSet::from(["the first cell".to_owned()]);
+    let bare = plan(cells.iter().cloned().collect())?;
+    let texts = decode_book(&bare, files)?;
+    for sheet in find_inputs(&bare, &texts)?.iter().flatten() {
+        let mut rows = sheet.rows();
+        while rows.next_record()? && cells.len() < MAX_ENTRIES {
+            let cell = new_label(&rows, 0, "cell").ok().filter(|cell| !is_total(cell));
+            let has_amount = sheet.places[1].iter().any(|place| rows.is_amount(*place));
+            cells.extend(cell.filter(|_| has_amount).map(String::from));
+        }
+    }
+    plan(cells.into_iter().collect())
+}
+
+/// What a sample has in a column that is no key and no amount.
+#[derive(Default)]
+struct Column {
+    name: String,
+    /// Whether an option compares its values.
+    is_used: bool,
+    is_ignored: bool,
+    has_blanks: bool,
+    /// Some of its other values.
+    values: Vec<String>,
+    /// Some values of the rows with an amount, each with how many more are positive than negative.
+    sides: BTreeMap<String, i64>,
+}
+
+fn survey(sheet: &Sheet, columns: &mut BTreeMap<String, Column>) {
+    let is_read = |place: &usize| sheet.places.iter().flatten().any(|read| read == place);
+    let places: Vec<_> = (0..sheet.fields.len()).filter(|place| !is_read(place)).collect();
+    let keys: Vec<_> = places.iter().map(|place| fold(&sheet.fields[*place])).collect();
+    for (place, key) in places.iter().zip(&keys) {
+        let column = columns.entry(key.clone()).or_default();
+        column.name.clone_from(&sheet.fields[*place]);
+        column.is_used = sheet.used_places().any(|used| used == *place);
+        column.is_ignored = sheet.ignores(&column.name);
+    }
+    // Reading the sample reports any fault.
+    let _ = sheet.rows().each(|rows| {
+        let amount = rows.field(sheet.places.len() - 1);
+        for (place, key) in places.iter().zip(&keys) {
+            let (column, value) = (columns.get_mut(key).expect("it was added"), rows.at(*place));
+            let is_known = |own: &&String| is_same_word(own, value);
+            if amount.contains(|c| matches!(c, '1'..='9')) && column.sides.len() <= MAX_VALUES {
+                let side = column.sides.keys().find(is_known).cloned().unwrap_or(value.into());
+                let sign = if amount.contains(['-', '(']) { -1 } else { 1 };
+                *column.sides.entry(side).or_default() += sign;
+            }
+            column.has_blanks |= is_missing(value);
+            let is_new =
+                column.values.len() <= MAX_VALUES && !column.values.iter().any(|it| is_known(&it));
+            column.values.extend((is_new && !is_missing(value)).then(|| value.into()));
+        }
+        Ok(())
+    });
+}
+
+impl Column {
+    /// What it may hold that would bear on the sums, and the line that would say so.
+    fn doubt(&self) -> Option<String> {
+        let Self { name, values, .. } = self;
+        let all = |is: fn(&str) -> bool| values.iter().all(|value| is(value));
+        let are_days = all(|value| Moment::of(value).is_some());
+        let are_currencies = all(|it| is_currency(it) || it.chars().all(is_currency_sign));
+        let is_negative = |value: &&String| {
+            value
+                .split([' ', '_'])
+                .any(|word| NEGATIVE.iter().any(|it| it.eq_ignore_ascii_case(word)))
+        };
+        let guess = match &values[..] {
+            _ if self.is_used => return None,
+            [] if self.is_ignored || name.is_empty() => return None,
+            [] => format!(
+                "is empty, and is refused once it is not. If it never matters: ignore = {name}"
+            ),
+            [_] if are_days => format!("has one date. If that is the night's: date = {name}"),
+            _ if are_days => format!(
+                "has several dates. Those of trades add up. For those of reports: where = {name}={NIGHT}"
+            ),
+            [one] if !self.has_blanks => {
+                let one = one.escape_debug();
+                format!("has one value. If no other would add up: constant = {name}={one}")
+            }
+            _ if are_currencies => {
+                "has several currencies, which add up only if the amounts are converted.".into()
+            }
+            _ if let Some(side) = values.iter().find(is_negative) => {
+                let side = side.escape_debug();
+                format!("may give sides. If the amounts have no signs: negate = {name}={side}")
+            }
+            _ if self.has_blanks && !all(is_number) => {
+                "is blank in some rows. If those are totals, they count twice.".into()
+            }
+            _ if values.len() <= MAX_VALUES => {
+                format!("has {values:?}. Sides need `negate`. Periods or units need `where`.")
+            }
+            _ if self.is_ignored => return None,
+            _ => format!("has many values. If they have no bearing on the sums: ignore = {name}"),
+        };
+        Some(format!("{name:?} {guess}"))
+    }
+}

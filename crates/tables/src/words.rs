@@ -1,0 +1,55 @@
+//! Words that exports write in place of a value, or beside an amount.
+
+/// The codes of the currencies that are much traded.
+const CURRENCIES: &str = "AED ARS AUD BGN BRL CAD CHF CLP CNH CNY COP CZK DKK EGP EUR GBP HKD HUF \
+    IDR ILS INR ISK JPY KRW KWD MXN MYR NGN NOK NZD PEN PHP PLN QAR RON RUB SAR SEK SGD THB TRY \
+    TWD UAH USD VND ZAR";
+const MISSING: [&str; 12] =
+    ["", "-", "?", "null", "(null)", "<null>", "\\N", "nan", "nat", "n/a", "n.a.", "<na>"];
+const TOTALS: [&str; 9] = [
+    "total",
+    "totals",
+    "subtotal",
+    "sub-total",
+    "sub total",
+    "grand total",
+    "sum",
+    "summe",
+    "gesamt",
+];
+
+pub(crate) fn is_currency(text: &str) -> bool {
+    let mut codes = CURRENCIES.as_bytes().chunks(4);
+    text.len() == 3 && codes.any(|code| code[..3].eq_ignore_ascii_case(text.as_bytes()))
+}
+
+pub(crate) fn is_currency_sign(sign: char) -> bool {
+    matches!(sign, '$' | '\u{a2}'..='\u{a5}' | '\u{20a0}'..='\u{20cf}')
+}
+
+/// Whether a field is blank, or says that its value is missing, as `NULL` and `#N/A` do.
+pub(crate) fn is_missing(field: &str) -> bool {
+    let is_error = field.starts_with('#') && (field.ends_with(['!', '?', '#']) || field == "#N/A");
+    is_error || (field.len() <= 6 && MISSING.iter().any(|word| word.eq_ignore_ascii_case(field)))
+}
+
+pub(crate) fn is_total(text: &str) -> bool {
+    let text = text.trim_matches([':', '*', '(', ')', '[', ']', '<', '>', '_', '=', '-', ' ']);
+    text.starts_with(['t', 'T', 's', 'S', 'g', 'G'])
+        && TOTALS.iter().any(|word| word.eq_ignore_ascii_case(text))
+}
+
+/// Whether two values differ at most in their letter case. But `GBp` is pence, and not pounds.
+pub(crate) fn is_same_text(a: &str, b: &str) -> bool {
+    (a == "GBp") == (b == "GBp")
+        && (a.eq_ignore_ascii_case(b) || (!a.is_ascii() && a.to_lowercase() == b.to_lowercase()))
+}
+
+/// Whether they differ at most so, or as `-1` and the `-1.0` of a column of floats do.
+pub(crate) fn is_same_word(a: &str, b: &str) -> bool {
+    fn whole(text: &str) -> &str {
+        let number = text.trim_end_matches('0').strip_suffix('.');
+        number.filter(|number| number.parse::<i64>().is_ok()).unwrap_or(text)
+    }
+    is_same_text(whole(a), whole(b))
+}

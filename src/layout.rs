@@ -1,0 +1,104 @@
+//! Making a book's layout.
+
+use crate::{
+    context::{Context, printable, write_file},
+    failure::Kind,
+    job::{BookFormat, JobArgs, Members, READING},
+};
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use serde_json::json;
+use std::path::PathBuf;
+use tidewater_tables::{
+    Controls, Draft, Layout, Readers, draft_layout, is_clearing, plan_of_sample,
+};
+
+/// The `layout` commands.
+#[derive(Subcommand)]
+pub enum Command {
+    /// Save how a book is read, with its currency and size, and try that on a sample
+    New(Box<New>),
+}
+
+/// The arguments of `layout new`. Without a job, the sample is a book of the clearing job.
+#[derive(Args)]
+#[command(mut_group("job", |group| group.required(false)))]
+#[command(mut_arg("layout", |layout| layout.hide(true).conflicts_with("files")))]
+pub struct New {
+    /// A usual book, as it is exported
+    #[arg(required = true, value_name = "SAMPLE")]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    job: JobArgs,
+    /// The range of a usual book's gross, which spans less than a factor of 100. For one of several
+    /// inputs, NAME=LOW..HIGH
+    #[arg(long, required = true, value_name = "LOW..HIGH")]
+    gross: Vec<String>,
+    /// How control totals must come with each book: last-line, options or none [default: as the
+    /// sample's last line shows]
+    #[arg(long, value_name = "WAY")]
+    totals: Option<Controls>,
+    /// Save the layout in this file
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    #[command(flatten)]
+    format: BookFormat,
+    /// The sheet of the catalogue's or the tables' workbook
+    #[arg(long, value_name = "NAME", help_heading = READING)]
+    catalogue_sheet: Option<String>,
+    #[command(flatten)]
+    members: Members,
+}
+
+impl Command {
+    /// Runs the command.
+    pub fn run(self, context: &Context) -> Result<()> {
+        let Self::New(args) = self;
+        args.run(context)
+    }
+}
+
+impl New {
+    fn run(self, context: &Context) -> Result<()> {
+        if let Ok(out) = self.out.canonicalize()
+            && self.files.iter().any(|file| file.canonicalize().is_ok_and(|own| own == out))
+        {
+            return Err(Kind::Invalid.because("--out would overwrite the sample"));
+        }
+        let files = self.format.open_all(&self.files)?;
+        let banks = self.members.names(context)?;
+        let plan = match self.job.is_given() {
+            true => self.job.plan(&banks, &self.format.for_job(self.catalogue_sheet))?,
+            false => plan_of_sample(&files)?,
+        };
+        let currency = self.job.currency.as_ref().or(plan.declarations().currency.as_ref());
+        if currency.is_none() && is_clearing(plan.declarations()) {
+            return Err(Kind::Invalid.because("name the book's currency, as in --currency USD"));
+        }
+        let mut layout = Layout::default();
+        let ranges = self.gross.iter().map(|range| ("gross", range));
+        for (option, value) in currency.map(|code| ("currency", code)).into_iter().chain(ranges) {
+            layout.set(option, value).map_err(|cause| Kind::Invalid.because(cause))?;
+        }
+        let Draft { text, doubts, sample } =
+            draft_layout(&plan, &banks, files, layout, self.totals)?;
+        write_file(&self.out, text.as_bytes(), Readers::Owner)?;
+        let path = self.out.display();
+        if !context.json {
+            doubts.iter().for_each(|doubt| eprintln!("note: {}", printable(doubt)));
+        }
+        if sample.is_err() && !context.json {
+            eprintln!(
+                "{path} is only a draft, since it refuses the sample. Edit it, or add options."
+            );
+        }
+        let totals = sample?.totals;
+        let read: String = totals.iter().map(|totals| format!("{totals}\n")).collect();
+        context.print(
+            &json!({ "layout": text, "notes": doubts, "totals": totals }),
+            format!(
+                "{read}Saved {path}. Compare these totals with the accounts before you use it."
+            ),
+        )
+    }
+}
